@@ -1,0 +1,40 @@
+package repmesh.cli;
+
+import java.util.Objects;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The entry point. Exit 0 is success, 1 a failure or a broken promise, 2 bad usage. */
+@Command(
+    name = "repmesh",
+    description = "A mesh of intrusion sensors that pool signed verdicts about attacking prefixes.",
+    mixinStandardHelpOptions = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    version = "repmesh 0.1.0",
+    subcommands = {
+      SimulateCommand.class,
+      CommandLine.HelpCommand.class,
+    })
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new Main())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
+            .execute(args));
+  }
+
+  /** A user gets one line. REPMESH_DEBUG brings back the stack trace. */
+  private static int report(Exception failure, CommandLine command) {
+    command
+        .getErr()
+        .println(
+            "repmesh: " + Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+    if (System.getenv("REPMESH_DEBUG") != null) {
+      failure.printStackTrace(command.getErr());
+    }
+    return 1;
+  }
+}

@@ -1,0 +1,25 @@
+package repmesh.cli;
+
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Prints a short command's result, for a person or for a program. */
+@Command
+final class Result {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  private boolean json;
+
+  void print(String text, Map<String, ?> fields) {
+    command
+        .commandLine()
+        .getOut()
+        .println(json ? new JsonMapper().writeValueAsString(fields) : text);
+  }
+}

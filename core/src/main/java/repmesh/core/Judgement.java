@@ -1,0 +1,157 @@
+package repmesh.core;
+
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.pool.Pool;
+import repmesh.core.pool.Rules;
+import repmesh.core.roster.Reporter;
+import repmesh.core.sync.CatchUp;
+import repmesh.core.trust.Trust;
+import repmesh.core.trust.Weights;
+
+/**
+ * What this node has made of the news: the pool, and the credibility that weighs it. It keeps the
+ * two in step, saves them, and trades them with nodes that catch up.
+ */
+final class Judgement implements CatchUp.Learner {
+  private static final int TRUST_PART = CatchUp.HEADS + 1;
+  private static final int FIRST_POOL_PART = TRUST_PART + 1;
+  private static final int LAST_PART = TRUST_PART + Pool.SNAPSHOT_PARTS;
+  private static final long CHECKPOINT_MILLIS = 5_000;
+
+  private final Self self;
+  private final LongSupplier papersDigest;
+  private final Pool pool;
+  private final Trust trust;
+  private final Every checkpoint = new Every(CHECKPOINT_MILLIS / LAST_PART);
+  private final @Nullable Hash[] saved = new Hash[LAST_PART + 1];
+  private Weights weights;
+  private int checkpoints;
+  private boolean restored;
+
+  Judgement(Self self, Rules rules, LongSupplier papersDigest, Pool.Listener listener) {
+    this.self = self;
+    this.papersDigest = papersDigest;
+    this.pool = new Pool(rules, self.roster(), self.reporter().seat(), self.random(), listener);
+    this.trust = new Trust(self.directory(), pool);
+    byte[] learned = self.disk().load(name(TRUST_PART));
+    if (learned != null) {
+      trust.restore(learned);
+    }
+    this.weights = trust.weights();
+    pool.reweigh(weights, self.nowMillis());
+  }
+
+  Pool pool() {
+    return pool;
+  }
+
+  Trust trust() {
+    return trust;
+  }
+
+  void count(Header header, News news) {
+    if (news.size() > 0) {
+      int seat = self.directory().get(header.reporter()).seat();
+      pool.count(seat, header.stampMillis(), news, self.nowMillis());
+      trust.count(seat, header.stampMillis(), news, self.nowMillis());
+    }
+  }
+
+  void directoryChanged() {
+    trust.admit(self.directory());
+    pool.admit(self.roster());
+    reweigh();
+  }
+
+  void forked(Reporter reporter, boolean justNow) {
+    if (justNow) {
+      pool.forked(reporter.seat(), self.nowMillis());
+    }
+    trust.forked(reporter.seat());
+    reweigh();
+  }
+
+  void tick() {
+    // By a wrong clock, saved blocks would expire and credibility would fade.
+    if (self.knowsTheTime()) {
+      restoreOnce();
+      trust.tick(self.nowMillis());
+      reweigh();
+      if (checkpoint.isDue(self.uptimeMillis())) {
+        save(TRUST_PART + checkpoints++ % LAST_PART);
+      }
+    }
+    pool.tick(self.nowMillis());
+  }
+
+  void checkpoint() {
+    IntStream.rangeClosed(TRUST_PART, LAST_PART).forEach(this::save);
+  }
+
+  byte[] snapshot(int part) {
+    return part == TRUST_PART ? trust.snapshot() : pool.snapshot(part - FIRST_POOL_PART);
+  }
+
+  @Override
+  public int lastPart() {
+    return LAST_PART;
+  }
+
+  @Override
+  public void adopt(int part, List<byte[]> snapshots, int liarsAtMost) {
+    if (part == TRUST_PART) {
+      trust.adopt(snapshots, liarsAtMost, self.nowMillis());
+      reweigh();
+    } else {
+      pool.adopt(snapshots, liarsAtMost, self.nowMillis());
+    }
+  }
+
+  @Override
+  public long papersDigest() {
+    return papersDigest.getAsLong();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void reweigh() {
+    if (trust.weights() != weights) {
+      weights = trust.weights();
+      pool.reweigh(weights, self.nowMillis());
+    }
+  }
+
+  private void restoreOnce() {
+    for (int part = FIRST_POOL_PART; !restored && part <= LAST_PART; part++) {
+      byte[] held = self.disk().load(name(part));
+      if (held != null) {
+        pool.restore(held, self.nowMillis());
+      }
+    }
+    restored = true;
+  }
+
+  private void save(int part) {
+    if (!restored) {
+      return;
+    }
+    byte[] bytes = part == TRUST_PART ? trust.checkpoint() : snapshot(part);
+    Hash hash = Hash.of(bytes);
+    if (!hash.equals(saved[part]) && self.disk().failure() == null) {
+      saved[part] = hash;
+      self.disk().save(name(part), bytes);
+      self.disk().syncSoon(() -> {});
+    }
+  }
+
+  private static String name(int part) {
+    return part == TRUST_PART ? "trust" : "pool-" + (part - FIRST_POOL_PART);
+  }
+}

@@ -1,0 +1,336 @@
+package repmesh.core;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.custody.Author;
+import repmesh.core.custody.Fetcher;
+import repmesh.core.custody.LogRead;
+import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
+import repmesh.core.custody.Repair;
+import repmesh.core.custody.Witness;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.gossip.Registry;
+import repmesh.core.host.Every;
+import repmesh.core.host.Host;
+import repmesh.core.host.Self;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Block;
+import repmesh.core.pool.Decision;
+import repmesh.core.pool.Pool;
+import repmesh.core.pool.Rules;
+import repmesh.core.pool.State;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.shelf.RecentNews;
+import repmesh.core.shelf.Vault;
+import repmesh.core.sync.CatchUp;
+import repmesh.core.sync.Condition;
+import repmesh.core.sync.Freshness;
+import repmesh.core.sync.Probes;
+import repmesh.core.trust.Standing;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.Papers;
+
+/**
+ * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
+ * when the time that it returned has come, that thread calls {@link #poll}.
+ */
+public final class MeshNode {
+  /** The most entries in one request. */
+  public static final int MAX_REQUEST = 5_000;
+
+  /** What any message costs of its sender's ration. */
+  private static final int MESSAGE_BYTES = 200;
+
+  /** Hears what the node decides, on the node's thread. */
+  public interface Listener extends Pool.Listener {
+    void conditionChanged(Condition condition);
+
+    /** Something that an operator should know, in a sentence. Rare. */
+    void warn(String message);
+  }
+
+  private final Self self;
+  private final Listener listener;
+  private final Registry registry;
+  private final Judgement judgement;
+  private final Gossip gossip;
+  private final Probes probes;
+  private final Freshness freshness;
+  private final Fetcher fetcher;
+  private final Witness witness;
+  private final Author author;
+  private final Repair repair;
+  private final Every tick = new Every(50);
+  private final Every savePapers = new Every(500);
+
+  /**
+   * Reads the disk and starts out syncing. Throws {@link RefusedException} if the roster is not
+   * properly signed, or neither it nor the invitation knows the host's key.
+   */
+  public MeshNode(
+      Host host,
+      Rules rules,
+      SignedRoster roster,
+      @Nullable Invitation invitation,
+      Listener listener) {
+    Papers papers = Registry.atStart(host, roster, invitation);
+    Directory directory =
+        new Directory(Objects.requireNonNull(papers.roster()).roster()).with(papers.invitations());
+    var vault = new Vault(host.disk());
+    var recent = new RecentNews(host.disk(), vault);
+    this.listener = listener;
+    this.self =
+        new Self(host, ownNumber(directory, host.signer().key()), directory, listener::warn);
+    this.registry = new Registry(self, papers, new PapersListener());
+    this.judgement = new Judgement(self, rules, registry::digest, listener);
+    this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
+    this.probes = new Probes(self);
+    this.freshness = new Freshness(self, gossip, probes, judgement, this::conditionChanged);
+    this.fetcher = new Fetcher(self, vault);
+    this.witness = new Witness(self, vault, recent, gossip::witnessed);
+    this.author =
+        new Author(
+            self,
+            vault,
+            fetcher,
+            new FixedPace(self, judgement.pool()),
+            () -> condition() == Condition.FRESH);
+    this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
+    registry.forked().forEach(number -> judgement.forked(directory.get(number), false));
+    self.know(directory);
+  }
+
+  /** Does what is due, and returns the uptime at which to call again at the latest. */
+  public long poll() {
+    if (self.hasMailForItself()) {
+      self.takeMailForItself().forEach(message -> dispatch(self.number(), message));
+    }
+    if (tick.isDue(self.uptimeMillis())) {
+      tick();
+    }
+    long nextPage = author.poll();
+    boolean busy = gossip.poll() || self.hasMailForItself();
+    return busy ? self.uptimeMillis() : Math.min(nextPage, tick.dueMillis());
+  }
+
+  /** A link came up. If it replaces another, {@link #linkDown} comes first. */
+  public void linkUp(int peer) {
+    probes.linkUp(peer);
+    author.linkUp(peer);
+    gossip.linkUp(peer);
+    freshness.linkUp(peer);
+  }
+
+  public void linkDown(int peer) {
+    gossip.linkDown(peer);
+  }
+
+  public void receive(int peer, Message message) {
+    Reporter sender = self.directory().find(peer);
+    if (sender == null
+        || sender.retired()
+        || peer == self.number()
+        || !self.rations().hasAny(peer)) {
+      self.count("messages_ignored");
+      return;
+    }
+    self.rations().charge(peer, MESSAGE_BYTES);
+    dispatch(peer, message);
+  }
+
+  /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
+      throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
+    }
+    if (author.post(List.copyOf(entries), idempotencyKey, done)) {
+      entries.stream()
+          .filter(entry -> entry.kind().isVerdict())
+          .forEach(verdict -> judgement.pool().sense(verdict, self.nowMillis()));
+    }
+  }
+
+  /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    var query =
+        new LogRead.Query(
+            Math.min(fromSeq, ByteReader.MAX_NUMBER), limit, local, condition() == Condition.FRESH);
+    new LogRead(self, fetcher, gossip.logs().head(reporter), query, done).start();
+  }
+
+  public Condition condition() {
+    return freshness.condition();
+  }
+
+  public Status status() {
+    return new Status(
+        self.reporter(),
+        condition(),
+        author.isWritable(),
+        self.clockErrorMillis(),
+        registry.forked(),
+        self.disk().failure(),
+        self.counts());
+  }
+
+  /** Not to be shown to anyone while syncing. */
+  public Decision decide(Prefix prefix) {
+    return judgement.pool().decide(prefix, self.nowMillis());
+  }
+
+  /** Not to be shown to anyone while syncing. */
+  public List<Block> blocks() {
+    return judgement.pool().blocks(self.nowMillis());
+  }
+
+  /** Visits every prefix whose state is not NONE. */
+  public void forEachDecided(BiConsumer<Prefix, State> visitor) {
+    judgement.pool().forEachDecided(visitor);
+  }
+
+  public List<Standing> standings() {
+    return judgement.trust().standings();
+  }
+
+  public Directory directory() {
+    return self.directory();
+  }
+
+  public SignedRoster roster() {
+    return registry.roster();
+  }
+
+  /** Replaces this node's allowlist. */
+  public void allow(List<Prefix> allowlist) {
+    judgement.pool().allow(allowlist, self.nowMillis());
+  }
+
+  /** Takes a newer roster and spreads it, or throws {@link RefusedException}. */
+  public void enrol(SignedRoster next) {
+    registry.enrol(next);
+    registry.save();
+  }
+
+  /** Sponsors a guest and spreads the word, or throws {@link RefusedException}. */
+  public Invitation invite(Key guest, String name) {
+    if (condition() != Condition.FRESH) {
+      throw new RefusedException("this node is not fresh, so it may not know all its guests yet");
+    }
+    Invitation invitation = registry.invite(guest, name);
+    registry.save();
+    return invitation;
+  }
+
+  /** Saves blocks and credibility now, as before a clean stop. */
+  public void checkpoint() {
+    registry.save();
+    judgement.checkpoint();
+  }
+
+  private void tick() {
+    probes.tick();
+    judgement.tick();
+    gossip.tick();
+    freshness.tick();
+    fetcher.tick();
+    author.tick();
+    if (condition() == Condition.FRESH) {
+      repair.tick();
+    }
+    if (savePapers.isDue(self.uptimeMillis())) {
+      registry.save();
+    }
+  }
+
+  private void dispatch(int peer, Message message) {
+    switch (message) {
+      case Message.AskTail ask -> witness.askTail(peer, ask.claim());
+      case Message.Hold hold -> witness.hold(peer, hold.draft());
+      case Message.Seal seal -> witness.seal(peer, seal.number(), seal.seal());
+      case Message.Keep keep -> witness.keep(peer, keep.page());
+      case Message.Tail tail -> author.tail(peer, tail);
+      case Message.Held held -> author.held(peer, held);
+      case Message.Kept kept -> author.kept(peer, kept.number());
+      case Message.Lack lack -> author.lack(peer, lack.number());
+      case Message.Fetch fetch -> fetcher.serve(peer, fetch);
+      case Message.Fetched fetched -> fetcher.fetched(peer, fetched);
+      case Message.Follow follow -> gossip.follow(peer, follow);
+      case Message.Relay relay -> gossip.relay(peer, relay);
+      case Message.Pull pull -> gossip.pull(peer, pull);
+      case Message.Pulled pulled -> gossip.pulled(peer, pulled);
+      case Message.Heads heads -> gossip.heads(peer, heads);
+      case Papers papers -> registry.take(peer, papers);
+      case Message.Probe probe -> probes.probe(peer, probe);
+      case Message.Echo echo -> probes.echo(peer, echo);
+      case AskSnapshot ask -> showSnapshot(peer, ask);
+      case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
+    }
+  }
+
+  /** Answers in every condition, or a mesh that starts together would wait on itself. */
+  private void showSnapshot(int peer, AskSnapshot ask) {
+    if (!gossip.isFollowing() || !self.mayServe(peer) || ask.part() > judgement.lastPart()) {
+      return;
+    }
+    if (ask.part() == CatchUp.HEADS && ask.papersDigest() != registry.digest()) {
+      registry.sendAll(peer);
+    }
+    byte[] content =
+        ask.part() == CatchUp.HEADS ? CatchUp.heads(gossip.logs()) : judgement.snapshot(ask.part());
+    self.rations().charge(peer, content.length);
+    self.send(peer, new Message.Snapshot(ask.request(), content));
+  }
+
+  private void conditionChanged(Condition condition) {
+    if (condition == Condition.FRESH) {
+      judgement.pool().open(self.nowMillis());
+    }
+    listener.conditionChanged(condition);
+  }
+
+  private static int ownNumber(Directory directory, Key key) {
+    Reporter reporter = directory.find(key);
+    if (reporter == null) {
+      throw new RefusedException(
+          "unknown key " + key + ": it has no seat in the roster and no invitation as a guest");
+    }
+    if (reporter.retired()) {
+      throw new RefusedException("the key " + key + " is retired; use the seat's new key");
+    }
+    return reporter.number();
+  }
+
+  private final class PapersListener implements Registry.Listener {
+    @Override
+    public void directoryChanged() {
+      judgement.directoryChanged();
+      gossip.directoryChanged();
+      if (self.reporter().retired()) {
+        self.warn("this node's key has been retired, so the mesh no longer listens to it");
+      }
+    }
+
+    @Override
+    public void forked(Reporter reporter) {
+      self.warn(reporter.name() + " has sealed two different logs; its weight is 0 from now on");
+      judgement.forked(reporter, true);
+    }
+
+    @Override
+    public void spread(Papers papers) {
+      gossip.spread(papers);
+    }
+  }
+}

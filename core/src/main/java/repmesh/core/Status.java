@@ -1,0 +1,24 @@
+package repmesh.core;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Reporter;
+import repmesh.core.sync.Condition;
+
+/**
+ * A node at a glance.
+ *
+ * @param writable whether its own tail is settled, so that it can log entries
+ * @param clockErrorMillis how far its machine's clock is from the mesh's
+ * @param forked the numbers of the reporters that are proven to have forked
+ * @param counts named totals since the start, such as {@code pages_sealed}
+ */
+public record Status(
+    Reporter self,
+    Condition condition,
+    boolean writable,
+    long clockErrorMillis,
+    List<Integer> forked,
+    @Nullable String diskFailure,
+    Map<String, Long> counts) {}

@@ -1,0 +1,109 @@
+package repmesh.core.bytes;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads untrusted bytes. It fails only with {@link MalformedException}. */
+public final class ByteReader {
+  /** Leaves room to add a few numbers up without overflow. */
+  public static final long MAX_NUMBER = (1L << 56) - 1;
+
+  private final byte[] bytes;
+  private int at;
+
+  public ByteReader(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  /** Reads one value that must take up all of {@code bytes}. */
+  public static <T> T decode(byte[] bytes, Function<ByteReader, T> read) {
+    var in = new ByteReader(bytes);
+    T value = read.apply(in);
+    require(in.remaining() == 0, "bytes left over");
+    return value;
+  }
+
+  public static void require(boolean condition, String problem) {
+    if (!condition) {
+      throw new MalformedException(problem);
+    }
+  }
+
+  public int remaining() {
+    return bytes.length - at;
+  }
+
+  public int u8() {
+    require(at < bytes.length, "cut short");
+    return bytes[at++] & 0xff;
+  }
+
+  public boolean flag() {
+    return upTo(1) == 1;
+  }
+
+  public long number() {
+    long value = 0;
+    for (int shift = 0; shift < 56; shift += 7) {
+      int next = u8();
+      value |= (long) (next & 0x7f) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("number too long");
+  }
+
+  public int upTo(int max) {
+    long value = number();
+    require(value <= max, "number out of range");
+    return (int) value;
+  }
+
+  public int integer() {
+    return upTo(Integer.MAX_VALUE);
+  }
+
+  public <T> T oneOf(List<T> values) {
+    return values.get(upTo(values.size() - 1));
+  }
+
+  public long fixed64() {
+    long value = 0;
+    for (int i = 0; i < 8; i++) {
+      value = value << 8 | u8();
+    }
+    return value;
+  }
+
+  public byte[] raw(int length) {
+    require(length <= remaining(), "cut short");
+    at += length;
+    return Arrays.copyOfRange(bytes, at - length, at);
+  }
+
+  public byte[] bytes() {
+    return raw(integer());
+  }
+
+  public String text() {
+    return new String(raw(upTo(255)), StandardCharsets.UTF_8);
+  }
+
+  public <T> List<T> list(int maxItems, Function<ByteReader, T> read) {
+    int count = upTo(Math.min(maxItems, remaining()));
+    var items = new ArrayList<T>(count);
+    for (int i = 0; i < count; i++) {
+      items.add(read.apply(this));
+    }
+    return items;
+  }
+
+  public <T> @Nullable T optional(Function<ByteReader, T> read) {
+    return flag() ? read.apply(this) : null;
+  }
+}

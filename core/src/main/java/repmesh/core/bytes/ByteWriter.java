@@ -1,0 +1,89 @@
+package repmesh.core.bytes;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Builds what {@link ByteReader} reads. */
+public final class ByteWriter {
+  private byte[] buffer = new byte[128];
+  private int size;
+
+  public void u8(int value) {
+    room(1);
+    buffer[size++] = (byte) value;
+  }
+
+  public void flag(boolean value) {
+    u8(value ? 1 : 0);
+  }
+
+  /** Writes a number that is not negative, seven bits to a byte, lowest first. */
+  public void number(long value) {
+    if (value < 0) {
+      throw new IllegalArgumentException("negative number " + value);
+    }
+    long rest = value;
+    for (; rest >= 0x80; rest >>>= 7) {
+      u8((int) rest | 0x80);
+    }
+    u8((int) rest);
+  }
+
+  public void fixed64(long value) {
+    for (int shift = 56; shift >= 0; shift -= 8) {
+      u8((int) (value >>> shift));
+    }
+  }
+
+  /** Writes bytes whose length the reader knows. */
+  public void raw(byte[] bytes) {
+    room(bytes.length);
+    System.arraycopy(bytes, 0, buffer, size, bytes.length);
+    size += bytes.length;
+  }
+
+  public void bytes(byte[] bytes) {
+    number(bytes.length);
+    raw(bytes);
+  }
+
+  public void text(String text) {
+    bytes(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public <T> void list(Collection<T> items, BiConsumer<T, ByteWriter> write) {
+    number(items.size());
+    items.forEach(item -> write.accept(item, this));
+  }
+
+  public <T> void optional(@Nullable T item, BiConsumer<T, ByteWriter> write) {
+    flag(item != null);
+    if (item != null) {
+      write.accept(item, this);
+    }
+  }
+
+  public int size() {
+    return size;
+  }
+
+  public byte[] toBytes() {
+    return Arrays.copyOf(buffer, size);
+  }
+
+  public static byte[] encode(Consumer<ByteWriter> write) {
+    var out = new ByteWriter();
+    write.accept(out);
+    return out.toBytes();
+  }
+
+  private void room(int more) {
+    if (size + more > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(size + more, buffer.length * 2));
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package repmesh.core.bytes;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** A SHA-256 digest. */
+public record Hash(long a, long b, long c, long d) {
+  public static final Hash NONE = new Hash(0, 0, 0, 0);
+
+  public static Hash of(byte[] bytes) {
+    try {
+      return read(new ByteReader(MessageDigest.getInstance("SHA-256").digest(bytes)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every Java runtime has SHA-256", e);
+    }
+  }
+
+  public static Hash read(ByteReader in) {
+    return new Hash(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+  }
+
+  public void write(ByteWriter out) {
+    out.fixed64(a);
+    out.fixed64(b);
+    out.fixed64(c);
+    out.fixed64(d);
+  }
+
+  @Override
+  public String toString() {
+    return HexFormat.of().formatHex(ByteWriter.encode(this::write));
+  }
+}

@@ -1,0 +1,71 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.host.Self;
+import repmesh.core.log.Page;
+import repmesh.core.wire.Message.Keep;
+import repmesh.core.wire.Message.Seal;
+
+/** Sends out seals, and answers clients once enough nodes have the sealed page on disk. */
+final class Acknowledgements {
+  private final Self self;
+  private final Holders holders;
+  private final Long2ObjectMap<Waiting> byPage = new Long2ObjectLinkedOpenHashMap<>();
+
+  private record Waiting(Round round, List<Post> posts) {}
+
+  Acknowledgements(Self self, Holders holders) {
+    this.self = self;
+    this.holders = holders;
+  }
+
+  /** A retry of an old request comes here too, so its answer rests on new receipts. */
+  void await(Page sealed, List<Post> posts) {
+    long number = sealed.header().number();
+    Waiting waiting = byPage.get(number);
+    if (waiting == null) {
+      waiting =
+          new Waiting(
+              new Round(self, holders, new Seal(number, sealed.signature())), new ArrayList<>());
+      byPage.put(number, waiting);
+      self.send(self.number(), new Keep(sealed));
+    }
+    waiting.posts().addAll(posts);
+    answerIfDurable(waiting);
+  }
+
+  void kept(int peer, long number) {
+    Waiting waiting = byPage.get(number);
+    if (waiting != null) {
+      waiting.round().receipt(peer);
+      answerIfDurable(waiting);
+    }
+  }
+
+  void tick() {
+    for (long number : byPage.keySet().toLongArray()) {
+      Waiting waiting = byPage.get(number);
+      waiting
+          .posts()
+          .removeIf(post -> post.expire(self.uptimeMillis(), "too few nodes have stored the page"));
+      if (waiting.round().isOverdue()) {
+        waiting.round().judge();
+        if (waiting.posts().isEmpty()) {
+          byPage.remove(number);
+        } else {
+          waiting.round().send();
+        }
+      }
+    }
+  }
+
+  private static void answerIfDurable(Waiting waiting) {
+    if (!waiting.posts().isEmpty() && waiting.round().isDurable()) {
+      waiting.posts().forEach(Post::acknowledge);
+      waiting.posts().clear();
+    }
+  }
+}

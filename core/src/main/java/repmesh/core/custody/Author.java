@@ -1,0 +1,335 @@
+package repmesh.core.custody;
+
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Rations;
+import repmesh.core.host.Self;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Body;
+import repmesh.core.log.Claim;
+import repmesh.core.log.Draft;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Held;
+import repmesh.core.wire.Message.Hold;
+import repmesh.core.wire.Message.Keep;
+import repmesh.core.wire.Message.Tail;
+
+/**
+ * Writes this node's log, one page at a time.
+ *
+ * <pre>
+ * recovering  enough answers, no draft found      idle
+ * recovering  enough answers, a draft found       drafting, with that page
+ * idle        entries, news or a heartbeat due    drafting
+ * drafting    a majority holds the draft          idle, and the page is sealed
+ * drafting    so, but it confirms and we are stale  idle, and the draft is withdrawn
+ * any other   shown a later page or claim of ours   recovering
+ * </pre>
+ */
+public final class Author {
+  /** The part of the allowance that clients may use. The rest is for notices and heartbeats. */
+  private static final double CLIENTS_SHARE = 0.9;
+
+  private final Self self;
+  private final Vault vault;
+  private final Fetcher fetcher;
+  private final Telling telling;
+  private final BooleanSupplier isFresh;
+  private final Holders holders;
+  private final Acknowledgements acknowledgements;
+  private final SpotChecks spotChecks;
+  private final Outbox outbox = new Outbox();
+
+  private @Nullable Recovery recovery;
+  private @Nullable Drafting drafting;
+  private RequestKeys keys;
+  private Header last;
+  private long incarnation;
+  private int attempt;
+  private long draftedAtMillis = Long.MIN_VALUE / 2;
+
+  private record Drafting(Draft draft, Round round, List<Post> posts) {}
+
+  public Author(Self self, Vault vault, Fetcher fetcher, Telling telling, BooleanSupplier isFresh) {
+    this.self = self;
+    this.vault = vault;
+    this.fetcher = fetcher;
+    this.telling = telling;
+    this.isFresh = isFresh;
+    this.holders = new Holders(self);
+    this.acknowledgements = new Acknowledgements(self, holders);
+    this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
+    this.recovery = new Recovery(self, 0);
+    this.last = Header.origin(self.number());
+    this.keys = new RequestKeys(self, vault, fetcher, last);
+  }
+
+  public boolean isWritable() {
+    return recovery == null && self.disk().failure() == null;
+  }
+
+  /** Returns false if the entries were turned away as too many, and so count for nothing. */
+  public boolean post(List<Entry> entries, @Nullable String key, Consumer<Outcome> done) {
+    var post = new Post(entries, key, self.uptimeMillis(), done);
+    String failure = self.disk().failure();
+    Allowance allowance = allowance();
+    int over =
+        outbox.entries()
+            + entries.size()
+            - (int) (CLIENTS_SHARE * allowance.room(paidUntilMillis(), self.nowMillis()));
+    if (post.confirms() && !isFresh.getAsBoolean()) {
+      post.answer(new Outcome.NotFresh());
+    } else if (failure != null) {
+      post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
+    } else if (!answerAsRetry(post)) {
+      if (over > 0) {
+        post.answer(
+            new Outcome.OverAllowance(
+                (long) Math.ceil(over * allowance.itemMillis() / CLIENTS_SHARE)));
+        return false;
+      }
+      outbox.add(post);
+    }
+    return true;
+  }
+
+  /** Drafts a page if one is due, and returns the uptime at which the next may be. */
+  public long poll() {
+    if (drafting != null || !isWritable()) {
+      return Long.MAX_VALUE;
+    }
+    boolean hasWork = outbox.entries() > 0 || telling.hasNews();
+    // A guest's silence tells nobody anything, so it has no heartbeat.
+    if (!hasWork && self.reporter().isGuest()) {
+      return Long.MAX_VALUE;
+    }
+    long gap =
+        Math.max(
+            hasWork ? telling.gapMillis() : telling.heartbeatMillis(),
+            (long) (2 * allowance().pageMillis()));
+    if (self.uptimeMillis() >= draftedAtMillis + gap) {
+      draftNext();
+    }
+    return draftedAtMillis + gap;
+  }
+
+  public void tick() {
+    long now = self.uptimeMillis();
+    String reason =
+        recovery != null
+            ? "too few nodes have answered for this node to find the end of its log"
+            : "too few nodes are within reach to store a page";
+    outbox.removeIf(post -> post.expire(now, reason));
+    acknowledgements.tick();
+    if (recovery != null) {
+      if (recovery.advance() && self.knowsTheTime()) {
+        settle(recovery);
+      }
+      return;
+    }
+    keys.readBack();
+    spotChecks.tick(last);
+    if (drafting != null) {
+      drafting.posts().forEach(post -> post.expire(now, reason));
+      if (drafting.round().isOverdue()) {
+        drafting.round().judge();
+        drafting.round().send();
+      }
+    }
+  }
+
+  public void linkUp(int peer) {
+    if (recovery != null) {
+      recovery.linkUp(peer);
+    }
+  }
+
+  public void tail(int peer, Tail tail) {
+    if (recovery == null && showsALaterLife(peer, tail)) {
+      self.count("recoveries_repeated");
+      abandonDraft("this node is checking the end of its log again");
+      recovery = new Recovery(self, incarnation);
+    }
+    if (recovery != null) {
+      recovery.tell(peer, tail);
+    }
+  }
+
+  public void held(int peer, Held held) {
+    Drafting current = drafting;
+    if (current == null
+        || !held.equals(new Held(current.draft().header().number(), incarnation, attempt))) {
+      return;
+    }
+    current.round().receipt(peer);
+    if (!current.round().hasMajority()) {
+      return;
+    }
+    if (current.posts().stream().anyMatch(Post::confirms) && !isFresh.getAsBoolean()) {
+      abandonDraft("this node lost touch with the mesh");
+    } else {
+      seal(current);
+    }
+  }
+
+  public void kept(int peer, long number) {
+    acknowledgements.kept(peer, number);
+  }
+
+  public void lack(int peer, long number) {
+    Page page =
+        number <= last.number() && self.mayServe(peer) ? vault.get(self.number(), number) : null;
+    if (page != null) {
+      self.rations().charge(peer, page.weight());
+      self.send(peer, new Keep(page));
+      if (drafting != null && number == last.number()) {
+        drafting.round().sendTo(peer);
+      }
+    } else if (number == last.number() && number > 0 && !vault.has(self.number(), number)) {
+      keys.fetchUpTo(number);
+    }
+  }
+
+  private void settle(Recovery found) {
+    recovery = null;
+    incarnation = found.incarnation();
+    // What this life has sealed is certain, whatever the answers left out.
+    boolean foundAll = found.last().number() >= last.number();
+    last = foundAll ? found.last() : last;
+    keys = new RequestKeys(self, vault, fetcher, last);
+    Page whole = found.lastFromDraft();
+    if (whole != null) {
+      acknowledgements.await(whole, List.of());
+    }
+    Page unsettled = found.unsettled();
+    if (unsettled != null && foundAll) {
+      self.count("drafts_recovered");
+      propose(unsettled, List.of());
+    }
+  }
+
+  private void draftNext() {
+    draftedAtMillis = self.uptimeMillis();
+    long stamp = Math.max(self.nowMillis(), last.stampMillis());
+    Allowance allowance = allowance();
+    int room = allowance.room(last.paidUntilMillis(), stamp);
+    if (room < 0) {
+      return;
+    }
+    var batch = new Batch(last.nextSeq(), room);
+    outbox.removeIf(post -> takeInto(batch, post));
+    Body body = batch.body();
+    News news = telling.tell(body.entries(), Math.min(room, News.MAX_ITEMS));
+    byte[] bodyBytes = ByteWriter.encode(body::write);
+    byte[] newsBytes = ByteWriter.encode(news::write);
+    var header =
+        new Header(
+            self.number(),
+            last.number() + 1,
+            last.stampMillis(),
+            stamp,
+            allowance.paidUntil(
+                last.paidUntilMillis(), stamp, Math.max(body.entries().size(), news.size())),
+            last.nextSeq(),
+            body.entries().size(),
+            last.number() == 0 ? Hash.NONE : last.hash(),
+            Hash.of(bodyBytes),
+            Hash.of(newsBytes));
+    propose(new Page(header, newsBytes, bodyBytes, new byte[0]), batch.posts());
+  }
+
+  private boolean takeInto(Batch batch, Post post) {
+    if (post.confirms() && !isFresh.getAsBoolean()) {
+      post.answer(new Outcome.NotFresh());
+      return true;
+    }
+    return answerAsRetry(post) || ((post.key() == null || keys.isComplete()) && batch.add(post));
+  }
+
+  /** Deals with a request whose key is in the log already, and says whether it was one. */
+  private boolean answerAsRetry(Post post) {
+    Hash key = post.key();
+    long number = key == null ? 0 : keys.pageOf(key);
+    if (number == 0) {
+      return false;
+    }
+    Page page = vault.get(self.number(), number);
+    if (page == null) {
+      keys.fetchUpTo(number);
+      post.answer(new Outcome.NotDurable("this node is fetching the page that holds the request"));
+      return true;
+    }
+    Body body = page.openBody();
+    Body.Request request =
+        body.requests().stream().filter(r -> r.key().equals(key)).findFirst().orElse(null);
+    if (request == null) {
+      return false;
+    }
+    if (body.entries()
+        .subList(request.offset(), request.offset() + request.count())
+        .equals(post.entries())) {
+      post.placeAt(page.header().firstSeq() + request.offset());
+      acknowledgements.await(page, List.of(post));
+    } else {
+      post.answer(new Outcome.KeyReused());
+    }
+    return true;
+  }
+
+  private void propose(Page page, List<Post> posts) {
+    var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
+    drafting = new Drafting(draft, new Round(self, holders, new Hold(draft)), posts);
+    self.send(self.number(), new Hold(draft));
+  }
+
+  private void seal(Drafting held) {
+    drafting = null;
+    last = held.draft().header();
+    Page page =
+        held.draft()
+            .page()
+            .withSignature(SealedHeader.sign(last, self.roster().meshId(), self.signer()).seal());
+    vault.put(page);
+    keys.sealed(page);
+    acknowledgements.await(page, held.posts());
+    self.count("pages_sealed");
+    self.count("entries_sealed", last.entryCount());
+  }
+
+  private void abandonDraft(String reason) {
+    if (drafting != null) {
+      drafting.posts().forEach(post -> post.answer(new Outcome.NotDurable(reason)));
+      drafting = null;
+    }
+  }
+
+  private boolean showsALaterLife(int peer, Tail tail) {
+    SealedHeader sealed = tail.sealed();
+    Claim claim = tail.claim();
+    self.rations().charge(peer, Rations.SIGNATURE_BYTES);
+    return (sealed != null
+            && sealed.header().reporter() == self.number()
+            && sealed.header().number() > last.number()
+            && self.isGenuine(sealed, peer))
+        || (claim != null
+            && claim.incarnation() > incarnation
+            && claim.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier()));
+  }
+
+  private long paidUntilMillis() {
+    return (drafting == null ? last : drafting.draft().header()).paidUntilMillis();
+  }
+
+  private Allowance allowance() {
+    return Allowance.toWrite(self.roster(), self.number());
+  }
+}

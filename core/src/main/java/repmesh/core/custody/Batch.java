@@ -1,0 +1,51 @@
+package repmesh.core.custody;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Body;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+
+/** The requests that go into one page. */
+final class Batch {
+  private final List<Post> posts = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Hash, Body.Request> requests = new LinkedHashMap<>();
+  private final long firstSeq;
+  private int room;
+
+  Batch(long firstSeq, int room) {
+    this.firstSeq = firstSeq;
+    this.room = Math.min(room, Header.MAX_ENTRIES);
+  }
+
+  /** Takes the whole request, or leaves it for a later page. */
+  boolean add(Post post) {
+    Hash key = post.key();
+    int count = post.entries().size();
+    if (entries.size() + count > room) {
+      // Nor may smaller ones pass it, or a large request could wait for ever.
+      room = 0;
+      return false;
+    }
+    if (key != null
+        && requests.putIfAbsent(key, new Body.Request(key, entries.size(), count)) != null) {
+      return false;
+    }
+    post.placeAt(firstSeq + entries.size());
+    posts.add(post);
+    entries.addAll(post.entries());
+    return true;
+  }
+
+  List<Post> posts() {
+    return posts;
+  }
+
+  Body body() {
+    return new Body(entries, List.copyOf(requests.values()));
+  }
+}

@@ -1,0 +1,117 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.List;
+import java.util.function.Consumer;
+import repmesh.core.host.Rations;
+import repmesh.core.host.Self;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Fetch;
+import repmesh.core.wire.Message.Fetched;
+
+/** Gets whole pages from other nodes, checks their seals, and answers others who ask the same. */
+public final class Fetcher {
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  private final Self self;
+  private final Vault vault;
+  private final Long2ObjectMap<Asked> asked = new Long2ObjectLinkedOpenHashMap<>();
+
+  private record Asked(int peer, Fetch fetch, long deadlineMillis, Consumer<List<Page>> done) {}
+
+  public Fetcher(Self self, Vault vault) {
+    this.self = self;
+    this.vault = vault;
+  }
+
+  public void serve(int peer, Fetch fetch) {
+    if (!self.mayServe(peer)) {
+      return;
+    }
+    List<Page> pages =
+        fetch.bySeq()
+            ? vault.pagesWithEntries(fetch.reporter(), fetch.from(), fetch.limit())
+            : vault.pagesFrom(fetch.reporter(), fetch.from(), fetch.limit());
+    self.rations()
+        .charge(
+            peer, pages.stream().mapToLong(page -> page.weight() + Rations.SIGNATURE_BYTES).sum());
+    self.send(peer, new Fetched(fetch.request(), pages));
+  }
+
+  public void fetched(int peer, Fetched answer) {
+    Asked ask = asked.get(answer.request());
+    if (ask != null && ask.peer() == peer) {
+      asked.remove(answer.request());
+      ask.done()
+          .accept(
+              answer.pages().stream()
+                  .limit(Vault.MAX_RUN_PAGES)
+                  .takeWhile(page ->
+                      answers(ask.fetch(), page.header()) && self.isGenuine(page.sealed(), peer))
+                  .toList());
+    }
+  }
+
+  public void tick() {
+    for (long request : asked.keySet().toLongArray()) {
+      Asked ask = asked.get(request);
+      if (ask.peer() != self.number() && self.uptimeMillis() >= ask.deadlineMillis()) {
+        asked.remove(request);
+        ask.done().accept(List.of());
+      }
+    }
+  }
+
+  /** Asks for pages by number. {@code done} gets the genuine ones, or none after a timeout. */
+  void pages(int peer, int reporter, long from, int limit, Consumer<List<Page>> done) {
+    ask(peer, new Fetch(self.random().nextLong(), reporter, false, from, limit), done);
+  }
+
+  /** The same, for the pages that hold these entries. */
+  void entries(int peer, int reporter, long fromSeq, int limit, Consumer<List<Page>> done) {
+    ask(peer, new Fetch(self.random().nextLong(), reporter, true, fromSeq, limit), done);
+  }
+
+  /** Whom to ask for a log: its author, its witnesses from the nearest on, then every seat. */
+  int source(int reporter, int attempt) {
+    Cells cells = self.directory().cells();
+    int turn = attempt % allSources();
+    if (turn == 0) {
+      return reporter;
+    }
+    return turn < likelySources()
+        ? cells.witness((self.cell() + turn - 1) % cells.count(), reporter)
+        : self.roster().seats().get(turn - likelySources()).number();
+  }
+
+  int likelySources() {
+    return 1 + self.directory().cells().count();
+  }
+
+  int allSources() {
+    int seats = self.roster().seatCount();
+    return likelySources() + (seats > self.directory().cells().count() ? seats : 0);
+  }
+
+  private void ask(int peer, Fetch fetch, Consumer<List<Page>> done) {
+    Reporter source = self.directory().get(peer);
+    boolean reachable = source.isSeated() || self.isLinked(peer);
+    asked.put(
+        fetch.request(),
+        new Asked(peer, fetch, self.uptimeMillis() + (reachable ? TIMEOUT_MILLIS : 0), done));
+    if (reachable) {
+      self.send(peer, fetch);
+    }
+  }
+
+  private static boolean answers(Fetch fetch, Header header) {
+    return header.reporter() == fetch.reporter()
+        && (fetch.bySeq()
+            || (header.number() >= fetch.from() && header.number() < fetch.from() + fetch.limit()));
+  }
+}

@@ -1,0 +1,34 @@
+package repmesh.core.custody;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The requests that wait for a page. One that times out here is never logged. */
+final class Outbox {
+  private final List<Post> posts = new ArrayList<>();
+  private int entries;
+
+  void add(Post post) {
+    posts.add(post);
+    entries += post.entries().size();
+  }
+
+  int entries() {
+    return entries;
+  }
+
+  /** Removes the requests for which {@code taken} says so, asking in order of arrival. */
+  void removeIf(Predicate<Post> taken) {
+    var left = new ArrayList<Post>();
+    for (Post post : posts) {
+      if (taken.test(post)) {
+        entries -= post.entries().size();
+      } else {
+        left.add(post);
+      }
+    }
+    posts.clear();
+    posts.addAll(left);
+  }
+}

@@ -1,0 +1,19 @@
+package repmesh.core.custody;
+
+/** How a request to log entries ended. */
+public sealed interface Outcome {
+  /** The entries are sealed, and on disk at enough nodes. */
+  record Acknowledged(long firstSeq, long lastSeq) implements Outcome {}
+
+  /** Over the allowance. Nothing was logged. */
+  record OverAllowance(long retryAfterMillis) implements Outcome {}
+
+  /** Confirmations at a node that is not fresh. Nothing was logged. */
+  record NotFresh() implements Outcome {}
+
+  /** The idempotency key was used before, for other entries. Nothing was logged. */
+  record KeyReused() implements Outcome {}
+
+  /** Not durable in time. The entries may appear later, whole and once. */
+  record NotDurable(String reason) implements Outcome {}
+}

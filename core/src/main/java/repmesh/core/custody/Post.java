@@ -1,0 +1,63 @@
+package repmesh.core.custody;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Entry;
+
+/** A client's request to log entries, until it has its one answer. */
+final class Post {
+  /** Under the five seconds that the API promises, by more than a tick. */
+  private static final long TIMEOUT_MILLIS = 4_500;
+
+  private final List<Entry> entries;
+  private final @Nullable Hash key;
+  private final long deadlineMillis;
+  private @Nullable Consumer<Outcome> done;
+  private long firstSeq;
+
+  Post(List<Entry> entries, @Nullable String key, long uptimeMillis, Consumer<Outcome> done) {
+    this.entries = entries;
+    this.key = key == null ? null : Hash.of(key.getBytes(StandardCharsets.UTF_8));
+    this.deadlineMillis = uptimeMillis + TIMEOUT_MILLIS;
+    this.done = done;
+  }
+
+  List<Entry> entries() {
+    return entries;
+  }
+
+  @Nullable Hash key() {
+    return key;
+  }
+
+  boolean confirms() {
+    return entries.stream().anyMatch(entry -> !entry.kind().isVerdict());
+  }
+
+  void placeAt(long seq) {
+    firstSeq = seq;
+  }
+
+  void acknowledge() {
+    answer(new Outcome.Acknowledged(firstSeq, firstSeq + entries.size() - 1));
+  }
+
+  /** Gives up if it is time to, and says whether the client has its answer. */
+  boolean expire(long uptimeMillis, String reason) {
+    if (uptimeMillis >= deadlineMillis) {
+      answer(new Outcome.NotDurable(reason));
+    }
+    return done == null;
+  }
+
+  void answer(Outcome outcome) {
+    Consumer<Outcome> client = done;
+    done = null;
+    if (client != null) {
+      client.accept(outcome);
+    }
+  }
+}

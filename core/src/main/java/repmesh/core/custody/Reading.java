@@ -1,0 +1,13 @@
+package repmesh.core.custody;
+
+import java.util.List;
+import repmesh.core.log.Entry;
+
+/** The answer to a request to read a log. */
+public sealed interface Reading {
+  /** Entries with no gap, numbered from {@code firstSeq}. */
+  record Entries(long firstSeq, List<Entry> entries) implements Reading {}
+
+  /** The entries exist, but nobody within reach has them. */
+  record Unavailable(String reason) implements Reading {}
+}

@@ -1,0 +1,164 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Self;
+import repmesh.core.log.Claim;
+import repmesh.core.log.Draft;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.wire.Message.AskTail;
+import repmesh.core.wire.Message.Tail;
+
+/**
+ * Finds the end of this node's own log. A node cannot tell a restart from a rollback, so it asks
+ * the mesh after every start, and its own disk is one answer among the others.
+ *
+ * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
+ */
+final class Recovery {
+  private static final long ASK_AGAIN_MILLIS = 1_000;
+
+  /** Slack beyond the answers that are needed: how long to wait for everyone else. */
+  private static final long GRACE_MILLIS = 500;
+
+  private final Self self;
+  private final IntSet answered = new IntOpenHashSet();
+  private final Map<Hash, Draft> drafts = new LinkedHashMap<>();
+  private Claim claim;
+  private @Nullable SealedHeader sealed;
+  private long askAtMillis;
+  private long enoughAtMillis = Long.MAX_VALUE;
+
+  /** Claims an incarnation above {@code known}. */
+  Recovery(Self self, long known) {
+    this.self = self;
+    this.claim = claimAbove(known);
+  }
+
+  /**
+   * A sealed page was held by more than half the seats. So many of the others must answer that they
+   * include more of those holders than there can be liars.
+   */
+  static int answersNeeded(Roster roster) {
+    int seats = roster.seatCount();
+    return seats - (seats / 2 + 1) + roster.liarsAtMost() + 1;
+  }
+
+  void tell(int peer, Tail tail) {
+    takeSealed(peer, tail.sealed());
+    takeDraft(tail.draft());
+    Claim theirs = tail.claim();
+    if (theirs != null && theirs.incarnation() > claim.incarnation()) {
+      if (theirs.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier())) {
+        claim = claimAbove(theirs.incarnation());
+        answered.clear();
+        askAtMillis = 0;
+        enoughAtMillis = Long.MAX_VALUE;
+      }
+    } else if (tail.asked() == claim.incarnation()) {
+      answered.add(peer);
+    }
+  }
+
+  void linkUp(int peer) {
+    ask(peer);
+  }
+
+  /** Asks whoever has not answered, and says whether the end of the log is now known. */
+  boolean advance() {
+    long now = self.uptimeMillis();
+    List<Reporter> seats = self.roster().seats();
+    if (now >= askAtMillis) {
+      // A large mesh takes long to dial.
+      askAtMillis = now + ASK_AGAIN_MILLIS + seats.size();
+      ask(self.number());
+      int first = self.random().nextInt(seats.size());
+      for (int i = 0; i < seats.size(); i++) {
+        int peer = seats.get((first + i) % seats.size()).number();
+        if (peer != self.number()) {
+          ask(peer);
+        }
+      }
+    }
+    long others =
+        seats.stream()
+            .filter(seat -> seat.number() != self.number() && answered.contains(seat.number()))
+            .count();
+    if (others < answersNeeded(self.roster()) || !answered.contains(self.number())) {
+      return false;
+    }
+    enoughAtMillis = Math.min(enoughAtMillis, now);
+    return others == seats.size() - (self.reporter().isGuest() ? 0 : 1)
+        || now - enoughAtMillis >= GRACE_MILLIS;
+  }
+
+  long incarnation() {
+    return claim.incarnation();
+  }
+
+  /** The highest page that is known to be sealed. */
+  Header last() {
+    return sealed == null ? Header.origin(self.number()) : sealed.header();
+  }
+
+  /** The last page, whole, if someone holds its draft but never got the seal. */
+  @Nullable Page lastFromDraft() {
+    Draft draft = drafts.get(last().hash());
+    return draft == null || sealed == null ? null : draft.page().withSignature(sealed.seal());
+  }
+
+  /** The page that an earlier life may have sealed next, and that must therefore come next. */
+  @Nullable Page unsettled() {
+    Header last = last();
+    Hash lastHash = sealed == null ? Hash.NONE : last.hash();
+    return drafts.values().stream()
+        .filter(draft -> draft.header().follows(last, lastHash))
+        .max(Draft.PRECEDENCE)
+        .map(Draft::page)
+        .orElse(null);
+  }
+
+  private void ask(int peer) {
+    if (!answered.contains(peer) && (peer == self.number() || !Reporter.isGuest(peer))) {
+      self.send(peer, new AskTail(claim));
+    }
+  }
+
+  private void takeSealed(int peer, @Nullable SealedHeader shown) {
+    if (shown != null
+        && shown.header().reporter() == self.number()
+        && shown.header().number() > last().number()
+        && self.isGenuine(shown, peer)) {
+      sealed = shown;
+      drafts.values().removeIf(draft -> draft.header().number() < shown.header().number());
+    }
+  }
+
+  private void takeDraft(@Nullable Draft shown) {
+    if (shown == null || shown.header().number() < last().number()) {
+      return;
+    }
+    Hash hash = shown.header().hash();
+    Draft known = drafts.get(hash);
+    if ((known == null || Draft.PRECEDENCE.compare(shown, known) > 0)
+        && shown.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier())) {
+      drafts.put(hash, shown);
+    }
+  }
+
+  /** The clock makes the first guess a good one; chance keeps two lives from making the same. */
+  private Claim claimAbove(long known) {
+    long byClock = Math.clamp(self.nowMillis(), 0, 1L << 42) << 12;
+    long incarnation = Math.max(known, byClock) + 1 + self.random().nextInt(1 << 28);
+    return Claim.sign(incarnation, self.roster().meshId(), self.signer());
+  }
+}

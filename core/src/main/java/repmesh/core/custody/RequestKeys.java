@@ -1,0 +1,101 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Self;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.core.shelf.Vault;
+
+/**
+ * Which page holds the request with an idempotency key. The keys are in the log itself, so after a
+ * start they are read back from its end, from other nodes if this disk has lost it.
+ */
+final class RequestKeys {
+  private static final int MAX_KEYS = 250_000;
+  private static final long READ_BACK_MILLIS = 3_600_000;
+  private static final int PAGES_PER_STEP = 256;
+
+  private final Self self;
+  private final Vault vault;
+  private final Fetcher fetcher;
+  private final Long2LongLinkedOpenHashMap pageByKey = new Long2LongLinkedOpenHashMap();
+
+  /** The newest page not yet read back, or 0 when all that matter are. */
+  private long unread;
+
+  private long unreadStampMillis;
+  private int attempt;
+  private boolean fetching;
+
+  /** {@code last} is the end of the log. */
+  RequestKeys(Self self, Vault vault, Fetcher fetcher, Header last) {
+    this.self = self;
+    this.vault = vault;
+    this.fetcher = fetcher;
+    this.unread = last.number();
+    this.unreadStampMillis = last.stampMillis();
+  }
+
+  boolean isComplete() {
+    return unread == 0;
+  }
+
+  /** The number of the page that probably holds the key, or 0 if none does. */
+  long pageOf(Hash key) {
+    return pageByKey.get(key.a());
+  }
+
+  void sealed(Page page) {
+    page.openBody()
+        .requests()
+        .forEach(request -> pageByKey.putAndMoveToLast(request.key().a(), page.header().number()));
+    while (pageByKey.size() > MAX_KEYS) {
+      pageByKey.removeFirstLong();
+    }
+  }
+
+  void readBack() {
+    for (int step = 0; step < PAGES_PER_STEP && unread > 0; step++) {
+      Page page = vault.get(self.number(), unread);
+      if (unreadStampMillis < self.nowMillis() - READ_BACK_MILLIS || pageByKey.size() >= MAX_KEYS) {
+        unread = 0;
+      } else if (page == null) {
+        fetchUpTo(unread);
+        return;
+      } else {
+        page.openBody()
+            .requests()
+            .forEach(request -> pageByKey.putAndMoveToFirst(request.key().a(), unread));
+        unread = page.header().firstSeq() == 1 ? 0 : unread - 1;
+        unreadStampMillis = page.header().previousStampMillis();
+      }
+    }
+  }
+
+  /** Gets this node's own pages back, from the last gap before {@code number} up to it. */
+  void fetchUpTo(long number) {
+    if (fetching) {
+      return;
+    }
+    fetching = true;
+    long from =
+        Math.min(
+            number, vault.firstMissing(self.number(), Math.max(1, number - PAGES_PER_STEP + 1)));
+    fetcher.pages(
+        fetcher.source(self.number(), attempt),
+        self.number(),
+        from,
+        (int) (number - from + 1),
+        pages -> {
+          fetching = false;
+          pages.forEach(vault::put);
+          if (pages.isEmpty() || !vault.has(self.number(), number)) {
+            attempt++;
+          }
+          if (!pages.isEmpty()) {
+            readBack();
+          }
+        });
+  }
+}

@@ -1,0 +1,93 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import repmesh.core.host.Self;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message;
+
+/** One message to the holders of this node's pages, repeated until enough have given a receipt. */
+final class Round {
+  /** The fewest nodes that hold a page by the time it is acknowledged. */
+  private static final int COPIES = 3;
+
+  private static final long PATIENCE_MILLIS = 400;
+
+  private final Self self;
+  private final Holders holders;
+  private final Message message;
+  private final IntSet receipts = new IntOpenHashSet();
+  private final List<Ask> asks = new ArrayList<>();
+  private long judgeAtMillis;
+
+  private record Ask(Holders.Line line, int standIn) {}
+
+  Round(Self self, Holders holders, Message message) {
+    this.self = self;
+    this.holders = holders;
+    this.message = message;
+    send();
+  }
+
+  void receipt(int peer) {
+    receipts.add(peer);
+  }
+
+  /** Whether the cells that have a holder have more than half the seats. */
+  boolean hasMajority() {
+    Cells cells = self.directory().cells();
+    int seats =
+        seatedHolders()
+            .map(cells::cellOf)
+            .distinct()
+            .mapToInt(cell -> cells.members(cell).size())
+            .sum();
+    return seats * 2 > self.roster().seatCount();
+  }
+
+  boolean isDurable() {
+    return seatedHolders().count() >= COPIES && hasMajority();
+  }
+
+  boolean isOverdue() {
+    return self.uptimeMillis() >= judgeAtMillis;
+  }
+
+  /** Passes over those who have not answered. That a majority did is no reason to keep them. */
+  void judge() {
+    for (Ask ask : asks) {
+      if (!receipts.contains(ask.line().witness())) {
+        ask.line().witnessFailed();
+      }
+      if (!receipts.contains(ask.standIn())) {
+        ask.line().standInFailed(ask.standIn());
+      }
+    }
+  }
+
+  void send() {
+    judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS;
+    asks.clear();
+    for (Holders.Line line : holders.lines()) {
+      var ask = new Ask(line, line.standIn());
+      asks.add(ask);
+      sendTo(line.witness());
+      sendTo(ask.standIn());
+    }
+  }
+
+  /** Sends again to one who was not ready for it. */
+  void sendTo(int peer) {
+    if (peer >= 0 && peer != self.number() && !receipts.contains(peer)) {
+      self.send(peer, message);
+    }
+  }
+
+  private Stream<Reporter> seatedHolders() {
+    return receipts.intStream().mapToObj(self.directory()::get).filter(Reporter::isSeated);
+  }
+}

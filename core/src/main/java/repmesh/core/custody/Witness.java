@@ -1,0 +1,189 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Rations;
+import repmesh.core.host.Self;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Claim;
+import repmesh.core.log.Draft;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.shelf.RecentNews;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Held;
+import repmesh.core.wire.Message.Kept;
+import repmesh.core.wire.Message.Lack;
+import repmesh.core.wire.Message.Tail;
+
+/**
+ * Holds drafts and pages for any author that asks, in every state of this node. Each answer waits
+ * until what it vouches for is on the disk.
+ *
+ * <p>A draft is held only on top of the sealed page before it, so whoever shows a draft can also
+ * show that page.
+ */
+public final class Witness {
+  /** What making this node sync its disk is worth, against a peer's ration. */
+  private static final int SYNC_BYTES = 8_000;
+
+  /** An author that has sent nothing for this long has gone back to its own witness. */
+  private static final long PAUSE_MILLIS = 10_000;
+
+  private final Self self;
+  private final Vault vault;
+  private final RecentNews recent;
+  private final Consumer<Page> onSealed;
+  private final Intake intake;
+  private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
+
+  /** What is on the disk for one author, and since when it has been sending drafts. */
+  private static final class Service {
+    @Nullable Claim claim;
+    @Nullable Draft draft;
+    long sinceMillis;
+    long untilMillis;
+  }
+
+  /** {@code onSealed} gets each page, with its seal checked, as soon as it comes. */
+  public Witness(Self self, Vault vault, RecentNews recent, Consumer<Page> onSealed) {
+    this.self = self;
+    this.vault = vault;
+    this.recent = recent;
+    this.onSealed = onSealed;
+    this.intake = new Intake(self);
+  }
+
+  public void askTail(int author, Claim claim) {
+    Service service = service(author);
+    if (service.claim == null || claim.incarnation() > service.claim.incarnation()) {
+      service.claim = claim;
+      self.disk().save(claimName(author), ByteWriter.encode(claim::write));
+    }
+    self.rations().charge(author, SYNC_BYTES);
+    self.disk().sync(() -> tellTail(author, claim.incarnation()));
+  }
+
+  public void hold(int author, Draft draft) {
+    long number = draft.header().number();
+    Service service = service(author);
+    self.rations().charge(author, SYNC_BYTES + draft.page().weight());
+    if (draft.header().reporter() != author || isOlder(draft, service.draft)) {
+      return;
+    }
+    boolean fenced = service.claim != null && service.claim.incarnation() > draft.incarnation();
+    if (fenced || vault.highest(author) >= number) {
+      tellTail(author, draft.incarnation());
+    } else if (number > 1 && !vault.has(author, number - 1)) {
+      self.send(author, new Lack(number - 1));
+    } else {
+      noteService(service);
+      service.draft = draft;
+      self.disk().save(draftName(author), ByteWriter.encode(draft::write));
+      self.disk()
+          .sync(() -> self.send(author, new Held(number, draft.incarnation(), draft.attempt())));
+    }
+  }
+
+  public void seal(int author, long number, byte[] seal) {
+    Draft draft = service(author).draft;
+    self.rations().charge(author, Rations.SIGNATURE_BYTES);
+    Page page =
+        draft != null && draft.header().number() == number
+            ? draft.page()
+            : vault.get(author, number);
+    // A seal that does not fit is no forgery: this node may hold a draft that was withdrawn.
+    if (page != null
+        && author != self.number()
+        && new SealedHeader(page.header(), seal).isGenuine(self.directory(), self.verifier())) {
+      store(page.withSignature(seal));
+    } else {
+      self.send(author, new Lack(number));
+    }
+  }
+
+  public void keep(int author, Page page) {
+    self.rations().charge(author, Rations.SIGNATURE_BYTES + page.weight());
+    if (page.header().reporter() == author && self.isGenuine(page.sealed(), author)) {
+      store(page);
+    }
+  }
+
+  /** For how long the author has been leaving its drafts here without a pause. */
+  long servedMillis(int author) {
+    Service service = services.get(author);
+    long now = self.uptimeMillis();
+    return service == null || now > service.untilMillis ? 0 : now - service.sinceMillis;
+  }
+
+  private void store(Page page) {
+    Header header = page.header();
+    Page held = vault.get(header.reporter(), header.number());
+    if (held == null && !intake.admits(header)) {
+      return;
+    }
+    if (held == null) {
+      vault.put(page);
+      self.count("pages_witnessed");
+    }
+    onSealed.accept(page);
+    if (held == null || held.header().equals(header)) {
+      self.disk().syncSoon(() -> self.send(header.reporter(), new Kept(header.number())));
+    }
+  }
+
+  private void tellTail(int author, long asked) {
+    Service service = service(author);
+    Bulletin last = recent.last(author);
+    Draft draft = service.draft;
+    boolean unsealed = draft != null && !vault.has(author, draft.header().number());
+    self.rations().charge(author, unsealed && draft != null ? draft.page().weight() : 0);
+    self.send(
+        author,
+        new Tail(
+            asked, service.claim, last == null ? null : last.sealed(), unsealed ? draft : null));
+  }
+
+  private void noteService(Service service) {
+    long now = self.uptimeMillis();
+    if (now > service.untilMillis) {
+      service.sinceMillis = now;
+    }
+    service.untilMillis = now + PAUSE_MILLIS;
+  }
+
+  private static boolean isOlder(Draft draft, @Nullable Draft held) {
+    if (held == null) {
+      return false;
+    }
+    return draft.incarnation() == held.incarnation()
+        ? Draft.PRECEDENCE.compare(draft, held) < 0
+        : draft.incarnation() < held.incarnation();
+  }
+
+  private Service service(int author) {
+    return services.computeIfAbsent(
+        author,
+        _ -> {
+          var service = new Service();
+          byte[] claim = self.disk().load(claimName(author));
+          byte[] draft = self.disk().load(draftName(author));
+          service.claim = claim == null ? null : ByteReader.decode(claim, Claim::read);
+          service.draft = draft == null ? null : ByteReader.decode(draft, Draft::read);
+          return service;
+        });
+  }
+
+  private static String claimName(int author) {
+    return "claim-" + author;
+  }
+
+  private static String draftName(int author) {
+    return "draft-" + author;
+  }
+}

@@ -1,0 +1,98 @@
+package repmesh.core.gossip;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.host.Self;
+import repmesh.core.log.Bulletin;
+import repmesh.core.wire.Message.Follow;
+import repmesh.core.wire.Message.Relay;
+
+/** Who follows which log through this node, and the pages that are about to be sent to them. */
+final class Followers {
+  private static final int MAX_BUNDLE_BYTES = 256 << 10;
+
+  /** Nodes of other cells may together take this many times the whole stream. */
+  private static final int STREAMS_FOR_STRANGERS = 4;
+
+  private final Self self;
+  private final Int2ObjectMap<IntSet> byLog = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<IntSet> ofStrangers = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Bundle> bundles = new Int2ObjectLinkedOpenHashMap<>();
+
+  private static final class Bundle {
+    final List<Bulletin> bulletins = new ArrayList<>();
+    int bytes;
+  }
+
+  Followers(Self self) {
+    this.self = self;
+  }
+
+  void follow(int peer, Follow follow) {
+    self.rations().charge(peer, 50L * follow.reporters().size());
+    boolean stranger = self.directory().cells().cellOf(self.directory().get(peer)) != self.cell();
+    IntSet counted =
+        stranger
+            ? ofStrangers.computeIfAbsent(peer, _ -> new IntOpenHashSet())
+            : new IntOpenHashSet();
+    int room =
+        stranger
+            ? STREAMS_FOR_STRANGERS * self.directory().reporters().size()
+                - ofStrangers.values().stream().mapToInt(IntSet::size).sum()
+            : Integer.MAX_VALUE;
+    for (int log : follow.reporters()) {
+      if (self.directory().find(log) == null) {
+        continue;
+      }
+      IntSet followers = byLog.computeIfAbsent(log, _ -> new IntLinkedOpenHashSet());
+      if (!follow.on()) {
+        followers.remove(peer);
+        counted.remove(log);
+      } else if (room-- > 0) {
+        followers.add(peer);
+        counted.add(log);
+      }
+    }
+  }
+
+  void linkDown(int peer) {
+    byLog.values().forEach(followers -> followers.remove(peer));
+    ofStrangers.remove(peer);
+    bundles.remove(peer);
+  }
+
+  void relay(Bulletin bulletin, int from) {
+    int log = bulletin.header().reporter();
+    for (int peer : byLog.getOrDefault(log, IntSet.of())) {
+      if (peer != from && peer != log) {
+        Bundle bundle = bundles.computeIfAbsent(peer, _ -> new Bundle());
+        bundle.bulletins.add(bulletin);
+        bundle.bytes += bulletin.weight();
+        if (bundle.bytes >= MAX_BUNDLE_BYTES) {
+          send(peer, bundles.remove(peer));
+        }
+      }
+    }
+  }
+
+  void flush() {
+    if (!bundles.isEmpty()) {
+      bundles.forEach(this::send);
+      bundles.clear();
+    }
+  }
+
+  /** A follower that cannot keep up misses pages, sees the gap, and pulls at its own pace. */
+  private void send(int peer, Bundle bundle) {
+    if (self.mayServe(peer)) {
+      self.rations().charge(peer, bundle.bytes);
+      self.send(peer, new Relay(bundle.bulletins));
+    }
+  }
+}

@@ -1,0 +1,205 @@
+package repmesh.core.gossip;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Host;
+import repmesh.core.host.Self;
+import repmesh.core.log.ForkProof;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Wire;
+
+/**
+ * The papers that prove themselves and that every node must hold: the roster, the invitations of
+ * guests, and proofs of forks.
+ */
+public final class Registry {
+  private static final String NAME = "papers";
+
+  /** Hears what is new. */
+  public interface Listener {
+    void directoryChanged();
+
+    void forked(Reporter reporter);
+
+    /** These papers were new here, so they may be new to others. */
+    void spread(Papers papers);
+  }
+
+  private final Self self;
+  private final Listener listener;
+  private final Map<Integer, ForkProof> forks = new TreeMap<>();
+  private SignedRoster roster;
+  private long digest;
+  private boolean unsaved = true;
+
+  /** {@code papers} are from {@link #atStart}. */
+  public Registry(Self self, Papers papers, Listener listener) {
+    this.self = self;
+    this.listener = listener;
+    this.roster = Objects.requireNonNull(papers.roster());
+    papers.forks().forEach(proof -> forks.put(proof.reporter(), proof));
+    this.digest = workOutDigest();
+  }
+
+  /** The papers on the disk, brought up to date with those that the operator gave. */
+  public static Papers atStart(Host host, SignedRoster given, @Nullable Invitation invitation) {
+    given.check(host.verifier());
+    byte[] bytes = host.disk().load(NAME);
+    Papers saved =
+        bytes == null ? new Papers(given, List.of(), List.of()) : (Papers) Wire.decode(bytes);
+    SignedRoster roster = Objects.requireNonNull(saved.roster());
+    if (!roster.roster().charter().equals(given.roster().charter())) {
+      throw new RefusedException(
+          "the data folder belongs to another mesh than the roster file does");
+    }
+    if (given.roster().version() > roster.roster().version()) {
+      given.roster().checkSucceeds(roster.roster());
+      roster = given;
+    }
+    var invitations = new ArrayList<>(saved.invitations());
+    if (invitation != null) {
+      invitation.check(roster.roster(), host.verifier());
+      invitations.addFirst(invitation);
+    }
+    return new Papers(roster, invitations, saved.forks());
+  }
+
+  public SignedRoster roster() {
+    return roster;
+  }
+
+  public List<Integer> forked() {
+    return List.copyOf(forks.keySet());
+  }
+
+  /** The same at two nodes when neither has anything to learn from the other. */
+  public long digest() {
+    return digest;
+  }
+
+  /** Throws {@link RefusedException} unless the roster may replace the one in force. */
+  public void enrol(SignedRoster next) {
+    next.roster().checkSucceeds(roster.roster());
+    next.check(self.verifier());
+    roster = next;
+    self.know(self.directory().with(next.roster()));
+    listener.directoryChanged();
+    changed(new Papers(next, List.of(), List.of()));
+  }
+
+  /** Throws {@link RefusedException} if this node may not sponsor the guest. */
+  public Invitation invite(Key guest, String name) {
+    Invitation invitation = self.directory().invite(self.signer(), guest, name);
+    admit(List.of(invitation));
+    return invitation;
+  }
+
+  public void take(int peer, Papers papers) {
+    try {
+      SignedRoster offered = papers.roster();
+      self.rations()
+          .charge(
+              peer,
+              100L
+                  * ((offered == null ? 0 : offered.roster().rows().size())
+                      + papers.invitations().size()
+                      + papers.forks().size()));
+      if (offered != null && offered.roster().version() > roster.roster().version()) {
+        enrol(offered);
+      }
+      admit(unknownAmong(papers.invitations()));
+    } catch (RefusedException _) {
+      self.caughtForging(peer);
+    }
+    papers.forks().forEach(proof -> accuse(proof, peer));
+  }
+
+  public void sendAll(int peer) {
+    if (self.mayServe(peer)) {
+      Papers all = all();
+      self.rations().charge(peer, 200L * (self.directory().reporters().size() + forks.size()));
+      self.send(peer, all);
+    }
+  }
+
+  public void save() {
+    if (unsaved) {
+      unsaved = false;
+      self.disk().save(NAME, Wire.encode(all()));
+      self.disk().syncSoon(() -> {});
+    }
+  }
+
+  boolean hasForked(int reporter) {
+    return !forks.isEmpty() && forks.containsKey(reporter);
+  }
+
+  void accuse(ForkProof proof, int from) {
+    Reporter reporter = self.directory().find(proof.reporter());
+    if (reporter == null || hasForked(reporter.number()) || !self.rations().hasAny(from)) {
+      return;
+    }
+    if (proof.holds(self.directory(), self.verifier())) {
+      forks.put(reporter.number(), proof);
+      listener.forked(reporter);
+      changed(new Papers(null, List.of(), List.of(proof)));
+    } else if (from != self.number()) {
+      self.caughtForging(from);
+    }
+  }
+
+  /** One whose sponsor is not in this roster yet is left for later. */
+  private List<Invitation> unknownAmong(List<Invitation> invitations) {
+    var unknown = new TreeMap<Integer, Invitation>();
+    for (Invitation invitation : invitations) {
+      if (self.directory().find(invitation.number()) == null
+          && invitation.sponsor() < self.roster().rows().size()
+          && unknown.putIfAbsent(invitation.number(), invitation) == null) {
+        invitation.check(self.roster(), self.verifier());
+      }
+    }
+    return List.copyOf(unknown.values());
+  }
+
+  private void admit(List<Invitation> invitations) {
+    if (!invitations.isEmpty()) {
+      self.know(self.directory().with(invitations));
+      listener.directoryChanged();
+      changed(new Papers(null, invitations, List.of()));
+    }
+  }
+
+  private void changed(Papers news) {
+    digest = workOutDigest();
+    unsaved = true;
+    listener.spread(news);
+  }
+
+  private Papers all() {
+    return new Papers(
+        roster, List.copyOf(self.directory().invitations()), List.copyOf(forks.values()));
+  }
+
+  /** Of numbers only: a liar can sign two invitations for one place, or fork in many ways. */
+  private long workOutDigest() {
+    return Hash.of(
+            ByteWriter.encode(out -> {
+              out.number(roster.roster().version());
+              out.list(
+                  self.directory().invitations(), (invitation, w) -> w.number(invitation.number()));
+              out.list(forks.keySet(), (reporter, w) -> w.number(reporter));
+            }))
+        .a();
+  }
+}

@@ -1,0 +1,164 @@
+package repmesh.core.gossip;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.log.Header;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.Head;
+import repmesh.core.wire.Message.Heads;
+
+/**
+ * Compares log heads with a few partners in other cells, chosen in private. A withheld page looks
+ * like silence and a fork looks like a log, until someone else shows what they have.
+ */
+final class Swaps {
+  private static final int PARTNERS = 3;
+
+  /** A page that a partner has is most often on its way here too. */
+  private static final long GRACE_MILLIS = 100;
+
+  /** Papers that differ for this long are not merely on their way. */
+  private static final long PAPERS_GRACE_MILLIS = 1_000;
+
+  private static final long FORGET_MILLIS = 2_000;
+
+  private final Self self;
+  private final Logs logs;
+  private final Pulls pulls;
+  private final Registry registry;
+  private final Every swap = new Every(200);
+  private final Every rotate = new Every(2_000);
+  private final IntList chosen = new IntArrayList();
+
+  /** Those chosen, and those who chose this node. */
+  private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
+
+  private final ArrayDeque<Shown> shown = new ArrayDeque<>();
+
+  private static final class Partner {
+    long sentSerial;
+    long heardAtMillis;
+    long papersAgreedAtMillis;
+  }
+
+  private record Shown(int peer, Heads heads, long dueMillis) {}
+
+  Swaps(Self self, Logs logs, Pulls pulls, Registry registry) {
+    this.self = self;
+    this.logs = logs;
+    this.pulls = pulls;
+    this.registry = registry;
+  }
+
+  void heads(int peer, Heads heads) {
+    long now = self.uptimeMillis();
+    Partner partner = partner(peer);
+    partner.heardAtMillis = now;
+    self.rations().charge(peer, 20L * (heads.heads().size() + self.directory().reporters().size()));
+    shown.add(new Shown(peer, heads, now + GRACE_MILLIS));
+    if (heads.papersDigest() == registry.digest()) {
+      partner.papersAgreedAtMillis = now;
+    } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
+      partner.papersAgreedAtMillis = now;
+      registry.sendAll(peer);
+    }
+    if (heads.wantsReply()) {
+      send(peer, false);
+    }
+  }
+
+  void linkDown(int peer) {
+    partners.remove(peer);
+  }
+
+  void tellPartners(Message message) {
+    partners.keySet().forEach((int peer) -> self.send(peer, message));
+  }
+
+  void tick() {
+    long now = self.uptimeMillis();
+    while (!shown.isEmpty() && shown.getFirst().dueMillis() <= now) {
+      compare(shown.removeFirst());
+    }
+    if (swap.isDue(now)) {
+      choose(now);
+      chosen.forEach((int peer) -> send(peer, true));
+    }
+  }
+
+  private void choose(long now) {
+    partners.values().removeIf(partner -> now - partner.heardAtMillis > FORGET_MILLIS);
+    chosen.removeIf((int peer) -> !partners.containsKey(peer));
+    if (rotate.isDue(now) && chosen.size() == PARTNERS) {
+      chosen.removeInt(0);
+    }
+    List<Reporter> seats = self.roster().seats();
+    for (int tries = 0; tries < 4 * PARTNERS && chosen.size() < PARTNERS; tries++) {
+      Reporter seat = seats.get(self.random().nextInt(seats.size()));
+      if (self.directory().cells().cellOf(seat) != self.cell() && !chosen.contains(seat.number())) {
+        chosen.add(seat.number());
+      }
+    }
+  }
+
+  private void send(int peer, boolean wantsReply) {
+    Partner partner = partner(peer);
+    long salt = self.random().nextLong();
+    var heads = new ArrayList<Head>();
+    // Until there is a link, what is sent may be dropped, and serves only to dial.
+    if (self.isLinked(peer)) {
+      for (Header head : logs.headsChangedAfter(partner.sentSerial)) {
+        heads.add(
+            new Head(
+                head.reporter(),
+                head.number(),
+                fingerprint(
+                    salt, Objects.requireNonNull(logs.hash(head.reporter(), head.number())))));
+      }
+      partner.sentSerial = logs.serial();
+    }
+    self.send(peer, new Heads(salt, heads, registry.digest(), wantsReply));
+  }
+
+  private void compare(Shown theirs) {
+    for (Head head : theirs.heads().heads()) {
+      if (!logs.isFollowed(head.reporter())) {
+        continue;
+      }
+      Hash ours = logs.hash(head.reporter(), head.number());
+      if (head.number() > logs.head(head.reporter()).number()) {
+        pulls.want(theirs.peer(), head.reporter(), head.number());
+      } else if (ours != null && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
+        pulls.suspect(theirs.peer(), head.reporter(), head.number());
+      }
+    }
+  }
+
+  private Partner partner(int peer) {
+    return partners.computeIfAbsent(
+        peer,
+        _ -> {
+          var partner = new Partner();
+          partner.heardAtMillis = self.uptimeMillis();
+          partner.papersAgreedAtMillis = partner.heardAtMillis;
+          return partner;
+        });
+  }
+
+  /** Salted, so that a forker cannot search for two pages that look the same. */
+  private static int fingerprint(long salt, Hash hash) {
+    return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(salt ^ hash.a()) ^ hash.b())
+        & 0xffff;
+  }
+}

@@ -1,0 +1,10 @@
+package repmesh.core.host;
+
+/** The machine's two clocks. */
+public interface Clock {
+  /** Never goes back, and runs on while the process is paused. It starts at 0 or more. */
+  long uptimeMillis();
+
+  /** Since 1970. May be wrong, and may jump. */
+  long wallMillis();
+}

@@ -1,0 +1,174 @@
+package repmesh.core.host;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Signer;
+import repmesh.core.roster.Verifier;
+import repmesh.core.wire.Message;
+
+/** What every part of one node shares: its machine, who it is, whom it knows, and the time. */
+public final class Self {
+  private final Host host;
+  private final int number;
+  private final Consumer<String> warnings;
+  private final Rations rations;
+  private final Map<String, long[]> counts = new HashMap<>();
+  private List<Message> toItself = new ArrayList<>();
+  private Directory directory;
+  private long meshTimeAtStart;
+  private boolean knowsTheTime;
+
+  public Self(Host host, int number, Directory directory, Consumer<String> warnings) {
+    this.host = host;
+    this.number = number;
+    this.directory = directory;
+    this.warnings = warnings;
+    this.rations = new Rations(host.clock());
+    this.meshTimeAtStart = wallTimeAtStart();
+  }
+
+  public int number() {
+    return number;
+  }
+
+  public Reporter reporter() {
+    return directory.get(number);
+  }
+
+  public Directory directory() {
+    return directory;
+  }
+
+  public Roster roster() {
+    return directory.roster();
+  }
+
+  public int cell() {
+    return directory.cells().cellOf(reporter());
+  }
+
+  public void know(Directory next) {
+    directory = next;
+    host.links().admit(next);
+  }
+
+  public Disk disk() {
+    return host.disk();
+  }
+
+  public Signer signer() {
+    return host.signer();
+  }
+
+  public Verifier verifier() {
+    return host.verifier();
+  }
+
+  public RandomGenerator random() {
+    return host.random();
+  }
+
+  public Rations rations() {
+    return rations;
+  }
+
+  /** For timeouts. */
+  public long uptimeMillis() {
+    return host.clock().uptimeMillis();
+  }
+
+  /** Mesh time, for stamps. It is only the machine's guess until {@link #knowsTheTime}. */
+  public long nowMillis() {
+    return meshTimeAtStart + uptimeMillis();
+  }
+
+  /** What the machine's own clock, as it is set now, makes of uptime 0. */
+  public long wallTimeAtStart() {
+    return host.clock().wallMillis() - uptimeMillis();
+  }
+
+  public long clockErrorMillis() {
+    return wallTimeAtStart() - meshTimeAtStart;
+  }
+
+  public boolean knowsTheTime() {
+    return knowsTheTime;
+  }
+
+  public void setTimeAtStart(long meshMillis) {
+    // Two clocks read one after the other differ by rounding, which must not shake the time.
+    if (Math.abs(meshMillis - meshTimeAtStart) > 2) {
+      meshTimeAtStart = meshMillis;
+    }
+    knowsTheTime = true;
+  }
+
+  /** A node is a peer to itself too, so that no rule needs a second, local form. */
+  public void send(int peer, Message message) {
+    if (peer == number) {
+      toItself.add(message);
+    } else {
+      host.links().send(peer, message);
+    }
+  }
+
+  public boolean hasMailForItself() {
+    return !toItself.isEmpty();
+  }
+
+  public List<Message> takeMailForItself() {
+    List<Message> mail = toItself;
+    toItself = new ArrayList<>();
+    return mail;
+  }
+
+  public boolean isLinked(int peer) {
+    return peer == number || host.links().isUp(peer);
+  }
+
+  /** Whether the peer may be sent a large answer now. */
+  public boolean mayServe(int peer) {
+    return peer == number || (!host.links().isCongested(peer) && rations.hasPlenty(peer));
+  }
+
+  /** Checks a seal that came from {@code peer}. No honest node passes on a forgery. */
+  public boolean isGenuine(SealedHeader sealed, int peer) {
+    if (peer == number || sealed.isGenuine(directory, host.verifier())) {
+      return true;
+    }
+    caughtForging(peer);
+    return false;
+  }
+
+  public void caughtForging(int peer) {
+    count("forgeries");
+    rations.forfeit(peer);
+  }
+
+  public void warn(String message) {
+    warnings.accept(message);
+  }
+
+  public void count(String name) {
+    count(name, 1);
+  }
+
+  public void count(String name, long more) {
+    counts.computeIfAbsent(name, _ -> new long[1])[0] += more;
+  }
+
+  public Map<String, Long> counts() {
+    var totals = new TreeMap<String, Long>();
+    counts.forEach((name, total) -> totals.put(name, total[0]));
+    return totals;
+  }
+}

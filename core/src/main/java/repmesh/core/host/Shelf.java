@@ -1,0 +1,25 @@
+package repmesh.core.host;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pages by reporter and page number, with gaps allowed. What is put can be read at once. A damaged
+ * page is never returned: it reads as missing, and from then on is missing for every method.
+ *
+ * <p>Numbers are from 1 and below 2^48. A liar chooses its own, so a jump must cost no space.
+ */
+public interface Shelf {
+  /** Stores a page, in place of any with that number. */
+  void put(int reporter, long number, byte[] page);
+
+  byte @Nullable [] get(int reporter, long number);
+
+  /** The highest number held, or 0. */
+  long highest(int reporter);
+
+  /** The lowest number held that is at least {@code from}, or 0. */
+  long ceiling(int reporter, long from);
+
+  /** The lowest number, at least {@code from}, that is neither held nor archived. */
+  long firstMissing(int reporter, long from);
+}

@@ -1,0 +1,5 @@
+/**
+ * All that the core asks of the machine under it: clocks, links and a disk. A real node and the
+ * simulator each provide these. Every call, in either direction, is on the core's one thread.
+ */
+package repmesh.core.host;

@@ -1,0 +1,62 @@
+package repmesh.core.log;
+
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/**
+ * How much one reporter may write: its share of a mesh-wide budget. Each page costs time, and its
+ * header says until when the reporter has paid, so every reader comes to the same result.
+ */
+public record Allowance(double pageMillis, double itemMillis, long burstMillis) {
+  private static final double MESH_PAGES_PER_MILLI = 30;
+  private static final double MESH_ITEMS_PER_MILLI = 4_200;
+  private static final double LEAST_PAGE_MILLIS = 5;
+  private static final double LEAST_ITEM_MILLIS = 0.1;
+  private static final long BURST_MILLIS = 15_000;
+
+  /** All the guests of a seat together get half as much as the seat. */
+  private static final int GUEST_DIVISOR = 2 * Reporter.GUESTS_PER_SEAT;
+
+  /** Time for a new roster to reach every author, before readers hold them to its smaller share. */
+  private static final long ROSTER_GRACE_MILLIS = 3_600_000;
+
+  /** What an author keeps to. It is never more than any reader admits. */
+  public static Allowance toWrite(Roster roster, int reporter) {
+    return shareOf(roster.seatsMadeBy(Long.MAX_VALUE), reporter);
+  }
+
+  /** What a reader admits of a page. */
+  public static Allowance toRead(Roster roster, Header header) {
+    return shareOf(
+        roster.seatsMadeBy(Math.max(0, header.stampMillis() - ROSTER_GRACE_MILLIS)),
+        header.reporter());
+  }
+
+  /** {@code items} is the page's entries or its news, whichever are more. */
+  public long paidUntil(long paidBeforeMillis, long stampMillis, int items) {
+    return Math.max(paidBeforeMillis, stampMillis)
+        + (long) Math.ceil(pageMillis + items * itemMillis);
+  }
+
+  public boolean admits(Header before, Header page, int newsSize) {
+    long due =
+        paidUntil(
+            before.paidUntilMillis(), page.stampMillis(), Math.max(page.entryCount(), newsSize));
+    return page.paidUntilMillis() >= due
+        && page.paidUntilMillis() - page.stampMillis() <= burstMillis;
+  }
+
+  /** The most items that a page stamped now may hold. Negative if no page is due at all. */
+  public int room(long paidBeforeMillis, long nowMillis) {
+    long unspent = burstMillis - Math.max(0, paidBeforeMillis - nowMillis);
+    return (int) Math.floor((unspent - pageMillis - 1) / itemMillis);
+  }
+
+  private static Allowance shareOf(int seats, int reporter) {
+    int divisor = Reporter.isGuest(reporter) ? GUEST_DIVISOR : 1;
+    return new Allowance(
+        divisor * Math.max(LEAST_PAGE_MILLIS, seats / MESH_PAGES_PER_MILLI),
+        divisor * Math.max(LEAST_ITEM_MILLIS, seats / MESH_ITEMS_PER_MILLI),
+        divisor * BURST_MILLIS);
+  }
+}

@@ -1,0 +1,32 @@
+package repmesh.core.log;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+
+/** The entries of a page, and which of them came in requests that may be retried. */
+public record Body(List<Entry> entries, List<Request> requests) {
+  /** A request with an idempotency key: the key's hash, and where its entries are in the page. */
+  public record Request(Hash key, int offset, int count) {
+    static Request read(ByteReader in) {
+      return new Request(Hash.read(in), in.upTo(Header.MAX_ENTRIES), in.upTo(Header.MAX_ENTRIES));
+    }
+
+    void write(ByteWriter out) {
+      key.write(out);
+      out.number(offset);
+      out.number(count);
+    }
+  }
+
+  public static Body read(ByteReader in) {
+    return new Body(
+        in.list(Header.MAX_ENTRIES, Entry::read), in.list(Header.MAX_ENTRIES, Request::read));
+  }
+
+  public void write(ByteWriter out) {
+    out.list(entries, Entry::write);
+    out.list(requests, Request::write);
+  }
+}

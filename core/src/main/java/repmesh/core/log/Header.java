@@ -1,0 +1,95 @@
+package repmesh.core.log;
+
+import java.util.function.Function;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Reporter;
+
+/**
+ * What a page's signature covers. It commits to the entries and the news apart, so that a node can
+ * follow a log without the entries.
+ *
+ * @param number the page's position in the log, from 1
+ * @param previousStampMillis lets a reader start here and know that it skipped nothing newer
+ * @param paidUntilMillis the state of the reporter's {@link Allowance} after this page
+ * @param firstSeq the number of the page's first entry, or of the next one if it has none
+ */
+public record Header(
+    int reporter,
+    long number,
+    long previousStampMillis,
+    long stampMillis,
+    long paidUntilMillis,
+    long firstSeq,
+    int entryCount,
+    Hash previous,
+    Hash entriesHash,
+    Hash newsHash) {
+  public static final int MAX_ENTRIES = 10_000;
+
+  /** What comes before page 1. */
+  public static Header origin(int reporter) {
+    return new Header(reporter, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+  }
+
+  public Hash hash() {
+    return Hash.of(ByteWriter.encode(this::write));
+  }
+
+  public long nextSeq() {
+    return firstSeq + entryCount;
+  }
+
+  /** Whether this is the page right after {@code before}, whose hash is given. */
+  public boolean follows(Header before, Hash beforeHash) {
+    return number == before.number + 1
+        && previous.equals(beforeHash)
+        && previousStampMillis == before.stampMillis
+        && firstSeq == before.nextSeq();
+  }
+
+  public static Header read(ByteReader in) {
+    return readWith(in, Hash::read);
+  }
+
+  public void write(ByteWriter out) {
+    writeAllButNewsHash(out);
+    newsHash.write(out);
+  }
+
+  static Header readWith(ByteReader in, Function<ByteReader, Hash> newsHash) {
+    int reporter = Reporter.readNumber(in);
+    long number = in.number();
+    long previousStamp = in.number();
+    long stamp = previousStamp + in.number();
+    long paidUntil = stamp + in.number();
+    long firstSeq = in.number();
+    ByteReader.require(number >= 1 && firstSeq >= 1, "pages and entries are numbered from 1");
+    ByteReader.require(
+        (number | paidUntil | firstSeq) < 1L << 48, "a page's numbers are below 2^48");
+    return new Header(
+        reporter,
+        number,
+        previousStamp,
+        stamp,
+        paidUntil,
+        firstSeq,
+        in.upTo(MAX_ENTRIES),
+        Hash.read(in),
+        Hash.read(in),
+        newsHash.apply(in));
+  }
+
+  void writeAllButNewsHash(ByteWriter out) {
+    out.number(reporter);
+    out.number(number);
+    out.number(previousStampMillis);
+    out.number(stampMillis - previousStampMillis);
+    out.number(paidUntilMillis - stampMillis);
+    out.number(firstSeq);
+    out.number(entryCount);
+    previous.write(out);
+    entriesHash.write(out);
+  }
+}

@@ -1,0 +1,160 @@
+package repmesh.core.log;
+
+import java.net.Inet6Address;
+import java.util.ArrayList;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+
+/**
+ * An IPv4 or IPv6 network with no host bits set. The address is left-aligned, so an IPv4 one is the
+ * top half of {@code high}.
+ */
+public record Prefix(boolean v6, long high, long low, int length) implements Comparable<Prefix> {
+  private static final String OCTET = "(0|[1-9][0-9]{0,2})";
+  private static final Pattern V4 = Pattern.compile(String.join("\\.", OCTET, OCTET, OCTET, OCTET));
+  private static final Pattern V6 = Pattern.compile("[0-9a-fA-F:]{2,39}");
+  private static final Pattern LENGTH = Pattern.compile(OCTET);
+
+  public Prefix {
+    ByteReader.require(length >= 0 && length <= (v6 ? 128 : 32), "the length is out of range");
+    ByteReader.require(
+        (high & ~mask(length)) == 0 && (low & ~mask(length - 64)) == 0, "host bits are set");
+  }
+
+  public static Prefix v4(int address, int length) {
+    return new Prefix(false, (long) address << 32, 0, length);
+  }
+
+  /** Parses a prefix that a verdict may name, or throws {@link MalformedException}. */
+  public static Prefix parse(String text) {
+    Prefix prefix = parseAnyLength(text);
+    ByteReader.require(
+        prefix.isReportable(),
+        prefix.v6 ? "an IPv6 prefix is /32 to /128" : "an IPv4 prefix is /16 to /32");
+    return prefix;
+  }
+
+  /** Parses a network of any width, as in an allowlist. */
+  public static Prefix parseAnyLength(String text) {
+    int slash = text.indexOf('/');
+    ByteReader.require(
+        slash > 0 && LENGTH.matcher(text.substring(slash + 1)).matches(),
+        "a prefix is written address/length, such as 198.51.100.0/24");
+    String address = text.substring(0, slash);
+    int length = Integer.parseInt(text.substring(slash + 1));
+    return address.contains(":") ? parseV6(address, length) : parseV4(address, length);
+  }
+
+  public boolean isReportable() {
+    return length >= (v6 ? 32 : 16);
+  }
+
+  /** Whether all of {@code other} lies within this. */
+  public boolean contains(Prefix other) {
+    return v6 == other.v6
+        && length <= other.length
+        && (other.high & mask(length)) == high
+        && (other.low & mask(length - 64)) == low;
+  }
+
+  /** Reads a prefix that a verdict may name. */
+  public static Prefix read(ByteReader in) {
+    int shape = in.u8();
+    boolean v6 = shape > 32;
+    int length = v6 ? shape - 33 : shape;
+    long high = 0;
+    long low = 0;
+    for (int bit = 0; bit < length; bit += 8) {
+      long next = (long) in.u8() << (56 - bit % 64);
+      high |= bit < 64 ? next : 0;
+      low |= bit < 64 ? 0 : next;
+    }
+    var prefix = new Prefix(v6, high, low, length);
+    ByteReader.require(prefix.isReportable(), "the prefix is too wide");
+    return prefix;
+  }
+
+  public void write(ByteWriter out) {
+    out.u8(v6 ? length + 33 : length);
+    for (int bit = 0; bit < length; bit += 8) {
+      out.u8((int) ((bit < 64 ? high : low) >>> (56 - bit % 64)));
+    }
+  }
+
+  @Override
+  public int compareTo(Prefix other) {
+    int order = Boolean.compare(v6, other.v6);
+    order = order != 0 ? order : Long.compareUnsigned(high, other.high);
+    order = order != 0 ? order : Long.compareUnsigned(low, other.low);
+    return order != 0 ? order : Integer.compare(length, other.length);
+  }
+
+  /** The usual form; for IPv6, that of RFC 5952. */
+  @Override
+  public String toString() {
+    if (v6) {
+      return v6Address() + "/" + length;
+    }
+    return (high >>> 56)
+        + "."
+        + (high >>> 48 & 0xff)
+        + "."
+        + (high >>> 40 & 0xff)
+        + "."
+        + (high >>> 32 & 0xff)
+        + "/"
+        + length;
+  }
+
+  private String v6Address() {
+    var groups = new ArrayList<String>();
+    int zerosEnd = 0;
+    int zeros = 0;
+    for (int i = 0, run = 0; i < 8; i++) {
+      long group = (i < 4 ? high : low) >>> (48 - i % 4 * 16) & 0xffff;
+      groups.add(Long.toHexString(group));
+      run = group == 0 ? run + 1 : 0;
+      if (run > zeros) {
+        zeros = run;
+        zerosEnd = i + 1;
+      }
+    }
+    return zeros < 2
+        ? String.join(":", groups)
+        : String.join(":", groups.subList(0, zerosEnd - zeros))
+            + "::"
+            + String.join(":", groups.subList(zerosEnd, 8));
+  }
+
+  private static Prefix parseV4(String text, int length) {
+    Matcher octets = V4.matcher(text);
+    ByteReader.require(octets.matches(), "not an IP address");
+    int address = 0;
+    for (int i = 1; i <= 4; i++) {
+      int octet = Integer.parseInt(octets.group(i));
+      ByteReader.require(octet <= 255, "not an IP address");
+      address = address << 8 | octet;
+    }
+    return v4(address, length);
+  }
+
+  private static Prefix parseV6(String text, int length) {
+    ByteReader.require(V6.matcher(text).matches(), "not an IP address");
+    byte[] address;
+    try {
+      address = Inet6Address.ofLiteral(text).getAddress();
+    } catch (IllegalArgumentException _) {
+      throw new MalformedException("not an IP address");
+    }
+    ByteReader.require(address.length == 16, "write an IPv4-mapped address as IPv4");
+    var in = new ByteReader(address);
+    return new Prefix(true, in.fixed64(), in.fixed64(), length);
+  }
+
+  private static long mask(int bits) {
+    return bits <= 0 ? 0 : -1L << (64 - Math.min(bits, 64));
+  }
+}

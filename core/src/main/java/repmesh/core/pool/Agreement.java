@@ -1,0 +1,164 @@
+package repmesh.core.pool;
+
+import static repmesh.core.pool.Case.NOT_DUE;
+import static repmesh.core.pool.Stance.ATTACK;
+import static repmesh.core.pool.Stance.CLEAR;
+import static repmesh.core.pool.Stance.NEVER;
+
+import java.util.random.RandomGenerator;
+import repmesh.core.pool.Outbox.Topic;
+
+/**
+ * Keeps nodes together at the edge of the threshold, where their weights differ by up to a point.
+ * It is Bracha's reliable broadcast of a quorum's time, and starts only if someone is left behind.
+ *
+ * <pre>
+ * a node that                                         does this
+ * holds a quorum that nobody has called               calls it, if it wins a lottery
+ * lacks a called quorum, but sees the floor reached   seconds it, after a moment
+ * hears a second, and sees the floor reached          seconds it, unless it is beyond doubt
+ * hears seconds from more seats than can be liars     seconds it
+ * hears seconds from twice as many, and one more      holds the quorum
+ * </pre>
+ *
+ * <p>The first three apply only to a time that makes a difference: to which quorum wins, or to when
+ * the block ends.
+ */
+final class Agreement {
+  /** How long a lottery may last. */
+  private static final long LOTTERY_MILLIS = 2_500;
+
+  /** Each step of a lottery lets in this many times as many nodes as the one before. */
+  private static final double LOTTERY_GROWTH = 4;
+
+  /** How long a node gives the evidence for a called quorum to take it over the threshold. */
+  private static final long GRACE_MILLIS = 1_000;
+
+  /** Blocks that end this close together end together. */
+  private static final long TOLERANCE_MILLIS = 3_000;
+
+  /** How long after its support a block's end is agreed. The evidence is still held then. */
+  static final long CLOSING_MILLIS = 20_000;
+
+  /** How long an agreement takes at most, and so how far back a fresh quorum's weights are. */
+  static final long ROUND_MILLIS = 10_000;
+
+  private final Rules rules;
+  private final int ownSeat;
+  private final Scales scales;
+  private final Tally tally;
+  private final Outbox outbox;
+  private final RandomGenerator random;
+
+  /** One stance of a case. {@code plausible} is the latest called quorum that reaches the floor. */
+  private record Side(Stance stance, Hearing heard, long held, long plausible) {
+    /** The latest quorum that an honest node may be acting on. */
+    long known() {
+      return Math.max(held, plausible);
+    }
+  }
+
+  Agreement(
+      Rules rules, int ownSeat, Scales scales, Tally tally, Outbox outbox, RandomGenerator random) {
+    this.rules = rules;
+    this.ownSeat = ownSeat;
+    this.scales = scales;
+    this.tally = tally;
+    this.outbox = outbox;
+    this.random = random;
+  }
+
+  /** Takes the quorums that are carried, says what is to be said, and returns when to go on. */
+  long review(Case open, Dossier dossier, long nowMillis) {
+    Side attack = hear(open, dossier, ATTACK, nowMillis);
+    Side clear = hear(open, dossier, CLEAR, nowMillis);
+    return Math.min(
+        Math.min(call(open, attack, clear, nowMillis), call(open, clear, attack, nowMillis)),
+        Math.min(
+            second(open, dossier, attack, clear, nowMillis),
+            second(open, dossier, clear, attack, nowMillis)));
+  }
+
+  /**
+   * The weights to judge others' word by. A first quorum is called at once, but one that follows
+   * another may have been counted long before it came to matter.
+   */
+  Scale scaleFor(Case open, long nowMillis) {
+    long heldMillis = Math.min(open.quorumMillis(ATTACK), open.quorumMillis(CLEAR));
+    return scales.highestSince((open.hasQuorum() ? heldMillis : nowMillis) - ROUND_MILLIS);
+  }
+
+  private Side hear(Case open, Dossier dossier, Stance stance, long nowMillis) {
+    Hearing heard = Hearing.of(dossier, stance, scales, ownSeat, nowMillis);
+    open.raise(stance, heard.carried());
+    long held = open.quorumMillis(stance);
+    long reached = held;
+    if (heard.called() > held) {
+      Scale scale = scaleFor(open, nowMillis);
+      long floor = scales.seats().floor();
+      reached = Math.max(held, tally.quorumMillis(dossier, stance, scale, floor, held, nowMillis));
+    }
+    return new Side(stance, heard, held, Math.min(heard.called(), reached));
+  }
+
+  private long call(Case open, Side side, Side rival, long nowMillis) {
+    var topic = new Topic(open.prefix, side.stance, false);
+    long dueMillis = mattersFrom(side.stance, side.held, side.heard.called(), rival, nowMillis);
+    if (dueMillis > nowMillis) {
+      outbox.withdraw(topic);
+      return dueMillis;
+    }
+    return outbox.want(topic, side.held, drawLotMillis(), nowMillis);
+  }
+
+  private long second(Case open, Dossier dossier, Side side, Side rival, long nowMillis) {
+    var topic = new Topic(open.prefix, side.stance, true);
+    Hearing heard = side.heard;
+    long answer = Math.min(heard.seconded(), side.known());
+    long answerMillis = mattersFrom(side.stance, answer, heard.own(), rival, nowMillis);
+    if (answerMillis <= nowMillis) {
+      long bar = scales.seats().beyondDoubt();
+      long sure =
+          tally.quorumMillis(dossier, side.stance, scales.current(), bar, heard.own(), nowMillis);
+      answerMillis =
+          mattersFrom(side.stance, answer, Math.max(sure, heard.own()), rival, nowMillis);
+    }
+    long backed = Math.max(heard.vouched(), answerMillis <= nowMillis ? answer : NEVER);
+    if (backed > heard.own()) {
+      return outbox.want(topic, backed, 0, nowMillis);
+    }
+    long have = Math.max(side.held, heard.own());
+    long askMillis = mattersFrom(side.stance, side.plausible, have, rival, nowMillis);
+    if (askMillis <= nowMillis) {
+      return outbox.want(topic, side.plausible, GRACE_MILLIS, nowMillis);
+    }
+    outbox.withdraw(topic);
+    return Math.min(answerMillis, askMillis);
+  }
+
+  /** From when a node that holds the later quorum would part from one that holds the earlier. */
+  private long mattersFrom(Stance stance, long later, long earlier, Side rival, long nowMillis) {
+    boolean canBeChecked = later >= nowMillis - rules.memoryMillis();
+    if (later <= earlier || !canBeChecked || !stance.wins(later, rival.held)) {
+      return NOT_DUE;
+    }
+    if (!stance.wins(earlier, rival.known())) {
+      return stance == ATTACK || rival.known() != NEVER ? nowMillis : NOT_DUE;
+    }
+    if (stance == CLEAR || later <= earlier + TOLERANCE_MILLIS) {
+      return NOT_DUE;
+    }
+    return rules.lifeMillis()
+        + Math.min(later + CLOSING_MILLIS, earlier + rules.holdMillis() - ROUND_MILLIS);
+  }
+
+  /**
+   * Few nodes draw an early turn and most a late one, so the first call silences nearly all others,
+   * whether one node holds the quorum or every node does.
+   */
+  private long drawLotMillis() {
+    double odds = LOTTERY_GROWTH * scales.seats().count();
+    double turn = StrictMath.log(1 + random.nextDouble() * (odds - 1)) / StrictMath.log(odds);
+    return 1 + (long) (turn * LOTTERY_MILLIS);
+  }
+}

@@ -1,0 +1,66 @@
+package repmesh.core.pool;
+
+import static repmesh.core.pool.Stance.NEVER;
+
+import repmesh.core.log.Prefix;
+
+/** A prefix that has had a quorum, or may soon. The time of each quorum only ever rises. */
+final class Case {
+  /** The time of something that is not going to happen. */
+  static final long NOT_DUE = Long.MAX_VALUE;
+
+  final Prefix prefix;
+
+  /** When the block began, or {@link Stance#NEVER} while there is none. */
+  long sinceMillis = NEVER;
+
+  /** When the clear quorum will have led for long enough to lift the block. */
+  long liftMillis = NOT_DUE;
+
+  /** Whether an attack quorum has overtaken a clear quorum. */
+  boolean contested;
+
+  /** When it is next reviewed. Only the {@link Docket} sets it. */
+  long dueMillis = NOT_DUE;
+
+  /** The {@link Scales#rise} at which weights alone could change the outcome. */
+  long dueRise;
+
+  private long attackMillis = NEVER;
+  private long clearMillis = NEVER;
+
+  Case(Prefix prefix) {
+    this.prefix = prefix;
+  }
+
+  long quorumMillis(Stance stance) {
+    return stance == Stance.ATTACK ? attackMillis : clearMillis;
+  }
+
+  void raise(Stance stance, long quorumMillis) {
+    if (stance == Stance.ATTACK) {
+      attackMillis = Math.max(attackMillis, quorumMillis);
+    } else {
+      clearMillis = Math.max(clearMillis, quorumMillis);
+    }
+  }
+
+  /** Forgets the quorums from then or before. */
+  void expire(long millis) {
+    attackMillis = attackMillis > millis ? attackMillis : NEVER;
+    clearMillis = clearMillis > millis ? clearMillis : NEVER;
+    contested &= clearMillis != NEVER;
+  }
+
+  boolean leads(Stance stance) {
+    return stance.wins(quorumMillis(stance), quorumMillis(stance.rival()));
+  }
+
+  boolean hasQuorum() {
+    return attackMillis != NEVER || clearMillis != NEVER;
+  }
+
+  boolean isBlocked() {
+    return sinceMillis != NEVER;
+  }
+}

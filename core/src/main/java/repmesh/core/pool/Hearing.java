@@ -1,0 +1,52 @@
+package repmesh.core.pool;
+
+import static repmesh.core.pool.Stance.NEVER;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import repmesh.core.pool.Dossier.Range;
+
+/**
+ * What the notices of one stance on one prefix come to. Each field is the time of a quorum.
+ *
+ * @param called the latest that anyone has told of. A forker may have told this node alone, so its
+ *     word is left out.
+ * @param seconded the latest that anyone has seconded
+ * @param vouched the latest that more seats have seconded than can be liars
+ * @param carried the latest that more honest seats have seconded than there can be liars
+ * @param own the latest that this node has seconded in its log
+ */
+record Hearing(long called, long seconded, long vouched, long carried, long own) {
+  static Hearing of(Dossier dossier, Stance stance, Scales scales, int ownSeat, long nowMillis) {
+    long called = NEVER;
+    long seconded = NEVER;
+    long own = NEVER;
+    var seconds = new LongArrayList();
+    Range range = dossier.notices(stance);
+    for (int i = range.from(); i < range.to(); i++) {
+      int seat = dossier.seat(i);
+      long millis = dossier.millis(i, nowMillis);
+      if (!scales.hasForked(seat)) {
+        called = Math.max(called, millis);
+      }
+      if (dossier.grade(i) == Dossier.SECOND) {
+        seconded = Math.max(seconded, millis);
+        own = seat == ownSeat ? millis : own;
+        if (scales.seats().has(seat)) {
+          seconds.add(millis);
+        }
+      }
+    }
+    int liars = scales.seats().liarsAtMost();
+    return new Hearing(
+        called, seconded, highestBut(liars, seconds), highestBut(2 * liars, seconds), own);
+  }
+
+  /** The highest of the times once {@code skipped} higher ones are set aside. Sorts them. */
+  static long highestBut(int skipped, LongArrayList times) {
+    if (times.size() <= skipped) {
+      return NEVER;
+    }
+    times.unstableSort(null);
+    return times.getLong(times.size() - 1 - skipped);
+  }
+}

@@ -1,0 +1,17 @@
+package repmesh.core.pool;
+
+/**
+ * The settings that must be the same on every node.
+ *
+ * @param threshold the support at which a prefix is always blocked; it never is a point below
+ * @param lifeMillis how long a verdict counts
+ * @param holdMillis how long a block is held after its support was last there
+ */
+public record Rules(double threshold, long lifeMillis, long holdMillis) {
+  public static final Rules DEFAULT = new Rules(0.21, 600_000, 3_600_000);
+
+  /** How far back news matters: the life, and a while longer for judging what came late. */
+  public long memoryMillis() {
+    return lifeMillis + 60_000;
+  }
+}

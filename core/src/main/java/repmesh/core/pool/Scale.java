@@ -1,0 +1,30 @@
+package repmesh.core.pool;
+
+import java.util.BitSet;
+import repmesh.core.log.Entry;
+
+/**
+ * The weights that one tally uses.
+ *
+ * @param bySeat the weights of the seats whose verdicts are looked up
+ * @param granted what every tally starts from, for the seats whose verdicts are assumed
+ */
+record Scale(int[] bySeat, long granted) {
+  /**
+   * Grants each forker a certain verdict. Any node may have counted one from a branch that this
+   * node will never see, and a liar could have given it to everyone anyway.
+   */
+  static Scale granting(int[] weights, BitSet forkers) {
+    int[] bySeat = weights.clone();
+    long granted = 0;
+    for (int seat : forkers.get(0, bySeat.length).stream().toArray()) {
+      granted += (long) bySeat[seat] * Entry.CERTAIN;
+      bySeat[seat] = 0;
+    }
+    return new Scale(bySeat, granted);
+  }
+
+  int of(int seat) {
+    return seat < bySeat.length ? bySeat[seat] : 0;
+  }
+}

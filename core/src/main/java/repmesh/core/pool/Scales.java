@@ -1,0 +1,118 @@
+package repmesh.core.pool;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Roster;
+import repmesh.core.trust.Weights;
+
+/** The seats and their weights: as they are, and the most they have been of late. */
+final class Scales {
+  /** How finely the past is kept. */
+  private static final long PERIOD_MILLIS = 15_000;
+
+  private final Rules rules;
+  private final BitSet forkers = new BitSet();
+  private final ArrayDeque<Period> periods = new ArrayDeque<>();
+  private Seats seats;
+  private Weights weights = new Weights(new int[0]);
+  private Scale current = new Scale(new int[0], 0);
+  private long rise;
+
+  /** The highest weight of each seat from the start of a period until now. */
+  private static final class Period {
+    final long startMillis;
+    int[] highest;
+    @Nullable Scale scale;
+
+    Period(long startMillis, int[] highest) {
+      this.startMillis = startMillis;
+      this.highest = highest;
+    }
+  }
+
+  Scales(Rules rules, Roster roster) {
+    this.rules = rules;
+    this.seats = new Seats(roster, rules);
+  }
+
+  void admit(Roster roster) {
+    Seats next = new Seats(roster, rules);
+    rise += Math.max(0, seats.threshold() - next.threshold());
+    seats = next;
+    update();
+  }
+
+  void reweigh(Weights table) {
+    weights = table;
+    update();
+  }
+
+  void forked(int seat) {
+    forkers.set(seat);
+    rise += (long) Weights.FULL * Entry.CERTAIN;
+    update();
+  }
+
+  void tick(long nowMillis) {
+    if (periods.isEmpty() || Math.abs(nowMillis - periods.getLast().startMillis) >= PERIOD_MILLIS) {
+      periods.addLast(new Period(nowMillis, current.bySeat().clone()));
+    }
+    while (periods.size() > rules.memoryMillis() / PERIOD_MILLIS + 2) {
+      periods.removeFirst();
+    }
+  }
+
+  Seats seats() {
+    return seats;
+  }
+
+  boolean hasForked(int seat) {
+    return forkers.get(seat);
+  }
+
+  Scale current() {
+    return current;
+  }
+
+  /** The most that any node may have counted since then, but for the point by which they differ. */
+  Scale highestSince(long sinceMillis) {
+    Period found = null;
+    for (Period period : periods.reversed()) {
+      found = period;
+      if (period.startMillis <= sinceMillis) {
+        break;
+      }
+    }
+    if (found == null) {
+      return current;
+    }
+    if (found.scale == null) {
+      found.scale = Scale.granting(found.highest, forkers);
+    }
+    return found.scale;
+  }
+
+  /** Only grows. No tally has come nearer to a bar, without news, by more than this has grown. */
+  long rise() {
+    return rise;
+  }
+
+  private void update() {
+    var bySeat = new int[seats.limit()];
+    for (int seat = 0; seat < bySeat.length; seat++) {
+      bySeat[seat] = seats.has(seat) && !hasForked(seat) ? weights.of(seat) : 0;
+      rise += (long) Math.max(0, bySeat[seat] - current.of(seat)) * Entry.CERTAIN;
+    }
+    current = new Scale(bySeat, 0);
+    for (Period period : periods) {
+      period.highest = Arrays.copyOf(period.highest, bySeat.length);
+      for (int seat = 0; seat < bySeat.length; seat++) {
+        period.highest[seat] = seats.has(seat) ? Math.max(period.highest[seat], bySeat[seat]) : 0;
+      }
+      period.scale = null;
+    }
+  }
+}

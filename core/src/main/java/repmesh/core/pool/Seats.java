@@ -1,0 +1,81 @@
+package repmesh.core.pool;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.trust.Weights;
+
+/** What the pool needs of a roster: who has a seat and where, and the bars that tallies meet. */
+final class Seats {
+  private static final int NO_SITE = -1;
+
+  private final int[] siteBySeat;
+  private final int count;
+  private final int liarsAtMost;
+  private final long thresholdBasisPoints;
+
+  Seats(Roster roster, Rules rules) {
+    siteBySeat = new int[roster.rows().size()];
+    Arrays.fill(siteBySeat, NO_SITE);
+    var sites = new HashMap<String, Integer>();
+    for (Reporter seat : roster.seats()) {
+      sites.putIfAbsent(seat.site(), sites.size());
+      siteBySeat[seat.seat()] = sites.getOrDefault(seat.site(), NO_SITE);
+    }
+    count = roster.seatCount();
+    liarsAtMost = roster.liarsAtMost();
+    thresholdBasisPoints = Math.round(rules.threshold() * 10_000);
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** Every seat's number is below this. */
+  int limit() {
+    return siteBySeat.length;
+  }
+
+  int liarsAtMost() {
+    return liarsAtMost;
+  }
+
+  /** False for a guest and for a retired seat. */
+  boolean has(int seat) {
+    return seat < siteBySeat.length && siteBySeat[seat] != NO_SITE;
+  }
+
+  int siteOf(int seat) {
+    return siteBySeat[seat];
+  }
+
+  /** A point of support, and the bar for a watch. Bars are sums of weight times confidence. */
+  long onePoint() {
+    return bar(100);
+  }
+
+  /** Under this there is no quorum, whoever says so. */
+  long floor() {
+    return bar(thresholdBasisPoints - 100);
+  }
+
+  /** At this a node needs nobody's word. */
+  long threshold() {
+    return bar(thresholdBasisPoints);
+  }
+
+  /** At this a node knows that every other reaches the threshold by itself. */
+  long beyondDoubt() {
+    return bar(thresholdBasisPoints + 100);
+  }
+
+  double share(long tally) {
+    return tally / ((double) count * Weights.FULL * Entry.CERTAIN);
+  }
+
+  private long bar(long basisPoints) {
+    return Math.ceilDiv(basisPoints * count * Weights.FULL * Entry.CERTAIN, 10_000);
+  }
+}

@@ -1,0 +1,101 @@
+package repmesh.core.pool;
+
+import static repmesh.core.pool.Stance.NEVER;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+
+/** The quorums that a node holds, as rows in the order of their prefixes. */
+final class Snapshot {
+  private static final int MAX_BYTES = (4 << 20) - 1024;
+
+  /** A time that is missing is {@link Stance#NEVER}. */
+  record Row(Prefix prefix, long attackMillis, long clearMillis, long sinceMillis) {
+    static Row read(ByteReader in) {
+      return new Row(Prefix.read(in), in.number() - 1, in.number() - 1, in.number() - 1);
+    }
+
+    void write(ByteWriter out) {
+      prefix.write(out);
+      out.number(attackMillis + 1);
+      out.number(clearMillis + 1);
+      out.number(sinceMillis + 1);
+    }
+  }
+
+  /** A row, and the rest of the snapshot that it is from. */
+  private record Cursor(Row row, ByteReader rest) {}
+
+  private Snapshot() {}
+
+  /** Rows that do not fit are left out. */
+  static byte[] write(Collection<Case> cases) {
+    var out = new ByteWriter();
+    for (Case next : cases) {
+      if (next.hasQuorum() && out.size() < MAX_BYTES) {
+        long attackMillis = next.quorumMillis(Stance.ATTACK);
+        long clearMillis = next.quorumMillis(Stance.CLEAR);
+        new Row(next.prefix, attackMillis, clearMillis, next.sinceMillis).write(out);
+      }
+    }
+    return out.toBytes();
+  }
+
+  /**
+   * Gives, for each prefix, the latest times that more snapshots reach than can be lies. Sorted
+   * rows let it hold one row of each at a time, and count nobody twice.
+   */
+  static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Row> attested) {
+    var cursors = new PriorityQueue<Cursor>(Comparator.comparing(cursor -> cursor.row.prefix));
+    snapshots.forEach(snapshot -> advance(new ByteReader(snapshot), null, cursors));
+    var rows = new ArrayList<Row>();
+    while (cursors.size() > liarsAtMost) {
+      Prefix prefix = cursors.element().row.prefix;
+      rows.clear();
+      while (!cursors.isEmpty() && cursors.element().row.prefix.equals(prefix)) {
+        Cursor cursor = cursors.remove();
+        rows.add(cursor.row);
+        advance(cursor.rest, prefix, cursors);
+      }
+      long attackMillis = highestBut(liarsAtMost, rows, Row::attackMillis);
+      long clearMillis = highestBut(liarsAtMost, rows, Row::clearMillis);
+      if (attackMillis != NEVER || clearMillis != NEVER) {
+        long sinceMillis = highestBut(liarsAtMost, rows, Row::sinceMillis);
+        attested.accept(new Row(prefix, attackMillis, clearMillis, sinceMillis));
+      }
+    }
+  }
+
+  /** A snapshot ends at its first row that is malformed or out of order. */
+  private static void advance(ByteReader in, @Nullable Prefix last, Collection<Cursor> cursors) {
+    if (in.remaining() == 0) {
+      return;
+    }
+    Row row;
+    try {
+      row = Row.read(in);
+    } catch (MalformedException _) {
+      return;
+    }
+    if (last == null || last.compareTo(row.prefix) < 0) {
+      cursors.add(new Cursor(row, in));
+    }
+  }
+
+  private static long highestBut(int skipped, List<Row> rows, ToLongFunction<Row> time) {
+    var times = new LongArrayList(rows.size());
+    rows.forEach(row -> times.add(time.applyAsLong(row)));
+    return Hearing.highestBut(skipped, times);
+  }
+}

@@ -1,0 +1,137 @@
+package repmesh.core.pool;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import repmesh.core.log.Prefix;
+
+/** Ranks what is known of a prefix into its state, and tells the listener of each change. */
+final class States {
+  private static final int EXPIRIES_PER_TICK = 1_000;
+
+  private final Dossiers dossiers;
+  private final Docket docket;
+  private final Pool.Listener listener;
+  private final Sightings certain = new Sightings(95);
+  private final Sightings likely = new Sightings(80);
+  private Allowlist allowlist = new Allowlist(List.of());
+  private boolean open;
+
+  States(Dossiers dossiers, Docket docket, Pool.Listener listener) {
+    this.dossiers = dossiers;
+    this.docket = docket;
+    this.listener = listener;
+  }
+
+  State of(Prefix prefix) {
+    Case found = docket.find(prefix);
+    return of(prefix, found != null && found.isBlocked());
+  }
+
+  /** Makes a change that concerns one prefix. */
+  void change(Prefix prefix, Runnable change) {
+    State before = of(prefix);
+    change.run();
+    announce(prefix, before, of(prefix));
+  }
+
+  /** A case was just blocked, or just freed. */
+  void flipped(Case ruled) {
+    Prefix prefix = ruled.prefix;
+    announce(prefix, of(prefix, !ruled.isBlocked()), of(prefix, ruled.isBlocked()));
+  }
+
+  void sight(Prefix prefix, int confidence, long diesMillis) {
+    change(
+        prefix,
+        () -> {
+          certain.add(prefix, confidence, diesMillis);
+          likely.add(prefix, confidence, diesMillis);
+        });
+  }
+
+  void expireSighting(Prefix prefix, long nowMillis) {
+    change(
+        prefix,
+        () -> {
+          certain.expire(prefix, nowMillis);
+          likely.expire(prefix, nowMillis);
+        });
+  }
+
+  void tick(long nowMillis) {
+    for (int i = 0; i < EXPIRIES_PER_TICK; i++) {
+      Prefix overdue = certain.overdue(nowMillis);
+      overdue = overdue != null ? overdue : likely.overdue(nowMillis);
+      if (overdue == null) {
+        return;
+      }
+      expireSighting(overdue, nowMillis);
+    }
+  }
+
+  void allow(Allowlist next) {
+    changeAll(() -> allowlist = next);
+  }
+
+  void open() {
+    changeAll(() -> open = true);
+  }
+
+  boolean isOpen() {
+    return open;
+  }
+
+  Allowlist allowlist() {
+    return allowlist;
+  }
+
+  private State of(Prefix prefix, boolean blocked) {
+    if (allowlist.covers(prefix)) {
+      return State.ALLOWED;
+    }
+    if (open && blocked) {
+      return State.BLOCK;
+    }
+    Dossier dossier = dossiers.find(prefix);
+    boolean watched = open && dossier != null && dossier.watched;
+    if (certain.has(prefix) || (watched && likely.has(prefix))) {
+      return State.LOCAL;
+    }
+    return watched ? State.WATCH : State.NONE;
+  }
+
+  /** Every prefix that is blocked, watched or sighted, allowed or not. It takes a while. */
+  Map<Prefix, State> all() {
+    var all = new LinkedHashMap<Prefix, State>();
+    docket
+        .all()
+        .filter(Case::isBlocked)
+        .forEach(next -> all.put(next.prefix, of(next.prefix, true)));
+    Consumer<Prefix> note = prefix -> all.computeIfAbsent(prefix, _ -> of(prefix, false));
+    certain.prefixes().forEach(note);
+    for (int drawer = 0; drawer < Dossiers.DRAWERS; drawer++) {
+      dossiers.sweep(
+          drawer,
+          (prefix, dossier) -> {
+            if (dossier.watched) {
+              note.accept(prefix);
+            }
+          });
+    }
+    return all;
+  }
+
+  private void changeAll(Runnable change) {
+    Map<Prefix, State> before = all();
+    change.run();
+    before.forEach((prefix, state) -> announce(prefix, state, of(prefix)));
+  }
+
+  private void announce(Prefix prefix, State from, State to) {
+    if (from != to) {
+      listener.changed(prefix, from, to);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package repmesh.core.roster;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+
+/**
+ * Splits the seats into cells of like size, and says who witnesses which log in each. Every node
+ * works out the same from the same roster.
+ */
+public final class Cells {
+  /** Up to this many seats, each is a cell, so that everyone witnesses everything. */
+  private static final int FEWEST = 16;
+
+  private static final int MOST = 40;
+
+  private final List<IntList> cells = new ArrayList<>();
+  private final int[] cellOfRow;
+
+  Cells(Roster roster) {
+    int seats = roster.seatCount();
+    int wanted =
+        Math.min(seats, Math.clamp((long) Math.ceil(0.75 * Math.sqrt(seats)), FEWEST, MOST));
+    double size = (double) seats / wanted;
+    var sites = new TreeMap<String, IntList>();
+    roster
+        .seats()
+        .forEach(
+            seat -> sites.computeIfAbsent(seat.site(), _ -> new IntArrayList()).add(seat.number()));
+    var tinySites = new IntArrayList();
+    for (IntList site : sites.values()) {
+      if (site.size() < size / 2) {
+        tinySites.addAll(site);
+      } else {
+        split(site, size);
+      }
+    }
+    split(tinySites, size);
+    cellOfRow = new int[roster.rows().size()];
+    for (int cell = 0; cell < cells.size(); cell++) {
+      for (int row : cells.get(cell)) {
+        cellOfRow[row] = cell;
+      }
+    }
+  }
+
+  public int count() {
+    return cells.size();
+  }
+
+  public IntList members(int cell) {
+    return cells.get(cell);
+  }
+
+  /** The cell of a seat, or of a guest's sponsor. */
+  public int cellOf(Reporter reporter) {
+    return cellOfRow[reporter.sponsor()];
+  }
+
+  /** The member of a cell that witnesses a log when all is well. */
+  public int witness(int cell, int log) {
+    return firstInLine(cell, log, _ -> true);
+  }
+
+  /**
+   * The first {@code able} member in the cell's line of stand-ins for a log, or -1. The author is
+   * last in line, since it has a copy anyway.
+   */
+  public int firstInLine(int cell, int log, IntPredicate able) {
+    IntList members = cells.get(cell);
+    int first = -1;
+    long firstRank = -1;
+    for (int i = 0; i < members.size(); i++) {
+      int member = members.getInt(i);
+      long rank = member == log ? 0 : HashCommon.murmurHash3((long) log << 32 | member) >>> 1;
+      if (rank > firstRank && able.test(member)) {
+        first = member;
+        firstRank = rank;
+      }
+    }
+    return first;
+  }
+
+  private void split(IntList seats, double size) {
+    int parts = Math.min(seats.size(), (int) Math.max(1, Math.round(seats.size() / size)));
+    for (int part = 0; part < parts; part++) {
+      cells.add(
+          IntList.of(
+              seats
+                  .subList(part * seats.size() / parts, (part + 1) * seats.size() / parts)
+                  .toIntArray()));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package repmesh.core.roster;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
+public final class Directory {
+  private final Roster roster;
+  private final Cells cells;
+  private final Map<Integer, Invitation> invitations;
+  private final Int2ObjectMap<Reporter> byNumber = new Int2ObjectLinkedOpenHashMap<>();
+  private final Map<Key, Reporter> byKey = new HashMap<>();
+
+  public Directory(Roster roster) {
+    this(roster, new Cells(roster), new TreeMap<>());
+  }
+
+  private Directory(Roster roster, Cells cells, Map<Integer, Invitation> invitations) {
+    this.roster = roster;
+    this.cells = cells;
+    this.invitations = invitations;
+    roster.rows().forEach(this::list);
+    invitations.values().forEach(invitation -> list(guest(invitation)));
+  }
+
+  public Directory with(Roster next) {
+    return new Directory(next, new Cells(next), invitations);
+  }
+
+  /** Adds invitations that have been checked. A place that is taken stays with its guest. */
+  public Directory with(List<Invitation> more) {
+    var next = new TreeMap<>(invitations);
+    more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
+    return new Directory(roster, cells, next);
+  }
+
+  /** Signs an invitation for the sponsor's next free place, or repeats the one the key has. */
+  public Invitation invite(Signer sponsor, Key guest, String name) {
+    Roster.checkText("a guest's name", name);
+    Reporter host = find(sponsor.key());
+    if (host == null || !host.isSeated()) {
+      throw new RefusedException("only a seat can sponsor a guest");
+    }
+    int first = Reporter.FIRST_GUEST + host.number() * Reporter.GUESTS_PER_SEAT;
+    for (int number = first; number < first + Reporter.GUESTS_PER_SEAT; number++) {
+      Invitation taken = invitations.get(number);
+      if (taken == null) {
+        RefusedException.unless(find(guest) == null, "that key is already in the mesh");
+        return Invitation.issue(roster.meshId(), sponsor, number, guest, name);
+      }
+      if (taken.key().equals(guest)) {
+        return taken;
+      }
+    }
+    throw new RefusedException(
+        "%s already sponsors %d guests, the most a seat may"
+            .formatted(host.name(), Reporter.GUESTS_PER_SEAT));
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public Cells cells() {
+    return cells;
+  }
+
+  public Collection<Invitation> invitations() {
+    return Collections.unmodifiableCollection(invitations.values());
+  }
+
+  /** Rows, retired ones too, and guests. */
+  public Collection<Reporter> reporters() {
+    return Collections.unmodifiableCollection(byNumber.values());
+  }
+
+  public @Nullable Reporter find(int number) {
+    return byNumber.get(number);
+  }
+
+  public @Nullable Reporter find(Key key) {
+    return byKey.get(key);
+  }
+
+  /** The reporter with a number that is known to exist. */
+  public Reporter get(int number) {
+    return Objects.requireNonNull(find(number));
+  }
+
+  /** A guest sits at its sponsor's site, is never dialled, and leaves with its sponsor's key. */
+  private Reporter guest(Invitation invitation) {
+    Reporter sponsor = roster.rows().get(invitation.sponsor());
+    Reporter row = byKey.get(invitation.key());
+    boolean hasSeat = row != null && !row.isGuest();
+    return new Reporter(
+        invitation.number(),
+        invitation.number(),
+        invitation.key(),
+        invitation.name(),
+        sponsor.site(),
+        "",
+        0,
+        sponsor.retired() || hasSeat);
+  }
+
+  private void list(Reporter reporter) {
+    byNumber.put(reporter.number(), reporter);
+    byKey.putIfAbsent(reporter.key(), reporter);
+  }
+}

@@ -1,0 +1,90 @@
+package repmesh.core.roster;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+
+/**
+ * A node, as the author of one log under one key.
+ *
+ * @param number names the log and the peer: a row of the roster, or from {@link #FIRST_GUEST} up
+ * @param seat names whose record this is in pool and credibility. It is the number of the seat's
+ *     first key, so it outlives a change of key. A guest's is its own number.
+ * @param address where it listens to peers, as {@code host:port}
+ * @param enrolledMillis when the seat was made; 0 for a founding seat and for a guest
+ * @param retired whether this key is out of use, through retirement or rotation
+ */
+public record Reporter(
+    int number,
+    int seat,
+    Key key,
+    String name,
+    String site,
+    String address,
+    long enrolledMillis,
+    boolean retired) {
+  /** Rows of the roster are numbered below this, guests from here up. */
+  public static final int FIRST_GUEST = 1 << 16;
+
+  public static final int GUESTS_PER_SEAT = 8;
+
+  /** Every reporter's number is below this. */
+  public static final int LIMIT = FIRST_GUEST * (1 + GUESTS_PER_SEAT);
+
+  public static boolean isGuest(int number) {
+    return number >= FIRST_GUEST;
+  }
+
+  public boolean isGuest() {
+    return isGuest(number);
+  }
+
+  /** Whether this is the current key of a seat. */
+  public boolean isSeated() {
+    return !isGuest() && !retired;
+  }
+
+  /** A seat made after the founding starts on probation. */
+  public boolean isFounder() {
+    return !isGuest() && enrolledMillis == 0;
+  }
+
+  /** The row that answers for this reporter: a guest's sponsor, or else its own. */
+  public int sponsor() {
+    return isGuest() ? (number - FIRST_GUEST) / GUESTS_PER_SEAT : number;
+  }
+
+  public static int readNumber(ByteReader in) {
+    return in.upTo(LIMIT - 1);
+  }
+
+  Reporter retire() {
+    return new Reporter(number, seat, key, name, site, address, enrolledMillis, true);
+  }
+
+  Reporter movedTo(String newAddress) {
+    return new Reporter(number, seat, key, name, site, newAddress, enrolledMillis, retired);
+  }
+
+  static Reporter read(ByteReader in) {
+    return new Reporter(
+        readNumber(in),
+        readNumber(in),
+        Key.read(in),
+        in.text(),
+        in.text(),
+        in.text(),
+        in.number(),
+        in.flag());
+  }
+
+  void write(ByteWriter out) {
+    out.number(number);
+    out.number(seat);
+    key.write(out);
+    out.text(name);
+    out.text(site);
+    out.text(address);
+    out.number(enrolledMillis);
+    out.flag(retired);
+  }
+}

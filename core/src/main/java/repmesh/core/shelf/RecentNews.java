@@ -1,0 +1,91 @@
+package repmesh.core.shelf;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Page;
+
+/**
+ * The news of every log for the last minutes. It is written without a sync, so after a power loss
+ * the vault stands in for what was lost.
+ */
+public final class RecentNews {
+  private final Shelf shelf;
+  private final Vault vault;
+
+  public RecentNews(Disk disk, Vault vault) {
+    this.shelf = disk.recent();
+    this.vault = vault;
+  }
+
+  public void put(Bulletin bulletin) {
+    shelf.put(
+        bulletin.header().reporter(),
+        bulletin.header().number(),
+        ByteWriter.encode(bulletin::write));
+  }
+
+  public @Nullable Bulletin get(int reporter, long number) {
+    byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
+    if (bytes != null) {
+      return ByteReader.decode(bytes, Bulletin::read);
+    }
+    Page page = vault.get(reporter, number);
+    return page == null ? null : page.bulletin();
+  }
+
+  /** The last page of a log that is on this disk in any form. */
+  public @Nullable Bulletin last(int reporter) {
+    // Reading a damaged page removes it, which uncovers the one before.
+    for (long number = highest(reporter);
+        number != 0;
+        number = Math.min(number - 1, highest(reporter))) {
+      Bulletin last = get(reporter, number);
+      if (last != null) {
+        return last;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * The pages in a row from {@code from}, less those stamped before {@code sinceMillis}, until they
+   * pass {@code maxBytes}. Empty if the first of them is not here.
+   */
+  public List<Bulletin> run(int reporter, long from, long sinceMillis, int maxBytes) {
+    long number =
+        Bisection.first(
+            Math.max(1, from),
+            highest(reporter),
+            n -> ceiling(reporter, n),
+            held -> {
+              Bulletin bulletin = get(reporter, held);
+              return bulletin != null && bulletin.header().stampMillis() >= sinceMillis;
+            });
+    Bulletin next = get(reporter, number);
+    if (next == null || (number > from && next.header().previousStampMillis() >= sinceMillis)) {
+      return List.of();
+    }
+    var run = new ArrayList<Bulletin>();
+    for (int bytes = 0; next != null && bytes < maxBytes; next = get(reporter, ++number)) {
+      run.add(next);
+      bytes += next.weight();
+    }
+    return run;
+  }
+
+  private long highest(int reporter) {
+    return Math.max(shelf.highest(reporter), vault.highest(reporter));
+  }
+
+  private long ceiling(int reporter, long from) {
+    long recent = shelf.ceiling(reporter, from);
+    long kept = vault.ceiling(reporter, from);
+    return recent == 0 || kept == 0 ? Math.max(recent, kept) : Math.min(recent, kept);
+  }
+}

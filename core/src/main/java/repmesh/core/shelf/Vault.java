@@ -1,0 +1,101 @@
+package repmesh.core.shelf;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
+import repmesh.core.log.Page;
+
+/** The whole, sealed pages that this node keeps for good. */
+public final class Vault {
+  public static final int MAX_RUN_PAGES = 256;
+  private static final int MAX_RUN_BYTES = 256 << 10;
+
+  private final Shelf shelf;
+
+  public Vault(Disk disk) {
+    this.shelf = disk.vault();
+  }
+
+  public void put(Page page) {
+    shelf.put(page.header().reporter(), page.header().number(), ByteWriter.encode(page::write));
+  }
+
+  public @Nullable Page get(int reporter, long number) {
+    byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
+    return bytes == null ? null : ByteReader.decode(bytes, Page::read);
+  }
+
+  public boolean has(int reporter, long number) {
+    return shelf.ceiling(reporter, number) == number;
+  }
+
+  public long highest(int reporter) {
+    return shelf.highest(reporter);
+  }
+
+  /** The lowest number held from {@code from} on, or 0. */
+  public long ceiling(int reporter, long from) {
+    return shelf.ceiling(reporter, from);
+  }
+
+  public long firstMissing(int reporter, long from) {
+    return shelf.firstMissing(reporter, from);
+  }
+
+  /** Some of the pages held among the {@code limit} numbers that start at {@code from}. */
+  public List<Page> pagesFrom(int reporter, long from, int limit) {
+    var run = new ArrayList<Page>();
+    int bytes = 0;
+    long number = ceiling(reporter, Math.max(1, from));
+    for (;
+        number != 0 && number < from + limit && !isFull(run, bytes);
+        number = ceiling(reporter, number + 1)) {
+      Page page = get(reporter, number);
+      if (page != null) {
+        run.add(page);
+        bytes += page.weight();
+      }
+    }
+    return run;
+  }
+
+  /** The first pages of those that hold {@code limit} entries from {@code fromSeq}, with no gap. */
+  public List<Page> pagesWithEntries(int reporter, long fromSeq, int limit) {
+    var run = new ArrayList<Page>();
+    int bytes = 0;
+    long after = 0;
+    for (long seq = fromSeq; seq < fromSeq + limit && !isFull(run, bytes); ) {
+      Page page = withEntry(reporter, seq, after);
+      if (page == null) {
+        break;
+      }
+      run.add(page);
+      bytes += page.weight();
+      after = page.header().number();
+      seq = page.header().nextSeq();
+    }
+    return run;
+  }
+
+  private @Nullable Page withEntry(int reporter, long seq, long afterNumber) {
+    long number =
+        Bisection.first(
+            afterNumber + 1,
+            highest(reporter),
+            from -> ceiling(reporter, from),
+            held -> {
+              Page page = get(reporter, held);
+              return page != null && page.header().nextSeq() > seq;
+            });
+    Page page = get(reporter, number);
+    return page != null && page.header().firstSeq() <= seq ? page : null;
+  }
+
+  private static boolean isFull(List<Page> run, int bytes) {
+    return run.size() >= MAX_RUN_PAGES || bytes >= MAX_RUN_BYTES;
+  }
+}

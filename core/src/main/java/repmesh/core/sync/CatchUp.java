@@ -1,0 +1,214 @@
+package repmesh.core.sync;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.gossip.Logs;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Message.Snapshot;
+import repmesh.core.wire.Wire;
+
+/**
+ * Makes sure that this node holds what it missed. It asks a sample of the seats, one part at a
+ * time: first how far each log goes, and once it has that news, what cannot be replayed. Only what
+ * more of them say than there can be liars is believed.
+ */
+public final class CatchUp {
+  /** The part that holds log heads. Those after it belong to the {@link Learner}. */
+  public static final int HEADS = 0;
+
+  private static final long ASK_AGAIN_MILLIS = 2_000;
+
+  /** Slack beyond the answers that are needed: how long to wait for everyone else. */
+  private static final long GRACE_MILLIS = 500;
+
+  /** With no progress for this long, the sample is too small or its best members have gone. */
+  private static final long STUCK_MILLIS = 8_000;
+
+  /** What takes the parts after the heads. */
+  public interface Learner {
+    int lastPart();
+
+    void adopt(int part, List<byte[]> snapshots, int liarsAtMost);
+
+    long papersDigest();
+  }
+
+  private final Self self;
+  private final Gossip gossip;
+  private final Learner learner;
+  private final Int2ObjectMap<byte[]> answers = new Int2ObjectLinkedOpenHashMap<>();
+  private final Every pullAgain = new Every(1_000);
+  private final Int2ObjectMap<Target> targets = new Int2ObjectLinkedOpenHashMap<>();
+  private Sample sample;
+
+  /** How many answered the last part. No more are waited for now. */
+  private int expected;
+
+  private int part;
+  private long request;
+  private long askAtMillis;
+  private long enoughAtMillis;
+  private long progressAtMillis;
+  private long missingPages;
+
+  /** A page that an honest node has, and those who say that they have it. */
+  private record Target(long number, List<Claimed> claimants) {}
+
+  private record Claimed(int peer, long number) {}
+
+  CatchUp(Self self, Gossip gossip, Learner learner) {
+    this.self = self;
+    this.gossip = gossip;
+    this.learner = learner;
+    this.sample = Sample.draw(self, Sample.USUAL_SIZE);
+    this.expected = sample.seats().size();
+    begin(HEADS);
+  }
+
+  /** This node's answer for {@link #HEADS}. */
+  public static byte[] heads(Logs logs) {
+    List<Position> heads =
+        logs.headsChangedAfter(0).stream()
+            .map(head -> new Position(head.reporter(), head.number()))
+            .toList();
+    return ByteWriter.encode(out -> out.list(heads, Wire::writePosition));
+  }
+
+  void take(int peer, Snapshot snapshot) {
+    if (snapshot.request() == request && sample.seats().contains(peer)) {
+      answers.putIfAbsent(peer, snapshot.content());
+    }
+  }
+
+  void ask(int peer) {
+    if (targets.isEmpty() && !answers.containsKey(peer) && sample.seats().contains(peer)) {
+      self.send(peer, new AskSnapshot(request, part, learner.papersDigest()));
+    }
+  }
+
+  /** Takes the next step, and says whether the node has caught up. */
+  boolean advance() {
+    long now = self.uptimeMillis();
+    if (now - progressAtMillis > STUCK_MILLIS) {
+      sample =
+          Sample.draw(self, targets.isEmpty() ? 2 * sample.seats().size() : sample.seats().size());
+      expected = sample.seats().size();
+      targets.clear();
+      begin(HEADS);
+    }
+    if (hasEnoughAnswers(now)) {
+      if (part == HEADS) {
+        setTargets();
+      } else {
+        learner.adopt(part, List.copyOf(answers.values()), sample.liarsAtMost());
+      }
+      if (part == learner.lastPart()) {
+        return true;
+      }
+      expected = answers.size();
+      begin(part + 1);
+    }
+    if (hasTheNews(now) && now >= askAtMillis) {
+      askAtMillis = now + ASK_AGAIN_MILLIS;
+      sample.seats().forEach((int peer) -> ask(peer));
+    }
+    return false;
+  }
+
+  private void begin(int next) {
+    part = next;
+    request = self.random().nextLong();
+    answers.clear();
+    askAtMillis = 0;
+    enoughAtMillis = Long.MAX_VALUE;
+    progressAtMillis = self.uptimeMillis();
+    missingPages = Long.MAX_VALUE;
+  }
+
+  /** Enough that the honest ones outnumber the liars, and with this node are most of the sample. */
+  private boolean hasEnoughAnswers(long now) {
+    int size = sample.seats().size();
+    if (answers.size() < Math.min(size, Math.max(2 * sample.liarsAtMost() + 1, (size + 1) / 2))) {
+      return false;
+    }
+    enoughAtMillis = Math.min(enoughAtMillis, now);
+    return answers.size() >= expected || now - enoughAtMillis >= GRACE_MILLIS;
+  }
+
+  private void setTargets() {
+    var claims = new TreeMap<Integer, List<Claimed>>();
+    answers.forEach((peer, answer) ->
+        readHeads(answer)
+            .forEach((log, number) ->
+                claims
+                    .computeIfAbsent(log, _ -> new ArrayList<>())
+                    .add(new Claimed(peer, number))));
+    claims.forEach((log, claimed) -> {
+      if (claimed.size() > sample.liarsAtMost()) {
+        claimed.sort(Comparator.comparingLong(Claimed::number).reversed());
+        targets.put(
+            log.intValue(),
+            new Target(
+                claimed.get(sample.liarsAtMost()).number(),
+                List.copyOf(claimed.subList(0, sample.liarsAtMost() + 1))));
+      }
+    });
+  }
+
+  /** The pages of each log that one answer claims beyond what is here. */
+  private Map<Integer, Long> readHeads(byte[] answer) {
+    var heads = new TreeMap<Integer, Long>();
+    try {
+      for (Position head :
+          ByteReader.decode(answer, in -> in.list(Reporter.LIMIT, Wire::readPosition))) {
+        if (lacks(head.reporter(), head.number()) > 0) {
+          heads.put(head.reporter(), head.number());
+        }
+      }
+    } catch (MalformedException _) {
+      self.count("snapshots_malformed");
+    }
+    return heads;
+  }
+
+  private boolean hasTheNews(long now) {
+    targets
+        .int2ObjectEntrySet()
+        .removeIf(target -> lacks(target.getIntKey(), target.getValue().number()) == 0);
+    long missing =
+        targets.int2ObjectEntrySet().stream()
+            .mapToLong(target -> lacks(target.getIntKey(), target.getValue().number()))
+            .sum();
+    if (missing < missingPages) {
+      missingPages = missing;
+      progressAtMillis = now;
+    }
+    if (pullAgain.isDue(now)) {
+      targets.forEach((log, target) ->
+          gossip.want(
+              target.claimants().get(self.random().nextInt(target.claimants().size())).peer(),
+              log,
+              target.number()));
+    }
+    return targets.isEmpty();
+  }
+
+  private long lacks(int log, long number) {
+    return gossip.logs().isFollowed(log)
+        ? Math.max(0, number - gossip.logs().head(log).number())
+        : 0;
+  }
+}

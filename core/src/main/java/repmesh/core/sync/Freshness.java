@@ -1,0 +1,120 @@
+package repmesh.core.sync;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.wire.Message;
+
+/**
+ * Tells whether this node's answers can be relied on.
+ *
+ * <pre>
+ * syncing, stale  in touch, and caught up   fresh
+ * syncing, fresh  cut off for 30 s          stale
+ * </pre>
+ *
+ * <p>It counts seats, not links: a site that hears only itself is cut off.
+ */
+public final class Freshness {
+  private static final long STALE_MILLIS = 30_000;
+
+  /** Longer than a heartbeat and a round of probes, with room to spare. */
+  private static final long IN_TOUCH_MILLIS = 6_000;
+
+  private final Self self;
+  private final Gossip gossip;
+  private final Probes probes;
+  private final CatchUp.Learner learner;
+  private final Consumer<Condition> onChange;
+  private final Every review = new Every(200);
+  private Condition condition = Condition.SYNCING;
+  private @Nullable CatchUp catchUp;
+  private long heardMillis = Long.MIN_VALUE / 2;
+  private long pagesSeen;
+
+  /** Until when a starting node was known to be within reach of the mesh. */
+  private long startedMillis;
+
+  public Freshness(
+      Self self,
+      Gossip gossip,
+      Probes probes,
+      CatchUp.Learner learner,
+      Consumer<Condition> onChange) {
+    this.self = self;
+    this.gossip = gossip;
+    this.probes = probes;
+    this.learner = learner;
+    this.onChange = onChange;
+    this.startedMillis = self.uptimeMillis();
+  }
+
+  /** Looks at the clock itself, so that it is right on the first call after a long pause. */
+  public Condition condition() {
+    if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS) {
+      become(Condition.STALE);
+    }
+    return condition;
+  }
+
+  public void snapshot(int peer, Message.Snapshot snapshot) {
+    if (catchUp != null) {
+      catchUp.take(peer, snapshot);
+    }
+  }
+
+  public void linkUp(int peer) {
+    if (catchUp != null) {
+      catchUp.ask(peer);
+    }
+  }
+
+  public void tick() {
+    long now = self.uptimeMillis();
+    boolean fresh = condition() == Condition.FRESH;
+    if (now - heardMillis > IN_TOUCH_MILLIS) {
+      // What was learned before a break says nothing of what happened during it.
+      catchUp = null;
+    }
+    if (review.isDue(now)) {
+      long answered = probes.majorityAnsweredMillis();
+      if (gossip.isFollowing()) {
+        heardMillis = Math.max(heardMillis, Math.min(answered, majorityWroteMillis()));
+      }
+      // A node that works through a backlog has no recent pages yet, but is not cut off.
+      if (condition == Condition.SYNCING && gossip.logs().serial() > pagesSeen) {
+        startedMillis = Math.max(startedMillis, answered);
+      }
+      pagesSeen = gossip.logs().serial();
+    }
+    if (fresh || now - heardMillis > IN_TOUCH_MILLIS) {
+      return;
+    }
+    if (catchUp == null) {
+      catchUp = new CatchUp(self, gossip, learner);
+    }
+    if (catchUp.advance()) {
+      catchUp = null;
+      become(Condition.FRESH);
+    }
+  }
+
+  /** The uptime since which more than half the seats have sealed a page that is here. */
+  private long majorityWroteMillis() {
+    long[] stamps =
+        self.roster().seats().stream()
+            .mapToLong(seat -> gossip.logs().head(seat.number()).stampMillis())
+            .sorted()
+            .toArray();
+    return self.uptimeMillis() - (self.nowMillis() - stamps[(stamps.length - 1) / 2]);
+  }
+
+  private void become(Condition next) {
+    if (condition != next) {
+      condition = next;
+      onChange.accept(next);
+    }
+  }
+}

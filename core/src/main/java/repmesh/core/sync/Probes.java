@@ -1,0 +1,158 @@
+package repmesh.core.sync;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.stream.LongStream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.wire.Message.Echo;
+import repmesh.core.wire.Message.Probe;
+
+/**
+ * Asks a sample of the seats for direct answers. Pages can be relayed by anyone, so only these show
+ * that the node is in touch with more than liars. They also give the time.
+ */
+public final class Probes {
+  private static final long RETRY_MILLIS = 500;
+
+  /** An answer that took longer than this says little about the time. */
+  private static final long SLOW_MILLIS = 1_000;
+
+  private static final long READING_LIFE_MILLIS = 10_000;
+
+  /** The machine's clock is the more precise, so it is used when it is this near the median. */
+  private static final long TRUSTED_ERROR_MILLIS = 250;
+
+  private static final long AGREEMENT_MILLIS = 1_000;
+
+  private final Self self;
+  private final Int2ObjectMap<Contact> contacts = new Int2ObjectLinkedOpenHashMap<>();
+  private final Every redraw = new Every(5_000);
+  private final Every readTheTime = new Every(250);
+  private long rosterVersion;
+  private boolean warnedOfClock;
+
+  private static final class Contact {
+    /** An answer counts as of when it was asked for, so the last few questions are remembered. */
+    final Long2LongLinkedOpenHashMap askedAtByNonce = new Long2LongLinkedOpenHashMap(4);
+
+    long dueMillis;
+    long answeredMillis = Long.MIN_VALUE / 2;
+    long readAtMillis = Long.MIN_VALUE / 2;
+    long timeAtStart;
+  }
+
+  public Probes(Self self) {
+    this.self = self;
+  }
+
+  public void probe(int peer, Probe probe) {
+    self.send(
+        peer,
+        new Echo(
+            probe.nonce(),
+            Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER)));
+  }
+
+  public void echo(int peer, Echo echo) {
+    Contact contact = contacts.get(peer);
+    if (contact == null || !contact.askedAtByNonce.containsKey(echo.nonce())) {
+      return;
+    }
+    long now = self.uptimeMillis();
+    long asked = contact.askedAtByNonce.remove(echo.nonce());
+    contact.answeredMillis = Math.max(contact.answeredMillis, asked);
+    contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
+    if (now - asked <= SLOW_MILLIS) {
+      contact.timeAtStart = echo.wallMillis() - (asked + now) / 2;
+      contact.readAtMillis = now;
+    }
+  }
+
+  public void linkUp(int peer) {
+    Contact contact = contacts.get(peer);
+    if (contact != null) {
+      contact.dueMillis = 0;
+    }
+  }
+
+  public void tick() {
+    long now = self.uptimeMillis();
+    // A sample can be mostly dead by bad luck when the mesh is not.
+    boolean unlucky = redraw.isDue(now) && now - majorityAnsweredMillis() > READING_LIFE_MILLIS;
+    if (unlucky || rosterVersion != self.roster().version()) {
+      rosterVersion = self.roster().version();
+      draw();
+    }
+    for (var entry : contacts.int2ObjectEntrySet()) {
+      if (now >= entry.getValue().dueMillis) {
+        ask(entry.getIntKey(), entry.getValue(), now);
+      }
+    }
+    if (readTheTime.isDue(now) || !self.knowsTheTime()) {
+      setTheTime(now);
+    }
+  }
+
+  /** The uptime since which more than half the sample, with this node, have answered. */
+  long majorityAnsweredMillis() {
+    long[] answered =
+        LongStream.concat(
+                LongStream.of(self.uptimeMillis()),
+                contacts.values().stream().mapToLong(contact -> contact.answeredMillis))
+            .sorted()
+            .toArray();
+    return contacts.isEmpty() ? Long.MIN_VALUE / 2 : answered[(answered.length - 1) / 2];
+  }
+
+  private void draw() {
+    var before = new Int2ObjectOpenHashMap<>(contacts);
+    contacts.clear();
+    for (int seat : Sample.draw(self, Sample.USUAL_SIZE).seats()) {
+      contacts.put(seat, before.computeIfAbsent(seat, _ -> new Contact()));
+    }
+  }
+
+  private void ask(int peer, Contact contact, long now) {
+    long nonce = self.random().nextLong();
+    if (contact.askedAtByNonce.size() >= 8) {
+      contact.askedAtByNonce.removeFirstLong();
+    }
+    contact.askedAtByNonce.put(nonce, now);
+    contact.dueMillis = now + RETRY_MILLIS;
+    self.send(peer, new Probe(nonce));
+  }
+
+  private void setTheTime(long now) {
+    long own = self.wallTimeAtStart();
+    long[] readings =
+        LongStream.concat(
+                LongStream.of(own),
+                contacts.values().stream()
+                    .filter(contact -> now - contact.readAtMillis <= READING_LIFE_MILLIS)
+                    .mapToLong(contact -> contact.timeAtStart))
+            .sorted()
+            .toArray();
+    long median = readings[(readings.length - 1) / 2];
+    boolean evenlySplit = readings[readings.length / 2] - median > AGREEMENT_MILLIS;
+    if (readings.length * 2 <= contacts.size() + 1
+        || (evenlySplit && readings.length <= contacts.size())) {
+      return;
+    }
+    self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
+    boolean wrong = Math.abs(own - median) > 2 * AGREEMENT_MILLIS;
+    if (wrong && !warnedOfClock) {
+      self.warn(
+          "this machine's clock is %d ms from the mesh's; using the mesh's"
+              .formatted(own - median));
+    }
+    warnedOfClock = wrong;
+  }
+
+  private long periodMillis() {
+    return contacts.size() < 32 ? 1_000 : 3_000;
+  }
+}

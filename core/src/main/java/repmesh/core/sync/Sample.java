@@ -1,0 +1,60 @@
+package repmesh.core.sync;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collections;
+import repmesh.core.host.Self;
+import repmesh.core.roster.Reporter;
+
+/**
+ * Seats other than this node's, drawn in private, so that liars cannot arrange to be most of it.
+ */
+record Sample(IntList seats, int liarsAtMost) {
+  /** In a mesh up to this size, the sample is everyone. */
+  static final int USUAL_SIZE = 128;
+
+  private static final double ODDS = 1e-9;
+
+  static Sample draw(Self self, int size) {
+    var others =
+        new ArrayList<>(
+            self.roster().seats().stream()
+                .map(Reporter::number)
+                .filter(seat -> seat != self.number())
+                .toList());
+    Collections.shuffle(others, self.random());
+    int drawn = Math.min(size, others.size());
+    return new Sample(
+        new IntArrayList(others.subList(0, drawn)),
+        liarsAmong(drawn, others.size(), self.roster().liarsAtMost()));
+  }
+
+  /** The number of liars that a draw exceeds with odds below one in a billion. */
+  static int liarsAmong(int drawn, int seats, int liars) {
+    int most = Math.min(drawn, liars);
+    if (drawn == seats) {
+      return most;
+    }
+    double tail = 0;
+    for (int count = most; count > 0; count--) {
+      tail +=
+          Math.exp(
+              logChoose(liars, count)
+                  + logChoose(seats - liars, drawn - count)
+                  - logChoose(seats, drawn));
+      if (tail >= ODDS) {
+        return count;
+      }
+    }
+    return 0;
+  }
+
+  private static double logChoose(int n, int k) {
+    double sum = 0;
+    for (int i = 1; i <= k; i++) {
+      sum += Math.log((double) (n - k + i) / i);
+    }
+    return sum;
+  }
+}

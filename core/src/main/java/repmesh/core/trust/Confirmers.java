@@ -1,0 +1,71 @@
+package repmesh.core.trust;
+
+import java.util.Arrays;
+
+/**
+ * Who confirmed one prefix, which way and when last. There may be a million of these, so each is a
+ * bare array, sorted by outcome and seat, and this class only names its bits.
+ */
+final class Confirmers {
+  static final long NEVER = Long.MIN_VALUE / 2;
+
+  private static final int STAMP_BITS = 44;
+  private static final long STAMP_MASK = (1L << STAMP_BITS) - 1;
+  private static final int SEAT_MASK = (1 << 16) - 1;
+  private static final long ATTACK = 1L << (STAMP_BITS + 16);
+
+  private Confirmers() {}
+
+  static long pack(int seat, boolean attack, long stampMillis) {
+    return (attack ? ATTACK : 0) | (long) seat << STAMP_BITS | (stampMillis & STAMP_MASK);
+  }
+
+  static int seat(long confirmation) {
+    return (int) (confirmation >>> STAMP_BITS) & SEAT_MASK;
+  }
+
+  static boolean isAttack(long confirmation) {
+    return (confirmation & ATTACK) != 0;
+  }
+
+  static long stampMillis(long confirmation) {
+    return confirmation & STAMP_MASK;
+  }
+
+  /** Adds a confirmation to a copy, or moves the stamp of a repeated one in place. */
+  static long[] with(long[] confirmers, long confirmation) {
+    int found = Arrays.binarySearch(confirmers, confirmation & ~STAMP_MASK);
+    int at = found >= 0 ? found : -found - 1;
+    if (at < confirmers.length && (confirmers[at] ^ confirmation) >>> STAMP_BITS == 0) {
+      confirmers[at] = Math.max(confirmers[at], confirmation);
+      return confirmers;
+    }
+    long[] more = Arrays.copyOf(confirmers, confirmers.length + 1);
+    System.arraycopy(confirmers, at, more, at + 1, confirmers.length - at);
+    more[at] = confirmation;
+    return more;
+  }
+
+  /** The latest time from which confirmations of the outcome make a quorum, or {@link #NEVER}. */
+  static long quorumMillis(long[] confirmers, boolean attack, Say say) {
+    long[] byStamp = new long[confirmers.length];
+    int count = 0;
+    for (long confirmation : confirmers) {
+      if (isAttack(confirmation) == attack) {
+        byStamp[count++] = stampMillis(confirmation) << 16 | seat(confirmation);
+      }
+    }
+    if (count <= say.liarsAtMost()) {
+      return NEVER;
+    }
+    Arrays.sort(byStamp, 0, count);
+    long total = 0;
+    for (int i = count - 1; i >= 0; i--) {
+      total += say.of((int) byStamp[i] & SEAT_MASK);
+      if (say.isQuorum(total)) {
+        return byStamp[i] >>> 16;
+      }
+    }
+    return NEVER;
+  }
+}

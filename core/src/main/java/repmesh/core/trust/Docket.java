@@ -1,0 +1,99 @@
+package repmesh.core.trust;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Prefix;
+
+/**
+ * The confirmations of the open minutes, by prefix. Each seat has its own room, so a flood costs
+ * only the flooder its confirmations.
+ */
+final class Docket {
+  private static final int ROOM_IN_ALL = 1 << 19;
+  private static final int LEAST_ROOM_PER_SEAT = 1 << 10;
+
+  /** Small tables grow, and are swept, without a long pause. */
+  private static final int SHARDS = 256;
+
+  private static final long[] NOBODY = {};
+
+  private final List<Long2ObjectMap<long[]>> shards =
+      Stream.<Long2ObjectMap<long[]>>generate(() -> new Long2ObjectOpenHashMap<>(0))
+          .limit(SHARDS)
+          .toList();
+  private int[] heldBySeat = {};
+  private int roomPerSeat;
+  private int nextToSweep;
+
+  void resize(int rows, int seatCount) {
+    heldBySeat = Arrays.copyOf(heldBySeat, rows);
+    roomPerSeat = Math.max(LEAST_ROOM_PER_SEAT, ROOM_IN_ALL / seatCount);
+  }
+
+  /** Returns false if the seat has used up its room. */
+  boolean add(Prefix prefix, int seat, boolean attack, long stampMillis) {
+    if (heldBySeat[seat] >= roomPerSeat) {
+      return false;
+    }
+    long key = key(prefix);
+    long[] before = shard(key).getOrDefault(key, NOBODY);
+    long[] after = Confirmers.with(before, Confirmers.pack(seat, attack, stampMillis));
+    heldBySeat[seat] += after.length - before.length;
+    shard(key).put(key, after);
+    return true;
+  }
+
+  /** To be read with {@link Confirmers}. */
+  long[] confirmers(Prefix prefix) {
+    long key = key(prefix);
+    return shard(key).getOrDefault(key, NOBODY);
+  }
+
+  /** Drops confirmations from before a time, in the next shard. */
+  void sweep(long beforeMillis) {
+    nextToSweep = (nextToSweep + 1) % SHARDS;
+    var cases = Long2ObjectMaps.fastIterator(shards.get(nextToSweep));
+    while (cases.hasNext()) {
+      var next = cases.next();
+      long[] kept = since(next.getValue(), beforeMillis);
+      if (kept.length == 0) {
+        cases.remove();
+      } else {
+        next.setValue(kept);
+      }
+    }
+  }
+
+  private long[] since(long[] confirmers, long millis) {
+    int kept = 0;
+    for (long confirmation : confirmers) {
+      if (Confirmers.stampMillis(confirmation) >= millis) {
+        confirmers[kept++] = confirmation;
+      } else {
+        heldBySeat[Confirmers.seat(confirmation)]--;
+      }
+    }
+    return kept == confirmers.length ? confirmers : Arrays.copyOf(confirmers, kept);
+  }
+
+  private Long2ObjectMap<long[]> shard(long key) {
+    return shards.get((int) HashCommon.murmurHash3(key) & (SHARDS - 1));
+  }
+
+  /** An IPv4 prefix fits. An IPv6 one is hashed, so that nobody can aim at another's key. */
+  private static long key(Prefix prefix) {
+    if (!prefix.v6()) {
+      return prefix.high() >>> 8 | prefix.length();
+    }
+    Hash hash = Hash.of(ByteWriter.encode(prefix::write));
+    return new ByteReader(ByteWriter.encode(hash::write)).fixed64() | Long.MIN_VALUE;
+  }
+}

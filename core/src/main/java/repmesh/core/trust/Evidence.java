@@ -1,0 +1,14 @@
+package repmesh.core.trust;
+
+import repmesh.core.log.Prefix;
+
+/** The verdicts that a confirmation is held against. */
+public interface Evidence {
+  /** Receives verdicts. A seat may come more than once, with different stamps. */
+  interface Visitor {
+    void verdict(int seat, boolean attack, int confidence, long stampMillis);
+  }
+
+  /** Visits the verdicts on a prefix that are still held, guests' too. */
+  void forEachVerdict(Prefix prefix, Visitor visitor);
+}

@@ -1,0 +1,111 @@
+package repmesh.core.trust;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+
+/** Every reporter's account for one kind of claim. */
+final class Ledger {
+  private final Int2ObjectMap<Account> accounts = new Int2ObjectLinkedOpenHashMap<>();
+  private int firstOpen;
+
+  /** Gives a seat an account, unless it has one. */
+  void open(int seat, Debt debt) {
+    if (!accounts.containsKey(seat)) {
+      accounts.put(seat, new Account(debt));
+    }
+  }
+
+  boolean isOpen(int minute) {
+    return minute >= firstOpen && minute < firstOpen + Minutes.OPEN;
+  }
+
+  /** Scores claims, or with a negative number takes them back. A closed minute stays as it is. */
+  void add(int seat, int minute, boolean wrong, int claims) {
+    Account account = accounts.get(seat);
+    if (account != null && isOpen(minute)) {
+      account.add(minute - firstOpen, wrong, claims);
+    }
+  }
+
+  int credibility(int seat) {
+    return accounts.get(seat).credibility();
+  }
+
+  void advance(long nowMillis) {
+    int minutes = Minutes.firstOpen(nowMillis) - firstOpen;
+    if (minutes != 0) {
+      accounts.values().forEach(account -> account.shift(minutes));
+      firstOpen += minutes;
+    }
+  }
+
+  void write(ByteWriter out) {
+    out.number(firstOpen);
+    out.number(accounts.size());
+    accounts.forEach((seat, account) -> {
+      out.number(seat);
+      account.write(out);
+    });
+  }
+
+  void restore(ByteReader in) {
+    firstOpen = in.integer();
+    for (int left = in.integer(); left > 0; left--) {
+      accounts.put(Reporter.readNumber(in), Account.read(in));
+    }
+  }
+
+  /**
+   * Writes what closed minutes left to the first so many seats. It also says what the next minute
+   * will leave, since that one may close before the reader has it.
+   */
+  void writeClosed(ByteWriter out, int seats) {
+    out.number(firstOpen);
+    out.number(seats);
+    for (int minutes = 0; minutes <= 1; minutes++) {
+      for (int seat = 0; seat < seats; seat++) {
+        Account account = accounts.get(seat);
+        (account == null ? Debt.NONE : account.debtAfter(minutes)).write(out);
+      }
+    }
+  }
+
+  /** Reads a peer's {@link #writeClosed}: its debts by seat, as of this ledger's closed minutes. */
+  Debt[] readClosed(ByteReader in) {
+    boolean isBehind = in.integer() < firstOpen;
+    var debts = new Debt[in.upTo(Math.min(Reporter.FIRST_GUEST, in.remaining()))];
+    for (int minutes = 0; minutes <= 1; minutes++) {
+      for (int seat = 0; seat < debts.length; seat++) {
+        Debt debt = Debt.read(in);
+        if (minutes == 0 || isBehind) {
+          debts[seat] = debt;
+        }
+      }
+    }
+    return debts;
+  }
+
+  /** Takes the peers' word for the closed minutes, as far as liars cannot have shaped it. */
+  void adopt(List<Debt[]> peers, int seats, int liarsAtMost) {
+    var errors = new Poll(peers.size(), liarsAtMost);
+    var dues = new Poll(peers.size(), liarsAtMost);
+    for (int seat = 0; seat < seats; seat++) {
+      Account account = accounts.get(seat);
+      if (account == null) {
+        continue;
+      }
+      for (Debt[] peer : peers) {
+        if (seat < peer.length) {
+          errors.add(peer[seat].errors());
+          dues.add(peer[seat].dues());
+        }
+      }
+      Debt own = account.debtAfter(0);
+      account.owe(new Debt(errors.close(own.errors()), dues.close(own.dues())));
+    }
+  }
+}

@@ -1,0 +1,121 @@
+package repmesh.core.trust;
+
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import repmesh.core.log.Prefix;
+
+/**
+ * Scores claims against the outcomes that a quorum confirmed after them. A quorum always holds an
+ * honest seat, so liars alone score nobody.
+ *
+ * <p>A prefix is heard when a confirmation comes, and again and again while its confirmations last.
+ * That picks up verdicts that arrived after the confirmations which judge them.
+ */
+final class Outcomes {
+  /** A verdict may be told a little after it was given, and clocks differ. */
+  static final long SLACK_MILLIS = 5_000;
+
+  /** Work is counted in claims looked at. These keep a tick to a few milliseconds. */
+  private static final int WORK_PER_TICK = 60_000;
+
+  private static final int REHEARING_WORK_PER_TICK = 2_000;
+  private static final int WORK_PER_HEARING = 30;
+
+  private record Case(Marks verdicts, Marks confirmations) {}
+
+  /** When a quorum last confirmed each outcome. */
+  private record Quorums(long attackMillis, long benignMillis) {
+    /** A claim that one quorum bore out is not wrong because another saw the prefix change. */
+    void judge(int seat, boolean attack, long stampMillis, Marks.Findings findings) {
+      long backedMillis = attack ? attackMillis : benignMillis;
+      long deniedMillis = attack ? benignMillis : attackMillis;
+      if (stampMillis <= backedMillis) {
+        findings.add(seat, Minutes.of(stampMillis), false);
+      } else if (stampMillis > backedMillis + SLACK_MILLIS
+          && stampMillis <= deniedMillis + SLACK_MILLIS) {
+        findings.add(seat, Minutes.of(stampMillis), true);
+      }
+    }
+
+    /** Confirmers are the quorum, so it does not matter which of them came first. */
+    void judgeConfirmer(long confirmation, Marks.Findings findings) {
+      boolean isBacked =
+          (Confirmers.isAttack(confirmation) ? attackMillis : benignMillis) != Confirmers.NEVER;
+      int minute = Minutes.of(Confirmers.stampMillis(confirmation));
+      findings.add(Confirmers.seat(confirmation), minute, !isBacked);
+    }
+
+    boolean exist() {
+      return attackMillis != Confirmers.NEVER || benignMillis != Confirmers.NEVER;
+    }
+  }
+
+  private final Docket docket;
+  private final Evidence evidence;
+  private final Ledger verdicts;
+  private final Ledger confirmations;
+  private final ObjectLinkedOpenHashSet<Prefix> waiting = new ObjectLinkedOpenHashSet<>();
+  private final Object2ObjectLinkedOpenHashMap<Prefix, Case> cases =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private int work;
+
+  Outcomes(Docket docket, Evidence evidence, Ledger verdicts, Ledger confirmations) {
+    this.docket = docket;
+    this.evidence = evidence;
+    this.verdicts = verdicts;
+    this.confirmations = confirmations;
+  }
+
+  /** Liars cannot queue a prefix by themselves, so they cannot delay a hearing. */
+  void confirmed(Prefix prefix, Say say) {
+    if (docket.confirmers(prefix).length > say.liarsAtMost()) {
+      waiting.add(prefix);
+    }
+  }
+
+  void tick(Say say, long nowMillis) {
+    work = 0;
+    for (int left = cases.size(); left > 0 && work < REHEARING_WORK_PER_TICK; left--) {
+      hear(cases.firstKey(), say, nowMillis);
+    }
+    while (!waiting.isEmpty() && work < WORK_PER_TICK) {
+      hear(waiting.removeFirst(), say, nowMillis);
+    }
+  }
+
+  private void hear(Prefix prefix, Say say, long nowMillis) {
+    long[] confirmers = docket.confirmers(prefix);
+    work += WORK_PER_HEARING + confirmers.length;
+    if (confirmers.length <= say.liarsAtMost()) {
+      cases.remove(prefix);
+      return;
+    }
+    Case heard = cases.getAndMoveToLast(prefix);
+    if (heard == null) {
+      heard = new Case(new Marks(), new Marks());
+      cases.put(prefix, heard);
+    }
+    var quorums =
+        new Quorums(
+            Confirmers.quorumMillis(confirmers, true, say),
+            Confirmers.quorumMillis(confirmers, false, say));
+    if (!quorums.exist()) {
+      return;
+    }
+    var ofVerdicts = new Marks.Findings(Minutes.firstOpen(nowMillis));
+    evidence.forEachVerdict(
+        prefix,
+        (seat, attack, confidence, stampMillis) -> {
+          work++;
+          if (confidence > 0) {
+            quorums.judge(seat, attack, stampMillis, ofVerdicts);
+          }
+        });
+    heard.verdicts().enter(ofVerdicts, verdicts);
+    var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis));
+    for (long confirmation : confirmers) {
+      quorums.judgeConfirmer(confirmation, ofConfirmers);
+    }
+    heard.confirmations().enter(ofConfirmers, confirmations);
+  }
+}

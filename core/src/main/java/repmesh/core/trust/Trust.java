@@ -1,0 +1,184 @@
+package repmesh.core.trust;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+
+/** Learns credibility from confirmations. Times are mesh time. */
+public final class Trust {
+  private static final long PUBLISH_EVERY_MILLIS = 500;
+
+  private final Ledger verdicts = new Ledger();
+  private final Ledger confirmations = new Ledger();
+  private final Docket docket = new Docket();
+  private final Outcomes outcomes;
+  private final IntSet forks = new IntLinkedOpenHashSet();
+  private Directory directory;
+  private Weights weights = new Weights(new int[0]);
+  private Say say = new Say(weights, 0);
+  private long publishedMillis;
+
+  /** False from an empty disk until the node has caught up: its clean slate is no testimony. */
+  private boolean isInformed;
+
+  public Trust(Directory directory, Evidence evidence) {
+    this.directory = directory;
+    this.outcomes = new Outcomes(docket, evidence, verdicts, confirmations);
+    admit(directory);
+  }
+
+  /** The roster or the guests changed. */
+  public void admit(Directory next) {
+    directory = next;
+    docket.resize(rows(), next.roster().seatCount());
+    for (Reporter reporter : next.reporters()) {
+      verdicts.open(reporter.seat(), reporter.isFounder() ? Debt.NONE : Debt.NEWCOMER);
+      if (!reporter.isGuest()) {
+        confirmations.open(reporter.seat(), Debt.NONE);
+      }
+    }
+    publish();
+  }
+
+  /** Takes the confirmations of one page, after the pool has counted it. */
+  public void count(int seat, long stampMillis, News news, long nowMillis) {
+    if (seat >= rows() || Minutes.of(stampMillis) < Minutes.firstOpen(nowMillis)) {
+      return;
+    }
+    for (News.Item item : news.items()) {
+      if (!item.kind().isVerdict()
+          && docket.add(item.prefix(), seat, item.kind() == Kind.CONFIRM_ATTACK, stampMillis)) {
+        outcomes.confirmed(item.prefix(), say);
+      }
+    }
+  }
+
+  /** From now on the seat's weight is 0. */
+  public void forked(int seat) {
+    if (forks.add(seat)) {
+      publish();
+    }
+  }
+
+  /** Called every 50 ms or so. */
+  public void tick(long nowMillis) {
+    advance(nowMillis);
+    docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
+    outcomes.tick(say, nowMillis);
+    if (Math.abs(nowMillis - publishedMillis) >= PUBLISH_EVERY_MILLIS) {
+      publishedMillis = nowMillis;
+      publish();
+    }
+  }
+
+  /** The same object for as long as no weight has changed. */
+  public Weights weights() {
+    return weights;
+  }
+
+  /** Every seat and guest that is not retired. */
+  public List<Standing> standings() {
+    double total = Math.max(1, weights.total());
+    var standings = new ArrayList<Standing>();
+    for (Reporter reporter : directory.reporters()) {
+      if (!reporter.retired()) {
+        int credibility = credibility(reporter.seat());
+        standings.add(
+            new Standing(
+                reporter,
+                (double) credibility / Weights.FULL,
+                weights.of(reporter.seat()) / total,
+                reporter.isGuest() || Probation.holds(credibility)));
+      }
+    }
+    return standings;
+  }
+
+  /** For this node's own disk. */
+  public byte[] checkpoint() {
+    var out = new ByteWriter();
+    out.flag(isInformed);
+    out.list(forks, (seat, to) -> to.number(seat));
+    verdicts.write(out);
+    confirmations.write(out);
+    return out.toBytes();
+  }
+
+  /** At start, before news is replayed. Throws {@link MalformedException} if it is damaged. */
+  public void restore(byte[] checkpoint) {
+    var in = new ByteReader(checkpoint);
+    boolean wasInformed = in.flag();
+    forks.addAll(in.list(Reporter.LIMIT, Reporter::readNumber));
+    verdicts.restore(in);
+    confirmations.restore(in);
+    isInformed = wasInformed;
+    publish();
+  }
+
+  /** For a peer that is catching up. It holds only what the peer cannot work out from news. */
+  public byte[] snapshot() {
+    var out = new ByteWriter();
+    if (isInformed) {
+      verdicts.writeClosed(out, rows());
+      confirmations.writeClosed(out, rows());
+    }
+    return out.toBytes();
+  }
+
+  /** After catching up on news. Up to {@code liarsAtMost} of the snapshots may be anything. */
+  public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
+    advance(nowMillis);
+    var ofVerdicts = new ArrayList<Debt[]>();
+    var ofConfirmations = new ArrayList<Debt[]>();
+    for (byte[] snapshot : snapshots) {
+      try {
+        var in = new ByteReader(snapshot);
+        ofVerdicts.add(verdicts.readClosed(in));
+        ofConfirmations.add(confirmations.readClosed(in));
+      } catch (MalformedException _) {
+        // The peer knows nothing or is lying. Either way the others decide.
+      }
+    }
+    verdicts.adopt(ofVerdicts, rows(), liarsAtMost);
+    confirmations.adopt(ofConfirmations, rows(), liarsAtMost);
+    isInformed = true;
+    outcomes.tick(say, nowMillis);
+    publish();
+  }
+
+  private void advance(long nowMillis) {
+    verdicts.advance(nowMillis);
+    confirmations.advance(nowMillis);
+  }
+
+  private void publish() {
+    int seatCount = directory.roster().seatCount();
+    int[] bySeat = new int[rows()];
+    for (Reporter reporter : directory.roster().seats()) {
+      bySeat[reporter.seat()] = credibility(reporter.seat());
+    }
+    Weights next = Probation.weigh(bySeat, seatCount);
+    weights = next.equals(weights) ? weights : next;
+    for (Reporter reporter : directory.roster().seats()) {
+      int seat = reporter.seat();
+      bySeat[seat] = (int) ((long) next.of(seat) * confirmations.credibility(seat) / Weights.FULL);
+    }
+    say = new Say(new Weights(bySeat), seatCount);
+  }
+
+  private int credibility(int seat) {
+    return forks.contains(seat) ? 0 : verdicts.credibility(seat);
+  }
+
+  private int rows() {
+    return directory.roster().rows().size();
+  }
+}

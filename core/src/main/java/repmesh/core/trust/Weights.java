@@ -1,0 +1,35 @@
+package repmesh.core.trust;
+
+import java.util.Arrays;
+
+/** An immutable table of effective weights by seat, after probation. Guests weigh 0. */
+public final class Weights {
+  /** The weight of a seat in full credit. */
+  public static final int FULL = 1 << 16;
+
+  private final int[] bySeat;
+
+  public Weights(int[] bySeat) {
+    this.bySeat = bySeat.clone();
+  }
+
+  /** From 0 to {@link #FULL}. */
+  public int of(int seat) {
+    return seat < bySeat.length ? bySeat[seat] : 0;
+  }
+
+  /** The sum over all seats. */
+  public long total() {
+    return Arrays.stream(bySeat).asLongStream().sum();
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Weights that && Arrays.equals(bySeat, that.bySeat);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bySeat);
+  }
+}

@@ -1,0 +1,94 @@
+package repmesh.core.wire;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Claim;
+import repmesh.core.log.Draft;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.SignedRoster;
+
+/** All that one node can say to another. The link tells who said it. */
+public sealed interface Message {
+  // Custody: an author, and those who hold its pages.
+
+  /** From a starting author: refuse my older drafts, and tell me the end of my log. */
+  record AskTail(Claim claim) implements Message {}
+
+  /** Answers the claim of incarnation {@code asked} with the highest of each that is held. */
+  record Tail(
+      long asked, @Nullable Claim claim, @Nullable SealedHeader sealed, @Nullable Draft draft)
+      implements Message {}
+
+  /** From an author: put this draft on disk. */
+  record Hold(Draft draft) implements Message {}
+
+  /** The draft is on disk, and so is the sealed page before it. */
+  record Held(long number, long incarnation, int attempt) implements Message {}
+
+  /** From an author: the draft that you hold is sealed. */
+  record Seal(long number, byte[] seal) implements Message {}
+
+  /** From an author: put this sealed page on disk. */
+  record Keep(Page page) implements Message {}
+
+  /** The sealed page is on disk. */
+  record Kept(long number) implements Message {}
+
+  /** To an author: I need this sealed page before I can do as you ask. */
+  record Lack(long number) implements Message {}
+
+  /**
+   * Asks for whole pages from page {@code from}; or if {@code bySeq}, those with entries from it.
+   */
+  record Fetch(long request, int reporter, boolean bySeq, long from, int limit)
+      implements Message {}
+
+  /** Answers a {@link Fetch} with as much as is held and fits. */
+  record Fetched(long request, List<Page> pages) implements Message {}
+
+  // Gossip: news, between any two nodes.
+
+  /** Subscribes to the new pages of logs, or unsubscribes, for the life of the link. */
+  record Follow(List<Integer> reporters, boolean on) implements Message {}
+
+  /** New pages of logs that are followed. */
+  record Relay(List<Bulletin> bulletins) implements Message {}
+
+  /** A place in a log. */
+  record Position(int reporter, long number) {}
+
+  /** Asks for news from each position on, leaving out pages stamped before {@code sinceMillis}. */
+  record Pull(List<Position> from, long sinceMillis) implements Message {}
+
+  /** Answers a {@link Pull}. Of its positions, the first {@code served} were looked at. */
+  record Pulled(List<Bulletin> bulletins, int served) implements Message {}
+
+  /** The last page of a log, with 16 bits of its salted hash. */
+  record Head(int reporter, long number, int fingerprint) {}
+
+  /** The heads that changed since the last such message, and a digest of the papers held. */
+  record Heads(long salt, List<Head> heads, long papersDigest, boolean wantsReply)
+      implements Message {}
+
+  /** What proves itself, and spreads to everyone. */
+  record Papers(@Nullable SignedRoster roster, List<Invitation> invitations, List<ForkProof> forks)
+      implements Message {}
+
+  // Freshness: a node, and its private sample of the seats.
+
+  /** Asks for a sign of life. */
+  record Probe(long nonce) implements Message {}
+
+  /** Answers a {@link Probe}, with what the machine's own clock says. */
+  record Echo(long nonce, long wallMillis) implements Message {}
+
+  /** Asks for one part of what a node holds, on behalf of one that is catching up. */
+  record AskSnapshot(long request, int part, long papersDigest) implements Message {}
+
+  /** Answers an {@link AskSnapshot}. */
+  record Snapshot(long request, byte[] content) implements Message {}
+}

@@ -1,0 +1,230 @@
+package repmesh.core.wire;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Claim;
+import repmesh.core.log.Draft;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.AskTail;
+import repmesh.core.wire.Message.Echo;
+import repmesh.core.wire.Message.Fetch;
+import repmesh.core.wire.Message.Fetched;
+import repmesh.core.wire.Message.Follow;
+import repmesh.core.wire.Message.Head;
+import repmesh.core.wire.Message.Heads;
+import repmesh.core.wire.Message.Held;
+import repmesh.core.wire.Message.Hold;
+import repmesh.core.wire.Message.Keep;
+import repmesh.core.wire.Message.Kept;
+import repmesh.core.wire.Message.Lack;
+import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Message.Probe;
+import repmesh.core.wire.Message.Pull;
+import repmesh.core.wire.Message.Pulled;
+import repmesh.core.wire.Message.Relay;
+import repmesh.core.wire.Message.Seal;
+import repmesh.core.wire.Message.Snapshot;
+import repmesh.core.wire.Message.Tail;
+
+/** Turns messages into frames and back. */
+public final class Wire {
+  /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
+  public static final String PROTOCOL = "repmesh/1";
+
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+
+  /** The most pages in a message, and the most positions in a pull. */
+  public static final int MAX_PAGES = 8192;
+
+  private static final int MAX_REPORTERS = Reporter.LIMIT;
+
+  private record Form<M extends Message>(
+      Class<M> type, Function<ByteReader, M> read, BiConsumer<M, ByteWriter> write) {
+    void writeTo(Message message, ByteWriter out) {
+      write.accept(type.cast(message), out);
+    }
+  }
+
+  /** A message's tag is its place in this list. */
+  private static final List<Form<?>> FORMS =
+      List.of(
+          new Form<>(
+              AskTail.class, in -> new AskTail(Claim.read(in)), (m, out) -> m.claim().write(out)),
+          new Form<>(
+              Tail.class,
+              in ->
+                  new Tail(
+                      in.number(),
+                      in.optional(Claim::read),
+                      in.optional(SealedHeader::read),
+                      in.optional(Draft::read)),
+              (m, out) -> {
+                out.number(m.asked());
+                out.optional(m.claim(), Claim::write);
+                out.optional(m.sealed(), SealedHeader::write);
+                out.optional(m.draft(), Draft::write);
+              }),
+          new Form<>(Hold.class, in -> new Hold(Draft.read(in)), (m, out) -> m.draft().write(out)),
+          new Form<>(
+              Held.class,
+              in -> new Held(in.number(), in.number(), in.integer()),
+              (m, out) -> {
+                out.number(m.number());
+                out.number(m.incarnation());
+                out.number(m.attempt());
+              }),
+          new Form<>(
+              Seal.class,
+              in -> new Seal(in.number(), in.raw(Signer.SIGNATURE_BYTES)),
+              (m, out) -> {
+                out.number(m.number());
+                out.raw(m.seal());
+              }),
+          new Form<>(Keep.class, in -> new Keep(Page.read(in)), (m, out) -> m.page().write(out)),
+          new Form<>(Kept.class, in -> new Kept(in.number()), (m, out) -> out.number(m.number())),
+          new Form<>(Lack.class, in -> new Lack(in.number()), (m, out) -> out.number(m.number())),
+          new Form<>(
+              Fetch.class,
+              in ->
+                  new Fetch(
+                      in.fixed64(), Reporter.readNumber(in), in.flag(), in.number(), in.integer()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.number(m.reporter());
+                out.flag(m.bySeq());
+                out.number(m.from());
+                out.number(m.limit());
+              }),
+          new Form<>(
+              Fetched.class,
+              in -> new Fetched(in.fixed64(), in.list(MAX_PAGES, Page::read)),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.list(m.pages(), Page::write);
+              }),
+          new Form<>(
+              Follow.class,
+              in -> new Follow(in.list(MAX_REPORTERS, Reporter::readNumber), in.flag()),
+              (m, out) -> {
+                out.list(m.reporters(), (reporter, w) -> w.number(reporter));
+                out.flag(m.on());
+              }),
+          new Form<>(
+              Relay.class,
+              in -> new Relay(in.list(MAX_PAGES, Bulletin::read)),
+              (m, out) -> out.list(m.bulletins(), Bulletin::write)),
+          new Form<>(
+              Pull.class,
+              in -> new Pull(in.list(MAX_PAGES, Wire::readPosition), in.number()),
+              (m, out) -> {
+                out.list(m.from(), Wire::writePosition);
+                out.number(m.sinceMillis());
+              }),
+          new Form<>(
+              Pulled.class,
+              in -> new Pulled(in.list(MAX_PAGES, Bulletin::read), in.integer()),
+              (m, out) -> {
+                out.list(m.bulletins(), Bulletin::write);
+                out.number(m.served());
+              }),
+          new Form<>(
+              Heads.class,
+              in ->
+                  new Heads(
+                      in.fixed64(),
+                      in.list(MAX_REPORTERS, Wire::readHead),
+                      in.fixed64(),
+                      in.flag()),
+              (m, out) -> {
+                out.fixed64(m.salt());
+                out.list(m.heads(), Wire::writeHead);
+                out.fixed64(m.papersDigest());
+                out.flag(m.wantsReply());
+              }),
+          new Form<>(
+              Papers.class,
+              in ->
+                  new Papers(
+                      in.optional(SignedRoster::read),
+                      in.list(MAX_REPORTERS, Invitation::read),
+                      in.list(MAX_REPORTERS, ForkProof::read)),
+              (m, out) -> {
+                out.optional(m.roster(), SignedRoster::write);
+                out.list(m.invitations(), Invitation::write);
+                out.list(m.forks(), ForkProof::write);
+              }),
+          new Form<>(
+              Probe.class, in -> new Probe(in.fixed64()), (m, out) -> out.fixed64(m.nonce())),
+          new Form<>(
+              Echo.class,
+              in -> new Echo(in.fixed64(), in.number()),
+              (m, out) -> {
+                out.fixed64(m.nonce());
+                out.number(m.wallMillis());
+              }),
+          new Form<>(
+              AskSnapshot.class,
+              in -> new AskSnapshot(in.fixed64(), in.integer(), in.fixed64()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.number(m.part());
+                out.fixed64(m.papersDigest());
+              }),
+          new Form<>(
+              Snapshot.class,
+              in -> new Snapshot(in.fixed64(), in.bytes()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.bytes(m.content());
+              }));
+
+  private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
+
+  private Wire() {}
+
+  /** Never empty, so a link may use an empty frame as its keep-alive. */
+  public static byte[] encode(Message message) {
+    int tag = TYPES.indexOf(message.getClass());
+    var out = new ByteWriter();
+    out.u8(tag);
+    FORMS.get(tag).writeTo(message, out);
+    return out.toBytes();
+  }
+
+  /** Throws {@link MalformedException}, and nothing else, if the frame is no message. */
+  public static Message decode(byte[] frame) {
+    return ByteReader.decode(frame, in -> in.oneOf(FORMS).read().apply(in));
+  }
+
+  public static Position readPosition(ByteReader in) {
+    return new Position(Reporter.readNumber(in), in.number());
+  }
+
+  public static void writePosition(Position position, ByteWriter out) {
+    out.number(position.reporter());
+    out.number(position.number());
+  }
+
+  private static Head readHead(ByteReader in) {
+    return new Head(Reporter.readNumber(in), in.number(), in.u8() << 8 | in.u8());
+  }
+
+  private static void writeHead(Head head, ByteWriter out) {
+    out.number(head.reporter());
+    out.number(head.number());
+    out.u8(head.fingerprint() >> 8);
+    out.u8(head.fingerprint());
+  }
+}

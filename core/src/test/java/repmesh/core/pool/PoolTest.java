@@ -1,0 +1,256 @@
+package repmesh.core.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.entry;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CLEAR;
+import static repmesh.core.log.Kind.CONFIRM_ATTACK;
+import static repmesh.core.log.Kind.CONFIRM_BENIGN;
+import static repmesh.core.pool.State.ALLOWED;
+import static repmesh.core.pool.State.BLOCK;
+import static repmesh.core.pool.State.LOCAL;
+import static repmesh.core.pool.State.NONE;
+import static repmesh.core.pool.State.WATCH;
+import static repmesh.core.pool.TestNode.PREFIX;
+import static repmesh.core.pool.TestNode.START_MILLIS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Reporter;
+import repmesh.core.trust.Weights;
+
+class PoolTest {
+  private static final long LIFE = Rules.DEFAULT.lifeMillis();
+  private static final long HOLD = Rules.DEFAULT.holdMillis();
+
+  private final TestNode node = TestNode.open(Rules.DEFAULT, 100);
+
+  @Test
+  void theDecidingVerdictBlocksAtOnce() {
+    node.tell(ATTACK, 0, 20);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.tell(ATTACK, 20, 21);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+    assertThat(node.decide()).isEqualTo(new Decision(PREFIX, BLOCK, 0.21, 0, 10));
+    assertThat(node.blocks())
+        .containsExactly(new Block(PREFIX, START_MILLIS, START_MILLIS + LIFE + HOLD));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"198.51.100.7/32", "2001:db8::/32", "2001:db8:0:ff00::/56", "::1/128"})
+  void eachPrefixIsPooledByItself(String text) {
+    Prefix prefix = Prefix.parse(text);
+    node.tell(ATTACK, prefix, 0, 21, START_MILLIS);
+    node.tell(ATTACK, 21, 22);
+    node.pass(LIFE + 2_000);
+    assertThat(node.changes).extracting(TestNode.Change::prefix).containsOnly(prefix);
+    assertThat(node.blocks()).extracting(Block::prefix).containsExactly(prefix);
+  }
+
+  @Test
+  void aReporterCountsOnceAtItsHighestLiveConfidence() {
+    for (int confidence : List.of(30, 90, 60, 60)) {
+      node.pool.count(0, node.nowMillis, TestNode.news(ATTACK, PREFIX, confidence), node.nowMillis);
+      node.pass(1_000);
+    }
+    assertThat(node.decide().support()).isEqualTo(0.009);
+    node.pass(LIFE - 3_000);
+    assertThat(node.decide().support()).isEqualTo(0.006);
+  }
+
+  @Test
+  void guestsAndRetiredSeatsWeighNothingButTheirVerdictsAreEvidence() {
+    node.pool.admit(TestNode.roster(100).retire("seat-0"));
+    node.tell(ATTACK, 0, 1);
+    node.tell(ATTACK, Reporter.FIRST_GUEST, Reporter.FIRST_GUEST + 50);
+    assertThat(node.decide()).isEqualTo(new Decision(PREFIX, NONE, 0, 0, 0));
+    var seen = new ArrayList<List<?>>();
+    node.pool.forEachVerdict(
+        PREFIX, (s, attack, c, stamp) -> seen.add(List.of(s, attack, c, stamp)));
+    assertThat(seen)
+        .hasSize(51)
+        .contains(
+            List.of(0, true, 100, START_MILLIS),
+            List.of(Reporter.FIRST_GUEST, true, 100, START_MILLIS));
+  }
+
+  @Test
+  void confirmingAnAttackIsNoAccusation() {
+    node.tell(CONFIRM_ATTACK, 0, 100);
+    assertThat(node.decide().support()).isZero();
+  }
+
+  @Test
+  void aWatchTakesThreeSitesAndEndsWithItsVerdicts() {
+    List.of(0, 10, 20, 1, 11).forEach(seat -> node.tell(ATTACK, seat, seat + 1));
+    assertThat(node.heard()).isEqualTo(NONE);
+    node.tell(ATTACK, 2, 3);
+    node.pass(LIFE - 1);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.pass(2_000);
+    assertThat(node.history()).containsExactly(WATCH, NONE);
+  }
+
+  @Test
+  void theOwnSensorDecidesAloneWhenCertainAndWithAWatchWhenLikely() {
+    node.pool.sense(new Entry(ATTACK, PREFIX, Category.SCAN, 94), node.nowMillis);
+    assertThat(node.heard()).isEqualTo(NONE);
+    node.tell(ATTACK, 0, 3);
+    assertThat(node.heard()).isEqualTo(LOCAL);
+    node.pass(LIFE + 100);
+    node.pool.sense(new Entry(ATTACK, PREFIX, Category.SCAN, 95), node.nowMillis);
+    assertThat(node.heard()).isEqualTo(LOCAL);
+    node.pass(LIFE);
+    assertThat(node.heard()).isEqualTo(NONE);
+  }
+
+  @Test
+  void onlyLocalDecisionsShowUntilThePoolOpens() {
+    var starting = new TestNode(Rules.DEFAULT, TestNode.roster(100), 0, 1);
+    starting.tell(ATTACK, 0, 30);
+    starting.pass(5_000);
+    assertThat(starting.decide().state()).isEqualTo(LOCAL);
+    assertThat(starting.blocks()).isEmpty();
+    assertThat(starting.pool.hasNotices()).isFalse();
+    starting.pool.open(starting.nowMillis);
+    assertThat(starting.history()).containsExactly(LOCAL, BLOCK);
+  }
+
+  @Test
+  void aBlockIsHeldForAnHourAfterItsSupportWasLastThere() {
+    node.tell(ATTACK, 0, 21);
+    node.pass(300_000);
+    node.tell(ATTACK, 50, 71);
+    node.pass(LIFE + HOLD - 1);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+    node.pass(1);
+    assertThat(node.history()).containsExactly(WATCH, BLOCK, NONE);
+    assertThat(node.blocks()).isEmpty();
+  }
+
+  @Test
+  void verdictsALifeApartMakeNoQuorum() {
+    node.tell(ATTACK, 0, 20);
+    node.pass(LIFE);
+    node.tell(ATTACK, 20, 40);
+    node.pass(5_000);
+    assertThat(node.history()).doesNotContain(BLOCK);
+  }
+
+  @Test
+  void aLateLogCompletesAQuorumThatHasSinceEnded() {
+    node.tell(ATTACK, 0, 20);
+    node.pass(LIFE + 30_000);
+    node.tell(ATTACK, PREFIX, 20, 21, START_MILLIS + 1_000);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void aWeightThatRisesBlocksAndOneThatFallsLiftsNothing() {
+    int[] weights = TestNode.fullWeights(100);
+    Arrays.fill(weights, 0, 10, Weights.FULL / 2);
+    node.reweigh(weights);
+    node.tell(ATTACK, 0, 21);
+    node.pass(1_000);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.reweigh(TestNode.fullWeights(100));
+    node.pass(100);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+    node.reweigh(new int[100]);
+    node.pass(20_000);
+    assertThat(node.decide().state()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void aMinorityOfClearsNeverLiftsABlock() {
+    node.tell(ATTACK, 0, 21);
+    node.pass(1_000);
+    node.tell(CLEAR, 0, 19);
+    node.pass(20_000);
+    assertThat(node.decide()).isEqualTo(new Decision(PREFIX, BLOCK, 0.21, 0.19, 10));
+  }
+
+  @Test
+  void theNewerQuorumWinsByAMillisecond() {
+    node.tell(ATTACK, 0, 21);
+    node.pass(1);
+    node.tell(CLEAR, 30, 40);
+    node.tell(CONFIRM_BENIGN, 40, 51);
+    node.pass(4_000);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.tell(ATTACK, 0, 20);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.tell(ATTACK, 20, 21);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void aTieBlocks() {
+    node.tell(CLEAR, 30, 60);
+    node.tell(ATTACK, 0, 21);
+    node.pass(20_000);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void anOlderAttackQuorumThatArrivesLateNeverBlocks() {
+    node.tell(CLEAR, 30, 60);
+    node.tell(ATTACK, PREFIX, 0, 30, START_MILLIS - 20);
+    node.pass(20_000);
+    assertThat(node.history()).containsExactly(WATCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {50, 500, 2_000, 6_000})
+  void aContestedPrefixDoesNotFlapAndTheLastWordWins(int turnMillis) {
+    for (int round = 0; round < 20; round++) {
+      node.tell(ATTACK, 0, 21);
+      node.pass(round == 0 ? 50 : turnMillis);
+      node.tell(CLEAR, 30, 51);
+      node.pass(round == 0 ? 200 : turnMillis);
+    }
+    assertThat(node.history()).containsExactly(WATCH, BLOCK);
+    node.pass(8_000);
+    assertThat(node.history()).containsExactly(WATCH, BLOCK, WATCH);
+  }
+
+  @Test
+  void theAllowlistOverridesEverythingForAsLongAsItSaysSo() {
+    node.tell(ATTACK, 0, 100);
+    node.pool.allow(List.of(Prefix.parseAnyLength("198.0.0.0/8")), node.nowMillis);
+    assertThat(node.heard()).isEqualTo(ALLOWED);
+    assertThat(node.blocks()).isEmpty();
+    var decided = new HashMap<Prefix, State>();
+    node.pool.forEachDecided(decided::put);
+    assertThat(decided).containsExactly(entry(PREFIX, ALLOWED));
+    node.pool.allow(List.of(), node.nowMillis);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void theAllowlistIsSubtractedFromAWiderBlock() {
+    node.pool.allow(List.of(Prefix.parse("198.51.100.64/26")), node.nowMillis);
+    node.tell(ATTACK, 0, 21);
+    assertThat(node.decide().state()).isEqualTo(BLOCK);
+    assertThat(node.blocks())
+        .extracting(block -> block.prefix().toString())
+        .containsExactly("198.51.100.0/26", "198.51.100.128/25");
+  }
+
+  @Test
+  void aRosterThatShrinksLowersTheBar() {
+    TestNode small = TestNode.open(Rules.DEFAULT, 11);
+    small.tell(ATTACK, 0, 2);
+    small.pool.admit(TestNode.roster(11).retire("seat-5").retire("seat-6"));
+    small.pass(2_000);
+    assertThat(small.heard()).isEqualTo(BLOCK);
+  }
+}

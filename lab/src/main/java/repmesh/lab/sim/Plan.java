@@ -1,0 +1,34 @@
+package repmesh.lab.sim;
+
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import repmesh.core.pool.Rules;
+import repmesh.lab.sim.world.Physics;
+
+/** The mesh of one run, with the site of each founding seat. */
+record Plan(List<Integer> sites, Rules rules, Physics physics) {
+  /** Mostly small meshes: a run's cost grows with the square of its size. */
+  static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario) {
+    int luck = random.nextInt(100);
+    int drawn =
+        luck < 88
+            ? random.nextInt(3, 13)
+            : luck < 99 ? random.nextInt(13, 31) : random.nextInt(31, 101);
+    int size = nodes.orElse(drawn);
+    int siteCount = random.nextInt(2, Math.min(size, 12) + 1);
+    List<Integer> sites =
+        IntStream.range(0, size)
+            .mapToObj(_ -> (int) (siteCount * Math.pow(random.nextDouble(), 1.5)))
+            .toList();
+    Rules rules =
+        random.nextInt(3) == 0
+            ? new Rules(0.21, random.nextInt(24, 49) * 1_000L, random.nextInt(15, 40) * 1_000L)
+            : Rules.DEFAULT;
+    if (scenario == Scenario.LATE_WIPE) {
+      rules = new Rules(0.21, 24_000, Rules.DEFAULT.holdMillis());
+    }
+    return new Plan(sites, rules, Physics.draw(random));
+  }
+}

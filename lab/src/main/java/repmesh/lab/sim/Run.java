@@ -1,0 +1,82 @@
+package repmesh.lab.sim;
+
+import static repmesh.lab.sim.check.Invariant.A_HEALED_MESH_CONVERGES;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import repmesh.lab.sim.check.Referee;
+import repmesh.lab.sim.client.Clients;
+import repmesh.lab.sim.client.Request;
+import repmesh.lab.sim.client.Stories;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.World;
+
+/** A world with its clients and its referee, and the steps that every run begins and ends with. */
+record Run(
+    World world,
+    Clients clients,
+    Stories stories,
+    Referee referee,
+    SplittableRandom random,
+    List<String> faults,
+    Map<String, Long> figures) {
+  private static final int SETTLE_MILLIS = 20_000;
+
+  /** Past the 10 s within which the last blocks are due and nodes must agree. */
+  private static final int QUIET_MILLIS = 12_000;
+
+  static Run of(Plan plan, SplittableRandom random, Trace trace) {
+    var world = new World(plan.sites(), plan.rules(), plan.physics(), random.split(), trace);
+    world.note(plan.toString());
+    var clients = new Clients(world, random.split());
+    var stories = new Stories(world, clients, random.split());
+    return new Run(
+        world,
+        clients,
+        stories,
+        new Referee(world, clients),
+        random,
+        new ArrayList<>(),
+        new TreeMap<>());
+  }
+
+  void start() {
+    for (Machine machine : world.members()) {
+      world.timeline().after(random.nextInt(2_000), machine::start);
+    }
+    referee.demandSettled(SETTLE_MILLIS);
+    figures.put("first_start_ms", world.nowMillis());
+    stories.start();
+    world.timeline().runFor(random.nextInt(3_000));
+  }
+
+  void inject(String name, Runnable fault) {
+    world.note("fault: " + name);
+    faults.add(name);
+    fault.run();
+    referee.worldChanged();
+  }
+
+  /** With every fault healed: all must be fresh, write, block, agree and hold every log. */
+  void converge() {
+    world.note("all is healed");
+    referee.worldChanged();
+    referee.demandSettled(SETTLE_MILLIS);
+    stories.stop();
+    clients.stopRetrying();
+    int before = clients.requests().size();
+    stories.attack(world.honestMembers());
+    List<Request> last = List.copyOf(clients.requests().subList(before, clients.requests().size()));
+    world.timeline().runFor(QUIET_MILLIS);
+    for (Request request : last) {
+      if (request.acknowledgement() == null) {
+        throw A_HEALED_MESH_CONVERGES.broken(request + " was not acknowledged");
+      }
+    }
+    referee.demandLogs();
+  }
+}

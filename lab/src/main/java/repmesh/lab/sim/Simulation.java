@@ -1,0 +1,56 @@
+package repmesh.lab.sim;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.stream.LongStream;
+import repmesh.lab.sim.check.Invariant;
+import repmesh.lab.sim.check.Violation;
+import repmesh.lab.sim.world.Timeline;
+import repmesh.lab.sim.world.Trace;
+
+/** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
+public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
+  /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
+  public List<Result> runAll(Seeds seeds, Runnable afterEach) {
+    try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      var runs =
+          LongStream.rangeClosed(seeds.first(), seeds.last())
+              .mapToObj(seed -> CompletableFuture.supplyAsync(() -> run(seed), threads))
+              .map(run -> run.whenComplete((_, _) -> afterEach.run()))
+              .toList();
+      return runs.stream().map(CompletableFuture::join).toList();
+    }
+  }
+
+  public Result run(long seed) {
+    var random = new SplittableRandom(seed);
+    Plan plan = Plan.draw(random.split(), nodes, scenario);
+    Run run = Run.of(plan, random, trace);
+    Result.Failure failure = null;
+    try {
+      run.start();
+      scenario.play(run);
+      run.converge();
+    } catch (Violation e) {
+      failure = new Result.Failure(e.invariant(), String.valueOf(e.getMessage()));
+    } catch (RuntimeException e) {
+      String where = Arrays.stream(e.getStackTrace()).limit(3).toList().toString();
+      failure = new Result.Failure(Invariant.NO_NODE_THROWS, e + " at " + where);
+    }
+    Timeline timeline = run.world().timeline();
+    return new Result(
+        seed,
+        plan.sites().size(),
+        run.faults().size(),
+        run.clients().requests().stream().filter(it -> it.acknowledgement() != null).count(),
+        timeline.nowMillis(),
+        timeline.events(),
+        timeline.digest(),
+        run.figures(),
+        failure);
+  }
+}

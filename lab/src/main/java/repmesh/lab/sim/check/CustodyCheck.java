@@ -1,0 +1,209 @@
+package repmesh.lab.sim.check;
+
+import static repmesh.lab.sim.check.Invariant.ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED;
+import static repmesh.lab.sim.check.Invariant.ACKNOWLEDGED_MEANS_ON_THREE_DISKS;
+import static repmesh.lab.sim.check.Invariant.A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE;
+import static repmesh.lab.sim.check.Invariant.LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE;
+import static repmesh.lab.sim.check.Invariant.NO_HONEST_NODE_FORKS;
+import static repmesh.lab.sim.check.Invariant.NO_HONEST_NODE_IS_BRANDED;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.lab.sim.client.Clients;
+import repmesh.lab.sim.client.Request;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Watcher;
+import repmesh.lab.sim.world.World;
+
+/** Promise 1. Keeps the one true copy of each honest log, from the seals that its key signed. */
+final class CustodyCheck implements Watcher, Clients.Listener {
+  private static final int COPIES = 3;
+
+  /** A sealed page, and every disk that it has ever been durable on. */
+  private static final class Sealed {
+    final Header header;
+    final Set<Machine> holders = new HashSet<>();
+    byte @Nullable [] bytes;
+    List<Entry> entries = List.of();
+
+    Sealed(Header header) {
+      this.header = header;
+    }
+  }
+
+  private final World world;
+  private final Consumer<Page> onFirstCopy;
+  private final Map<Machine, List<Sealed>> logs = new LinkedHashMap<>();
+  private final Map<Entry, Request> requestsByMarker = new HashMap<>();
+  private final Set<Request> logged = new HashSet<>();
+
+  CustodyCheck(World world, Consumer<Page> onFirstCopy) {
+    this.world = world;
+    this.onFirstCopy = onFirstCopy;
+  }
+
+  @Override
+  public void sealed(Machine author, Header header) {
+    if (!author.isHonest()) {
+      return;
+    }
+    List<Sealed> log = log(author);
+    if (header.number() <= log.size()) {
+      if (!page(author, header.number()).header.equals(header)) {
+        throw NO_HONEST_NODE_FORKS.broken(author + " sealed a second page " + header.number());
+      }
+      return;
+    }
+    Header last = log.isEmpty() ? Header.origin(author.number()) : log.getLast().header;
+    if (header.number() != last.number() + 1
+        || header.firstSeq() != last.nextSeq()
+        || !(log.isEmpty() || header.previous().equals(last.hash()))) {
+      throw LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE.broken(
+          author + " sealed page " + header.number() + ", which does not follow its last");
+    }
+    log.add(new Sealed(header));
+  }
+
+  @Override
+  public void stored(Machine holder, int reporter, long number, byte[] bytes) {
+    Machine author = world.machine(reporter);
+    if (!author.isHonest()) {
+      return;
+    }
+    Sealed sealed = number <= log(author).size() ? page(author, number) : null;
+    if (sealed != null && sealed.bytes == null) {
+      Page page = ByteReader.decode(bytes, Page::read);
+      if (page.header().equals(sealed.header)) {
+        sealed.bytes = bytes;
+        sealed.entries = page.openBody().entries();
+        checkRequestsIn(sealed.entries, author);
+        onFirstCopy.accept(page);
+      }
+    }
+    if (sealed == null || !Arrays.equals(sealed.bytes, bytes)) {
+      throw LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE.broken(
+          holder + " stored a page " + number + " that " + author + " never sealed");
+    }
+    sealed.holders.add(holder);
+  }
+
+  @Override
+  public void posted(Request request) {
+    requestsByMarker.put(request.entries().getFirst(), request);
+  }
+
+  @Override
+  public Clients.Answer reached(Request request) {
+    return outcome -> {
+      if (outcome instanceof Outcome.Acknowledged acknowledged) {
+        checkAcknowledged(request, acknowledged);
+      } else if (outcome instanceof Outcome.KeyReused) {
+        throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken("a retry of " + request + " was refused");
+      }
+    };
+  }
+
+  void checkNobodyIsBranded(Machine judge) {
+    for (int reporter : judge.node().status().forked()) {
+      if (world.machine(reporter).isHonest()) {
+        throw NO_HONEST_NODE_IS_BRANDED.broken(judge + " says that node " + reporter + " forked");
+      }
+    }
+  }
+
+  List<Machine> authors() {
+    return List.copyOf(logs.keySet());
+  }
+
+  /** The entries of a log, up to the first page that is on no disk yet. */
+  List<Entry> entries(Machine author) {
+    return log(author).stream()
+        .takeWhile(page -> page.bytes != null)
+        .flatMap(page -> page.entries.stream())
+        .toList();
+  }
+
+  /** Describes a page with entries that fewer honest disks keep than {@code wanted}. */
+  Optional<String> shortOfCopies(int wanted) {
+    List<Machine> keepers = world.honestMembers();
+    for (Machine author : logs.keySet()) {
+      List<Sealed> log = log(author);
+      for (Sealed page : log) {
+        // The last pages of a retired key may have been sealed as it left, and never spread.
+        if (page.entries.isEmpty() || (world.isRetired(author) && page.holders.size() < COPIES)) {
+          continue;
+        }
+        long number = page.header.number();
+        List<Machine> found =
+            keepers.stream().filter(it -> it.disk().keeps(author.number(), number)).toList();
+        if (found.size() < wanted) {
+          return Optional.of("page %d of %s is kept only by %s".formatted(number, author, found));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void checkRequestsIn(List<Entry> entries, Machine author) {
+    for (int at = 0; at < entries.size(); ) {
+      Request request = requestsByMarker.get(entries.get(at));
+      if (request == null || !request.machine().equals(author) || !isAt(entries, at, request)) {
+        throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken(
+            author + " logged " + entries.get(at) + " as part of no whole request");
+      }
+      if (request.wasRefused()) {
+        throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken(request + " was refused, yet logged");
+      }
+      if (!logged.add(request)) {
+        throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken(request + " was logged twice");
+      }
+      at += request.entries().size();
+    }
+  }
+
+  private void checkAcknowledged(Request request, Outcome.Acknowledged answer) {
+    Sealed page =
+        log(request.machine()).reversed().stream()
+            .filter(it -> it.header.firstSeq() <= answer.firstSeq())
+            .filter(it -> answer.lastSeq() < it.header.nextSeq())
+            .findFirst()
+            .orElseThrow(
+                () -> ACKNOWLEDGED_MEANS_ON_THREE_DISKS.broken(request + " is in no sealed page"));
+    if (page.holders.size() < COPIES) {
+      throw ACKNOWLEDGED_MEANS_ON_THREE_DISKS.broken(
+          "%s was acknowledged with page %d on %d disks"
+              .formatted(request, page.header.number(), page.holders.size()));
+    }
+    if (answer.lastSeq() - answer.firstSeq() + 1 != request.entries().size()
+        || !isAt(page.entries, (int) (answer.firstSeq() - page.header.firstSeq()), request)) {
+      throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(request + " is not at " + answer);
+    }
+  }
+
+  private static boolean isAt(List<Entry> entries, int at, Request request) {
+    int end = at + request.entries().size();
+    return end <= entries.size() && entries.subList(at, end).equals(request.entries());
+  }
+
+  private Sealed page(Machine author, long number) {
+    return log(author).get((int) number - 1);
+  }
+
+  private List<Sealed> log(Machine author) {
+    return logs.computeIfAbsent(author, _ -> new ArrayList<>());
+  }
+}

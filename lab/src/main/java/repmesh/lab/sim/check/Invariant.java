@@ -1,0 +1,26 @@
+package repmesh.lab.sim.check;
+
+/** What must hold in every run. docs/testing.md says what each one means. */
+public enum Invariant {
+  NO_NODE_THROWS,
+  ACKNOWLEDGED_MEANS_ON_THREE_DISKS,
+  ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED,
+  LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE,
+  A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE,
+  NO_HONEST_NODE_FORKS,
+  NO_HONEST_NODE_IS_BRANDED,
+  LOST_COPIES_ARE_REPAIRED,
+  A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS,
+  ONLY_A_QUORUM_BLOCKS,
+  BLOCKS_END,
+  CONNECTED_NODES_AGREE,
+  A_CUT_OFF_NODE_IS_STALE,
+  ONLY_A_FRESH_NODE_CONFIRMS,
+  A_FRESH_NODE_HOLDS_WHAT_IT_MISSED,
+  A_HEALED_MESH_CONVERGES,
+  RECOVERY_IS_IN_TIME;
+
+  public Violation broken(String how) {
+    return new Violation(this, how);
+  }
+}

@@ -1,0 +1,142 @@
+package repmesh.lab.sim.check;
+
+import static repmesh.lab.sim.check.Invariant.ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED;
+import static repmesh.lab.sim.check.Invariant.A_HEALED_MESH_CONVERGES;
+import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import repmesh.core.custody.Reading;
+import repmesh.core.log.Entry;
+import repmesh.core.sync.Condition;
+import repmesh.lab.sim.client.Clients;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/** Holds a world to every invariant as it runs, and throws a {@link Violation} when one breaks. */
+public final class Referee {
+  private static final int ROUND_MILLIS = 500;
+  private static final int KEEPERS = 5;
+  private static final int READERS = 3;
+  private static final int REPAIR_MILLIS = 60_000;
+  private static final int READ_MILLIS = 30_000;
+
+  private final World world;
+  private final Reach reach;
+  private final Reference reference;
+  private final CustodyCheck custody;
+  private final BlockCheck blocks;
+  private final FreshnessCheck freshness;
+  private int readsUnderWay;
+
+  public Referee(World world, Clients clients) {
+    this.world = world;
+    reach = new Reach(world);
+    reference = new Reference(world);
+    custody = new CustodyCheck(world, reference::told);
+    blocks = new BlockCheck(world, reference, reach);
+    freshness = new FreshnessCheck(reach);
+    List.of(custody, blocks).forEach(world::watch);
+    List.of(reference, custody, freshness).forEach(clients::listen);
+    world.timeline().every(ROUND_MILLIS, this::check);
+  }
+
+  /** To be called whenever a fault begins or ends. */
+  public void worldChanged() {
+    reach.measure();
+    reference.countSeats();
+  }
+
+  /** Whether every honest node runs, is fresh, can write and has the newest roster. */
+  public boolean isSettled() {
+    return unsettled().isEmpty();
+  }
+
+  /** Whether each page of entries is on as many honest disks as are meant to keep it. */
+  public boolean isRepaired() {
+    return shortOfCopies().isEmpty();
+  }
+
+  public void demandSettled(long withinMillis) {
+    if (!world.timeline().runUntil(this::isSettled, withinMillis)) {
+      throw A_HEALED_MESH_CONVERGES.broken(
+          "after %d ms, %s".formatted(withinMillis, unsettled().orElseThrow()));
+    }
+  }
+
+  /** Demands the copies back, and then reads every honest log at several nodes. */
+  public void demandLogs() {
+    if (!world.timeline().runUntil(this::isRepaired, REPAIR_MILLIS)) {
+      throw LOST_COPIES_ARE_REPAIRED.broken(shortOfCopies().orElseThrow());
+    }
+    List<Machine> readers = world.honestMembers();
+    int turn = 0;
+    for (Machine author : custody.authors()) {
+      List<Entry> truth = custody.entries(author);
+      for (int i = 0; i < READERS; i++) {
+        readsUnderWay++;
+        read(readers.get(turn++ % readers.size()), author, truth, new ArrayList<>());
+      }
+    }
+    if (!world.timeline().runUntil(() -> readsUnderWay == 0, READ_MILLIS)) {
+      throw A_HEALED_MESH_CONVERGES.broken(readsUnderWay + " reads of logs were never answered");
+    }
+  }
+
+  private void read(Machine reader, Machine author, List<Entry> truth, List<Entry> soFar) {
+    if (soFar.size() >= truth.size() && soFar.subList(0, truth.size()).equals(truth)) {
+      readsUnderWay--;
+      return;
+    }
+    reader.call(node ->
+        node.read(
+            author.number(),
+            soFar.size() + 1L,
+            1_000,
+            false,
+            reading -> {
+              if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries))
+                  || firstSeq != soFar.size() + 1L
+                  || entries.isEmpty()) {
+                throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
+                    "%s read %d of the %d entries of %s, and then %s"
+                        .formatted(reader, soFar.size(), truth.size(), author, reading));
+              }
+              soFar.addAll(entries);
+              world.timeline().after(0, () -> read(reader, author, truth, soFar));
+            }));
+  }
+
+  private void check() {
+    worldChanged();
+    for (Machine machine : world.honestMembers()) {
+      if (machine.isRunning()) {
+        custody.checkNobodyIsBranded(machine);
+        freshness.check(machine);
+        reference.weighed(machine.node().standings());
+      }
+    }
+    blocks.check();
+  }
+
+  private Optional<String> shortOfCopies() {
+    long honestSeats = world.seats().stream().filter(Machine::isHonest).count();
+    return custody.shortOfCopies((int) Math.min(KEEPERS, honestSeats));
+  }
+
+  private Optional<String> unsettled() {
+    for (Machine machine : world.honestMembers()) {
+      if (!machine.isRunning()) {
+        return Optional.of(machine + " is not running");
+      } else if (machine.node().condition() != Condition.FRESH) {
+        return Optional.of(machine + " is " + machine.node().condition());
+      } else if (!machine.node().status().writable()) {
+        return Optional.of(machine + " cannot write");
+      } else if (machine.node().roster().roster().version() < world.roster().roster().version()) {
+        return Optional.of(machine + " has an old roster");
+      }
+    }
+    return Optional.empty();
+  }
+}

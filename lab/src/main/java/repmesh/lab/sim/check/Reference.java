@@ -1,0 +1,146 @@
+package repmesh.lab.sim.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Rules;
+import repmesh.core.trust.Standing;
+import repmesh.lab.sim.client.Clients;
+import repmesh.lab.sim.client.Request;
+import repmesh.lab.sim.world.World;
+
+/**
+ * The right answers, worked out plainly from what clients posted. Weights and the roster differ
+ * between nodes and over time, so it gives bounds: what must be blocked even at the lowest weights
+ * that any node has shown, and what may be blocked if every seat weighs 1 and every liar joins in.
+ */
+final class Reference implements Clients.Listener {
+  /** Room for honest clocks to differ. */
+  private static final int SKEW_MILLIS = 2_000;
+
+  private record Vote(Request request, int seat, boolean attack, double confidence) {}
+
+  private final World world;
+  private final Rules rules;
+  private final Map<Prefix, List<Vote>> votes = new LinkedHashMap<>();
+  private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
+  private final Map<Integer, Double> lowestWeights = new HashMap<>();
+  private int fewestSeats = Integer.MAX_VALUE;
+  private int mostSeats;
+
+  Reference(World world) {
+    this.world = world;
+    this.rules = world.rules();
+    countSeats();
+  }
+
+  @Override
+  public void posted(Request request) {
+    if (request.machine().isGuest() || request.entries().size() != 2) {
+      return;
+    }
+    Entry entry = request.entries().getLast();
+    if (entry.kind() != Kind.CONFIRM_ATTACK) {
+      int seat = world.roster().roster().rows().get(request.machine().number()).seat();
+      votes
+          .computeIfAbsent(entry.prefix(), _ -> new ArrayList<>())
+          .add(new Vote(request, seat, entry.kind() == Kind.ATTACK, entry.confidence() / 100.0));
+    }
+  }
+
+  /** An honest page has reached a disk. */
+  void told(Page page) {
+    for (News.Item item : ByteReader.decode(page.news(), News::read).items()) {
+      if (item.kind() == Kind.ATTACK && votes.containsKey(item.prefix())) {
+        lastToldMillis.put(item.prefix(), world.nowMillis());
+      }
+    }
+  }
+
+  void weighed(List<Standing> standings) {
+    for (Standing standing : standings) {
+      double weight = standing.probation() ? 0 : standing.credibility();
+      lowestWeights.merge(standing.reporter().seat(), weight, Math::min);
+    }
+  }
+
+  void countSeats() {
+    int seats = world.roster().roster().seatCount();
+    fewestSeats = Math.min(fewestSeats, seats);
+    mostSeats = Math.max(mostSeats, seats);
+  }
+
+  Set<Prefix> prefixes() {
+    return votes.keySet();
+  }
+
+  /** Whether verdicts acknowledged by {@code acknowledgedMillis} make a block that still holds. */
+  boolean mustBlock(Prefix prefix, long acknowledgedMillis) {
+    if (mayBeQuorum(prefix, false)) {
+      return false;
+    }
+    List<Vote> accusations =
+        votesOn(prefix).stream()
+            .filter(vote -> vote.attack && vote.request.acknowledgedMillis() <= acknowledgedMillis)
+            .filter(vote -> !world.isRetired(vote.request.machine()))
+            .toList();
+    long lifeMillis = rules.lifeMillis() - slackMillis();
+    for (Vote oldest : accusations) {
+      long from = oldest.request.postedMillis();
+      var support = new HashMap<Integer, Double>();
+      for (Vote vote : accusations) {
+        if (vote.request.postedMillis() >= from
+            && vote.request.acknowledgedMillis() <= from + lifeMillis) {
+          double weight = lowestWeights.getOrDefault(vote.seat, 0.0);
+          support.merge(vote.seat, weight * vote.confidence, Math::max);
+        }
+      }
+      if (sum(support) >= rules.threshold() * mostSeats
+          && world.nowMillis() < from + lifeMillis + rules.holdMillis()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean mayBlock(Prefix prefix) {
+    return mayBeQuorum(prefix, true);
+  }
+
+  /** Whether the last honest accusation is so old that no block can still rest on it. */
+  boolean hasRunOut(Prefix prefix) {
+    long told = lastToldMillis.getOrDefault(prefix, world.nowMillis());
+    return world.nowMillis() > told + rules.lifeMillis() + rules.holdMillis() + slackMillis();
+  }
+
+  private boolean mayBeQuorum(Prefix prefix, boolean attack) {
+    var support = new HashMap<Integer, Double>();
+    votesOn(prefix).stream()
+        .filter(vote -> vote.attack == attack && !vote.request.wasRefused())
+        .forEach(vote -> support.merge(vote.seat, vote.confidence, Math::max));
+    long liars = world.seats().stream().filter(seat -> !seat.isHonest()).count();
+    return sum(support) + liars >= (rules.threshold() - 0.01) * fewestSeats - 1e-9;
+  }
+
+  /** The pool may keep time in twelfths of the life. */
+  private long slackMillis() {
+    return rules.lifeMillis() / 12 + SKEW_MILLIS;
+  }
+
+  private List<Vote> votesOn(Prefix prefix) {
+    return votes.getOrDefault(prefix, List.of());
+  }
+
+  private static double sum(Map<Integer, Double> support) {
+    return support.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+}

@@ -1,0 +1,153 @@
+package repmesh.lab.sim.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/** What honest sensors see: each story is about a prefix of its own. */
+public final class Stories {
+  private static final int FIRST_PREFIX = 100 << 24;
+  private static final int STORY_GAP_MILLIS = 1_500;
+
+  private final World world;
+  private final Clients clients;
+  private final RandomGenerator random;
+  private int prefixes;
+  private boolean stopped;
+
+  public Stories(World world, Clients clients, RandomGenerator random) {
+    this.world = world;
+    this.clients = clients;
+    this.random = random;
+  }
+
+  /** Begins a story every second or two, until {@link #stop}. */
+  public void start() {
+    world.timeline().every(STORY_GAP_MILLIS, this::beginStory);
+  }
+
+  public void stop() {
+    stopped = true;
+  }
+
+  public Prefix newPrefix() {
+    prefixes++;
+    return prefixes % 5 == 0
+        ? new Prefix(true, 0x2001_0db8L << 32 | (long) prefixes << 16, 0, 48)
+        : Prefix.v4(FIRST_PREFIX + (prefixes << 8), 24);
+  }
+
+  /** Has each of the sensors accuse a new prefix with certainty, now. */
+  public Prefix attack(List<Machine> sensors) {
+    Prefix prefix = newPrefix();
+    sensors.forEach(sensor -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
+    return prefix;
+  }
+
+  /** The sensors accuse an innocent prefix, and then all others confirm that it is benign. */
+  public void blunder(List<Machine> sensors) {
+    Prefix prefix = attack(sensors);
+    for (Machine other : world.honestMembers()) {
+      if (!sensors.contains(other)) {
+        within(3_000, 2_000, () -> post(other, Kind.CONFIRM_BENIGN, prefix, Entry.CERTAIN));
+      }
+    }
+  }
+
+  private void beginStory() {
+    if (stopped) {
+      return;
+    }
+    switch (random.nextInt(10)) {
+      case 0, 1 -> wideAttack();
+      case 2, 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
+      case 5 -> nearMissToldTwice();
+      case 6 -> contest();
+      case 7, 8 -> blunder(shuffledSensors().subList(0, 1));
+      default -> bulk();
+    }
+  }
+
+  private void wideAttack() {
+    Prefix prefix = newPrefix();
+    tell(Kind.ATTACK, prefix, random.nextDouble(0.25, 0.6), 0);
+    tell(Kind.CONFIRM_ATTACK, prefix, random.nextDouble(0.6), 4_000);
+  }
+
+  /** Only a node that counted a reporter twice would block this. */
+  private void nearMissToldTwice() {
+    Prefix prefix = newPrefix();
+    int left = (int) (0.15 * world.seats().size() * Entry.CERTAIN);
+    for (Machine sensor : shuffledSensors()) {
+      int confidence = Math.min(left, Entry.CERTAIN);
+      left -= confidence;
+      for (int lower = 0; lower < 3 && confidence > 20; lower++) {
+        int told = confidence - 10 * lower;
+        within(8_000 - 4_000 * lower, 1_000, () -> post(sensor, Kind.ATTACK, prefix, told));
+      }
+    }
+  }
+
+  private void contest() {
+    Prefix prefix = newPrefix();
+    tell(Kind.ATTACK, prefix, random.nextDouble(0.2, 0.4), 0);
+    tell(Kind.CLEAR, prefix, random.nextDouble(0.1, 0.4), random.nextInt(15_000));
+  }
+
+  private void bulk() {
+    var entries = new ArrayList<Entry>();
+    for (int count = random.nextInt(1, 100); count > 0; count--) {
+      Prefix prefix = Prefix.v4((172 << 24) + random.nextInt(1 << 24), 32);
+      entries.add(new Entry(Kind.ATTACK, prefix, Category.SCAN, random.nextInt(30)));
+    }
+    clients.post(shuffledSensors().getFirst(), entries);
+  }
+
+  /** Has sensors post until their confidence adds up to a share of the seats. */
+  private void tell(Kind kind, Prefix prefix, double share, int delayMillis) {
+    int left = (int) (share * world.seats().size() * Entry.CERTAIN);
+    int spreadMillis = random.nextInt(1, 5_000);
+    for (Machine sensor : shuffledSensors()) {
+      int drawn = kind.isVerdict() ? random.nextInt(40, Entry.CERTAIN + 1) : Entry.CERTAIN;
+      int confidence = Math.min(left, drawn);
+      left -= confidence;
+      if (confidence > 0) {
+        within(delayMillis, spreadMillis, () -> post(sensor, kind, prefix, confidence));
+      }
+    }
+  }
+
+  private void within(int delayMillis, int spreadMillis, Runnable post) {
+    world
+        .timeline()
+        .after(
+            (long) delayMillis + random.nextInt(spreadMillis),
+            () -> {
+              if (!stopped) {
+                post.run();
+              }
+            });
+  }
+
+  private void post(Machine sensor, Kind kind, Prefix prefix, int confidence) {
+    Entry entry =
+        kind.isVerdict()
+            ? new Entry(kind, prefix, Category.SCAN, confidence)
+            : Entry.confirmation(prefix, kind == Kind.CONFIRM_ATTACK);
+    Request request = clients.post(sensor, List.of(entry));
+    world.note(request + " says " + kind + " " + prefix + " " + confidence);
+  }
+
+  private List<Machine> shuffledSensors() {
+    var sensors = new ArrayList<>(world.honestMembers());
+    Collections.shuffle(sensors, random);
+    return sensors;
+  }
+}

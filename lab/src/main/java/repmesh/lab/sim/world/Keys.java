@@ -1,0 +1,61 @@
+package repmesh.lab.sim.world;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Signer;
+import repmesh.core.roster.Verifier;
+
+/**
+ * Fast signatures: a checksum keyed with a secret that only this class and the key's signer know. A
+ * hostile peer is handed its own signer and no other, so it cannot forge.
+ */
+final class Keys implements Verifier {
+  private final Map<Key, Long> secrets = new HashMap<>();
+  private final RandomGenerator random;
+
+  Keys(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** A new key, which shows {@code onlooker} all that it signs. */
+  Signer create(Consumer<byte[]> onlooker) {
+    byte[] bytes = new byte[Key.BYTES];
+    random.nextBytes(bytes);
+    var key = new Key(bytes);
+    long secret = random.nextLong();
+    secrets.put(key, secret);
+    return new Signer() {
+      @Override
+      public Key key() {
+        return key;
+      }
+
+      @Override
+      public byte[] sign(byte[] message) {
+        onlooker.accept(message);
+        return signature(secret, message);
+      }
+    };
+  }
+
+  @Override
+  public boolean verify(Key key, byte[] message, byte[] signature) {
+    Long secret = secrets.get(key);
+    return secret != null && Arrays.equals(signature, signature(secret, message));
+  }
+
+  private static byte[] signature(long secret, byte[] message) {
+    var in = ByteBuffer.wrap(message);
+    long sum = secret + message.length;
+    while (in.hasRemaining()) {
+      sum = HashCommon.murmurHash3(sum ^ (in.remaining() >= Long.BYTES ? in.getLong() : in.get()));
+    }
+    return ByteBuffer.allocate(Signer.SIGNATURE_BYTES).putLong(sum ^ secret).array();
+  }
+}

@@ -1,0 +1,224 @@
+package repmesh.lab.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshNode;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Host;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.State;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Signer;
+import repmesh.core.sync.Condition;
+import repmesh.core.wire.Message;
+
+/** One reporter's machine: its key, disk and clock, and the process that runs the real core. */
+public final class Machine {
+  private static final int KEEP_ALIVE_MILLIS = 250;
+
+  /** What a node is started with. It is not on the disk, so a wipe leaves it. */
+  record Config(
+      int number, int site, Signer signer, SignedRoster roster, @Nullable Invitation invitation) {}
+
+  private final World world;
+  private final Config config;
+  private final SplittableRandom random;
+  private final SimulatedDisk disk;
+  private final int skewMillis;
+  private final List<Runnable> backlog = new ArrayList<>();
+  private SimulatedLinks links;
+  private @Nullable MeshNode node;
+  private int life;
+  private boolean paused;
+  private long bootedMillis;
+  private long pollMillis;
+  private long clockErrorMillis;
+
+  Machine(World world, Config config, SplittableRandom random) {
+    this.world = world;
+    this.config = config;
+    this.random = random;
+    disk = new SimulatedDisk(world, this, random.split());
+    links = new SimulatedLinks(world, this);
+    skewMillis = random.nextInt(-world.physics().skewMillis(), world.physics().skewMillis());
+  }
+
+  public int number() {
+    return config.number;
+  }
+
+  public int site() {
+    return config.site;
+  }
+
+  public boolean isGuest() {
+    return Reporter.isGuest(number());
+  }
+
+  public boolean isHonest() {
+    return true;
+  }
+
+  public boolean isUp() {
+    return node != null;
+  }
+
+  public boolean isRunning() {
+    return isUp() && !paused;
+  }
+
+  public SimulatedDisk disk() {
+    return disk;
+  }
+
+  /** For looking at a node that is up. What changes it goes through {@link #call}. */
+  public MeshNode node() {
+    return Objects.requireNonNull(node);
+  }
+
+  public void start() {
+    world.note(this + " starts");
+    bootedMillis = world.nowMillis() - random.nextInt(1_000);
+    links = new SimulatedLinks(world, this);
+    var host = new Host(new Clocks(), links, disk, config.signer, world.keys(), random.split());
+    node = new MeshNode(host, world.rules(), config.roster, config.invitation, new Onlooker());
+    pollMillis = Long.MAX_VALUE;
+    keepAlive();
+  }
+
+  public void kill() {
+    stop(false);
+  }
+
+  public void losePower() {
+    stop(true);
+  }
+
+  public void pause() {
+    paused = true;
+  }
+
+  /** What waited meanwhile comes before the next poll, as it may on a real machine. */
+  public void resume() {
+    paused = false;
+    List<Runnable> waiting = List.copyOf(backlog);
+    backlog.clear();
+    waiting.forEach(Runnable::run);
+  }
+
+  public void resetLinks() {
+    after(0, () -> links.reset());
+  }
+
+  public void setClockError(long millis) {
+    clockErrorMillis = millis;
+  }
+
+  /** Calls the node now, or when it is resumed. Nothing happens if it is down or dies first. */
+  public void call(Consumer<MeshNode> call) {
+    if (paused) {
+      backlog.add(() -> call(call));
+    } else if (node != null) {
+      call.accept(node);
+      pollAt(world.nowMillis());
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "node " + number();
+  }
+
+  SimulatedLinks links() {
+    return links;
+  }
+
+  void receive(Machine from, Message message) {
+    world.delivered(from, this, message);
+    call(node -> node.receive(from.number(), message));
+  }
+
+  /** Runs an event in this process, unless the process has ended by then. */
+  void after(long delayMillis, Runnable event) {
+    int born = life;
+    world
+        .timeline()
+        .after(
+            delayMillis,
+            () -> {
+              if (life == born) {
+                call(_ -> event.run());
+              }
+            });
+  }
+
+  private void stop(boolean powerLost) {
+    node = null;
+    life++;
+    paused = false;
+    backlog.clear();
+    links.abandon(powerLost);
+    disk.crash(powerLost);
+  }
+
+  private void keepAlive() {
+    after(0, links::keepAlive);
+    after(KEEP_ALIVE_MILLIS, this::keepAlive);
+  }
+
+  private void pollAt(long millis) {
+    if (millis < pollMillis || pollMillis < world.nowMillis()) {
+      pollMillis = millis;
+      world.timeline().at(millis, this::poll);
+    }
+  }
+
+  private void poll() {
+    if (isRunning() && pollMillis == world.nowMillis()) {
+      pollMillis = Long.MAX_VALUE;
+      long waitMillis = node().poll() - (world.nowMillis() - bootedMillis);
+      pollAt(world.nowMillis() + Math.clamp(waitMillis, 1, KEEP_ALIVE_MILLIS));
+    }
+  }
+
+  private final class Clocks implements Clock {
+    @Override
+    public long uptimeMillis() {
+      return world.nowMillis() - bootedMillis;
+    }
+
+    @Override
+    public long wallMillis() {
+      return world.wallMillis() + skewMillis + clockErrorMillis;
+    }
+  }
+
+  private final class Onlooker implements MeshNode.Listener {
+    @Override
+    public void changed(Prefix prefix, State from, State to) {
+      if (from == State.BLOCK || to == State.BLOCK) {
+        world.note(Machine.this + ": " + prefix + " is " + to);
+      }
+      if (to == State.BLOCK) {
+        world.tell(watcher -> watcher.blocked(Machine.this, prefix));
+      }
+    }
+
+    @Override
+    public void conditionChanged(Condition condition) {
+      world.note(Machine.this + " is " + condition);
+      world.tell(watcher -> watcher.conditionChanged(Machine.this, condition));
+    }
+
+    @Override
+    public void warn(String message) {
+      world.note(Machine.this + " warns: " + message);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package repmesh.lab.sim.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Which packets get through between machines, and how long they take. */
+public final class Network {
+  /** Which of an island's traffic with the rest is lost, silently. */
+  public enum Way {
+    BOTH,
+    OUT,
+    IN
+  }
+
+  private record Cut(Set<Machine> island, Way way) {
+    boolean stops(Machine from, Machine to) {
+      boolean leaves = island.contains(from);
+      return leaves != island.contains(to) && way != (leaves ? Way.IN : Way.OUT);
+    }
+  }
+
+  private final List<Cut> cuts = new ArrayList<>();
+  private final Physics physics;
+  private final RandomGenerator random;
+  private final int[][] siteMillis;
+
+  Network(int sites, Physics physics, RandomGenerator random) {
+    this.physics = physics;
+    this.random = random;
+    siteMillis = new int[sites][sites];
+    for (int from = 0; from < sites; from++) {
+      for (int to = 0; to < from; to++) {
+        siteMillis[from][to] = 1 + random.nextInt(physics.wideAreaMillis());
+        siteMillis[to][from] = siteMillis[from][to];
+      }
+    }
+  }
+
+  /** Cuts an island off, and returns what heals that cut. */
+  public Runnable cut(List<Machine> island, Way way) {
+    var cut = new Cut(Set.copyOf(island), way);
+    cuts.add(cut);
+    return () -> cuts.remove(cut);
+  }
+
+  public boolean joins(Machine one, Machine other) {
+    return carries(one, other) && carries(other, one);
+  }
+
+  boolean carries(Machine from, Machine to) {
+    for (Cut cut : cuts) {
+      if (cut.stops(from, to)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  int delayMillis(Machine from, Machine to) {
+    return siteMillis[from.site()][to.site()] + 1 + random.nextInt(physics.jitterMillis());
+  }
+}

@@ -1,0 +1,208 @@
+package repmesh.lab.sim.world;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
+
+/** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
+public final class SimulatedDisk implements Disk {
+  private static final int SYNC_SOON_MILLIS = 25;
+
+  /** What one layer of the disk holds. */
+  private record Layer(SimulatedShelf vault, Map<String, byte[]> values) {
+    void copyFrom(Layer other) {
+      vault.copyFrom(other.vault);
+      values.clear();
+      values.putAll(other.values);
+    }
+  }
+
+  private record Write(Consumer<Layer> apply, Runnable whenDurable) {}
+
+  private record Arrival(long atMillis, int reporter, long number) {}
+
+  private record Waiter(long writes, Runnable done) {}
+
+  private final World world;
+  private final Machine machine;
+  private final RandomGenerator random;
+  private final Layer cache = new Layer(new SimulatedShelf(this::putInVault), new TreeMap<>());
+  private final Layer medium = blankLayer();
+  private final SimulatedShelf recent = new SimulatedShelf(this::putInRecent);
+  private final Deque<Write> unsynced = new ArrayDeque<>();
+  private final Deque<Arrival> arrivals = new ArrayDeque<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+  private long writes;
+  private int slowerMillis;
+  private boolean full;
+  private @Nullable String failure;
+
+  SimulatedDisk(World world, Machine machine, RandomGenerator random) {
+    this.world = world;
+    this.machine = machine;
+    this.random = random;
+  }
+
+  @Override
+  public Shelf vault() {
+    return cache.vault;
+  }
+
+  @Override
+  public Shelf recent() {
+    return recent;
+  }
+
+  @Override
+  public void save(String name, byte[] value) {
+    write(new Write(layer -> layer.values.put(name, value), () -> {}));
+  }
+
+  @Override
+  public byte @Nullable [] load(String name) {
+    return cache.values.get(name);
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    syncAfter(0, done);
+  }
+
+  @Override
+  public void syncSoon(Runnable done) {
+    syncAfter(random.nextInt(SYNC_SOON_MILLIS + 1), done);
+  }
+
+  @Override
+  public @Nullable String failure() {
+    return failure;
+  }
+
+  /** Whether the page would outlive a power loss. */
+  public boolean keeps(int reporter, long number) {
+    return medium.vault.get(reporter, number) != null;
+  }
+
+  /** While it is full, writes stay in the cache and no sync completes. */
+  public void setFull(boolean full) {
+    this.full = full;
+    if (!full) {
+      failure = null;
+      syncAfter(0, () -> {});
+    }
+  }
+
+  public void setSlower(int millis) {
+    slowerMillis = millis;
+  }
+
+  /** Loses each page and each named value with the given odds. */
+  public void damage(double odds) {
+    medium.vault.lose(() -> random.nextDouble() < odds);
+    medium.values.values().removeIf(_ -> random.nextDouble() < odds);
+    recent.lose(() -> random.nextDouble() < odds);
+    cache.copyFrom(medium);
+    unsynced.forEach(write -> write.apply.accept(cache));
+  }
+
+  /** Copies the disk, and returns what puts that copy back while the node is down. */
+  public Runnable backUp() {
+    Layer copy = blankLayer();
+    copy.copyFrom(medium);
+    Layer news = blankLayer();
+    news.vault.copyFrom(recent);
+    List<Arrival> arrived = new ArrayList<>(arrivals);
+    return () -> {
+      unsynced.clear();
+      medium.copyFrom(copy);
+      cache.copyFrom(copy);
+      recent.copyFrom(news.vault);
+      arrivals.clear();
+      arrivals.addAll(arrived);
+    };
+  }
+
+  /** The process is gone, and with it any of the writes that no sync had covered. */
+  void crash(boolean powerLost) {
+    waiters.clear();
+    failure = null;
+    double odds = random.nextBoolean() ? 1 : random.nextDouble();
+    unsynced.removeIf(_ -> random.nextDouble() < odds);
+    if (powerLost) {
+      flush(writes);
+    }
+    cache.copyFrom(medium);
+    unsynced.forEach(write -> write.apply.accept(cache));
+    long lostSince = world.nowMillis() - random.nextInt(powerLost ? 30_000 : 1_000);
+    for (Arrival arrival : arrivals) {
+      if (arrival.atMillis >= lostSince && random.nextDouble() < odds) {
+        recent.set(arrival.reporter, arrival.number, null);
+      }
+    }
+  }
+
+  private void putInVault(int reporter, long number, byte[] page) {
+    byte[] shared = world.intern(page);
+    write(
+        new Write(
+            layer -> layer.vault.set(reporter, number, shared),
+            () -> world.tell(watcher -> watcher.stored(machine, reporter, number, shared))));
+  }
+
+  private void putInRecent(int reporter, long number, byte[] page) {
+    long now = world.nowMillis();
+    recent.set(reporter, number, world.intern(page));
+    arrivals.add(new Arrival(now, reporter, number));
+    while (arrivals.element().atMillis < now - world.rules().memoryMillis()) {
+      Arrival old = arrivals.remove();
+      recent.set(old.reporter, old.number, null);
+    }
+  }
+
+  private void write(Write write) {
+    write.apply.accept(cache);
+    unsynced.add(write);
+    writes++;
+    if (full) {
+      failure = "the disk is full";
+    }
+  }
+
+  private void syncAfter(int waitMillis, Runnable done) {
+    long covered = writes;
+    var waiter = new Waiter(covered, done);
+    waiters.add(waiter);
+    int tookMillis = 1 + random.nextInt(world.physics().syncMillis() + slowerMillis);
+    machine.after(waitMillis + tookMillis, () -> synced(covered));
+  }
+
+  private void synced(long covered) {
+    if (failure != null) {
+      return;
+    }
+    flush(covered);
+    for (int due = waiters.size(); due > 0 && waiters.element().writes <= covered; due--) {
+      waiters.remove().done.run();
+    }
+  }
+
+  private void flush(long covered) {
+    while (unsynced.size() > writes - covered) {
+      Write write = unsynced.remove();
+      write.apply.accept(medium);
+      write.whenDurable.run();
+    }
+  }
+
+  private static Layer blankLayer() {
+    return new Layer(new SimulatedShelf((_, _, _) -> {}), new TreeMap<>());
+  }
+}

@@ -1,0 +1,18 @@
+package repmesh.lab.sim.world;
+
+import repmesh.core.log.Header;
+import repmesh.core.log.Prefix;
+import repmesh.core.sync.Condition;
+
+/** Sees what happens in a world, as it happens. It must not call a node back. */
+public interface Watcher {
+  /** The machine's key signed a seal, whether or not anyone will ever see it. */
+  default void sealed(Machine author, Header header) {}
+
+  /** An encoded page became durable in the machine's vault. */
+  default void stored(Machine holder, int reporter, long number, byte[] page) {}
+
+  default void blocked(Machine machine, Prefix prefix) {}
+
+  default void conditionChanged(Machine machine, Condition condition) {}
+}

@@ -1,0 +1,215 @@
+package repmesh.lab.sim.world;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.log.Header;
+import repmesh.core.pool.Rules;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Domain;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Roster.Applicant;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message;
+
+/** A mesh of simulated machines, and the operators who hold its enrolment key. */
+public final class World {
+  /** The true time at which every run begins. */
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
+
+  private final Timeline timeline = new Timeline();
+  private final Map<Integer, Machine> machines = new LinkedHashMap<>();
+  private final List<Watcher> watchers = new ArrayList<>();
+  private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
+  private final Rules rules;
+  private final Physics physics;
+  private final Trace trace;
+  private final SplittableRandom random;
+  private final Keys keys;
+  private final Network network;
+  private final Signer enrolment;
+  private final byte[] sealPreamble;
+  private SignedRoster roster;
+
+  /** Makes one founding seat for each of {@code sites}. None is started. */
+  public World(
+      List<Integer> sites, Rules rules, Physics physics, SplittableRandom random, Trace trace) {
+    this.rules = rules;
+    this.physics = physics;
+    this.random = random;
+    this.trace = trace;
+    keys = new Keys(random.split());
+    network = new Network(sites.stream().reduce(0, Math::max) + 1, physics, random.split());
+    enrolment = keys.create(_ -> {});
+    var charter = new Charter("simulated", List.of(enrolment.key()), 1);
+    sealPreamble = Domain.SEAL.message(charter.meshId(), _ -> {});
+    List<Signer> signers = sites.stream().map(_ -> keys.create(this::signed)).toList();
+    List<Applicant> founders =
+        IntStream.range(0, sites.size())
+            .mapToObj(number -> applicant(signers.get(number), number, sites.get(number)))
+            .toList();
+    roster = SignedRoster.unsigned(Roster.found(charter, founders)).signedBy(enrolment);
+    for (int number = 0; number < sites.size(); number++) {
+      build(number, sites.get(number), signers.get(number), null);
+    }
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public long nowMillis() {
+    return timeline.nowMillis();
+  }
+
+  public Network network() {
+    return network;
+  }
+
+  public Rules rules() {
+    return rules;
+  }
+
+  /** The newest roster, which may not have spread yet. */
+  public SignedRoster roster() {
+    return roster;
+  }
+
+  public Machine machine(int number) {
+    return Objects.requireNonNull(machines.get(number));
+  }
+
+  /** Seats and guests, except those that have been retired. */
+  public List<Machine> members() {
+    return machines.values().stream().filter(machine -> !isRetired(machine)).toList();
+  }
+
+  public List<Machine> honestMembers() {
+    return members().stream().filter(Machine::isHonest).toList();
+  }
+
+  public List<Machine> seats() {
+    return members().stream().filter(machine -> !machine.isGuest()).toList();
+  }
+
+  public boolean isRetired(Machine machine) {
+    int number = machine.number();
+    int row =
+        machine.isGuest() ? (number - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT : number;
+    return roster.roster().rows().get(row).retired();
+  }
+
+  public void watch(Watcher watcher) {
+    watchers.add(watcher);
+  }
+
+  /** Adds a line to the trace. */
+  public void note(String line) {
+    timeline.record(line.hashCode());
+    print(line);
+  }
+
+  /** Signs a roster with one more seat, and returns that seat's machine. */
+  public Machine addSeat(int site) {
+    Signer signer = keys.create(this::signed);
+    int number = roster.roster().rows().size();
+    sign(roster.roster().add(applicant(signer, number, site), wallMillis()));
+    return build(number, site, signer, null);
+  }
+
+  /** Signs a roster in which the seat has a new key, and returns the machine that holds it. */
+  public Machine rotateKey(Machine seat) {
+    Signer signer = keys.create(this::signed);
+    int number = roster.roster().rows().size();
+    sign(roster.roster().rotate(nameOf(seat), signer.key()));
+    return build(number, seat.site(), signer, null);
+  }
+
+  public void retire(Machine seat) {
+    sign(roster.roster().retire(nameOf(seat)));
+  }
+
+  /** Has a running seat sponsor a guest, and returns the guest's machine. */
+  public Machine addGuest(Machine sponsor) {
+    Signer signer = keys.create(this::signed);
+    Invitation invitation = sponsor.node().invite(signer.key(), "guest-" + machines.size());
+    return build(invitation.number(), sponsor.site(), signer, invitation);
+  }
+
+  long wallMillis() {
+    return EPOCH_MILLIS + nowMillis();
+  }
+
+  Physics physics() {
+    return physics;
+  }
+
+  Keys keys() {
+    return keys;
+  }
+
+  void tell(Consumer<Watcher> news) {
+    watchers.forEach(news);
+  }
+
+  /** Lets a hundred disks share one copy of a page. */
+  byte[] intern(byte[] page) {
+    return pages.computeIfAbsent(ByteBuffer.wrap(page), _ -> page);
+  }
+
+  void delivered(Machine from, Machine to, Message message) {
+    timeline.record(
+        31L * (31L * from.number() + to.number()) + message.getClass().getName().hashCode());
+    if (trace.withMessages()) {
+      print(from.number() + " > " + to.number() + " " + Trace.describe(message));
+    }
+  }
+
+  private void print(String line) {
+    if (!trace.equals(Trace.NONE)) {
+      trace.lines().accept("%8.3f %s".formatted(nowMillis() / 1000.0, line));
+    }
+  }
+
+  private void signed(byte[] message) {
+    timeline.record(Arrays.hashCode(message));
+    int start = sealPreamble.length;
+    if (message.length > start && Arrays.equals(message, 0, start, sealPreamble, 0, start)) {
+      Header header =
+          Header.read(new ByteReader(Arrays.copyOfRange(message, start, message.length)));
+      tell(watcher -> watcher.sealed(machine(header.reporter()), header));
+    }
+  }
+
+  private void sign(Roster next) {
+    roster = SignedRoster.unsigned(next).signedBy(enrolment);
+  }
+
+  private String nameOf(Machine seat) {
+    return roster.roster().rows().get(seat.number()).name();
+  }
+
+  private Machine build(int number, int site, Signer signer, @Nullable Invitation invitation) {
+    var config = new Machine.Config(number, site, signer, roster, invitation);
+    var machine = new Machine(this, config, random.split());
+    machines.put(number, machine);
+    return machine;
+  }
+
+  private static Applicant applicant(Signer signer, int number, int site) {
+    return new Applicant(signer.key(), "sensor-" + number, "site-" + site, "simulated:" + number);
+  }
+}
