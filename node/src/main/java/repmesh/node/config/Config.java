@@ -1,0 +1,107 @@
+package repmesh.node.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Rules;
+
+/**
+ * How one node is set up. {@code deploy/repmesh.toml} explains each key.
+ *
+ * @param invitationFile null unless the node is a guest
+ * @param peerListen where it listens to peers; it dials from the same host
+ */
+public record Config(
+    Path keyFile,
+    Path rosterFile,
+    @Nullable Path invitationFile,
+    Path dataDir,
+    InetSocketAddress peerListen,
+    InetSocketAddress apiListen,
+    List<String> apiTokens,
+    Rules rules,
+    List<Prefix> allowlist) {
+  static final List<String> KEYS =
+      List.of(
+          "key_file",
+          "roster_file",
+          "invitation_file",
+          "data_dir",
+          "threshold",
+          "verdict_life_seconds",
+          "block_hold_seconds",
+          "allowlist",
+          "peers.listen",
+          "api.listen",
+          "api.tokens");
+
+  private static final int PEER_PORT = 7300;
+  private static final int API_PORT = 7400;
+  private static final long DAY_SECONDS = 86_400;
+
+  /** Throws {@link ConfigException}. Relative paths are taken from the file's own folder. */
+  public static Config load(Path file) {
+    Path folder = file.toAbsolutePath().resolveSibling(".").normalize();
+    return TextFile.read("config", file, toml -> Settings.parse(toml).check(folder));
+  }
+
+  static Config read(Fields in, Path folder) {
+    return new Config(
+        path(in, "key_file", folder),
+        path(in, "roster_file", folder),
+        in.has("invitation_file") ? path(in, "invitation_file", folder) : null,
+        path(in, "data_dir", folder),
+        address(in, "peers.listen", new InetSocketAddress(PEER_PORT)),
+        address(
+            in, "api.listen", new InetSocketAddress(InetAddress.getLoopbackAddress(), API_PORT)),
+        tokens(in),
+        rules(in),
+        in.has("allowlist") ? in.texts("allowlist", Prefix::parseAnyLength) : List.of());
+  }
+
+  private static Path path(Fields in, String key, Path folder) {
+    String path = in.text(key);
+    in.require(!path.isBlank() && path.indexOf('\0') < 0, key, () -> "must be a path");
+    return folder.resolve(path);
+  }
+
+  private static InetSocketAddress address(Fields in, String key, InetSocketAddress otherwise) {
+    return in.has(key) ? in.text(key, text -> Address.parse(text).resolve()) : otherwise;
+  }
+
+  private static List<String> tokens(Fields in) {
+    List<String> tokens =
+        in.texts(
+            "api.tokens",
+            token -> {
+              ByteReader.require(
+                  token.matches("[!-~]{16,256}"),
+                  "a token is 16 to 256 characters with no spaces; try: openssl rand -hex 16");
+              return token;
+            });
+    in.require(!tokens.isEmpty(), "api.tokens", () -> "needs a token; try: openssl rand -hex 16");
+    return tokens;
+  }
+
+  private static Rules rules(Fields in) {
+    Rules usual = Rules.DEFAULT;
+    double threshold = in.has("threshold") ? in.number("threshold") : usual.threshold();
+    in.require(
+        threshold >= usual.threshold() && threshold <= 1,
+        "threshold",
+        () ->
+            "must be from %s to 1: any lower, and liars could block".formatted(usual.threshold()));
+    return new Rules(
+        threshold,
+        millis(in, "verdict_life_seconds", DAY_SECONDS, usual.lifeMillis()),
+        millis(in, "block_hold_seconds", 30 * DAY_SECONDS, usual.holdMillis()));
+  }
+
+  private static long millis(Fields in, String key, long maxSeconds, long otherwiseMillis) {
+    return in.has(key) ? in.whole(key, 1, maxSeconds) * 1000 : otherwiseMillis;
+  }
+}

@@ -1,0 +1,46 @@
+package repmesh.node.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import repmesh.node.crypto.Der;
+import repmesh.node.crypto.Ed25519;
+
+/** A private key as PKCS #8 in PEM, the form that OpenSSL uses. Only its owner may read it. */
+public final class KeyFile {
+  private static final String BEGIN = "-----BEGIN PRIVATE KEY-----";
+  private static final String END = "-----END PRIVATE KEY-----";
+  private static final Pattern PEM = Pattern.compile(BEGIN + "\\s+([A-Za-z0-9+/]{64})\\s+" + END);
+
+  private KeyFile() {}
+
+  public static Ed25519 read(Path file) {
+    try {
+      if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+        throw new ConfigException(
+            "the key file %s is open to other users; run: chmod 600 %s".formatted(file, file));
+      }
+    } catch (IOException e) {
+      throw TextFile.failure("read the key file", file, e);
+    }
+    return TextFile.read("key file", file, KeyFile::parse);
+  }
+
+  /** Never overwrites a file. */
+  public static void write(Path file, Ed25519 key) {
+    String base64 = Base64.getEncoder().encodeToString(Der.ofSeed(key.seed()));
+    TextFile.createSecret("key file", file, BEGIN + "\n" + base64 + "\n" + END + "\n");
+  }
+
+  private static Ed25519 parse(String text) {
+    Matcher pem = PEM.matcher(text);
+    if (!pem.find()) {
+      throw new ConfigException("not an Ed25519 private key; make one with: repmesh key new FILE");
+    }
+    return Ed25519.fromSeed(Der.toSeed(Base64.getDecoder().decode(pem.group(1))));
+  }
+}

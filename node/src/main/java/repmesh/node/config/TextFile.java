@@ -1,0 +1,66 @@
+package repmesh.node.config;
+
+import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.function.Function;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.roster.RefusedException;
+
+/** Reads and writes whole files. Every failure is a {@link ConfigException} that names the file. */
+public final class TextFile {
+  private TextFile() {}
+
+  /** Reads a file that holds {@code what}, such as "roster". */
+  public static <T> T read(String what, Path file, Function<String, T> parse) {
+    try {
+      return parse.apply(Files.readString(file));
+    } catch (IOException e) {
+      throw failure("read the " + what, file, e);
+    } catch (ConfigException | MalformedException | RefusedException e) {
+      throw new ConfigException(file + ": " + e.getMessage());
+    }
+  }
+
+  /** Replaces a file atomically. */
+  static void replace(String what, Path file, String text) {
+    Path next = file.resolveSibling(file.getFileName() + ".new");
+    try {
+      Files.writeString(next, text);
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw failure("write the " + what, file, e);
+    }
+  }
+
+  /** Writes a new file that only its owner can read. */
+  static void createSecret(String what, Path file, String text) {
+    try {
+      Files.createFile(
+          file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    } catch (IOException e) {
+      throw failure("write the " + what, file, e);
+    }
+  }
+
+  static ConfigException failure(String action, Path file, IOException cause) {
+    String reason =
+        switch (cause) {
+          case NoSuchFileException _ -> "no such file or folder";
+          case AccessDeniedException _ -> "permission denied";
+          case FileAlreadyExistsException _ ->
+              "it exists already; remove it or choose another name";
+          case CharacterCodingException _ -> "it is not UTF-8 text";
+          default -> cause.getMessage();
+        };
+    return new ConfigException("cannot %s %s: %s".formatted(action, file, reason));
+  }
+}
