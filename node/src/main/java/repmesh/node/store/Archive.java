@@ -1,0 +1,96 @@
+package repmesh.node.store;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.node.store.Volumes.Volume;
+
+/** Reads an operator's folder of old pages. Any number of nodes may have archived into it. */
+public final class Archive {
+  private static final int STEP_BYTES = 2 << 20;
+
+  /** What one run of {@link FileDisk#archive} moved. */
+  public record Moved(long pages, long bytes) {
+    static final Moved NOTHING = new Moved(0, 0);
+
+    Moved plus(Moved other) {
+      return new Moved(pages + other.pages, bytes + other.bytes);
+    }
+  }
+
+  private final List<Volumes> sources = new ArrayList<>();
+
+  Archive(Path folder, int volumePages) throws IOException {
+    for (Store store : Store.allIn(folder, new Drive())) {
+      sources.add(new Volumes(store, volumePages));
+    }
+    if (sources.isEmpty()) {
+      throw new IOException(folder + " is no archive. Name the folder that was archived to.");
+    }
+  }
+
+  public static Archive open(Path folder) throws IOException {
+    return new Archive(folder, Sizes.REAL.volumePages());
+  }
+
+  /** The lowest page number held that is at least {@code from}, or 0. */
+  public long ceiling(int reporter, long from) {
+    return sources.stream()
+        .mapToLong(source -> source.ceiling(reporter, Math.max(from, 1)))
+        .filter(number -> number != 0)
+        .min()
+        .orElse(0);
+  }
+
+  public byte @Nullable [] get(int reporter, long number) {
+    for (Volumes source : sources) {
+      byte[] page = source.get(reporter, number);
+      if (page != null) {
+        return page;
+      }
+    }
+    return null;
+  }
+
+  /** Copies the undamaged pages of a volume, durably. */
+  static Moved copy(Volume volume, Volumes from, Volumes to) throws IOException {
+    var copy = new Copy(volume, to);
+    try (RecordFile file = from.open(volume)) {
+      file.scan((page, _) -> copy.add(page));
+    }
+    return copy.finish();
+  }
+
+  private static final class Copy {
+    private final Volume volume;
+    private final Volumes to;
+    private final List<Item> step = new ArrayList<>();
+    private long stepBytes;
+    private Moved moved = Moved.NOTHING;
+
+    Copy(Volume volume, Volumes to) {
+      this.volume = volume;
+      this.to = to;
+    }
+
+    void add(Item page) throws IOException {
+      step.add(page);
+      stepBytes += page.content().length;
+      if (stepBytes > STEP_BYTES) {
+        finish();
+      }
+    }
+
+    Moved finish() throws IOException {
+      if (!step.isEmpty()) {
+        to.add(volume, step);
+      }
+      moved = moved.plus(new Moved(step.size(), stepBytes));
+      step.clear();
+      stepBytes = 0;
+      return moved;
+    }
+  }
+}

@@ -1,0 +1,28 @@
+package repmesh.node.store;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/** The calls that a bad disk fails. Tests override them. */
+class Drive {
+  void write(Path path, FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    for (long at = offset; bytes.hasRemaining(); ) {
+      at += file.write(bytes, at);
+    }
+  }
+
+  void sync(Path path, FileChannel file) throws IOException {
+    file.force(false);
+  }
+
+  /** Makes the names in a folder durable. */
+  void syncFolder(Path folder) throws IOException {
+    try (var names = FileChannel.open(folder, READ)) {
+      names.force(true);
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package repmesh.node.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
+
+/** A node's data folder. It keeps the arrays that it is given, so they must not change. */
+public final class FileDisk implements Disk, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+  private static final long SOON_MILLIS = 25;
+  private static final long FLUSH_MILLIS = 250;
+  private static final long UPKEEP_MILLIS = 5_000;
+  private static final long SCRUB_BYTES_PER_UPKEEP = 5 << 20;
+
+  /** Past this, a failed disk forgets new callbacks: whoever waited has long given up. */
+  private static final int MAX_WAITERS = 100_000;
+
+  private record Waiter(long ticket, Runnable done) {}
+
+  private interface Chore {
+    void run() throws IOException;
+  }
+
+  private final Path dataDir;
+  private final FileChannel lock;
+  private final Executor coreThread;
+  private final Sizes sizes;
+  private final JournalFiles files;
+  private final Journal journal;
+  private final Vault vault;
+  private final Recent recent;
+  private final Upkeep upkeep;
+  private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean callbackQueued = new AtomicBoolean();
+  private int waiterCount;
+
+  /** One thread commits. Two do chores, so that a long one does not hold up the news. */
+  private final ScheduledExecutorService threads =
+      Executors.newScheduledThreadPool(3, Thread.ofPlatform().name("disk-", 0).daemon().factory());
+
+  /** Locks the folder, making it if need be, and reads what earlier runs left there. */
+  public static FileDisk open(Path dataDir, long recentMillis, Executor coreThread)
+      throws IOException {
+    FileDisk disk =
+        openWithoutChores(
+            dataDir,
+            recentMillis,
+            coreThread,
+            Sizes.REAL,
+            new Drive(),
+            () -> NANOSECONDS.toMillis(System.nanoTime()));
+    disk.every(FLUSH_MILLIS, disk.recent::flush);
+    disk.every(UPKEEP_MILLIS, () -> disk.doChores(SCRUB_BYTES_PER_UPKEEP));
+    return disk;
+  }
+
+  static FileDisk openWithoutChores(
+      Path dataDir,
+      long recentMillis,
+      Executor coreThread,
+      Sizes sizes,
+      Drive drive,
+      LongSupplier uptimeMillis)
+      throws IOException {
+    FileChannel lock = FolderLock.take(dataDir);
+    try {
+      Store store = Store.in(dataDir, drive);
+      var recent = new Recent(store, recentMillis, uptimeMillis);
+      var disk = new FileDisk(dataDir, lock, store, recent, sizes, coreThread);
+      disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
+      return disk;
+    } catch (IOException e) {
+      lock.close();
+      throw new IOException("cannot open the data folder " + dataDir + ": " + e.getMessage(), e);
+    }
+  }
+
+  private FileDisk(
+      Path dataDir, FileChannel lock, Store store, Recent recent, Sizes sizes, Executor coreThread)
+      throws IOException {
+    this.dataDir = dataDir;
+    this.lock = lock;
+    this.recent = recent;
+    this.sizes = sizes;
+    this.coreThread = coreThread;
+    files = new JournalFiles(store, sizes.zeroedBytes());
+    journal = new Journal(dataDir, files, sizes);
+    var volumes = new Volumes(store, sizes.volumePages());
+    vault = new Vault(journal, volumes);
+    upkeep = new Upkeep(store, files, vault, volumes);
+  }
+
+  @Override
+  public Shelf vault() {
+    return vault;
+  }
+
+  @Override
+  public Shelf recent() {
+    return recent;
+  }
+
+  @Override
+  public void save(String name, byte[] value) {
+    journal.put(new Item(Label.value(name), value));
+  }
+
+  @Override
+  public byte @Nullable [] load(String name) {
+    return journal.get(Label.value(name));
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    callWhenDurable(journal.commitWithin(0), done);
+  }
+
+  @Override
+  public void syncSoon(Runnable done) {
+    callWhenDurable(journal.commitWithin(SOON_MILLIS), done);
+  }
+
+  @Override
+  public @Nullable String failure() {
+    return journal.failure();
+  }
+
+  /**
+   * Moves the vault's volumes that have not changed for {@code age} to {@code folder}, where {@link
+   * Archive} reads them. It may take long, so call it on any thread but the core's.
+   */
+  public Archive.Moved archive(Path folder, Duration age) throws IOException {
+    Path target = folder.toAbsolutePath().normalize();
+    if (realPathOf(target).startsWith(dataDir.toRealPath())) {
+      throw new IOException("cannot archive into the data folder. Name a folder outside it.");
+    }
+    try {
+      return upkeep.archive(target, Instant.now().minus(age), sizes.volumePages());
+    } catch (IOException e) {
+      throw new IOException(
+          "cannot archive to %s (%s). Nothing is lost: mend that, and archive again."
+              .formatted(target, e.getMessage()),
+          e);
+    }
+  }
+
+  /** Writes what waits, and lets go of the folder. */
+  @Override
+  public void close() {
+    journal.stop();
+    threads.close();
+    recent.close();
+    files.close();
+    attempt(lock::close);
+  }
+
+  void doChores(long scrubBytes) throws IOException {
+    recent.flush();
+    recent.rollOff();
+    upkeep.scrub(scrubBytes);
+    if (failure() == null) {
+      upkeep.emptyJournal();
+    }
+  }
+
+  private static Path realPathOf(Path path) throws IOException {
+    Path parent = path.getParent();
+    return parent == null || path.toFile().exists()
+        ? path.toRealPath()
+        : realPathOf(parent).resolve(path.getFileName());
+  }
+
+  private void callWhenDurable(long ticket, Runnable done) {
+    if (waiterCount < MAX_WAITERS || failure() == null) {
+      waiters.add(new Waiter(ticket, done));
+      waiterCount++;
+      callBackIfDue();
+    }
+  }
+
+  /** On any thread. */
+  private void callBackIfDue() {
+    Waiter first = waiters.peek();
+    if (first != null && journal.isDurable(first.ticket) && !callbackQueued.getAndSet(true)) {
+      try {
+        coreThread.execute(this::callBack);
+      } catch (RejectedExecutionException _) {
+        LOG.debug("the core has stopped, so nobody waits");
+      }
+    }
+  }
+
+  /** Syncs asked for by these callbacks wait for the next turn, so the core is never starved. */
+  private void callBack() {
+    try {
+      for (int left = waiterCount; left > 0; left--) {
+        if (!journal.isDurable(waiters.element().ticket)) {
+          break;
+        }
+        waiterCount--;
+        waiters.remove().done.run();
+      }
+    } finally {
+      callbackQueued.set(false);
+      callBackIfDue();
+    }
+  }
+
+  private void every(long millis, Chore chore) {
+    var _ = threads.scheduleWithFixedDelay(() -> attempt(chore), millis, millis, MILLISECONDS);
+  }
+
+  /** A chore that fails loses nothing, since its source is deleted last. It is tried again. */
+  private void attempt(Chore chore) {
+    try {
+      chore.run();
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("cannot tidy {}: {}", dataDir, e.toString());
+    }
+  }
+}

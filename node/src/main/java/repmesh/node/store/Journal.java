@@ -1,0 +1,275 @@
+package repmesh.node.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Group commit. A put only notes the item; the thread in {@link #commitUntilStopped} writes all
+ * that is noted and syncs once. An item stays in memory until it is durable, so a failed commit can
+ * be made again in a new file. No write or sync happens under the lock.
+ */
+final class Journal {
+  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+
+  /** What nobody syncs is still written within this time. */
+  private static final long UNASKED_MILLIS = 1000;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private record Place(RecordFile file, long offset, int size) {}
+
+  private record Batch(List<Item> items, long ticket) {}
+
+  private final Path root;
+  private final JournalFiles files;
+  private final Sizes sizes;
+  private final long originNanos = System.nanoTime();
+
+  /** Every label that is held. The place is null until the first commit of that label. */
+  private final TreeMap<Label, @Nullable Place> places = new TreeMap<>();
+
+  private final Map<Label, Item> backlog = new LinkedHashMap<>();
+  private long backlogBytes;
+  private long valueBytes;
+  private long lastTicket;
+  private long takenTicket;
+  private long dueNanos = NEVER;
+  private boolean overflowed;
+  private boolean stopped;
+  private volatile long durableTicket;
+  private volatile @Nullable String failure;
+
+  Journal(Path root, JournalFiles files, Sizes sizes) throws IOException {
+    this.root = root;
+    this.files = files;
+    this.sizes = sizes;
+    for (RecordFile file : files.closed()) {
+      file.scan((item, offset) -> place(item.label(), new Place(file, offset, item.size())));
+    }
+  }
+
+  synchronized void put(Item item) {
+    // A disk that is merely slow holds the caller up. One that has failed cannot.
+    while (backlogBytes > sizes.backlogBytes() && failure == null && !stopped) {
+      commitWithin(0);
+      await(NEVER);
+    }
+    if (backlogBytes > sizes.backlogBytes() || item.size() > Item.MAX_BYTES) {
+      overflow();
+    }
+    if (!overflowed) {
+      note(item);
+    }
+  }
+
+  synchronized byte @Nullable [] get(Label label) {
+    Item waiting = backlog.get(label);
+    if (waiting != null) {
+      return waiting.content();
+    }
+    Place place = places.get(label);
+    byte[] content = place == null ? null : place.file.read(place.offset, label);
+    if (content == null) {
+      forget(label);
+    }
+    return content;
+  }
+
+  synchronized long highest(int reporter) {
+    return numberOf(places.floorKey(Label.page(reporter, Long.MAX_VALUE)), reporter);
+  }
+
+  synchronized long ceiling(int reporter, long from) {
+    return numberOf(places.ceilingKey(Label.page(reporter, from)), reporter);
+  }
+
+  synchronized long firstMissing(int reporter, long from) {
+    long number = from;
+    for (Label label : places.tailMap(Label.page(reporter, from), true).keySet()) {
+      if (label.reporter() != reporter || label.number() != number) {
+        break;
+      }
+      number++;
+    }
+    return number;
+  }
+
+  /** Starts a commit within that time, and returns a ticket for all that was put so far. */
+  synchronized long commitWithin(long millis) {
+    long due = nowNanos() + MILLISECONDS.toNanos(millis);
+    if (lastTicket > takenTicket && due < dueNanos && failure == null) {
+      dueNanos = due;
+      notifyAll();
+    }
+    return lastTicket;
+  }
+
+  boolean isDurable(long ticket) {
+    return ticket <= durableTicket && failure == null;
+  }
+
+  @Nullable String failure() {
+    return failure;
+  }
+
+  /** Returns once all that was put so far is durable. */
+  synchronized void awaitDurable() throws IOException {
+    for (long ticket = commitWithin(0); !isDurable(ticket); await(NEVER)) {
+      if (failure != null || stopped) {
+        throw new IOException(failure == null ? "the node is stopping" : failure);
+      }
+    }
+  }
+
+  /** In order, the labels whose last durable record is in that file. */
+  synchronized List<Label> labelsIn(RecordFile file) {
+    return places.entrySet().stream()
+        .filter(entry -> entry.getValue() != null && entry.getValue().file == file)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Notes a value once more, unless a later one has been put. Returns the bytes that wait. */
+  synchronized long carryOver(Label label, RecordFile from) {
+    byte[] content = isOnlyIn(label, from) ? get(label) : null;
+    if (content != null) {
+      note(new Item(label, content));
+    }
+    return backlogBytes;
+  }
+
+  /** Lets go of a page that is now durable elsewhere, unless it has been put again. */
+  synchronized void release(Label label, RecordFile from) {
+    if (isOnlyIn(label, from)) {
+      forget(label);
+    }
+  }
+
+  /** The committing thread's whole life. Calls {@code committed} after each success. */
+  void commitUntilStopped(Runnable committed) {
+    for (Batch batch; (batch = nextBatch()) != null; ) {
+      try {
+        long liveBytes = finish(batch, files.append(batch.items));
+        committed.run();
+        files.closeAt(sizes.journalBytes() + 2 * liveBytes);
+      } catch (IOException e) {
+        fail(e);
+      }
+    }
+  }
+
+  /** What is noted gets one last commit, unless the disk has failed. */
+  synchronized void stop() {
+    stopped = true;
+    notifyAll();
+  }
+
+  private synchronized @Nullable Batch nextBatch() {
+    while (!stopped && (overflowed || nowNanos() < dueNanos)) {
+      await(overflowed ? NEVER : dueNanos);
+    }
+    if (stopped && (failure != null || backlog.isEmpty())) {
+      return null;
+    }
+    dueNanos = NEVER;
+    takenTicket = lastTicket;
+    return new Batch(List.copyOf(backlog.values()), lastTicket);
+  }
+
+  private synchronized long finish(Batch batch, JournalFiles.Place start) {
+    long offset = start.offset();
+    for (Item item : batch.items) {
+      place(item.label(), new Place(start.file(), offset, item.size()));
+      offset += item.size();
+      if (backlog.remove(item.label(), item)) {
+        backlogBytes -= item.size();
+      }
+    }
+    durableTicket = batch.ticket;
+    if (failure != null && !overflowed) {
+      LOG.warn("{} can be written again", root);
+      failure = null;
+      commitWithin(0);
+    }
+    notifyAll();
+    return valueBytes;
+  }
+
+  private synchronized void fail(IOException cause) {
+    if (failure == null) {
+      failure =
+          "cannot write to %s: %s. Free some space or mend the disk; the node keeps trying."
+              .formatted(root, cause.getMessage());
+      LOG.error(failure);
+    }
+    dueNanos = nowNanos() + MILLISECONDS.toNanos(sizes.retryMillis());
+    notifyAll();
+  }
+
+  /** Once an item is dropped, no later sync could be true to its word. */
+  private void overflow() {
+    if (!overflowed) {
+      overflowed = true;
+      failure =
+          "more waits to be written to %s than fits in memory. Mend the disk, and restart the node."
+              .formatted(root);
+      LOG.error(failure);
+      notifyAll();
+    }
+  }
+
+  private void note(Item item) {
+    Item replaced = backlog.put(item.label(), item);
+    backlogBytes += item.size() - (replaced == null ? 0 : replaced.size());
+    places.putIfAbsent(item.label(), null);
+    lastTicket++;
+    commitWithin(UNASKED_MILLIS);
+  }
+
+  private void place(Label label, Place place) {
+    Place replaced = places.put(label, place);
+    if (!label.isPage()) {
+      valueBytes += place.size - (replaced == null ? 0 : replaced.size);
+    }
+  }
+
+  private void forget(Label label) {
+    Place place = places.remove(label);
+    if (place != null && !label.isPage()) {
+      valueBytes -= place.size;
+    }
+  }
+
+  private boolean isOnlyIn(Label label, RecordFile file) {
+    Place place = places.get(label);
+    return place != null && place.file == file && !backlog.containsKey(label);
+  }
+
+  private static long numberOf(@Nullable Label label, int reporter) {
+    return label != null && label.reporter() == reporter ? label.number() : 0;
+  }
+
+  private long nowNanos() {
+    return System.nanoTime() - originNanos;
+  }
+
+  /** Every caller checks its condition in a loop. */
+  private void await(long untilNanos) {
+    try {
+      NANOSECONDS.timedWait(this, untilNanos - nowNanos());
+    } catch (InterruptedException _) {
+      stopped = true;
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package repmesh.node.store;
+
+import static java.nio.file.StandardOpenOption.CREATE_NEW;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/** The journal's files: one that grows, and closed ones that wait to be emptied. */
+final class JournalFiles implements AutoCloseable {
+  private static final String SUFFIX = ".journal";
+
+  record Place(RecordFile file, long offset) {}
+
+  private final Store store;
+  private final Path folder;
+  private final int zeroedBytes;
+  private final Queue<RecordFile> closed = new ConcurrentLinkedQueue<>();
+  private long lastNumber;
+  private @Nullable RecordFile growing;
+  private long end;
+  private long zeroedEnd;
+
+  JournalFiles(Store store, int zeroedBytes) throws IOException {
+    this.zeroedBytes = zeroedBytes;
+    this.store = store;
+    folder = store.makeFolder(store.root().resolve("journal"));
+    for (long number : Store.numbered(Store.names(folder), SUFFIX)) {
+      RecordFile file = store.open(folder.resolve(number + SUFFIX), READ, WRITE);
+      closed.add(file);
+      lastNumber = number;
+      // A killed process leaves records that can be read but are not yet durable.
+      file.sync();
+    }
+    store.drive().syncFolder(folder);
+  }
+
+  /** Oldest first. Safe on any thread. */
+  List<RecordFile> closed() {
+    return List.copyOf(closed);
+  }
+
+  /**
+   * Makes items durable, and returns where they start. A file that failed once is never written or
+   * synced again: a second sync can report success for data that the first one lost.
+   */
+  Place append(List<Item> items) throws IOException {
+    if (growing == null) {
+      growing = store.open(folder.resolve(++lastNumber + SUFFIX), CREATE_NEW, READ, WRITE);
+    }
+    var start = new Place(growing, end);
+    try {
+      long newEnd = growing.write(items, end);
+      if (newEnd > zeroedEnd) {
+        zeroedEnd = newEnd + zeroedBytes;
+        growing.writeZeros(newEnd, zeroedEnd);
+      }
+      growing.sync();
+      if (end == 0) {
+        store.drive().syncFolder(folder);
+      }
+      end = newEnd;
+      return start;
+    } catch (IOException e) {
+      growing.cutBack(end);
+      closeGrowing();
+      throw e;
+    }
+  }
+
+  /** Closes the growing file if it has reached that size. */
+  void closeAt(long bytes) {
+    if (end >= bytes) {
+      closeGrowing();
+    }
+  }
+
+  /** Durably, or its old values could come back after a crash. Safe on any thread. */
+  void delete(RecordFile emptied) throws IOException {
+    emptied.requireOpen();
+    Files.deleteIfExists(emptied.path());
+    store.drive().syncFolder(folder);
+    closed.remove(emptied);
+    emptied.close();
+  }
+
+  @Override
+  public void close() {
+    closeGrowing();
+    closed.forEach(RecordFile::close);
+  }
+
+  private void closeGrowing() {
+    if (growing != null && end == 0 && growing.path().toFile().delete()) {
+      growing.close();
+    } else if (growing != null) {
+      closed.add(growing);
+    }
+    growing = null;
+    end = 0;
+    zeroedEnd = 0;
+  }
+}

@@ -1,0 +1,99 @@
+package repmesh.node.store;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** What the names in one log's folder say about its volumes. {@link Volumes} guards it. */
+final class LogFolder {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+  private static final String PART = ".part";
+  private static final String FULL = ".full";
+  private static final Pattern ARCHIVED =
+      Pattern.compile("([1-9][0-9]{0,14})-([1-9][0-9]{0,14})\\.archived");
+
+  final Path path;
+  final Runs present = new Runs();
+  final Runs full = new Runs();
+  final Runs archived = new Runs();
+
+  LogFolder(Path path) {
+    this.path = path;
+  }
+
+  static LogFolder read(Path path) throws IOException {
+    var log = new LogFolder(path);
+    List<String> names = Store.names(path);
+    for (long volume : Store.numbered(names, PART).tailSet(1L)) {
+      log.present.add(volume, volume);
+    }
+    for (long volume : Store.numbered(names, FULL).tailSet(1L)) {
+      log.present.add(volume, volume);
+      log.full.add(volume, volume);
+    }
+    for (String name : names) {
+      Matcher run = ARCHIVED.matcher(name);
+      if (run.matches() && Long.parseLong(run.group(1)) <= Long.parseLong(run.group(2))) {
+        log.archived.add(Long.parseLong(run.group(1)), Long.parseLong(run.group(2)));
+      }
+    }
+    return log;
+  }
+
+  Path pathOf(long volume) {
+    return path.resolve(volume + (full.contains(volume) ? FULL : PART));
+  }
+
+  /** The first volume from this one on that is neither full nor archived. */
+  long firstUnsettled(long from) {
+    long volume = from;
+    for (long next; (next = archived.firstMissing(full.firstMissing(volume))) != volume; ) {
+      volume = next;
+    }
+    return volume;
+  }
+
+  /** The name is a hint that saves reading the file, so it need not be durable. */
+  void setFull(long volume, boolean isFull) {
+    if (full.contains(volume) == isFull) {
+      return;
+    }
+    Path old = pathOf(volume);
+    try {
+      if (Files.exists(old)) {
+        Files.move(old, path.resolve(volume + (isFull ? FULL : PART)), ATOMIC_MOVE);
+      }
+    } catch (IOException e) {
+      LOG.warn("cannot rename {}: {}", old, e.toString());
+      return;
+    }
+    if (isFull) {
+      full.add(volume, volume);
+    } else {
+      full.remove(volume);
+      LOG.warn("{} has lost pages; they count as missing", old);
+    }
+  }
+
+  /** Leaves an empty file whose name says so, in place of the one for the run just before. */
+  void markArchived(long volume, Drive drive) throws IOException {
+    if (archived.contains(volume)) {
+      return;
+    }
+    long first = archived.contains(volume - 1) ? archived.firstOfRun(volume - 1) : volume;
+    Files.write(markerOf(first, volume), new byte[0]);
+    drive.syncFolder(path);
+    Files.deleteIfExists(markerOf(first, volume - 1));
+  }
+
+  private Path markerOf(long first, long last) {
+    return path.resolve(first + "-" + last + ".archived");
+  }
+}

@@ -1,0 +1,100 @@
+package repmesh.node.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The folder that holds the files. Its name gives the format's version and the mark that starts
+ * every record, so no damage to the content of one file can make another unreadable.
+ */
+record Store(Path root, long mark, Drive drive) {
+  private static final String VERSION = "1";
+  private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
+  private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
+
+  /** The store in a data folder, made if there is none. Of several, each is just an old disk. */
+  static Store in(Path parent, Drive drive) throws IOException {
+    List<Store> stores = allIn(parent, drive);
+    if (!stores.isEmpty()) {
+      return stores.getLast();
+    }
+    // Never 0, which is what unwritten space holds.
+    return make(parent, new SecureRandom().nextLong() | 1, drive);
+  }
+
+  static Store make(Path parent, long mark, Drive drive) throws IOException {
+    Path root = parent.resolve("store-v" + VERSION + "-" + HexFormat.of().toHexDigits(mark));
+    var store = new Store(root, mark, drive);
+    store.makeFolder(root);
+    return store;
+  }
+
+  /** Oldest first. */
+  static List<Store> allIn(Path parent, Drive drive) throws IOException {
+    var stores = new ArrayList<Store>();
+    for (String name : names(parent)) {
+      Matcher parts = NAME.matcher(name);
+      if (!parts.matches()) {
+        continue;
+      }
+      if (!parts.group(1).equals(VERSION)) {
+        throw new IOException(
+            "%s is in disk format %s, and this repmesh reads format %s. Run the version that wrote it."
+                .formatted(parent.resolve(name), parts.group(1), VERSION));
+      }
+      stores.add(
+          new Store(parent.resolve(name), HexFormat.fromHexDigitsToLong(parts.group(2)), drive));
+    }
+    stores.sort(Comparator.comparingLong(store -> store.root.toFile().lastModified()));
+    return stores;
+  }
+
+  RecordFile open(Path file, OpenOption... options) throws IOException {
+    return new RecordFile(file, mark, drive, options);
+  }
+
+  /** Makes a folder and its parents, durably. */
+  Path makeFolder(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      Path parent = makeFolder(folder.toAbsolutePath().resolve("..").normalize());
+      Files.createDirectories(folder);
+      drive.syncFolder(parent);
+    }
+    return folder;
+  }
+
+  /** The numbers that, with {@code suffix} after them, are names in the folder. */
+  static NavigableSet<Long> numbered(List<String> names, String suffix) {
+    var numbers = new TreeSet<Long>();
+    for (String name : names) {
+      if (name.endsWith(suffix)) {
+        String digits = name.substring(0, name.length() - suffix.length());
+        if (NUMBER.matcher(digits).matches()) {
+          numbers.add(Long.parseLong(digits));
+        }
+      }
+    }
+    return numbers;
+  }
+
+  /** Empty if there is no such folder. */
+  static List<String> names(Path folder) throws IOException {
+    if (!Files.isDirectory(folder)) {
+      return List.of();
+    }
+    try (var files = Files.list(folder)) {
+      return files.map(file -> file.getFileName().toString()).toList();
+    }
+  }
+}

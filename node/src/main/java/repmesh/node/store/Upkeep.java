@@ -1,0 +1,85 @@
+package repmesh.node.store;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import repmesh.node.store.Archive.Moved;
+import repmesh.node.store.Volumes.Volume;
+
+/** The slow work that changes volumes. Its jobs take turns, a file at a time. */
+final class Upkeep {
+  private static final Volume START = new Volume(0, 0);
+
+  /** What opening a file costs, as if it were so many bytes. */
+  private static final long SCRUB_OVERHEAD_BYTES = 1 << 20;
+
+  private final Lock turn = new ReentrantLock(true);
+  private final Store store;
+  private final JournalFiles files;
+  private final Vault vault;
+  private final Volumes volumes;
+  private Volume scrubbed;
+  private long scrubCreditBytes;
+
+  Upkeep(Store store, JournalFiles files, Vault vault, Volumes volumes) {
+    this.store = store;
+    this.files = files;
+    this.vault = vault;
+    this.volumes = volumes;
+    // Frequent restarts would otherwise scrub the same few volumes for ever.
+    scrubbed = volumes.anyVolume(ThreadLocalRandom.current());
+  }
+
+  /** Oldest first, or an old record could outlive the one that replaced it. */
+  void emptyJournal() throws IOException {
+    turn.lock();
+    try {
+      for (RecordFile file : files.closed()) {
+        vault.empty(file);
+        files.delete(file);
+      }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** Goes on round the volumes, for about so many bytes. */
+  void scrub(long bytes) {
+    turn.lock();
+    try {
+      for (scrubCreditBytes += bytes; scrubCreditBytes > 0; ) {
+        Volume next = volumes.after(scrubbed);
+        scrubbed = next == null ? START : next;
+        scrubCreditBytes -= SCRUB_OVERHEAD_BYTES + (next == null ? 0 : volumes.scrub(next));
+      }
+    } finally {
+      turn.unlock();
+    }
+  }
+
+  /** The last volume of a log stays: a restarting author must be told where its log ends. */
+  Moved archive(Path folder, Instant before, int volumePages) throws IOException {
+    var archive = new Volumes(Store.make(folder, store.mark(), store.drive()), volumePages);
+    var moved = Moved.NOTHING;
+    for (Volume volume = START; (volume = volumes.after(volume)) != null; ) {
+      turn.lock();
+      try {
+        int reporter = volume.reporter();
+        Path path = volumes.pathOf(volume);
+        if (volume.number() < volumes.volumeOf(reporter, volumes.highest(reporter)).number()
+            && Files.exists(path)
+            && Files.getLastModifiedTime(path).toInstant().isBefore(before)) {
+          moved = moved.plus(Archive.copy(volume, volumes, archive));
+          volumes.retire(volume);
+        }
+      } finally {
+        turn.unlock();
+      }
+    }
+    return moved;
+  }
+}

@@ -1,0 +1,98 @@
+package repmesh.node.store;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Shelf;
+import repmesh.node.store.Volumes.Volume;
+
+/**
+ * The pages in the journal and those in volumes, as one shelf. A page joins its volume before it
+ * leaves the journal, so looking in the journal first never misses one that is on the move.
+ */
+final class Vault implements Shelf {
+  /** The most that is held in memory while a journal file is emptied. */
+  private static final int STEP_BYTES = 2 << 20;
+
+  private final Journal journal;
+  private final Volumes volumes;
+
+  Vault(Journal journal, Volumes volumes) {
+    this.journal = journal;
+    this.volumes = volumes;
+  }
+
+  @Override
+  public void put(int reporter, long number, byte[] page) {
+    journal.put(new Item(Label.page(reporter, number), page));
+  }
+
+  @Override
+  public byte @Nullable [] get(int reporter, long number) {
+    byte[] page = journal.get(Label.page(reporter, number));
+    return page != null ? page : volumes.get(reporter, number);
+  }
+
+  @Override
+  public long highest(int reporter) {
+    return Math.max(journal.highest(reporter), volumes.highest(reporter));
+  }
+
+  @Override
+  public long ceiling(int reporter, long from) {
+    long start = Math.max(from, 1);
+    long inJournal = journal.ceiling(reporter, start);
+    long inVolumes = inJournal == start ? 0 : volumes.ceiling(reporter, start);
+    return inJournal == 0 || (inVolumes != 0 && inVolumes < inJournal) ? inVolumes : inJournal;
+  }
+
+  @Override
+  public long firstMissing(int reporter, long from) {
+    for (long number = Math.max(from, 1); ; ) {
+      long notInJournal = journal.firstMissing(reporter, number);
+      number = volumes.firstMissing(reporter, notInJournal);
+      if (number == notInJournal) {
+        return number;
+      }
+    }
+  }
+
+  /** Makes all that still counts in a closed journal file durable elsewhere. */
+  void empty(RecordFile file) throws IOException {
+    var pages = new ArrayList<Item>();
+    long bytes = 0;
+    for (Label label : journal.labelsIn(file)) {
+      if (!label.isPage()) {
+        if (journal.carryOver(label, file) > STEP_BYTES) {
+          journal.awaitDurable();
+        }
+        continue;
+      }
+      if (bytes > STEP_BYTES
+          || (!pages.isEmpty() && !volumeOf(label).equals(volumeOf(pages.getFirst().label())))) {
+        shelve(pages, file);
+        bytes = 0;
+      }
+      byte[] page = journal.get(label);
+      if (page != null) {
+        pages.add(new Item(label, page));
+        bytes += page.length;
+      }
+    }
+    shelve(pages, file);
+    journal.awaitDurable();
+  }
+
+  private void shelve(List<Item> pages, RecordFile from) throws IOException {
+    if (!pages.isEmpty()) {
+      volumes.add(volumeOf(pages.getFirst().label()), pages);
+      pages.forEach(page -> journal.release(page.label(), from));
+      pages.clear();
+    }
+  }
+
+  private Volume volumeOf(Label label) {
+    return volumes.volumeOf(label.reporter(), label.number());
+  }
+}

@@ -1,0 +1,274 @@
+package repmesh.node.store;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Pages at rest. Each log has a folder, and in it a file, a volume, for each stretch of page
+ * numbers. So the file system is the index: memory holds only which volumes there are, as runs, and
+ * the places within a few of them. Any thread may read; one at a time may change.
+ */
+final class Volumes {
+  private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
+  private static final int MAX_INDEXED = 512;
+
+  /** Volumes are numbered from 1. */
+  record Volume(int reporter, long number) {}
+
+  private final Store store;
+  private final Path folder;
+  private final int volumePages;
+  private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
+  private final LinkedHashMap<Volume, Places> indexed = new LinkedHashMap<>(16, 0.75f, true);
+
+  Volumes(Store store, int volumePages) throws IOException {
+    this.store = store;
+    this.volumePages = volumePages;
+    folder = store.root().resolve("vault");
+    for (long reporter : Store.numbered(Store.names(folder), "")) {
+      if (reporter <= Integer.MAX_VALUE) {
+        logs.put((int) reporter, LogFolder.read(folder.resolve(Long.toString(reporter))));
+      }
+    }
+  }
+
+  Volume volumeOf(int reporter, long pageNumber) {
+    return new Volume(reporter, Math.ceilDiv(pageNumber, volumePages));
+  }
+
+  synchronized byte @Nullable [] get(int reporter, long number) {
+    Volume volume = volumeOf(reporter, number);
+    Places places = placesIn(volume);
+    long place = places.get(number);
+    if (place < 0) {
+      return null;
+    }
+    byte[] page;
+    try (RecordFile file = open(volume)) {
+      page = file.read(place * Item.ALIGNMENT, Label.page(reporter, number));
+      file.requireOpen();
+    } catch (NoSuchFileException _) {
+      index(volume, new Places());
+      return null;
+    } catch (IOException e) {
+      LOG.warn("cannot read {} just now: {}", pathOf(volume), e.getMessage());
+      return null;
+    }
+    if (page == null) {
+      places.remove(number);
+      index(volume, places);
+    }
+    return page;
+  }
+
+  synchronized long highest(int reporter) {
+    LogFolder log = logs.get(reporter);
+    for (long last = Long.MAX_VALUE; log != null && (last = log.present.floor(last)) != 0; last--) {
+      long highest = placesIn(new Volume(reporter, last)).highest();
+      if (highest != 0) {
+        return highest;
+      }
+    }
+    return 0;
+  }
+
+  synchronized long ceiling(int reporter, long from) {
+    LogFolder log = logs.get(reporter);
+    long next = volumeOf(reporter, from).number;
+    for (; log != null && (next = log.present.ceiling(next)) != 0; next++) {
+      long found = placesIn(new Volume(reporter, next)).ceiling(from);
+      if (found != 0) {
+        return found;
+      }
+    }
+    return 0;
+  }
+
+  synchronized long firstMissing(int reporter, long from) {
+    LogFolder log = logs.get(reporter);
+    for (long number = from; log != null; ) {
+      long unsettled = log.firstUnsettled(volumeOf(reporter, number).number);
+      number = Math.max(number, (unsettled - 1) * volumePages + 1);
+      number = placesIn(new Volume(reporter, unsettled)).firstMissing(number);
+      if (number <= unsettled * volumePages) {
+        return number;
+      }
+    }
+    return from;
+  }
+
+  /** The volume after this one in the order of reporters and numbers, or null. */
+  synchronized @Nullable Volume after(Volume volume) {
+    for (var log : logs.tailMap(volume.reporter, true).entrySet()) {
+      long from = log.getKey() == volume.reporter ? volume.number + 1 : 1;
+      long next = log.getValue().present.ceiling(from);
+      if (next != 0) {
+        return new Volume(log.getKey(), next);
+      }
+    }
+    return null;
+  }
+
+  /** Somewhere in the order of {@link #after}. */
+  synchronized Volume anyVolume(RandomGenerator random) {
+    if (logs.isEmpty()) {
+      return new Volume(0, 0);
+    }
+    var log = List.copyOf(logs.entrySet()).get(random.nextInt(logs.size()));
+    return new Volume(
+        log.getKey(), random.nextLong(log.getValue().present.floor(Long.MAX_VALUE) + 1));
+  }
+
+  /** Adds pages to one volume, durably. */
+  void add(Volume volume, List<Item> pages) throws IOException {
+    Path logFolder = store.makeFolder(logOf(volume.reporter).path);
+    long offset;
+    try (RecordFile file = openToAdd(volume)) {
+      offset = file.end();
+      try {
+        file.write(pages, offset);
+        file.sync();
+        if (!isPresent(volume)) {
+          store.drive().syncFolder(logFolder);
+        }
+      } catch (IOException e) {
+        file.cutBack(offset);
+        unindex(volume);
+        throw e;
+      }
+    }
+    added(volume, pages, offset);
+  }
+
+  /** Reads a volume through, so that what has rotted counts as missing. Returns its size. */
+  long scrub(Volume volume) {
+    Path path = pathOf(volume);
+    Places found = scan(volume, path);
+    synchronized (this) {
+      // A reader that found damage meanwhile has renamed the file, and knows better.
+      if (found != null && path.equals(pathOf(volume))) {
+        index(volume, found);
+      }
+    }
+    return path.toFile().length();
+  }
+
+  /** Deletes a volume whose pages are in an archive, and stops counting them as missing. */
+  void retire(Volume volume) throws IOException {
+    LogFolder log = logOf(volume.reporter);
+    log.markArchived(volume.number, store.drive());
+    Path path;
+    synchronized (this) {
+      path = pathOf(volume);
+      log.archived.add(volume.number, volume.number);
+      log.present.remove(volume.number);
+      log.full.remove(volume.number);
+      indexed.remove(volume);
+    }
+    Files.deleteIfExists(path);
+  }
+
+  synchronized RecordFile open(Volume volume) throws IOException {
+    return store.open(pathOf(volume), READ);
+  }
+
+  synchronized Path pathOf(Volume volume) {
+    return logOf(volume.reporter).pathOf(volume.number);
+  }
+
+  private synchronized LogFolder logOf(int reporter) {
+    return logs.computeIfAbsent(
+        reporter, _ -> new LogFolder(folder.resolve(Integer.toString(reporter))));
+  }
+
+  private synchronized RecordFile openToAdd(Volume volume) throws IOException {
+    return store.open(pathOf(volume), CREATE, WRITE);
+  }
+
+  private synchronized boolean isPresent(Volume volume) {
+    LogFolder log = logs.get(volume.reporter);
+    return log != null && log.present.contains(volume.number);
+  }
+
+  private synchronized void unindex(Volume volume) {
+    indexed.remove(volume);
+  }
+
+  private synchronized void added(Volume volume, List<Item> pages, long start) {
+    Places places = isPresent(volume) ? indexed.get(volume) : new Places();
+    if (places == null) {
+      // Reading the volume finds the new pages along with the rest.
+      placesIn(volume);
+      return;
+    }
+    long offset = start;
+    for (Item page : pages) {
+      places.put(page.label().number(), (int) (offset / Item.ALIGNMENT));
+      offset += page.size();
+    }
+    index(volume, places);
+  }
+
+  private Places placesIn(Volume volume) {
+    Places places = indexed.get(volume);
+    if (places != null) {
+      return places;
+    }
+    if (!isPresent(volume)) {
+      return new Places();
+    }
+    places = scan(volume, pathOf(volume));
+    if (places == null) {
+      return new Places();
+    }
+    index(volume, places);
+    return places;
+  }
+
+  /** Null if the file cannot be opened just now, which says nothing about what it holds. */
+  private @Nullable Places scan(Volume volume, Path path) {
+    var places = new Places();
+    try (RecordFile file = store.open(path, READ)) {
+      file.scan((item, offset) -> {
+        if (volumeOf(item.label().reporter(), item.label().number()).equals(volume)) {
+          places.put(item.label().number(), (int) (offset / Item.ALIGNMENT));
+        }
+      });
+    } catch (NoSuchFileException _) {
+      LOG.warn("{} is gone; its pages count as missing", path);
+    } catch (IOException e) {
+      LOG.warn("cannot read {} just now: {}", path, e.getMessage());
+      return null;
+    }
+    return places;
+  }
+
+  /** Takes {@code places} as the truth about a volume, and makes its name agree. */
+  private void index(Volume volume, Places places) {
+    indexed.put(volume, places);
+    if (indexed.size() > MAX_INDEXED) {
+      indexed.pollFirstEntry();
+    }
+    LogFolder log = logOf(volume.reporter);
+    int count = places.size();
+    if (count == 0) {
+      log.present.remove(volume.number);
+    } else {
+      log.present.add(volume.number, volume.number);
+    }
+    log.setFull(volume.number, count == volumePages);
+  }
+}

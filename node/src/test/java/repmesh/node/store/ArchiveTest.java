@@ -1,0 +1,84 @@
+package repmesh.node.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.node.store.FileDiskTest.page;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArchiveTest {
+  private static final Duration DAY = Duration.ofDays(1);
+
+  @TempDir Path folder;
+  @TempDir Path archive;
+  private final FaultyDrive drive = new FaultyDrive();
+
+  @Test
+  void archivedPagesLeaveTheVaultAreNotMissingAndCanBeReadBack() throws IOException {
+    try (var small = withOldPages(30)) {
+      assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(24);
+      for (int run = 0; run < 2; run++, small.restart()) {
+        assertThat(small.disk.vault().get(1, 24)).isNull();
+        assertThat(small.disk.vault().ceiling(1, 1)).isEqualTo(25);
+        assertThat(small.disk.vault().firstMissing(1, 1)).isEqualTo(31);
+      }
+      assertThat(small.files("vault"))
+          .map(file -> String.valueOf(file.getFileName()))
+          .containsExactly("1-3.archived", "4.part");
+    }
+    var reader = new Archive(archive, SmallDisk.SIZES.volumePages());
+    for (int number = 1; number <= 24; number++) {
+      assertThat(reader.ceiling(1, number)).isEqualTo(number);
+      assertThat(reader.get(1, number)).isEqualTo(page(number));
+    }
+    assertThat(reader.ceiling(1, 25)).isZero();
+  }
+
+  @Test
+  void youngVolumesAndTheEndOfALogStay() throws IOException {
+    try (var small = withOldPages(16)) {
+      assertThat(small.disk.archive(archive, Duration.ofDays(100_000)).pages()).isZero();
+      assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(8);
+      assertThat(small.disk.vault().highest(1)).isEqualTo(16);
+    }
+  }
+
+  @Test
+  void anArchiveThatFailsTakesNothingAway() throws IOException {
+    try (var small = withOldPages(30)) {
+      drive.syncsFail = true;
+      assertThatThrownBy(() -> small.disk.archive(archive, DAY))
+          .hasMessageContaining("cannot archive to " + archive);
+      drive.syncsFail = false;
+      assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
+      assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(24);
+    }
+  }
+
+  @Test
+  void theDataFolderIsNoArchiveEvenThroughALink() throws IOException {
+    try (var small = withOldPages(30)) {
+      Path link = Files.createSymbolicLink(archive.resolve("link"), folder);
+      assertThatThrownBy(() -> small.disk.archive(link, DAY))
+          .hasMessageContaining("cannot archive into the data folder");
+    }
+  }
+
+  private SmallDisk withOldPages(int count) throws IOException {
+    var small = new SmallDisk(folder, drive);
+    for (int number = 1; number <= count; number++) {
+      small.disk.vault().put(1, number, page(number));
+    }
+    small.settle();
+    for (Path file : small.files("vault")) {
+      Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    }
+    return small;
+  }
+}

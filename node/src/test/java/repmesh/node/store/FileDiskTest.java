@@ -1,0 +1,234 @@
+package repmesh.node.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir Path folder;
+  private final FaultyDrive drive = new FaultyDrive();
+
+  static byte[] page(long number) {
+    return ("page " + number + " of the log").getBytes(UTF_8);
+  }
+
+  @Test
+  void theBytesOnDiskAreAsSpecified() throws IOException {
+    Store.make(folder, 0x0123456789abcdefL, drive);
+    try (var small = new SmallDisk(folder, drive)) {
+      small.disk.vault().put(7, 9, new byte[] {1, 2, 3});
+      small.disk.save("ab", new byte[] {4});
+      small.sync();
+      byte[] journal =
+          Files.readAllBytes(folder.resolve("store-v1-0123456789abcdef/journal/1.journal"));
+      assertThat(HexFormat.of().formatHex(journal, 0, 64))
+          .isEqualTo(
+              "0123456789abcdef"
+                  + "809ba15d"
+                  + "0000001f"
+                  + "00000007"
+                  + "0000000000000009"
+                  + "01020300"
+                  + "0123456789abcdef"
+                  + "a839b75b"
+                  + "0000001f"
+                  + "ffffffff"
+                  + "0000000000000002"
+                  + "61620400");
+      small.settle();
+      assertThat(folder.resolve("store-v1-0123456789abcdef/vault/7/2.part"))
+          .hasBinaryContent(Arrays.copyOf(journal, 32));
+    }
+  }
+
+  @Test
+  void aFolderInUseIsRefusedAndFreeOnceClosed() throws IOException {
+    try (var _ = FileDisk.open(folder, 1000, Runnable::run)) {
+      assertThatThrownBy(() -> FileDisk.open(folder, 1000, Runnable::run))
+          .hasMessageContaining(folder + " is locked by another process");
+    }
+    FileDisk.open(folder, 1000, Runnable::run).close();
+  }
+
+  @Test
+  void anotherVersionOfTheFormatIsRefused() throws IOException {
+    Files.createDirectory(folder.resolve("store-v2-0123456789abcdef"));
+    assertThatThrownBy(() -> FileDisk.open(folder, 1000, Runnable::run))
+        .hasMessageContaining("is in disk format 2");
+  }
+
+  @Test
+  void callbacksComeLaterInOrderAndShareOneSync() throws IOException {
+    try (var small = new SmallDisk(folder, drive)) {
+      var order = new ArrayList<Integer>();
+      small.disk.sync(() -> order.add(0));
+      synchronized (drive) {
+        for (int i = 1; i <= 20; i++) {
+          int turn = i;
+          small.disk.vault().put(i, 1, page(i));
+          small.disk.save("draft", page(i));
+          if (i % 2 == 0) {
+            small.disk.sync(() -> order.add(turn));
+          } else {
+            small.disk.syncSoon(() -> order.add(turn));
+          }
+        }
+      }
+      assertThat(order).isEmpty();
+      small.runCoreUntil(() -> order.size() == 21);
+      assertThat(order).isSorted();
+      assertThat(drive.syncs.get())
+          .as("the one under way, and one for all the rest")
+          .isBetween(1, 2);
+    }
+  }
+
+  @Test
+  void whatNobodySyncsIsWrittenAllTheSame() throws IOException {
+    try (var small = new SmallDisk(folder, drive)) {
+      small.disk.save("checkpoint", page(1));
+      small.runCoreUntil(() -> drive.syncs.get() == 1);
+    }
+  }
+
+  @Test
+  void aFailedSyncCompletesNothingAndIsMadeAgainInFull() throws IOException {
+    try (var small = new SmallDisk(folder, drive)) {
+      small.disk.vault().put(1, 1, page(1));
+      small.sync();
+      drive.syncsFail = true;
+      var done = new AtomicInteger();
+      small.disk.vault().put(1, 2, page(2));
+      small.disk.sync(done::incrementAndGet);
+      assertThat(small.trySync()).isFalse();
+      assertThat(small.disk.failure()).contains(folder.toString(), "Input/output error");
+      assertThat(done).hasValue(0);
+
+      drive.syncsFail = false;
+      small.runCoreUntil(() -> done.get() == 1);
+      assertThat(small.disk.failure()).isNull();
+      small.close();
+      drive.loseUnsynced(folder, new SplittableRandom(1));
+      small.start();
+      assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
+      assertThat(small.disk.vault().get(1, 2)).isEqualTo(page(2));
+    }
+  }
+
+  @Test
+  void aFailedDiskThatHadToDropAPageNeverSyncsAgain() throws IOException {
+    try (var small = new SmallDisk(folder, drive)) {
+      drive.full = true;
+      for (int number = 1; number <= 40; number++) {
+        small.disk.vault().put(1, number, new byte[10_000]);
+      }
+      drive.full = false;
+      assertThat(small.trySync()).isFalse();
+      assertThat(small.disk.failure()).contains("restart the node");
+    }
+  }
+
+  @Test
+  void replacedValuesStopUsingTheDisk() throws IOException {
+    try (var small = new SmallDisk(folder, new Drive())) {
+      small.disk.save("claim", page(1));
+      for (int i = 0; i < 200; i++) {
+        small.disk.save("checkpoint", new byte[5_000]);
+        small.sync();
+        small.disk.doChores(0);
+      }
+      assertThat(small.bytesIn("journal")).isLessThan(50_000);
+      small.restart();
+      assertThat(small.disk.load("claim")).isEqualTo(page(1));
+    }
+  }
+
+  @Test
+  void aPageCannotPoseAsARecordWhenItsOwnHeaderIsDamaged() throws IOException {
+    Store.make(folder, 0x0123456789abcdefL, drive);
+    try (var small = new SmallDisk(folder, drive)) {
+      // The forger knows the format and the offset: all but the mark.
+      byte[] forged = new Item(Label.page(2, 1), page(1)).encode(0x0123456789abcdedL, 32);
+      small.disk.vault().put(1, 1, ByteBuffer.allocate(4 + forged.length).put(4, forged).array());
+      small.disk.vault().put(1, 2, page(2));
+      small.close();
+      Path file = small.files(".journal").getFirst();
+      Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).putInt(12, 32).array());
+      small.start();
+      assertThat(small.disk.vault().highest(2)).isZero();
+      assertThat(small.disk.vault().ceiling(1, 1)).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void theScrubNoticesRotThatNobodyReads() throws IOException {
+    try (var small = new SmallDisk(folder, new Drive())) {
+      for (int number = 1; number <= 30; number++) {
+        small.disk.vault().put(1, number, page(number));
+      }
+      small.settle();
+      Path second = small.files("2.full").getFirst();
+      byte[] bytes = Files.readAllBytes(second);
+      bytes[bytes.length - 8] ^= 1;
+      Files.write(second, bytes);
+      Files.delete(small.files("3.full").getFirst());
+      assertThat(small.disk.vault().firstMissing(1, 1)).isEqualTo(31);
+
+      small.disk.doChores(10 << 20);
+      for (int run = 0; run < 2; run++, small.restart()) {
+        assertThat(small.disk.vault().firstMissing(1, 1)).isEqualTo(16);
+        assertThat(small.disk.vault().ceiling(1, 16)).isEqualTo(25);
+      }
+    }
+  }
+
+  @Test
+  void newsIsKeptForItsLifeOfRunningTimeAndTheHighestForLonger() throws IOException {
+    try (var small = new SmallDisk(folder, new Drive())) {
+      small.disk.recent().put(2, 4, page(4));
+      small.disk.recent().put(2, 5, page(5));
+      long life = SmallDisk.LIFE_MILLIS / 1000;
+      for (long second = 1; second <= 4 * life; second++) {
+        small.uptimeMillis += 1000;
+        small.disk.recent().put(1, second, page(second));
+        small.disk.doChores(0);
+        if (second % 7 == 0 && second > 2 * life) {
+          small.restart();
+        }
+        long oldest = small.disk.recent().ceiling(1, 1);
+        assertThat(oldest).isBetween(second - life * 5 / 4, Math.max(1, second - life));
+        assertThat(small.disk.recent().get(1, oldest)).isEqualTo(page(oldest));
+      }
+      assertThat(List.of(small.disk.recent().ceiling(2, 1), small.disk.recent().highest(2)))
+          .containsOnly(5L);
+      assertThat(small.disk.recent().get(2, 5)).isEqualTo(page(5));
+      assertThat(small.files(".news")).hasSizeLessThan(15);
+    }
+  }
+
+  @Test
+  void newsThatCannotBeWrittenIsMissing() throws IOException {
+    try (var small = new SmallDisk(folder, drive)) {
+      for (int number = 1; number <= 3; number++) {
+        drive.full = number == 2;
+        small.disk.recent().put(1, number, page(number));
+        small.disk.doChores(0);
+      }
+      assertThat(small.disk.recent().firstMissing(1, 1)).isEqualTo(2);
+      assertThat(small.disk.recent().get(1, 3)).isEqualTo(page(3));
+    }
+  }
+}

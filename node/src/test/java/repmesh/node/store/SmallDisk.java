@@ -1,0 +1,97 @@
+package repmesh.node.store;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+
+/** A disk with tiny files and a hand-wound clock. The test's thread is its core thread. */
+final class SmallDisk implements AutoCloseable {
+  static final Sizes SIZES = new Sizes(4 << 10, 8, 256 << 10, 2, 1 << 10);
+  static final long LIFE_MILLIS = 80_000;
+
+  final Path folder;
+  final Drive drive;
+  FileDisk disk;
+  long uptimeMillis;
+  private final BlockingQueue<Runnable> coreTasks = new LinkedBlockingQueue<>();
+
+  SmallDisk(Path folder, Drive drive) throws IOException {
+    this.folder = folder;
+    this.drive = drive;
+    disk = open();
+  }
+
+  /** After {@link #close}. */
+  void start() throws IOException {
+    coreTasks.clear();
+    uptimeMillis = 0;
+    disk = open();
+  }
+
+  void restart() throws IOException {
+    close();
+    start();
+  }
+
+  void sync() {
+    assertThat(trySync()).as("synced").isTrue();
+  }
+
+  /** False if the disk fails first. */
+  boolean trySync() {
+    var done = new AtomicBoolean();
+    disk.sync(() -> done.set(true));
+    runCoreUntil(() -> done.get() || disk.failure() != null);
+    return done.get();
+  }
+
+  /** Leaves every page in a volume. */
+  void settle() throws IOException {
+    restart();
+    disk.doChores(0);
+  }
+
+  void runCoreUntil(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + Duration.ofSeconds(60).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadline).as("past the deadline").isNegative();
+      try {
+        Runnable task = coreTasks.poll(1, MILLISECONDS);
+        if (task != null) {
+          task.run();
+        }
+      } catch (InterruptedException e) {
+        throw new AssertionError(e);
+      }
+    }
+  }
+
+  /** The files whose path contains that text. */
+  List<Path> files(String text) {
+    return FaultyDrive.filesUnder(folder).stream()
+        .filter(file -> folder.relativize(file).toString().contains(text))
+        .toList();
+  }
+
+  long bytesIn(String text) {
+    return files(text).stream().mapToLong(file -> file.toFile().length()).sum();
+  }
+
+  @Override
+  public void close() {
+    disk.close();
+  }
+
+  private FileDisk open() throws IOException {
+    return FileDisk.openWithoutChores(
+        folder, LIFE_MILLIS, coreTasks::add, SIZES, drive, () -> uptimeMillis);
+  }
+}
