@@ -1,0 +1,137 @@
+package repmesh.node.net;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The one thread that owns the core and its links. It takes a turn after each batch of work, and
+ * otherwise sleeps until the time that the last turn asked for.
+ */
+public final class CoreThread implements Executor, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoreThread.class);
+
+  private static final long RETRY_MILLIS = 100;
+
+  /** A core that cannot finish a turn never learns that it is stale, so it must not go on. */
+  private static final long MAX_FAILING_MILLIS = 5_000;
+
+  private final EventLoopGroup group = Transport.newThread("core");
+  private final EventLoop loop = group.next();
+  private final long startNanos = System.nanoTime();
+  private final Consumer<Throwable> fatal;
+  private final Seldom complaints = new Seldom();
+
+  private LongSupplier turn = () -> Long.MAX_VALUE;
+  private boolean turnIsDue;
+  private @Nullable Future<?> alarm;
+  private long alarmMillis = Long.MAX_VALUE;
+  private long failingSinceMillis = Long.MAX_VALUE;
+
+  /** {@code fatal} hears of what the node cannot survive, such as running out of memory. */
+  public CoreThread(Consumer<Throwable> fatal) {
+    this.fatal = fatal;
+  }
+
+  public long uptimeMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  /**
+   * Call on this thread. {@code turn} returns the uptime at which the next is due at the latest.
+   */
+  public void takeTurns(LongSupplier turn) {
+    this.turn = turn;
+    wake();
+  }
+
+  /** Runs the task on this thread, and a turn after it. */
+  @Override
+  public void execute(Runnable task) {
+    loop.execute(() -> {
+      survives("a task", task);
+      wake();
+    });
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  EventLoop loop() {
+    return loop;
+  }
+
+  /** Asks for a turn. It is scheduled, not queued, so that the sockets are read before it. */
+  void wake() {
+    if (!turnIsDue && !loop.isShuttingDown()) {
+      turnIsDue = true;
+      var _ = loop.schedule(this::takeTurn, 0, TimeUnit.MILLISECONDS);
+    }
+  }
+
+  /** Runs {@code work}, and reports a failure instead of throwing it. */
+  boolean survives(String what, Runnable work) {
+    try {
+      work.run();
+      return true;
+    } catch (RuntimeException | Error e) {
+      if (!endsNode(e) && complaints.isDue()) {
+        LOG.error("a bug: {} failed", what, e);
+      }
+      return false;
+    }
+  }
+
+  /** Ends the node if the failure is, or was caused by, a lack of memory. */
+  boolean endsNode(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof OutOfMemoryError) {
+        fatal.accept(cause);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void takeTurn() {
+    turnIsDue = false;
+    if (survives("a turn of the core", () -> wakeAt(turn.getAsLong()))) {
+      failingSinceMillis = Long.MAX_VALUE;
+      return;
+    }
+    failingSinceMillis = Math.min(failingSinceMillis, uptimeMillis());
+    if (uptimeMillis() - failingSinceMillis >= MAX_FAILING_MILLIS) {
+      fatal.accept(new IllegalStateException("the core keeps failing; the log has the cause"));
+    }
+    wakeAt(uptimeMillis() + RETRY_MILLIS);
+  }
+
+  /** An alarm that is already set earlier stays: a spare turn costs less than moving it. */
+  private void wakeAt(long dueMillis) {
+    if (dueMillis >= alarmMillis) {
+      return;
+    }
+    if (alarm != null) {
+      alarm.cancel(false);
+    }
+    alarmMillis = dueMillis;
+    alarm = loop.schedule(this::ring, dueMillis - uptimeMillis(), TimeUnit.MILLISECONDS);
+  }
+
+  private void ring() {
+    alarm = null;
+    alarmMillis = Long.MAX_VALUE;
+    if (!turnIsDue) {
+      takeTurn();
+    }
+  }
+}

@@ -1,0 +1,292 @@
+package repmesh.node.net;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import java.util.ArrayDeque;
+import java.util.List;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.wire.Wire;
+
+/**
+ * One connection: a socket, TLS on it, and frames in and out.
+ *
+ * <pre>
+ * OPENING   -- handshake done --------------------------------&gt; SECURED
+ * SECURED   -- the acceptor keeps it and sends an empty frame --&gt; UP
+ * any stage -- failure, silence or a better link --------------&gt; CLOSED
+ * </pre>
+ *
+ * <p>Its ages count ticks, not time. A node that was paused or stalled has had one tick meanwhile,
+ * so it reads what is waiting before it judges anyone silent.
+ */
+final class Link {
+  static final int TICK_MILLIS = 250;
+  static final byte[] KEEP_ALIVE = {};
+
+  private static final int TICKS_A_SECOND = 1000 / TICK_MILLIS;
+  private static final int KEEP_ALIVE_TICKS = TICKS_A_SECOND;
+  private static final int SILENCE_TICKS = 4 * TICKS_A_SECOND;
+  private static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
+  private static final int UNUSED_TICKS = 30 * TICKS_A_SECOND;
+
+  /** With this much waiting for the core, the socket is left unread. */
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** One write is in flight at a time, since TLS holds 16 KiB for each however small it is. */
+  private static final int WRITE_BYTES = 64 << 10;
+
+  /** Only a peer that makes TLS itself answer, and does not read, gets this far. */
+  private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(0, 4 * WRITE_BYTES);
+
+  enum Stage {
+    OPENING,
+    SECURED,
+    UP,
+    CLOSED
+  }
+
+  /** Hears what happens on the socket. */
+  interface Owner {
+    void secured(Link link, SSLEngine engine);
+
+    /** A frame is waiting. */
+    void readable(Link link);
+
+    /** The socket has taken the last write. */
+    void writable(Link link);
+
+    /** May be said more than once. */
+    void broken(Link link, @Nullable Throwable cause);
+  }
+
+  /** Orders the links of a node by when they were opened. */
+  final long serial;
+
+  final boolean dialled;
+
+  /** Known from the start for a dial, and otherwise from the handshake on. */
+  @Nullable Peer peer;
+
+  Stage stage = Stage.OPENING;
+
+  private final SocketChannel channel;
+  private final Owner owner;
+  private final Traffic traffic;
+  private final ArrayDeque<byte[]> received = new ArrayDeque<>(2);
+  private final Meter meter = new Meter();
+  private long receivedBytes;
+  private long partialBytes;
+  private boolean writing;
+  private boolean answered;
+  private int ageTicks;
+  private int silentTicks;
+  private int quietTicks;
+  private int unusedTicks;
+  private int holdingTicks;
+
+  Link(SocketChannel channel, long serial, boolean dialled, Owner owner, Traffic traffic) {
+    this.channel = channel;
+    this.serial = serial;
+    this.dialled = dialled;
+    this.owner = owner;
+    this.traffic = traffic;
+    channel
+        .config()
+        .setTcpNoDelay(true)
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(2))
+        .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
+        .setWriteBufferWaterMark(UNSENT);
+    channel.pipeline().addLast(meter, new Frames());
+  }
+
+  SocketChannel channel() {
+    return channel;
+  }
+
+  /** Starts the handshake, once the socket is connected. */
+  void secure(SslHandler tls) {
+    channel.pipeline().addAfter(channel.pipeline().context(meter).name(), "tls", tls);
+  }
+
+  /** Whether any byte has come. Until then the link costs next to nothing. */
+  boolean hasAnswered() {
+    return answered;
+  }
+
+  int ageTicks() {
+    return ageTicks;
+  }
+
+  boolean hasFrame() {
+    return !received.isEmpty();
+  }
+
+  byte[] takeFrame() {
+    byte[] frame = received.removeFirst();
+    countReceived(-frame.length - Outbox.OVERHEAD_BYTES);
+    if (received.isEmpty()) {
+      holdingTicks = 0;
+      channel.config().setAutoRead(true);
+    }
+    return frame;
+  }
+
+  /** The link carried a message of the core's, either way. */
+  void used() {
+    unusedTicks = 0;
+  }
+
+  void write(Outbox outbox) {
+    if (writing || outbox.isEmpty()) {
+      return;
+    }
+    writing = true;
+    quietTicks = 0;
+    channel
+        .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
+        .addListener(written -> {
+          writing = false;
+          if (written.isSuccess()) {
+            owner.writable(this);
+          } else {
+            owner.broken(this, written.cause());
+          }
+        });
+  }
+
+  void tick() {
+    ageTicks++;
+    quietTicks++;
+    unusedTicks++;
+    // A peer whose frames wait for their turn is not silent, though its socket is left unread.
+    silentTicks = received.isEmpty() ? silentTicks + 1 : 0;
+    holdingTicks = receivedBytes + partialBytes > 0 ? holdingTicks + 1 : 0;
+  }
+
+  boolean isExpired() {
+    return stage == Stage.UP
+        ? silentTicks > SILENCE_TICKS || unusedTicks > UNUSED_TICKS
+        : ageTicks > HANDSHAKE_TICKS;
+  }
+
+  boolean needsKeepAlive() {
+    return stage == Stage.UP && quietTicks >= KEEP_ALIVE_TICKS;
+  }
+
+  /** How much received memory it has tied up, and for how long. */
+  long burden() {
+    return (receivedBytes + partialBytes) * (holdingTicks + 1);
+  }
+
+  /** Closes beneath TLS, which would wait for the peer to take its goodbye. */
+  void close() {
+    stage = Stage.CLOSED;
+    received.clear();
+    countReceived(-receivedBytes);
+    countPartial(0);
+    ChannelHandlerContext socket = channel.pipeline().context(meter);
+    if (socket != null && channel.isRegistered()) {
+      var _ = socket.close();
+    }
+  }
+
+  private void countReceived(long change) {
+    receivedBytes += change;
+    traffic.heldInBytes += change;
+  }
+
+  private void countPartial(long bytes) {
+    traffic.heldInBytes += bytes - partialBytes;
+    partialBytes = bytes;
+  }
+
+  /** Beneath TLS, so it sees the bytes on the wire. */
+  private final class Meter extends ChannelDuplexHandler {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      traffic.bytesIn += ((ByteBuf) bytes).readableBytes();
+      answered = true;
+      silentTicks = 0;
+      context.fireChannelRead(bytes);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+      traffic.bytesOut += ((ByteBuf) bytes).readableBytes();
+      var _ = context.write(bytes, promise);
+    }
+
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      if (!channel.isWritable()) {
+        owner.broken(Link.this, new MalformedException("it makes TLS answer, and does not read"));
+      }
+    }
+  }
+
+  /** Above TLS. Memory is spent only on bytes that have come, whatever length was announced. */
+  private final class Frames extends ByteToMessageDecoder {
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+      while (stage != Stage.CLOSED && in.readableBytes() >= Outbox.HEADER_BYTES) {
+        long length = in.getUnsignedInt(in.readerIndex());
+        ByteReader.require(length <= Wire.MAX_FRAME_BYTES, "it sent an oversized frame");
+        if (in.readableBytes() - Outbox.HEADER_BYTES < length) {
+          break;
+        }
+        received.add(
+            ByteBufUtil.getBytes(in.skipBytes(Outbox.HEADER_BYTES).readSlice((int) length)));
+        countReceived(length + Outbox.OVERHEAD_BYTES);
+      }
+      if (stage == Stage.CLOSED) {
+        in.skipBytes(in.readableBytes());
+        return;
+      }
+      countPartial(in.readableBytes());
+      if (receivedBytes > READ_AHEAD_BYTES) {
+        channel.config().setAutoRead(false);
+      }
+      owner.readable(Link.this);
+    }
+
+    /** The decoder's own would ask for another read, however much is waiting. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+      discardSomeReadBytes();
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof SslHandshakeCompletionEvent handshake && stage == Stage.OPENING) {
+        if (handshake.isSuccess()) {
+          stage = Stage.SECURED;
+          owner.secured(Link.this, context.pipeline().get(SslHandler.class).engine());
+        } else {
+          owner.broken(Link.this, handshake.cause());
+        }
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      owner.broken(Link.this, null);
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      owner.broken(Link.this, cause);
+    }
+  }
+}

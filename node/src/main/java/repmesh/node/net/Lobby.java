@@ -1,0 +1,57 @@
+package repmesh.node.net;
+
+import java.net.InetAddress;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The accepted connections that have not yet become links. It is bounded, and when it is full the
+ * address that holds the most places pays, so a flood displaces itself.
+ */
+final class Lobby<C> {
+  static final int PLACES = 256;
+  static final int PLACES_PER_ADDRESS = 32;
+
+  private final Predicate<C> isSlow;
+  private final Map<InetAddress, ArrayDeque<C>> byAddress = new LinkedHashMap<>();
+  private final Map<C, InetAddress> addresses = new HashMap<>();
+
+  /** A connection that {@code isSlow} has had its chance, and gives way to any other. */
+  Lobby(Predicate<C> isSlow) {
+    this.isSlow = isSlow;
+  }
+
+  /** Returns the connection to close for lack of room, which may be the newcomer. */
+  @Nullable C enter(C newcomer, InetAddress from) {
+    ArrayDeque<C> own = byAddress.computeIfAbsent(from, _ -> new ArrayDeque<>());
+    own.add(newcomer);
+    addresses.put(newcomer, from);
+    if (own.size() <= PLACES_PER_ADDRESS && addresses.size() <= PLACES) {
+      return null;
+    }
+    ArrayDeque<C> crowd =
+        byAddress.values().stream().max(Comparator.comparingInt(ArrayDeque::size)).orElse(own);
+    // Among equals the newcomer waits: if each pushed out the last, no handshake would finish.
+    C loser =
+        crowd.size() > own.size() || isSlow.test(crowd.getFirst()) ? crowd.getFirst() : newcomer;
+    leave(loser);
+    return loser;
+  }
+
+  void leave(C connection) {
+    InetAddress from = addresses.remove(connection);
+    if (from != null) {
+      byAddress.computeIfPresent(
+          from,
+          (_, others) -> {
+            others.remove(connection);
+            return others.isEmpty() ? null : others;
+          });
+    }
+  }
+}

@@ -1,0 +1,304 @@
+package repmesh.node.net;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Links;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Wire;
+import repmesh.node.crypto.Ed25519;
+
+/**
+ * The core's links, on real sockets. Each turn hands the core a fair slice of what has come, polls
+ * it, and then writes once to each link what the core had to say.
+ */
+public final class Network implements Links, AutoCloseable {
+  // A frame is taken while the queue is under its limit, so any frame fits an empty queue.
+  static final int CONGESTED_BYTES = 512 << 10;
+  static final int MAX_QUEUED_BYTES = 4 << 20;
+  static final int MAX_QUEUED_FOR_DIAL_BYTES = 128 << 10;
+
+  /** For all links together, each way. Above it, the links that burden it most are closed. */
+  static final long MAX_HELD_BYTES = 32 << 20;
+
+  /** How long a turn reads before it answers. */
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+  private final CoreThread thread;
+  private final Traffic traffic = new Traffic();
+  private final Switchboard switchboard;
+  private final FairQueue readers = new FairQueue();
+  private final ArrayDeque<Peer> writers = new ArrayDeque<>();
+  private final InetSocketAddress address;
+  private @Nullable Inbox inbox;
+  private @Nullable Future<?> ticks;
+
+  /** The core often sends one message to many peers in a row. */
+  private @Nullable Message lastSent;
+
+  private byte[] lastFrame = Link.KEEP_ALIVE;
+
+  /** Takes the port, and answers nobody before {@link #start}. Not for the core's thread. */
+  public Network(CoreThread thread, Ed25519 key, Directory directory, InetSocketAddress listen)
+      throws IOException {
+    this.thread = thread;
+    this.switchboard = new Switchboard(thread, key, directory, listen, new LinkEvents(), traffic);
+    this.address = switchboard.bind();
+  }
+
+  /** {@code poll} is called in each turn, and returns the uptime at which the next is due. */
+  public void start(Inbox inbox, LongSupplier poll) {
+    this.inbox = inbox;
+    switchboard.accept();
+    ticks =
+        thread
+            .loop()
+            .scheduleWithFixedDelay(
+                () -> thread.survives("a check of the links", this::tick),
+                Link.TICK_MILLIS,
+                Link.TICK_MILLIS,
+                TimeUnit.MILLISECONDS);
+    thread.takeTurns(() -> turn(poll));
+  }
+
+  public InetSocketAddress address() {
+    return address;
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Comparing contents would cost as much as encoding.
+  public void send(int number, Message message) {
+    Peer peer = switchboard.peer(number);
+    if (peer == null || !hasRoom(peer)) {
+      traffic.messagesDropped++;
+      return;
+    }
+    if (message != lastSent) {
+      lastFrame = Wire.encode(message);
+      lastSent = message;
+    }
+    if (lastFrame.length > Wire.MAX_FRAME_BYTES) {
+      traffic.messagesDropped++;
+      return;
+    }
+    traffic.messagesOut++;
+    peer.outbox.add(lastFrame);
+    if (peer.link != null) {
+      peer.link.used();
+      flushSoon(peer);
+    } else {
+      // A starting node asks every seat for its tail, and can spare many of the answers.
+      switchboard.want(peer, !(message instanceof Message.AskTail));
+    }
+  }
+
+  @Override
+  public boolean isUp(int peer) {
+    return switchboard.isUp(peer);
+  }
+
+  @Override
+  public boolean isCongested(int number) {
+    Peer peer = switchboard.peer(number);
+    return peer != null && (peer.outbox.bytes() > CONGESTED_BYTES || !hasRoom(peer));
+  }
+
+  @Override
+  public void admit(Directory directory) {
+    switchboard.admit(directory);
+  }
+
+  /** Figures for metrics. A name that ends in {@code _total} only ever grows. */
+  public Map<String, Long> counts() {
+    return Map.ofEntries(
+        Map.entry("links", switchboard.peers().stream().filter(p -> p.link != null).count()),
+        Map.entry("links_made_total", traffic.linksMade),
+        Map.entry("links_closed_for_cause_total", traffic.linksClosedForCause),
+        Map.entry("dials_failed_total", traffic.dialsFailed),
+        Map.entry("connections_refused_total", traffic.connectionsRefused),
+        Map.entry("link_received_bytes_total", traffic.bytesIn),
+        Map.entry("link_sent_bytes_total", traffic.bytesOut),
+        Map.entry("messages_received_total", traffic.messagesIn),
+        Map.entry("messages_sent_total", traffic.messagesOut),
+        Map.entry("messages_dropped_total", traffic.messagesDropped),
+        Map.entry("link_held_in_bytes", traffic.heldInBytes),
+        Map.entry("link_held_out_bytes", traffic.heldOutBytes));
+  }
+
+  /** Ends every link and the turns, without a word to the inbox. */
+  @Override
+  public void close() {
+    inbox = null;
+    if (ticks != null) {
+      ticks.cancel(false);
+    }
+    thread.takeTurns(() -> Long.MAX_VALUE);
+    switchboard.close();
+  }
+
+  /**
+   * Waiting for a dial may take half the memory at most, since no link can be closed to free it.
+   */
+  private boolean hasRoom(Peer peer) {
+    if (peer.link != null) {
+      return peer.outbox.bytes() < MAX_QUEUED_BYTES && traffic.heldOutBytes < 2 * MAX_HELD_BYTES;
+    }
+    return !Reporter.isGuest(peer.number)
+        && peer.outbox.bytes() < MAX_QUEUED_FOR_DIAL_BYTES
+        && (traffic.heldOutBytes < MAX_HELD_BYTES / 2 || peer.outbox.isEmpty())
+        && traffic.heldOutBytes < MAX_HELD_BYTES;
+  }
+
+  private long turn(LongSupplier poll) {
+    deliver();
+    long dueMillis = poll.getAsLong();
+    flush();
+    return Math.min(dueMillis, switchboard.dial());
+  }
+
+  private void deliver() {
+    long startNanos = System.nanoTime();
+    long nowNanos = startNanos;
+    while (!readers.isEmpty() && nowNanos - startNanos < SLICE_NANOS) {
+      Peer peer = switchboard.peer(readers.next());
+      Link link = peer == null ? null : peer.link;
+      if (peer == null || link == null || !link.hasFrame()) {
+        continue;
+      }
+      deliver(peer, link);
+      long beforeNanos = nowNanos;
+      nowNanos = System.nanoTime();
+      readers.charge(peer.number, nowNanos - beforeNanos);
+      if (link.hasFrame()) {
+        readers.add(peer.number);
+      }
+    }
+    if (!readers.isEmpty()) {
+      thread.wake();
+    }
+  }
+
+  private void deliver(Peer peer, Link link) {
+    byte[] frame = link.takeFrame();
+    if (frame.length == 0) {
+      return;
+    }
+    Message message;
+    try {
+      message = Wire.decode(frame);
+    } catch (MalformedException e) {
+      switchboard.dismiss(link, "it sent a malformed frame: " + e.getMessage());
+      return;
+    }
+    traffic.messagesIn++;
+    link.used();
+    tell(peer, core -> core.receive(peer.number, message));
+  }
+
+  private void tell(Peer peer, Consumer<Inbox> news) {
+    Inbox core = inbox;
+    if (core != null
+        && !thread.survives("handling a peer", () -> news.accept(core))
+        && peer.link != null) {
+      switchboard.dismiss(peer.link, "the core failed on what it sent");
+    }
+  }
+
+  private void flushSoon(Peer peer) {
+    if (!peer.awaitsFlush) {
+      peer.awaitsFlush = true;
+      writers.add(peer);
+    }
+  }
+
+  /** A peer with more than one write's worth goes again in the next turn. */
+  private void flush() {
+    for (int left = writers.size(); left > 0; left--) {
+      Peer peer = writers.remove();
+      peer.awaitsFlush = false;
+      if (peer.link != null) {
+        peer.link.write(peer.outbox);
+      }
+    }
+    lastSent = null;
+    while (traffic.heldOutBytes > MAX_HELD_BYTES && dismissSlowestReader()) {
+      thread.wake();
+    }
+  }
+
+  private boolean dismissSlowestReader() {
+    Link slowest =
+        switchboard.peers().stream()
+            .filter(peer -> peer.link != null && peer.outbox.bytes() > 0)
+            .max(Comparator.comparingLong(Peer::burden))
+            .map(peer -> peer.link)
+            .orElse(null);
+    if (slowest != null) {
+      switchboard.dismiss(slowest, "it reads too slowly");
+    }
+    return slowest != null;
+  }
+
+  private void tick() {
+    switchboard.tick();
+    for (Link link : List.copyOf(switchboard.links())) {
+      Peer peer = link.peer;
+      if (peer != null && link == peer.link) {
+        peer.backlogTicks = peer.outbox.isEmpty() ? 0 : peer.backlogTicks + 1;
+        if (link.needsKeepAlive() && peer.outbox.isEmpty()) {
+          peer.outbox.add(Link.KEEP_ALIVE);
+          link.write(peer.outbox);
+        }
+      }
+    }
+  }
+
+  private final class LinkEvents implements Switchboard.Listener {
+    @Override
+    public void up(Peer peer) {
+      peer.backlogTicks = 0;
+      flushSoon(peer);
+      thread.wake();
+      tell(peer, core -> core.linkUp(peer.number));
+    }
+
+    @Override
+    public void down(Peer peer) {
+      thread.wake();
+      tell(peer, core -> core.linkDown(peer.number));
+    }
+
+    @Override
+    public void readable(Peer peer) {
+      if (peer.link != null && peer.link.hasFrame()) {
+        readers.add(peer.number);
+        thread.wake();
+      }
+      while (traffic.heldInBytes > MAX_HELD_BYTES) {
+        switchboard.dismiss(
+            Collections.max(switchboard.links(), Comparator.comparingLong(Link::burden)),
+            "its frames take too much memory for too long");
+      }
+    }
+
+    @Override
+    public void writable(Peer peer) {
+      if (!peer.outbox.isEmpty()) {
+        flushSoon(peer);
+        thread.wake();
+      }
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package repmesh.node.net;
+
+/** What all links together have carried, and what they hold in memory now. */
+final class Traffic {
+  long bytesIn;
+  long bytesOut;
+  long messagesIn;
+  long messagesOut;
+  long messagesDropped;
+  long linksMade;
+  long dialsFailed;
+  long connectionsRefused;
+  long linksClosedForCause;
+
+  /** Received and not yet handed to the core, parts of frames too. */
+  long heldInBytes;
+
+  /** Queued, on a link or for one, and not yet handed to a socket. */
+  long heldOutBytes;
+}
