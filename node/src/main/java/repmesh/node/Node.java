@@ -1,0 +1,182 @@
+package repmesh.node;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import repmesh.core.MeshNode;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Host;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Verifier;
+import repmesh.core.wire.Message;
+import repmesh.node.api.Api;
+import repmesh.node.api.Events;
+import repmesh.node.config.Config;
+import repmesh.node.crypto.Ed25519;
+import repmesh.node.net.CoreThread;
+import repmesh.node.net.Inbox;
+import repmesh.node.net.Network;
+import repmesh.node.store.FileDisk;
+
+/** A running node. Several may share a process. */
+public final class Node implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Node.class);
+
+  /** Keeps news on disk a little longer than the core asks for it. */
+  private static final long SPARE_NEWS_MILLIS = 60_000;
+
+  /** A failed disk never finishes a sync. */
+  private static final long LAST_SYNC_SECONDS = 5;
+
+  private final CompletableFuture<Void> ended = new CompletableFuture<>();
+  private final CoreThread thread = new CoreThread(ended::completeExceptionally);
+
+  /** What to undo, last first, so that a start that fails half way leaves nothing open. */
+  private final Deque<Runnable> stops = new ArrayDeque<>();
+
+  private final Network network;
+  private final Api api;
+
+  private Node(Config config, Tap tap) throws IOException {
+    stops.push(thread::close);
+    try {
+      Verifier verifier = Ed25519.verifier();
+      var own = Credentials.read(config, verifier);
+      long newsMillis = config.rules().memoryMillis() + SPARE_NEWS_MILLIS;
+      FileDisk disk = FileDisk.open(config.dataDir(), newsMillis, thread);
+      stops.push(disk::close);
+      network =
+          new Network(thread, own.key(), new Directory(own.roster().roster()), config.peerListen());
+      stops.push(() -> runOnCore(network::close));
+      var host =
+          new Host(
+              new MachineClock(thread), network, disk, own.key(), verifier, new SecureRandom());
+      var events = new Events();
+      MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), events));
+      var settings =
+          new Api.Settings(config.apiListen(), config.apiTokens(), config.rules().threshold());
+      api = Api.start(settings, thread, core, events, network::counts);
+      stops.push(() -> save(core, disk));
+      stops.push(api::close);
+      LOG.info(
+          "{} listens to peers on {}, and to clients on http://{}",
+          own.key().key(),
+          NetUtil.toSocketAddressString(peerAddress()),
+          NetUtil.toSocketAddressString(apiAddress()));
+      runOnCore(() -> network.start(tap.inbox(new CoreInbox(core)), core::poll));
+    } catch (IOException | RuntimeException e) {
+      close();
+      throw e;
+    }
+  }
+
+  /** Returns once the node listens. If it cannot start, the exception says why in one line. */
+  public static Node start(Config config) throws IOException {
+    return start(config, Tap.NONE);
+  }
+
+  public static Node start(Config config, Tap tap) throws IOException {
+    return new Node(config, tap);
+  }
+
+  public InetSocketAddress peerAddress() {
+    return network.address();
+  }
+
+  public InetSocketAddress apiAddress() {
+    return api.address();
+  }
+
+  /** Waits until the node is closed. Throws if it fails first, and the process should then end. */
+  public void awaitEnd() {
+    try {
+      ended.join();
+    } catch (CompletionException e) {
+      throw new IllegalStateException("the node stopped: " + e.getCause(), e.getCause());
+    }
+  }
+
+  /** Saves blocks and credibility, syncs the disk, and lets go of ports and folder. */
+  @Override
+  public synchronized void close() {
+    while (!stops.isEmpty()) {
+      try {
+        stops.pop().run();
+      } catch (RuntimeException e) {
+        LOG.warn(
+            "the stop was not clean, which costs only time at the next start: {}", e.toString());
+      }
+    }
+    ended.complete(null);
+  }
+
+  private static MeshNode newCore(Config config, Credentials own, Host host, Events events) {
+    var core =
+        new MeshNode(host, config.rules(), own.roster(), own.invitation(), new Announcer(events));
+    core.allow(config.allowlist());
+    return core;
+  }
+
+  private void save(MeshNode core, FileDisk disk) {
+    var synced = new CompletableFuture<Boolean>();
+    thread.execute(() -> {
+      core.checkpoint();
+      disk.sync(() -> synced.complete(true));
+    });
+    synced.orTimeout(LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private void runOnCore(Runnable work) {
+    await(CompletableFuture.runAsync(work, thread));
+  }
+
+  private <T> T onCore(Supplier<T> work) {
+    return await(CompletableFuture.supplyAsync(work, thread));
+  }
+
+  private static <T> T await(CompletableFuture<T> result) {
+    try {
+      return result.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private record MachineClock(CoreThread thread) implements Clock {
+    @Override
+    public long uptimeMillis() {
+      return thread.uptimeMillis();
+    }
+
+    @Override
+    public long wallMillis() {
+      return System.currentTimeMillis();
+    }
+  }
+
+  private record CoreInbox(MeshNode core) implements Inbox {
+    @Override
+    public void linkUp(int peer) {
+      core.linkUp(peer);
+    }
+
+    @Override
+    public void linkDown(int peer) {
+      core.linkDown(peer);
+    }
+
+    @Override
+    public void receive(int peer, Message message) {
+      core.receive(peer, message);
+    }
+  }
+}

@@ -1,0 +1,12 @@
+package repmesh.node.api;
+
+import java.util.Set;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.State;
+
+/** A prefix's move from one state to another, and whether the node was stale at the time. */
+record Change(Prefix prefix, State from, State to, boolean stale) {
+  boolean entersOrLeaves(Set<State> states) {
+    return states.contains(from) || states.contains(to);
+  }
+}

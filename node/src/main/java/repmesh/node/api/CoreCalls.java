@@ -1,0 +1,57 @@
+package repmesh.node.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import repmesh.core.MeshNode;
+import repmesh.core.roster.RefusedException;
+
+/** Carries a call to the core's thread, and its result back to the API's. */
+final class CoreCalls {
+  private final MeshNode node;
+  private final Executor coreThread;
+  private final Executor apiThread;
+
+  CoreCalls(MeshNode node, Executor coreThread, Executor apiThread) {
+    this.node = node;
+    this.coreThread = coreThread;
+    this.apiThread = apiThread;
+  }
+
+  /** The result crosses threads, so it must be immutable or a copy. */
+  <T> CompletableFuture<T> ask(Function<MeshNode, T> question) {
+    return await((mesh, done) -> done.accept(question.apply(mesh)));
+  }
+
+  /** For a call that the node answers later. */
+  <T> CompletableFuture<T> await(BiConsumer<MeshNode, Consumer<T>> call) {
+    var result = new CompletableFuture<T>();
+    try {
+      coreThread.execute(() -> callNode(call, result));
+    } catch (RejectedExecutionException _) {
+      throw Problem.unavailable("The node is busy or stopping, and did not take this request.");
+    }
+    return result;
+  }
+
+  private <T> void callNode(BiConsumer<MeshNode, Consumer<T>> call, CompletableFuture<T> result) {
+    try {
+      call.accept(node, value -> apiThread.execute(() -> result.complete(value)));
+    } catch (RefusedException e) {
+      fail(result, new Problem(409, "Refused: " + e.getMessage() + "."));
+    } catch (Problem e) {
+      fail(result, e);
+    } catch (RuntimeException e) {
+      // The node's state may be half changed. What becomes of it is for its thread to decide.
+      fail(result, e);
+      throw e;
+    }
+  }
+
+  private void fail(CompletableFuture<?> result, RuntimeException cause) {
+    apiThread.execute(() -> result.completeExceptionally(cause));
+  }
+}

@@ -1,0 +1,124 @@
+package repmesh.node.api;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshNode;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Block;
+import repmesh.core.pool.Decision;
+import repmesh.core.pool.State;
+import repmesh.core.sync.Condition;
+import tools.jackson.core.JsonGenerator;
+
+/** What the node has decided. None of it is shown while syncing, and all says if it is stale. */
+final class DecisionRoutes {
+  private static final Map<String, State> STATES = Json.words(State.values());
+
+  private final CoreCalls core;
+  private final Events events;
+  private final EventStreams streams;
+  private final Budget answers;
+
+  private record Marked<T>(T value, boolean stale) {}
+
+  DecisionRoutes(CoreCalls core, Events events, EventStreams streams, Budget answers) {
+    this.core = core;
+    this.events = events;
+    this.streams = streams;
+    this.answers = answers;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/prefixes/{prefix}", this::prefix),
+        Route.get("/v1/blocks", _ -> blocks()),
+        Route.get("/v1/events", this::events));
+  }
+
+  private CompletableFuture<Answer> prefix(Request request) {
+    Prefix prefix = Fields.parse("prefix", request.subject(), Prefix::parse);
+    return decided(node -> node.decide(prefix))
+        .thenApply(decision -> Answer.object(out -> write(decision.value, decision.stale, out)));
+  }
+
+  private CompletableFuture<Answer> blocks() {
+    return decided(MeshNode::blocks)
+        .thenApply(blocks ->
+            Listing.answer(
+                answers,
+                out -> out.writeBooleanProperty("stale", blocks.stale),
+                "blocks",
+                blocks.value,
+                DecisionRoutes::write));
+  }
+
+  private CompletableFuture<Answer> events(Request request) {
+    Set<State> states = states(request.parameter("states"));
+    String lastId = request.header("Last-Event-ID");
+    return decided(node -> start(node, states, lastId))
+        .thenApply(start -> streams.open(states, start.value));
+  }
+
+  /** On the core's thread, so that the state and the position are of one moment. */
+  private EventStreams.Start start(MeshNode node, Set<State> states, @Nullable String lastId) {
+    OptionalLong position =
+        lastId == null || lastId.isEmpty()
+            ? OptionalLong.of(events.end())
+            : events.positionOf(lastId);
+    if (position.isPresent()) {
+      return new EventStreams.Start(position.getAsLong(), null);
+    }
+    var current = new ArrayList<Change>();
+    boolean stale = node.condition() == Condition.STALE;
+    node.forEachDecided((prefix, state) -> {
+      if (states.contains(state)) {
+        current.add(new Change(prefix, State.NONE, state, stale));
+      }
+    });
+    return new EventStreams.Start(events.end(), current);
+  }
+
+  private <T> CompletableFuture<Marked<T>> decided(Function<MeshNode, T> question) {
+    return core.ask(node -> {
+      Condition condition = node.condition();
+      if (condition == Condition.SYNCING) {
+        throw Problem.unavailable("The node is syncing, and decides nothing until it is done.");
+      }
+      return new Marked<>(question.apply(node), condition == Condition.STALE);
+    });
+  }
+
+  private static Set<State> states(@Nullable String list) {
+    if (list == null) {
+      return EnumSet.allOf(State.class);
+    }
+    Set<State> states = EnumSet.noneOf(State.class);
+    for (String word : list.split(",", -1)) {
+      states.add(Fields.oneOf("states", word, STATES));
+    }
+    return states;
+  }
+
+  private static void write(Decision decision, boolean stale, JsonGenerator out) {
+    out.writeStringProperty("prefix", decision.prefix().toString());
+    out.writeStringProperty("state", Json.word(decision.state()));
+    out.writeNumberProperty("support", decision.support());
+    out.writeNumberProperty("clear", decision.clear());
+    out.writeNumberProperty("sites", decision.sites());
+    out.writeBooleanProperty("stale", stale);
+  }
+
+  private static void write(Block block, JsonGenerator out) {
+    out.writeStringProperty("prefix", block.prefix().toString());
+    out.writeStringProperty("since", Instant.ofEpochMilli(block.sinceMillis()).toString());
+    out.writeStringProperty("until", Instant.ofEpochMilli(block.untilMillis()).toString());
+  }
+}

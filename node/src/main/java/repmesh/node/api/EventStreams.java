@@ -1,0 +1,169 @@
+package repmesh.node.api;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.pool.State;
+
+/** Tells changes to clients as server-sent events. For the API's thread only. */
+final class EventStreams {
+  /** No run's id, so a client that is cut off part way through a resend gets all of it again. */
+  private static final String RESEND_ID = "0";
+
+  private static final int MAX_STREAMS = 256;
+  private static final int EVENTS_PER_PIECE = 256;
+
+  private final Events events;
+  private final Executor apiThread;
+  private final Budget answers;
+  private final Set<Stream> streams = new LinkedHashSet<>();
+
+  /**
+   * Where a stream starts.
+   *
+   * @param resend the state as of {@code position}, for a client whose id cannot be resumed from
+   */
+  record Start(long position, @Nullable List<Change> resend) {}
+
+  EventStreams(Events events, Executor apiThread, Budget answers) {
+    this.events = events;
+    this.apiThread = apiThread;
+    this.answers = answers;
+    wakeAll();
+  }
+
+  Answer open(Set<State> states, Start start) {
+    if (streams.size() >= MAX_STREAMS) {
+      throw Problem.unavailable("The node already serves " + MAX_STREAMS + " event streams.");
+    }
+    List<Change> resend = start.resend();
+    Map<String, String> headers = new LinkedHashMap<>();
+    headers.put("Cache-Control", "no-store");
+    headers.put("Last-Event-ID", resend == null ? events.idOf(start.position()) : RESEND_ID);
+    var stream = new Stream(states, start.position(), resend == null ? List.of() : resend);
+    streams.add(stream);
+    return new Answer.Streamed("text/event-stream", headers, stream);
+  }
+
+  /** A comment on each stream shows the client, and any proxy between, that it is alive. */
+  void keepAlive() {
+    for (Stream stream : streams) {
+      stream.commentDue = true;
+      stream.wake.run();
+    }
+  }
+
+  int count() {
+    return streams.size();
+  }
+
+  /** Asks for the next call first, so that no change falls between a stream's read and the ask. */
+  private void wakeAll() {
+    events.onNextChange(() -> apiThread.execute(this::wakeAll));
+    streams.forEach(stream -> stream.wake.run());
+  }
+
+  private final class Stream implements Source {
+    private final Set<State> states;
+    private ArrayDeque<Change> resend;
+    private long takenBytes;
+    private long position;
+    private Runnable wake = () -> {};
+    private boolean commentDue;
+    private boolean overtaken;
+
+    Stream(Set<State> states, long position, List<Change> resend) {
+      this.takenBytes = (long) resend.size() * Listing.ITEM_BYTES;
+      if (takenBytes > 0) {
+        answers.take(takenBytes);
+      }
+      this.states = states;
+      this.position = position;
+      this.resend = new ArrayDeque<>(resend);
+    }
+
+    @Override
+    public void open(Runnable wake) {
+      this.wake = wake;
+    }
+
+    @Override
+    public byte @Nullable [] next() {
+      var text = new StringBuilder();
+      if (commentDue) {
+        commentDue = false;
+        text.append(": keep-alive\n\n");
+      } else if (!resend.isEmpty()) {
+        writeResend(text);
+      } else if (!writeChanges(text)) {
+        return null;
+      }
+      return text.toString().getBytes(US_ASCII);
+    }
+
+    /** A reader that the ring has overtaken is dropped, and is resent the state when it returns. */
+    @Override
+    public boolean isFinished() {
+      return overtaken;
+    }
+
+    @Override
+    public boolean isEndless() {
+      return true;
+    }
+
+    @Override
+    public void close() {
+      streams.remove(this);
+      dropResend();
+    }
+
+    private void writeResend(StringBuilder text) {
+      boolean stale = events.isStale();
+      for (int i = 0; i < EVENTS_PER_PIECE && !resend.isEmpty(); i++) {
+        Change change = resend.remove();
+        write(text, resend.isEmpty() ? events.idOf(position) : RESEND_ID, change, stale);
+      }
+      if (resend.isEmpty()) {
+        dropResend();
+      }
+    }
+
+    private boolean writeChanges(StringBuilder text) {
+      List<Change> changes = events.read(position, EVENTS_PER_PIECE);
+      if (changes == null) {
+        overtaken = true;
+        return false;
+      }
+      boolean stale = events.isStale();
+      for (Change change : changes) {
+        position++;
+        if (change.entersOrLeaves(states)) {
+          write(text, events.idOf(position), change, stale);
+        }
+      }
+      return !changes.isEmpty();
+    }
+
+    private void dropResend() {
+      resend = new ArrayDeque<>(0);
+      answers.giveBack(takenBytes);
+      takenBytes = 0;
+    }
+  }
+
+  /** Neither a prefix nor a state has a character that JSON would escape. */
+  private static void write(StringBuilder text, String id, Change change, boolean staleNow) {
+    text.append("id: ").append(id);
+    text.append("\ndata: {\"prefix\":\"").append(change.prefix());
+    text.append("\",\"state\":\"").append(Json.word(change.to()));
+    text.append("\",\"stale\":").append(change.stale() || staleNow).append("}\n\n");
+  }
+}

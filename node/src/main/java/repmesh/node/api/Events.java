@@ -1,0 +1,95 @@
+package repmesh.node.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Pool;
+import repmesh.core.pool.State;
+import repmesh.core.sync.Condition;
+
+/**
+ * The node's recent changes of state. The core's thread adds to them and never waits for a client;
+ * the API's thread reads them, at each client's own position.
+ */
+public final class Events implements Pool.Listener {
+  /** Room for a burst of 400,000 prefixes that each pass through watch, local and block. */
+  private static final int CAPACITY = 1_310_720;
+
+  /** Ids start with this, so that one from an earlier run is never taken for a position in this. */
+  private final String run = Long.toHexString(ThreadLocalRandom.current().nextLong()) + "-";
+
+  private final ChangeRing ring;
+  private final long[] prefixesByState = new long[State.values().length];
+  private boolean stale;
+  private @Nullable Runnable waiting;
+
+  public Events() {
+    this(CAPACITY);
+  }
+
+  Events(int capacity) {
+    ring = new ChangeRing(capacity);
+  }
+
+  @Override
+  public synchronized void changed(Prefix prefix, State from, State to) {
+    ring.add(new Change(prefix, from, to, stale));
+    prefixesByState[from.ordinal()]--;
+    prefixesByState[to.ordinal()]++;
+    Runnable wake = waiting;
+    if (wake != null) {
+      waiting = null;
+      wake.run();
+    }
+  }
+
+  public synchronized void conditionChanged(Condition condition) {
+    stale = condition == Condition.STALE;
+  }
+
+  /** Runs {@code wake}, which must not block, once at the next change. A burst costs one call. */
+  synchronized void onNextChange(Runnable wake) {
+    waiting = wake;
+  }
+
+  synchronized boolean isStale() {
+    return stale;
+  }
+
+  synchronized long prefixesIn(State state) {
+    return prefixesByState[state.ordinal()];
+  }
+
+  /** The position after the latest change. */
+  synchronized long end() {
+    return ring.end();
+  }
+
+  /** Up to {@code max} changes from a position on, or null if the first has been overwritten. */
+  synchronized @Nullable List<Change> read(long position, int max) {
+    if (!ring.reaches(position)) {
+      return null;
+    }
+    var changes = new ArrayList<Change>();
+    for (long number = position; number < ring.end() && changes.size() < max; number++) {
+      changes.add(ring.get(number));
+    }
+    return changes;
+  }
+
+  String idOf(long position) {
+    return run + position;
+  }
+
+  /** The position that an id names, if all changes since then can be replayed. */
+  synchronized OptionalLong positionOf(String id) {
+    if (!id.startsWith(run) || !id.substring(run.length()).matches("[0-9]{1,18}")) {
+      return OptionalLong.empty();
+    }
+    long position = Long.parseLong(id.substring(run.length()));
+    return ring.reaches(position) ? OptionalLong.of(position) : OptionalLong.empty();
+  }
+}

@@ -1,0 +1,121 @@
+package repmesh.node.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
+
+/** Writing this node's log, and reading anyone's. */
+final class LogRoutes {
+  private static final String IDEMPOTENCY_KEY = "Idempotency-Key";
+  private static final int MAX_KEY_CHARS = 255;
+  private static final int DEFAULT_LIMIT = 1_000;
+  private static final int MAX_LIMIT = 100_000;
+
+  private final CoreCalls core;
+  private final CompletableFuture<String> ownId;
+  private final Budget answers;
+  private final LongConsumer acknowledgedInNanos;
+
+  LogRoutes(CoreCalls core, Budget answers, LongConsumer acknowledgedInNanos) {
+    this.core = core;
+    this.ownId = core.ask(node -> node.status().self().key().toString());
+    this.answers = answers;
+    this.acknowledgedInNanos = acknowledgedInNanos;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.post("/v1/verdicts", request -> post(request, EntryJson.verdicts(request.body()))),
+        Route.post(
+            "/v1/confirmations", request -> post(request, EntryJson.confirmations(request.body()))),
+        Route.get("/v1/logs/{id}", this::read));
+  }
+
+  private CompletableFuture<Answer> post(Request request, List<Entry> entries) {
+    String key = idempotencyKey(request);
+    long startNanos = System.nanoTime();
+    return core.<Outcome>await((node, done) -> node.post(entries, key, done))
+        .thenCombine(ownId, (outcome, id) -> answer(outcome, id, startNanos));
+  }
+
+  private Answer answer(Outcome outcome, String id, long startNanos) {
+    return switch (outcome) {
+      case Outcome.Acknowledged(long firstSeq, long lastSeq) -> {
+        acknowledgedInNanos.accept(System.nanoTime() - startNanos);
+        yield Answer.object(out -> {
+          out.writeStringProperty("reporter", id);
+          out.writeNumberProperty("first_seq", firstSeq);
+          out.writeNumberProperty("last_seq", lastSeq);
+        });
+      }
+      case Outcome.OverAllowance(long retryAfterMillis) ->
+          new Problem(429, "This node is over its allowance. Nothing was logged; retry later.")
+              .retryAfter(retryAfterMillis)
+              .toAnswer();
+      case Outcome.NotFresh() ->
+          Problem.unavailable(
+                  "This node is not fresh, so it refuses confirmations. Nothing was logged.")
+              .toAnswer();
+      case Outcome.KeyReused() ->
+          new Problem(422, "This Idempotency-Key was used for other entries. Nothing was logged.")
+              .toAnswer();
+      case Outcome.NotDurable(String reason) ->
+          Problem.unavailable(
+                  "Not durable in time: "
+                      + reason
+                      + ". The request may still appear, whole and once;"
+                      + " a retry with the same Idempotency-Key is safe.")
+              .toAnswer();
+    };
+  }
+
+  private CompletableFuture<Answer> read(Request request) {
+    Key key = Fields.parse("id", request.subject(), Key::parse);
+    long fromSeq = request.positiveNumber("from", 1);
+    int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", DEFAULT_LIMIT));
+    boolean local = request.flag("local");
+    return core.<Reading>await(
+            (node, done) -> {
+              Reporter reporter = node.directory().find(key);
+              if (reporter == null) {
+                throw new Problem(404, "No reporter has the id " + key + ". See /v1/reporters.");
+              }
+              node.read(reporter.number(), fromSeq, limit, local, done);
+            })
+        .thenApply(this::list);
+  }
+
+  private Answer list(Reading reading) {
+    return switch (reading) {
+      case Reading.Unavailable(String reason) ->
+          Problem.unavailable("The entries cannot be fetched now: " + reason + ".").toAnswer();
+      case Reading.Entries(long firstSeq, List<Entry> entries) -> {
+        var seq = new AtomicLong(firstSeq);
+        yield Listing.answer(
+            answers,
+            _ -> {},
+            "entries",
+            entries,
+            (entry, out) -> {
+              out.writeNumberProperty("seq", seq.getAndIncrement());
+              EntryJson.writeFields(entry, out);
+            });
+      }
+    };
+  }
+
+  private static @Nullable String idempotencyKey(Request request) {
+    String key = request.header(IDEMPOTENCY_KEY);
+    if (key != null && (key.isEmpty() || key.length() > MAX_KEY_CHARS)) {
+      throw Problem.badField(IDEMPOTENCY_KEY, "must have 1 to " + MAX_KEY_CHARS + " characters");
+    }
+    return key;
+  }
+}

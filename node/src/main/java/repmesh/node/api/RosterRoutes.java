@@ -1,0 +1,59 @@
+package repmesh.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import repmesh.core.MeshNode;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.SignedRoster;
+import repmesh.node.config.ConfigException;
+import repmesh.node.config.InvitationFile;
+import repmesh.node.config.RosterFile;
+
+/** Who exists: the roster and this seat's guests, in the same form as their files. */
+final class RosterRoutes {
+  private final CoreCalls core;
+
+  RosterRoutes(CoreCalls core) {
+    this.core = core;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/roster", _ -> core.ask(MeshNode::roster).thenApply(RosterRoutes::answer)),
+        Route.post("/v1/roster", this::enrol),
+        Route.post("/v1/guests", this::invite));
+  }
+
+  private CompletableFuture<Answer> enrol(Request request) {
+    SignedRoster next = roster(request.body());
+    return core.ask(
+            node -> {
+              node.enrol(next);
+              return node.roster();
+            })
+        .thenApply(RosterRoutes::answer);
+  }
+
+  private CompletableFuture<Answer> invite(Request request) {
+    Fields fields = Fields.of(request.body(), List.of("key", "name"));
+    Key key = fields.parsed("key", Key::parse);
+    String name = fields.text("name");
+    return core.ask(node -> node.invite(key, name))
+        .thenApply(invitation ->
+            Answer.ok(Answer.JSON, InvitationFile.format(invitation).getBytes(UTF_8)));
+  }
+
+  private static SignedRoster roster(byte[] body) {
+    try {
+      return RosterFile.parse(new String(body, UTF_8));
+    } catch (ConfigException e) {
+      throw Problem.badRequest("The body is not a roster: " + e.getMessage() + ".");
+    }
+  }
+
+  private static Answer answer(SignedRoster roster) {
+    return Answer.ok(Answer.JSON, RosterFile.format(roster).getBytes(UTF_8));
+  }
+}

@@ -1,0 +1,34 @@
+package repmesh.node.api;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One operation of the API.
+ *
+ * @param path as OpenAPI writes it. A parameter in braces comes last and takes the rest.
+ * @param lengthy whether it may take any time to answer
+ */
+record Route(String method, String path, Handler handler, boolean lengthy) {
+  /** Runs on the API's thread and completes there. It refuses by throwing a {@link Problem}. */
+  interface Handler {
+    CompletableFuture<Answer> handle(Request request);
+  }
+
+  static Route get(String path, Handler handler) {
+    return new Route("GET", path, handler, false);
+  }
+
+  static Route post(String path, Handler handler) {
+    return new Route("POST", path, handler, false);
+  }
+
+  /** What stands for the parameter in a path of this route, or null if the path is another's. */
+  @Nullable String subjectOf(String requested) {
+    int brace = path.indexOf('{');
+    if (brace < 0) {
+      return path.equals(requested) ? "" : null;
+    }
+    return requested.regionMatches(0, path, 0, brace) ? requested.substring(brace) : null;
+  }
+}

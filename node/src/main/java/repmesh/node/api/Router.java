@@ -1,0 +1,73 @@
+package repmesh.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+
+/** Checks a request's token and finds its route, before any of its body is kept. */
+final class Router {
+  private static final String SCHEME = "Bearer ";
+
+  private final List<byte[]> tokens;
+  private final List<Route> routes;
+
+  record Match(Route route, String subject, Map<String, List<String>> query) {}
+
+  Router(List<String> tokens, List<Route> routes) {
+    this.tokens = tokens.stream().map(token -> token.getBytes(UTF_8)).toList();
+    this.routes = routes;
+  }
+
+  void checkToken(HttpRequest head) {
+    String given = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw unauthorized("Send the node's token in the header 'Authorization: Bearer TOKEN'.");
+    }
+    byte[] shown = given.substring(SCHEME.length()).strip().getBytes(UTF_8);
+    boolean known = false;
+    for (byte[] token : tokens) {
+      // The time that this takes depends only on the length of what was shown.
+      known |= MessageDigest.isEqual(shown, token);
+    }
+    if (!known) {
+      throw unauthorized("The token is wrong. Use one of api.tokens in this node's config.");
+    }
+  }
+
+  Match match(HttpRequest head) {
+    String path;
+    Map<String, List<String>> query;
+    try {
+      var target = new QueryStringDecoder(head.uri());
+      path = target.path();
+      query = target.parameters();
+    } catch (IllegalArgumentException _) {
+      throw Problem.badRequest("The URL has a '%' that two hexadecimal digits do not follow.");
+    }
+    var allowed = new StringJoiner(", ");
+    for (Route route : routes) {
+      String subject = route.subjectOf(path);
+      if (subject != null) {
+        if (route.method().equals(head.method().name())) {
+          return new Match(route, subject, query);
+        }
+        allowed.add(route.method());
+      }
+    }
+    if (allowed.length() == 0) {
+      throw new Problem(404, "There is nothing at " + Problem.quote(path) + ". See /openapi.json.");
+    }
+    throw new Problem(405, Problem.quote(path) + " takes only " + allowed + ".")
+        .withHeader("Allow", allowed.toString());
+  }
+
+  private static Problem unauthorized(String detail) {
+    return new Problem(401, detail).withHeader("WWW-Authenticate", "Bearer");
+  }
+}

@@ -1,0 +1,106 @@
+package repmesh.node.api;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+
+/** The API's thread, its listening socket and its connections. */
+@SuppressWarnings("FutureReturnValueIgnored") // Timers and channels end with the thread.
+final class Server implements Executor, AutoCloseable {
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+  private final EventLoop loop = group.next();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+  private final Limits limits;
+  private final Budget requests;
+
+  Server(Limits limits) {
+    this.limits = limits;
+    this.requests = new Budget(limits.requestBytes());
+    everyTicks(1, () -> List.copyOf(connections).forEach(Connection::tick));
+  }
+
+  /** Returns the address that was bound. If none could be, the server is closed. */
+  InetSocketAddress listen(InetSocketAddress address, Router router, IntConsumer statusSent)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, limits.connections())
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    accept(channel, router, statusSent);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "the API cannot listen on %s:%d (%s): stop what uses that port, or configure another"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  void everyTicks(int ticks, Runnable task) {
+    long millis = ticks * limits.tickMillis();
+    loop.scheduleWithFixedDelay(task, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  int connectionCount() {
+    return connections.size();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException _) {
+      // The core outlives the API, and may answer a client whose connection has been closed.
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private void accept(SocketChannel channel, Router router, IntConsumer statusSent) {
+    if (connections.size() >= limits.connections()) {
+      channel.close();
+      return;
+    }
+    var connection = new Connection(channel, router, limits, requests, statusSent);
+    connections.add(connection);
+    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), connection);
+  }
+}

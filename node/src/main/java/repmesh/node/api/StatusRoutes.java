@@ -1,0 +1,105 @@
+package repmesh.node.api;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import repmesh.core.MeshNode;
+import repmesh.core.Status;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.trust.Standing;
+import tools.jackson.core.JsonGenerator;
+
+/** How the node is, and what it thinks of each reporter. These answer in every condition. */
+final class StatusRoutes {
+  private static final int SEATS_FOR_QUORUM_OF_ONE = 5;
+  private static final long NOTABLE_CLOCK_ERROR_MILLIS = 2_000;
+
+  private final CoreCalls core;
+  private final double threshold;
+  private final Budget answers;
+
+  private record Glance(Status status, Directory directory) {}
+
+  private record Standings(List<Standing> all, Set<Integer> forked) {}
+
+  StatusRoutes(CoreCalls core, double threshold, Budget answers) {
+    this.core = core;
+    this.threshold = threshold;
+    this.answers = answers;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get(
+            "/v1/status",
+            _ ->
+                core.ask(node -> new Glance(node.status(), node.directory()))
+                    .thenApply(at -> Answer.object(out -> write(at.status, at.directory, out)))),
+        Route.get("/v1/reporters", _ -> core.ask(StatusRoutes::standings).thenApply(this::list)));
+  }
+
+  private void write(Status status, Directory directory, JsonGenerator out) {
+    int seats = directory.roster().seatCount();
+    writeIdentity(status.self(), out);
+    out.writeNumberProperty("threshold", threshold);
+    out.writeStringProperty("state", Json.word(status.condition()));
+    out.writeNumberProperty("seats", seats);
+    out.writeNumberProperty("roster_version", directory.roster().version());
+    out.writeBooleanProperty("writable", status.writable());
+    out.writeStringProperty("disk_failure", status.diskFailure());
+    out.writeNumberProperty("clock_error_ms", status.clockErrorMillis());
+    out.writeArrayPropertyStart("forked");
+    status.forked().forEach(number -> out.writeString(directory.get(number).key().toString()));
+    out.writeEndArray();
+    out.writeArrayPropertyStart("warnings");
+    warnings(status, seats).forEach(out::writeString);
+    out.writeEndArray();
+  }
+
+  private static List<String> warnings(Status status, int seats) {
+    var warnings = new ArrayList<String>();
+    if (seats < SEATS_FOR_QUORUM_OF_ONE) {
+      warnings.add(
+          "With %d seats, one node alone is a quorum: any of them can block or lift anything."
+              .formatted(seats));
+    }
+    if (status.diskFailure() != null) {
+      warnings.add("The disk has failed: " + status.diskFailure());
+    }
+    if (Math.abs(status.clockErrorMillis()) > NOTABLE_CLOCK_ERROR_MILLIS) {
+      warnings.add("This machine's clock disagrees with the mesh. Check its time service.");
+    }
+    if (status.forked().contains(status.self().number())) {
+      warnings.add("This node's log has forked, so it weighs nothing. Give its seat a new key.");
+    }
+    return warnings;
+  }
+
+  private static Standings standings(MeshNode node) {
+    return new Standings(List.copyOf(node.standings()), Set.copyOf(node.status().forked()));
+  }
+
+  private Answer list(Standings standings) {
+    return Listing.answer(
+        answers,
+        _ -> {},
+        "reporters",
+        standings.all,
+        (standing, out) -> {
+          writeIdentity(standing.reporter(), out);
+          out.writeNumberProperty("credibility", standing.credibility());
+          out.writeNumberProperty("share", standing.share());
+          out.writeBooleanProperty("probation", standing.probation());
+          out.writeBooleanProperty(
+              "forked", standings.forked.contains(standing.reporter().number()));
+        });
+  }
+
+  private static void writeIdentity(Reporter reporter, JsonGenerator out) {
+    out.writeStringProperty("id", reporter.key().toString());
+    out.writeStringProperty("name", reporter.name());
+    out.writeStringProperty("site", reporter.site());
+    out.writeBooleanProperty("guest", reporter.isGuest());
+  }
+}

@@ -1,0 +1,143 @@
+package repmesh.node.api;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.core.pool.State.BLOCK;
+import static repmesh.core.pool.State.NONE;
+import static repmesh.core.pool.State.WATCH;
+import static repmesh.node.api.RawClient.head;
+import static repmesh.node.api.Served.await;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.Prefix;
+import repmesh.core.sync.Condition;
+import repmesh.node.api.EventStreams.Start;
+import repmesh.node.api.RawClient.Event;
+
+final class EventStreamsTest {
+  @Test
+  void tellsOfEnteringAndLeavingTheChosenStatesOnly() throws IOException {
+    var events = new Events();
+    try (var feed = new Feed(events)) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      events.changed(prefix(1), NONE, WATCH);
+      events.changed(prefix(1), WATCH, BLOCK);
+      assertThat(client.event().data().toString())
+          .isEqualTo("{\"prefix\":\"0.0.1.0/24\",\"state\":\"block\",\"stale\":false}");
+
+      events.conditionChanged(Condition.STALE);
+      events.changed(prefix(2), NONE, WATCH);
+      events.changed(prefix(1), BLOCK, NONE);
+      Event left = client.event();
+      assertThat(left.summary()).isEqualTo("0.0.1.0/24 none");
+      assertThat(left.data().get("stale").asBoolean()).isTrue();
+      assertThat(events.positionOf(left.id())).hasValue(4);
+    }
+  }
+
+  @Test
+  void aWholeBurstCanBeReplayed() throws IOException {
+    var events = new Events();
+    for (int i = 0; i < 400_000; i++) {
+      events.changed(prefix(i), NONE, WATCH);
+      events.changed(prefix(i), WATCH, BLOCK);
+    }
+    try (var feed = new Feed(events)) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      for (int i = 0; i < 400_000; i++) {
+        assertThat(client.paragraph().contains(prefix(i).toString())).isTrue();
+      }
+    }
+  }
+
+  @Test
+  void anIdThatIsTooOldOrOfAnotherRunCannotBeResumedFrom() {
+    var events = new Events(10);
+    IntStream.range(0, 15).forEach(i -> events.changed(prefix(i), NONE, BLOCK));
+    assertThat(events.positionOf(events.idOf(5))).hasValue(5);
+    assertThat(List.of(events.idOf(4), events.idOf(16), new Events().idOf(5), "0", "x"))
+        .allSatisfy(id -> assertThat(events.positionOf(id)).isEmpty());
+  }
+
+  @Test
+  void onlyTheLastEventOfAResendCanBeResumedFrom() throws IOException {
+    var events = new Events();
+    List<Change> state =
+        IntStream.range(0, 600).mapToObj(i -> new Change(prefix(i), NONE, BLOCK, false)).toList();
+    try (var feed = new Feed(events)) {
+      events.changed(prefix(0), BLOCK, NONE);
+      RawClient client = feed.subscribe(new Start(0, state));
+      for (int i = 0; i < 600; i++) {
+        Event event = client.event();
+        assertThat(event.summary()).isEqualTo(prefix(i) + " block");
+        assertThat(events.positionOf(event.id()).isPresent()).isEqualTo(i == 599);
+      }
+      assertThat(client.event().summary()).isEqualTo("0.0.0.0/24 none");
+    }
+  }
+
+  @Test
+  void aReaderThatIsOvertakenIsDroppedRatherThanSkipped() throws IOException {
+    var events = new Events(10);
+    try (var feed = new Feed(events)) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      feed.served.onApiThread(() -> {
+        IntStream.range(0, 11).forEach(i -> events.changed(prefix(i), NONE, BLOCK));
+        return true;
+      });
+      assertThatThrownBy(client::event).isInstanceOf(EOFException.class);
+    }
+  }
+
+  @Test
+  void aQuietStreamIsKeptAliveAndForgottenWhenItsClientLeaves() throws IOException {
+    try (var feed = new Feed(new Events())) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      feed.served.onApiThread(() -> {
+        feed.streams.keepAlive();
+        return true;
+      });
+      assertThat(client.paragraph()).isEqualTo(": keep-alive");
+      client.close();
+      await("it is forgotten", () -> feed.served.onApiThread(feed.streams::count) == 0);
+    }
+  }
+
+  private static Prefix prefix(int number) {
+    return Prefix.v4(number << 8, 24);
+  }
+
+  /** Streams of block events, from wherever the test says. */
+  private static final class Feed implements AutoCloseable {
+    final Server server = new Server(Limits.DEFAULT);
+    final EventStreams streams;
+    final Served served;
+    volatile Start start = new Start(0, null);
+
+    Feed(Events events) throws IOException {
+      streams = new EventStreams(events, server, new Budget(0));
+      served =
+          new Served(
+              server,
+              List.of(Route.get("/", _ -> completedFuture(streams.open(Set.of(BLOCK), start)))));
+    }
+
+    RawClient subscribe(Start from) throws IOException {
+      start = from;
+      RawClient client = served.connect().send(head("GET", "/"));
+      assertThat(client.replyHead().header("Content-Type")).isEqualTo("text/event-stream");
+      return client;
+    }
+
+    @Override
+    public void close() throws IOException {
+      served.close();
+    }
+  }
+}
