@@ -1,0 +1,103 @@
+package repmesh.lab.traffic;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * The trace of a workload, made as it is played, so it holds only the next half minute of planned
+ * events. The same workload gives the same trace on every machine.
+ */
+public final class Generator implements Trace {
+  private static final long CRASH_MILLIS = 15_000;
+
+  /** The share of the rate that is everyday traffic even when the stories alone exceed it. */
+  private static final double LEAST_BACKGROUND = 0.1;
+
+  private final Workload workload;
+  private final Population population;
+
+  public Generator(Workload workload) {
+    this.workload = workload;
+    population = new Population(workload);
+  }
+
+  @Override
+  public List<Sensor> sensors() {
+    return Collections.unmodifiableList(population.sensors());
+  }
+
+  @Override
+  public List<Fault> faults() {
+    if (workload.scenario() != Scenario.CRASH_AT_PEAK) {
+      return List.of();
+    }
+    return List.of(
+        new Fault(
+            workload.burstFromMillis() + workload.burstMillis() / 2,
+            Fault.Action.KILL,
+            population.siteToCrash(),
+            Math.min(CRASH_MILLIS, workload.burstMillis() / 4)));
+  }
+
+  @Override
+  public long lengthMillis() {
+    return workload.lengthMillis();
+  }
+
+  @Override
+  public Iterator<Event> events(IntPredicate chosen) {
+    return new Playing(chosen);
+  }
+
+  private final class Playing implements Iterator<Event> {
+    private final int[] seats;
+    private final Agenda agenda;
+    private final Script script;
+    private final Background background;
+    private Iterator<Event> current = Collections.emptyIterator();
+    private int slice;
+
+    Playing(IntPredicate chosen) {
+      seats = IntStream.range(0, population.seats()).filter(chosen).toArray();
+      agenda = new Agenda(workload, chosen);
+      var random = new SplittableRandom(workload.seed()).split();
+      script = new Script(workload, new Stories(population, faults(), agenda, random), random);
+      background = new Background(workload, population, agenda);
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (!current.hasNext() && slice < agenda.sliceCount()) {
+        current = nextSlice().iterator();
+      }
+      return current.hasNext();
+    }
+
+    @Override
+    public Event next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return current.next();
+    }
+
+    /** The stories come first, and everyday traffic makes up the rate. */
+    private List<Event> nextSlice() {
+      script.planUntil((slice + 1L) * Agenda.SLICE_MILLIS);
+      double wanted = workload.rate() * population.seats() * Agenda.SLICE_MILLIS / 1000;
+      double left = Math.max(LEAST_BACKGROUND * wanted, wanted - agenda.verdictsIn(slice));
+      for (int seat : seats) {
+        background.fill(slice, seat, left);
+      }
+      List<Event> events = agenda.take(slice++);
+      events.sort(Comparator.comparingLong(Event::atMillis));
+      return events;
+    }
+  }
+}

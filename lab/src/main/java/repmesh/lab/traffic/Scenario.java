@@ -1,0 +1,19 @@
+package repmesh.lab.traffic;
+
+import java.util.Locale;
+
+/** What happens on top of the steady traffic. */
+public enum Scenario {
+  STEADY,
+  /** A flood of new prefixes, each seen by too few sensors to be blocked. */
+  BURST,
+  /** A flood of new prefixes, each of which reaches the threshold. */
+  ALL_CROSS,
+  /** A burst, in the middle of which a whole site is killed and later started again. */
+  CRASH_AT_PEAK;
+
+  /** As the command line spells it. */
+  public String word() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
