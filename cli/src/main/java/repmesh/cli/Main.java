@@ -12,7 +12,12 @@ import picocli.CommandLine.Command;
     scope = CommandLine.ScopeType.INHERIT,
     version = "repmesh 0.1.0",
     subcommands = {
+      NodeCommand.class,
+      KeyCommand.class,
+      RosterCommand.class,
+      GuestCommand.class,
       SimulateCommand.class,
+      ClusterCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

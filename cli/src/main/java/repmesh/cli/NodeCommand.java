@@ -1,0 +1,42 @@
+package repmesh.cli;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import repmesh.node.Node;
+import repmesh.node.config.Config;
+
+/** {@code repmesh node}: one node, in the foreground. */
+@Command(name = "node", description = "Run one node, until SIGTERM or Ctrl-C.")
+final class NodeCommand implements Callable<Integer> {
+  @Option(
+      names = "--config",
+      required = true,
+      paramLabel = "FILE",
+      description = "The node's settings; see deploy/repmesh.toml.")
+  private Path config;
+
+  @Override
+  public Integer call() throws IOException {
+    Node node = Node.start(Config.load(config));
+    // Without the halt, the JVM would report a clean stop as death by a signal.
+    var stop =
+        new Thread(
+            () -> {
+              node.close();
+              Runtime.getRuntime().halt(0);
+            },
+            "stop");
+    Runtime.getRuntime().addShutdownHook(stop);
+    try {
+      node.awaitEnd();
+    } catch (IllegalStateException failure) {
+      // A failed core may be half way through a change, which must not be saved.
+      Runtime.getRuntime().removeShutdownHook(stop);
+      throw failure;
+    }
+    return 0;
+  }
+}

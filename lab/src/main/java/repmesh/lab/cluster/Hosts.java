@@ -1,0 +1,67 @@
+package repmesh.lab.cluster;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * The machines that a mesh is spread over, by DNS name or address.
+ *
+ * @param shared take equal shares of the sites that are not pinned, each site kept together as far
+ *     as that allows
+ * @param pinned the hosts of a site, which take equal shares of it
+ */
+public record Hosts(List<String> shared, Map<String, List<String>> pinned) {
+  private static final int FIRST_PORT = 7400;
+
+  /** Some systems hand out the ports from here up to outgoing connections. */
+  private static final int PORT_LIMIT = 16_384;
+
+  /** A place for each seat, in the order of the seats. */
+  List<Place> place(List<Seat> seats) {
+    for (String site : pinned.keySet()) {
+      if (seats.stream().noneMatch(seat -> seat.site().equals(site))) {
+        throw new ClusterException("cannot pin " + site + ": the mesh has no such site");
+      }
+    }
+    Map<List<String>, List<Seat>> groups =
+        seats.stream()
+            .sorted(Comparator.comparing(Seat::site))
+            .collect(Collectors.groupingBy(this::hostsOf, LinkedHashMap::new, Collectors.toList()));
+    var hostOfSeat = new HashMap<Seat, String>();
+    groups.forEach((hosts, group) -> {
+      for (int i = 0; i < group.size(); i++) {
+        hostOfSeat.put(group.get(i), hosts.get((int) ((long) i * hosts.size() / group.size())));
+      }
+    });
+    var counts = new HashMap<String, Integer>();
+    var places = new ArrayList<Place>();
+    seats.stream()
+        .map(hostOfSeat::get)
+        .forEachOrdered(host -> places.add(place(host, counts.merge(host, 1, Integer::sum) - 1)));
+    return places;
+  }
+
+  private List<String> hostsOf(Seat seat) {
+    List<String> hosts = pinned.getOrDefault(seat.site(), shared);
+    if (hosts.isEmpty()) {
+      throw new ClusterException("there is no host for " + seat.site());
+    }
+    return hosts;
+  }
+
+  private static Place place(String host, int index) {
+    if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]*|[0-9a-fA-F]*(:[0-9a-fA-F]*){2,7}")) {
+      throw new ClusterException("'%s' is neither a host's name nor an address".formatted(host));
+    }
+    int apiPort = FIRST_PORT + 2 * index;
+    if (apiPort + 1 >= PORT_LIMIT) {
+      throw new ClusterException(host + " has run out of ports; add hosts");
+    }
+    return new Place(host, apiPort + 1, apiPort);
+  }
+}

@@ -1,0 +1,34 @@
+package repmesh.lab.cluster;
+
+import java.net.URI;
+import java.nio.file.Path;
+
+/**
+ * A row of {@code cluster.json}.
+ *
+ * @param pid of the node's latest process, which may be dead; 0 if it was never started here
+ * @param address the host that it listens and dials from
+ * @param data holds all its state, but not its key or config
+ */
+public record Member(
+    String name,
+    String site,
+    String id,
+    long pid,
+    URI api,
+    String token,
+    String address,
+    Path data) {
+
+  Member withPid(long next) {
+    return new Member(name, site, id, next, api, token, address, data);
+  }
+
+  Member withData(Path next) {
+    return new Member(name, site, id, pid, api, token, address, next);
+  }
+
+  Member withId(String next) {
+    return new Member(name, site, next, pid, api, token, address, data);
+  }
+}
