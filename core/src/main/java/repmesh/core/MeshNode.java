@@ -164,9 +164,7 @@ public final class MeshNode {
 
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
   public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
-    var query =
-        new LogRead.Query(
-            Math.min(fromSeq, ByteReader.MAX_NUMBER), limit, local, condition() == Condition.FRESH);
+    var query = new LogRead.Query(Math.min(fromSeq, ByteReader.MAX_NUMBER), limit, local);
     new LogRead(self, fetcher, gossip.logs().head(reporter), query, done).start();
   }
 

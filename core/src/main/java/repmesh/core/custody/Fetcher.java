@@ -9,7 +9,6 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.roster.Cells;
-import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
@@ -17,6 +16,11 @@ import repmesh.core.wire.Message.Fetched;
 /** Gets whole pages from other nodes, checks their seals, and answers others who ask the same. */
 public final class Fetcher {
   private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** Enough to dial a node that is up. One that has no link is most often down. */
+  private static final long UNLINKED_TIMEOUT_MILLIS = 300;
+
+  private static final long SILENCE_MILLIS = 3_000;
 
   private final Self self;
   private final Vault vault;
@@ -89,6 +93,11 @@ public final class Fetcher {
         : self.roster().seats().get(turn - likelySources()).number();
   }
 
+  /** Whether a log has been silent for so long that its end may never have reached this node. */
+  boolean mayGoOn(Header head) {
+    return head.stampMillis() < self.nowMillis() - SILENCE_MILLIS;
+  }
+
   int likelySources() {
     return 1 + self.directory().cells().count();
   }
@@ -99,14 +108,9 @@ public final class Fetcher {
   }
 
   private void ask(int peer, Fetch fetch, Consumer<List<Page>> done) {
-    Reporter source = self.directory().get(peer);
-    boolean reachable = source.isSeated() || self.isLinked(peer);
-    asked.put(
-        fetch.request(),
-        new Asked(peer, fetch, self.uptimeMillis() + (reachable ? TIMEOUT_MILLIS : 0), done));
-    if (reachable) {
-      self.send(peer, fetch);
-    }
+    long timeout = self.isLinked(peer) ? TIMEOUT_MILLIS : UNLINKED_TIMEOUT_MILLIS;
+    asked.put(fetch.request(), new Asked(peer, fetch, self.uptimeMillis() + timeout, done));
+    self.send(peer, fetch);
   }
 
   private static boolean answers(Fetch fetch, Header header) {

@@ -28,8 +28,8 @@ public final class LogRead {
   /** How many other nodes have been asked. */
   private int attempts;
 
-  /** What the client asks for, and whether the node is fresh, so that its heads are recent. */
-  public record Query(long fromSeq, int limit, boolean local, boolean fresh) {}
+  /** What the client asks for. */
+  public record Query(long fromSeq, int limit, boolean local) {}
 
   /** {@code head} is the last page heard of the log, or its origin. */
   public LogRead(Self self, Fetcher fetcher, Header head, Query query, Consumer<Reading> done) {
@@ -60,8 +60,8 @@ public final class LogRead {
 
   private void proceed(int source, boolean gaveSome) {
     boolean hasAllHeardOf = nextSeq() >= head.nextSeq();
-    // The author knows of pages that are still on their way here. With no head, anyone might.
-    int toAsk = head.number() == 0 || !query.fresh() ? fetcher.likelySources() : 1;
+    // The author knows of pages that are still on their way here. If it is silent, anyone might.
+    int toAsk = fetcher.mayGoOn(head) ? fetcher.likelySources() : 1;
     if (entries.size() >= query.limit()) {
       finish();
     } else if (!query.local() && self.uptimeMillis() >= deadlineMillis) {

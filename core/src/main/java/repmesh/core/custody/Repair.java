@@ -24,7 +24,8 @@ public final class Repair {
   /** How long a witness is away before the next in line takes over its history. */
   private static final long TAKE_OVER_MILLIS = 60_000;
 
-  private static final long REST_MILLIS = 60_000;
+  private static final long FIRST_REST_MILLIS = 2_000;
+  private static final long MAX_REST_MILLIS = 600_000;
   private static final int MAX_FETCHES = 4;
 
   private final Self self;
@@ -49,12 +50,13 @@ public final class Repair {
     /** Gaps below this could not be filled in the present pass. */
     long floor = 1;
 
-    /** Whether others were asked how far a log goes that has no recent news. */
-    boolean askedForTheEnd;
+    /** The head at which the log fell silent, once others have been asked if it goes further. */
+    long checkedEnd = -1;
 
     boolean fetching;
     int attempt;
     int misses;
+    long restMillis = FIRST_REST_MILLIS;
     long restUntilMillis;
 
     Duty(int log) {
@@ -107,7 +109,8 @@ public final class Repair {
   }
 
   private boolean hasGap(Duty duty) {
-    boolean endUnknown = !duty.askedForTheEnd && heads.apply(duty.log).number() == 0;
+    Header head = heads.apply(duty.log);
+    boolean endUnknown = duty.checkedEnd != head.number() && fetcher.mayGoOn(head);
     return endUnknown
         || vault.firstMissing(duty.log, duty.floor)
             < Math.max(duty.known + 1, vault.highest(duty.log));
@@ -168,10 +171,14 @@ public final class Repair {
   private void giveUp(Duty duty, long from) {
     long next = vault.ceiling(duty.log, from);
     duty.floor = Math.max(1, next);
-    duty.askedForTheEnd |= next == 0;
+    if (next == 0) {
+      duty.checkedEnd = heads.apply(duty.log).number();
+    }
     if (next == 0 || !hasGap(duty)) {
       duty.floor = 1;
-      duty.restUntilMillis = self.uptimeMillis() + REST_MILLIS;
+      duty.restUntilMillis = hasGap(duty) ? self.uptimeMillis() + duty.restMillis : 0;
+      duty.restMillis =
+          hasGap(duty) ? Math.min(2 * duty.restMillis, MAX_REST_MILLIS) : FIRST_REST_MILLIS;
     }
   }
 }

@@ -96,7 +96,7 @@ public final class Logs {
   }
 
   /** Counts the pages accepted. */
-  public long serial() {
+  long serial() {
     return serial;
   }
 

@@ -32,7 +32,7 @@ public final class Freshness {
   private Condition condition = Condition.SYNCING;
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
-  private long pagesSeen;
+  private long reachedStampMillis;
 
   /** Until when a starting node was known to be within reach of the mesh. */
   private long startedMillis;
@@ -80,14 +80,15 @@ public final class Freshness {
     }
     if (review.isDue(now)) {
       long answered = probes.majorityAnsweredMillis();
+      long stamp = majorityStampMillis();
       if (gossip.isFollowing()) {
-        heardMillis = Math.max(heardMillis, Math.min(answered, majorityWroteMillis()));
+        heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
       }
       // A node that works through a backlog has no recent pages yet, but is not cut off.
-      if (condition == Condition.SYNCING && gossip.logs().serial() > pagesSeen) {
+      if (condition == Condition.SYNCING && stamp > reachedStampMillis) {
         startedMillis = Math.max(startedMillis, answered);
       }
-      pagesSeen = gossip.logs().serial();
+      reachedStampMillis = stamp;
     }
     if (fresh || now - heardMillis > IN_TOUCH_MILLIS) {
       return;
@@ -101,14 +102,14 @@ public final class Freshness {
     }
   }
 
-  /** The uptime since which more than half the seats have sealed a page that is here. */
-  private long majorityWroteMillis() {
+  /** The time since which more than half the seats have sealed a page that is here. */
+  private long majorityStampMillis() {
     long[] stamps =
         self.roster().seats().stream()
             .mapToLong(seat -> gossip.logs().head(seat.number()).stampMillis())
             .sorted()
             .toArray();
-    return self.uptimeMillis() - (self.nowMillis() - stamps[(stamps.length - 1) / 2]);
+    return stamps[(stamps.length - 1) / 2];
   }
 
   private void become(Condition next) {
