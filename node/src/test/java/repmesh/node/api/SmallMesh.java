@@ -1,0 +1,95 @@
+package repmesh.node.api;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import repmesh.core.pool.Rules;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.node.Node;
+import repmesh.node.config.Config;
+import repmesh.node.config.KeyFile;
+import repmesh.node.config.RosterFile;
+import repmesh.node.crypto.Ed25519;
+
+/** Real nodes in this process, each in a site of its own, with real sockets and disks. */
+final class SmallMesh implements AutoCloseable {
+  private final Ed25519 enrolmentKey = Ed25519.generate();
+  private final List<Config> configs = new ArrayList<>();
+  private final Map<Integer, Node> running = new HashMap<>();
+  private final Roster roster;
+
+  SmallMesh(Path folder, int seats) throws IOException {
+    var founders = new ArrayList<Roster.Applicant>();
+    for (int i = 0; i < seats; i++) {
+      Ed25519 key = Ed25519.generate();
+      KeyFile.write(folder.resolve("key-" + i), key);
+      InetSocketAddress peers = freeAddress("127.0.9." + (i + 1));
+      String address = peers.getHostString() + ":" + peers.getPort();
+      founders.add(new Roster.Applicant(key.key(), "node-" + i, "site-" + i, address));
+      configs.add(
+          new Config(
+              folder.resolve("key-" + i),
+              folder.resolve("roster"),
+              null,
+              folder.resolve("data-" + i),
+              peers,
+              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+              List.of(RawClient.TOKEN),
+              Rules.DEFAULT,
+              List.of()));
+    }
+    roster = Roster.found(new Charter("test", List.of(enrolmentKey.key()), 1), founders);
+    RosterFile.write(folder.resolve("roster"), sign(roster));
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  SignedRoster sign(Roster next) {
+    return SignedRoster.unsigned(next).signedBy(enrolmentKey);
+  }
+
+  String id(int seat) {
+    return roster.rows().get(seat).key().toString();
+  }
+
+  void start(int seat) throws IOException {
+    running.put(seat, Node.start(configs.get(seat)));
+  }
+
+  void stop(int seat) {
+    Objects.requireNonNull(running.remove(seat)).close();
+  }
+
+  CheckedClient client(int seat) {
+    return new CheckedClient(Objects.requireNonNull(running.get(seat)).apiAddress());
+  }
+
+  void awaitFresh(int seat) {
+    CheckedClient client = client(seat);
+    Served.await(
+        "node " + seat + " is fresh",
+        () -> client.read("/v1/status").get("state").asString().equals("fresh"));
+  }
+
+  @Override
+  public void close() {
+    running.values().forEach(Node::close);
+  }
+
+  private static InetSocketAddress freeAddress(String host) throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(host))) {
+      return (InetSocketAddress) socket.getLocalSocketAddress();
+    }
+  }
+}
