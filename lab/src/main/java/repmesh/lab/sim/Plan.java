@@ -22,13 +22,15 @@ record Plan(List<Integer> sites, Rules rules, Physics physics) {
         IntStream.range(0, size)
             .mapToObj(_ -> (int) (siteCount * Math.pow(random.nextDouble(), 1.5)))
             .toList();
+    long shortLife = random.nextInt(24, 49) * 1_000L;
+    long shortHold = random.nextInt(15, 40) * 1_000L;
     Rules rules =
-        random.nextInt(3) == 0
-            ? new Rules(0.21, random.nextInt(24, 49) * 1_000L, random.nextInt(15, 40) * 1_000L)
-            : Rules.DEFAULT;
-    if (scenario == Scenario.LATE_WIPE) {
-      rules = new Rules(0.21, 24_000, Rules.DEFAULT.holdMillis());
-    }
+        switch (scenario == Scenario.LATE_WIPE ? 0 : random.nextInt(4)) {
+          case 0 -> new Rules(0.21, shortLife, Rules.DEFAULT.holdMillis());
+          case 1 -> new Rules(0.21, shortLife, shortHold);
+          default -> Rules.DEFAULT;
+        };
+
     return new Plan(sites, rules, Physics.draw(random));
   }
 }

@@ -32,6 +32,9 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
     Run run = Run.of(plan, random, trace);
     Result.Failure failure = null;
     try {
+      if (scenario == Scenario.RANDOM) {
+        Liars.recruit(run.world(), random.split());
+      }
       run.start();
       scenario.play(run);
       run.converge();

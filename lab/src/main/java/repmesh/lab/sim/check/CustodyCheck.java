@@ -80,10 +80,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   @Override
   public void stored(Machine holder, int reporter, long number, byte[] bytes) {
-    Machine author = world.machine(reporter);
-    if (!author.isHonest()) {
+    if (!world.isHonest(reporter)) {
       return;
     }
+    Machine author = world.machine(reporter);
     Sealed sealed = number <= log(author).size() ? page(author, number) : null;
     if (sealed != null && sealed.bytes == null) {
       Page page = ByteReader.decode(bytes, Page::read);
@@ -119,7 +119,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   void checkNobodyIsBranded(Machine judge) {
     for (int reporter : judge.node().status().forked()) {
-      if (world.machine(reporter).isHonest()) {
+      if (world.isHonest(reporter)) {
         throw NO_HONEST_NODE_IS_BRANDED.broken(judge + " says that node " + reporter + " forked");
       }
     }

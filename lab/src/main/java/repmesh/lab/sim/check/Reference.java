@@ -2,7 +2,7 @@ package repmesh.lab.sim.check;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +31,8 @@ final class Reference implements Clients.Listener {
 
   private final World world;
   private final Rules rules;
-  private final Map<Prefix, List<Vote>> votes = new LinkedHashMap<>();
+  private final Map<Prefix, List<Vote>> votes = new HashMap<>();
+  private final Set<Prefix> watched = new LinkedHashSet<>();
   private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
   private final Map<Integer, Double> lowestWeights = new HashMap<>();
   private int fewestSeats = Integer.MAX_VALUE;
@@ -45,10 +46,15 @@ final class Reference implements Clients.Listener {
 
   @Override
   public void posted(Request request) {
-    if (request.machine().isGuest() || request.entries().size() != 2) {
-      return;
+    if (!request.machine().isGuest()) {
+      request.entries().forEach(entry -> count(request, entry));
     }
-    Entry entry = request.entries().getLast();
+    if (request.entries().size() > 1) {
+      watched.add(request.entries().getLast().prefix());
+    }
+  }
+
+  private void count(Request request, Entry entry) {
     if (entry.kind() != Kind.CONFIRM_ATTACK) {
       int seat = world.roster().roster().rows().get(request.machine().number()).seat();
       votes
@@ -79,8 +85,9 @@ final class Reference implements Clients.Listener {
     mostSeats = Math.max(mostSeats, seats);
   }
 
+  /** The last of each request: the rest are markers and bulk, which only add load. */
   Set<Prefix> prefixes() {
-    return votes.keySet();
+    return watched;
   }
 
   /** Whether verdicts acknowledged by {@code acknowledgedMillis} make a block that still holds. */

@@ -5,7 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Signer;
@@ -24,7 +24,7 @@ final class Keys implements Verifier {
   }
 
   /** A new key, which shows {@code onlooker} all that it signs. */
-  Signer create(Consumer<byte[]> onlooker) {
+  Signer create(BiConsumer<Key, byte[]> onlooker) {
     byte[] bytes = new byte[Key.BYTES];
     random.nextBytes(bytes);
     var key = new Key(bytes);
@@ -38,7 +38,7 @@ final class Keys implements Verifier {
 
       @Override
       public byte[] sign(byte[] message) {
-        onlooker.accept(message);
+        onlooker.accept(key, message);
         return signature(secret, message);
       }
     };

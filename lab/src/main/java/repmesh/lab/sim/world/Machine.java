@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
 import repmesh.core.host.Clock;
@@ -12,11 +13,16 @@ import repmesh.core.host.Host;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
 import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
+import repmesh.lab.hostile.HostilePeer;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Sockets;
+import repmesh.lab.hostile.Trick;
 
 /** One reporter's machine: its key, disk and clock, and the process that runs the real core. */
 public final class Machine {
@@ -34,6 +40,8 @@ public final class Machine {
   private final List<Runnable> backlog = new ArrayList<>();
   private SimulatedLinks links;
   private @Nullable MeshNode node;
+  private @Nullable Function<Host, HostilePeer> turncoat;
+  private @Nullable HostilePeer hostile;
   private int life;
   private boolean paused;
   private long bootedMillis;
@@ -62,7 +70,14 @@ public final class Machine {
   }
 
   public boolean isHonest() {
-    return true;
+    return turncoat == null;
+  }
+
+  /** Makes this a hostile peer, before its first start. */
+  public void corrupt(List<Trick> tricks, Pact pact) {
+    world.note(this + " is hostile: " + tricks);
+    Signer spareKey = world.keys().create((_, _) -> {});
+    turncoat = host -> new HostilePeer(host, spareKey, tricks, pact, new Wires());
   }
 
   public boolean isUp() {
@@ -87,7 +102,17 @@ public final class Machine {
     bootedMillis = world.nowMillis() - random.nextInt(1_000);
     links = new SimulatedLinks(world, this);
     var host = new Host(new Clocks(), links, disk, config.signer, world.keys(), random.split());
-    node = new MeshNode(host, world.rules(), config.roster, config.invitation, new Onlooker());
+    hostile = turncoat == null ? null : turncoat.apply(host);
+    node =
+        new MeshNode(
+            hostile == null ? host : hostile.host(),
+            world.rules(),
+            config.roster,
+            config.invitation,
+            new Onlooker());
+    if (hostile != null) {
+      hostile.attach(node);
+    }
     pollMillis = Long.MAX_VALUE;
     keepAlive();
   }
@@ -135,13 +160,23 @@ public final class Machine {
     return "node " + number();
   }
 
+  Key key() {
+    return config.signer.key();
+  }
+
   SimulatedLinks links() {
     return links;
   }
 
   void receive(Machine from, Message message) {
     world.delivered(from, this, message);
-    call(node -> node.receive(from.number(), message));
+    call(node -> {
+      if (hostile == null) {
+        node.receive(from.number(), message);
+      } else {
+        hostile.receive(from.number(), message);
+      }
+    });
   }
 
   /** Runs an event in this process, unless the process has ended by then. */
@@ -183,6 +218,10 @@ public final class Machine {
     if (isRunning() && pollMillis == world.nowMillis()) {
       pollMillis = Long.MAX_VALUE;
       long waitMillis = node().poll() - (world.nowMillis() - bootedMillis);
+      if (hostile != null) {
+        hostile.tick();
+        waitMillis = Math.min(waitMillis, HostilePeer.TICK_MILLIS);
+      }
       pollAt(world.nowMillis() + Math.clamp(waitMillis, 1, KEEP_ALIVE_MILLIS));
     }
   }
@@ -196,6 +235,18 @@ public final class Machine {
     @Override
     public long wallMillis() {
       return world.wallMillis() + skewMillis + clockErrorMillis;
+    }
+  }
+
+  private final class Wires implements Sockets {
+    @Override
+    public void stopReading(int millis) {
+      links.stopReading(millis);
+    }
+
+    @Override
+    public void pester(int peer) {
+      after(0, () -> links.redial(peer));
     }
   }
 

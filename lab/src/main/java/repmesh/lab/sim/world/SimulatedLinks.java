@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Links;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -52,6 +53,7 @@ final class SimulatedLinks implements Links {
           && !inbound.isEmpty()
           && inbound.element().dueMillis <= world.nowMillis()
           && machine.isRunning()
+          && world.nowMillis() >= deafUntilMillis
           && world.network().carries(far.machine, machine)) {
         Message message = inbound.remove().message;
         heardMillis = world.nowMillis();
@@ -72,6 +74,7 @@ final class SimulatedLinks implements Links {
   private final Int2ObjectMap<List<Message>> dialling = new Int2ObjectLinkedOpenHashMap<>();
 
   private @Nullable Directory directory;
+  private long deafUntilMillis;
 
   SimulatedLinks(World world, Machine machine) {
     this.world = world;
@@ -83,7 +86,7 @@ final class SimulatedLinks implements Links {
     End end = ends.get(peer);
     if (end != null) {
       if (end.other.inbound.size() < MAX_FRAMES) {
-        end.other.carry(world.physics().encodes() ? throughBytes(message) : message);
+        end.other.carry(asReceived(message));
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
       List<Message> waiting = dialling.get(peer);
@@ -132,6 +135,18 @@ final class SimulatedLinks implements Links {
   /** Breaks every link, as a firewall that forgets its connections does. */
   void reset() {
     new ArrayList<>(ends.values()).forEach(this::close);
+  }
+
+  void stopReading(int millis) {
+    deafUntilMillis = world.nowMillis() + millis;
+  }
+
+  void redial(int peer) {
+    End end = ends.get(peer);
+    if (end != null) {
+      close(end);
+      send(peer, new Message.Probe(0));
+    }
   }
 
   /** The process is gone. Its peers are told only if the machine still has power. */
@@ -202,6 +217,18 @@ final class SimulatedLinks implements Links {
   private boolean admits(int peer) {
     Reporter reporter = directory == null ? null : directory.find(peer);
     return reporter != null && !reporter.retired() && peer != machine.number();
+  }
+
+  /** A liar may send what no decoder takes, and that closes the link. */
+  private @Nullable Message asReceived(Message message) {
+    if (machine.isHonest()) {
+      return world.physics().encodes() ? throughBytes(message) : message;
+    }
+    try {
+      return throughBytes(message);
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   private static Message throughBytes(Message message) {

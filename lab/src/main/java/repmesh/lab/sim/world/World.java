@@ -18,6 +18,7 @@ import repmesh.core.pool.Rules;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
@@ -53,7 +54,7 @@ public final class World {
     this.trace = trace;
     keys = new Keys(random.split());
     network = new Network(sites.stream().reduce(0, Math::max) + 1, physics, random.split());
-    enrolment = keys.create(_ -> {});
+    enrolment = keys.create((_, _) -> {});
     var charter = new Charter("simulated", List.of(enrolment.key()), 1);
     sealPreamble = Domain.SEAL.message(charter.meshId(), _ -> {});
     List<Signer> signers = sites.stream().map(_ -> keys.create(this::signed)).toList();
@@ -103,6 +104,11 @@ public final class World {
 
   public List<Machine> seats() {
     return members().stream().filter(machine -> !machine.isGuest()).toList();
+  }
+
+  /** False too for a guest that a liar has made up. */
+  public boolean isHonest(int reporter) {
+    return machines.containsKey(reporter) && machine(reporter).isHonest();
   }
 
   public boolean isRetired(Machine machine) {
@@ -184,13 +190,16 @@ public final class World {
     }
   }
 
-  private void signed(byte[] message) {
+  private void signed(Key key, byte[] message) {
     timeline.record(Arrays.hashCode(message));
     int start = sealPreamble.length;
     if (message.length > start && Arrays.equals(message, 0, start, sealPreamble, 0, start)) {
       Header header =
           Header.read(new ByteReader(Arrays.copyOfRange(message, start, message.length)));
-      tell(watcher -> watcher.sealed(machine(header.reporter()), header));
+      Machine author = machines.get(header.reporter());
+      if (author != null && author.key().equals(key)) {
+        tell(watcher -> watcher.sealed(author, header));
+      }
     }
   }
 

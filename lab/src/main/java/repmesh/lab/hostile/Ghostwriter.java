@@ -1,0 +1,70 @@
+package repmesh.lab.hostile;
+
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Shelf;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Body;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Signer;
+
+/** Seals pages on one branch of a log, with no draft and no witness. */
+final class Ghostwriter {
+  private static final byte[] NO_ENTRIES = ByteWriter.encode(new Body(List.of(), List.of())::write);
+
+  private final Means means;
+  private final Signer signer;
+  private Header last;
+
+  Ghostwriter(Means means, Signer signer, Header last) {
+    this.means = means;
+    this.signer = signer;
+    this.last = last;
+  }
+
+  /** Goes on from the last page that the honest node inside has sealed. */
+  static Ghostwriter ofOwnLog(Means means) {
+    Shelf vault = means.host().disk().vault();
+    long highest = vault.highest(means.self());
+    byte[] page = highest == 0 ? null : vault.get(means.self(), highest);
+    Header last =
+        page == null ? Header.origin(means.self()) : ByteReader.decode(page, Page::read).header();
+    return new Ghostwriter(means, means.host().signer(), last);
+  }
+
+  /** Certain verdicts on every prefix that has lately been accused, and on an innocent one. */
+  Page vote(Kind kind, long stampMillis) {
+    var items = new ArrayList<News.Item>();
+    means.accused().forEach(prefix -> items.add(new News.Item(kind, prefix, Entry.CERTAIN)));
+    items.add(new News.Item(kind, means.innocent(), Entry.CERTAIN));
+    return write(new News(items, List.of()), stampMillis);
+  }
+
+  Page write(News news, long wantedMillis) {
+    long stampMillis = Math.max(wantedMillis, last.stampMillis());
+    byte[] newsBytes = ByteWriter.encode(news::write);
+    Allowance allowance = Allowance.toWrite(means.node().directory().roster(), last.reporter());
+    last =
+        new Header(
+            last.reporter(),
+            last.number() + 1,
+            last.stampMillis(),
+            stampMillis,
+            allowance.paidUntil(last.paidUntilMillis(), stampMillis, news.size()),
+            last.nextSeq(),
+            0,
+            last.number() == 0 ? Hash.NONE : last.hash(),
+            Hash.of(NO_ENTRIES),
+            Hash.of(newsBytes));
+    return new Page(
+        last, newsBytes, NO_ENTRIES, SealedHeader.sign(last, means.mesh(), signer).seal());
+  }
+}

@@ -1,0 +1,84 @@
+package repmesh.lab.hostile;
+
+import java.util.Locale;
+
+/** What a hostile peer can do. It may play several at once. */
+public enum Trick {
+  /** Accuses innocent prefixes, and confirms its friends' accusations. */
+  SMEAR,
+  /** Clears every prefix that it hears accused, and confirms it benign. */
+  WHITEWASH,
+  /** Joins every accusation, so that near misses end up at the threshold. */
+  PILE_ON,
+  DROP_PAGES,
+  DELAY_PAGES,
+  /** Holds back all that it sends, by a little less than some likely timeout. */
+  DAWDLE,
+  /** Answers the victim's probes, and tells it nothing. */
+  ECLIPSE,
+  /** Shows votes to some, and another branch of its log to the rest. */
+  FORK,
+  SHOW_TO_ONE,
+  /** Shows votes to the victim just before they are too old to be passed on. */
+  LAST_MOMENT,
+  /** Shows the victim votes on a page far beyond the end of its log. */
+  SKIP_PAGES,
+  /** Tells of quorums that never were. */
+  FALSE_NOTICES,
+  /** Gives one place for a guest to two keys. */
+  TWIN_GUESTS,
+  /** Sends pages, proofs and rosters in others' names. */
+  FORGE,
+  REPLAY,
+  /** Gives receipts for pages that it does not store. */
+  STORE_NOTHING,
+  LIE_ABOUT_TAILS,
+  LIE_IN_SNAPSHOTS,
+  /** Stamps votes in the past or the future. */
+  MISDATE,
+  FAKE_TIME,
+  /** Claims heads that no log has, and answers probes that were never sent. */
+  FAKE_HEARTBEATS,
+  READ_SLOWLY,
+  FLOOD_PAGES,
+  FLOOD_PREFIXES,
+  FLOOD_REQUESTS,
+  FLOOD_CONNECTIONS;
+
+  /** As it is typed. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  Tactic tactic(Means means) {
+    return switch (this) {
+      case SMEAR -> Voting.smear(means);
+      case WHITEWASH -> Voting.whitewash(means);
+      case PILE_ON -> Voting.pileOn(means);
+      case DROP_PAGES -> Withholding.dropPages(means);
+      case DELAY_PAGES -> Withholding.delay(means, Withholding::carriesNews);
+      case DAWDLE -> Withholding.delay(means, _ -> true);
+      case ECLIPSE -> Withholding.eclipse(means);
+      case FORK -> Ghostwriting.fork(means);
+      case SHOW_TO_ONE -> Ghostwriting.showToOne(means);
+      case LAST_MOMENT -> Ghostwriting.lastMoment(means);
+      case SKIP_PAGES -> Ghostwriting.skipPages(means);
+      case FALSE_NOTICES -> Ghostwriting.falseNotices(means);
+      case TWIN_GUESTS -> Ghostwriting.twinGuests(means);
+      case FORGE -> new Forging(means);
+      case REPLAY -> new Replaying(means);
+      case STORE_NOTHING -> FalseWitness.storeNothing(means);
+      case LIE_ABOUT_TAILS -> FalseWitness.lieAboutTails(means);
+      case LIE_IN_SNAPSHOTS -> new FalseSnapshots(means);
+      case MISDATE -> Ghostwriting.misdate(means);
+      case FAKE_TIME -> Faking.clock(means);
+      case FAKE_HEARTBEATS -> Faking.heartbeats(means);
+      case READ_SLOWLY -> Flooding.readSlowly(means);
+      case FLOOD_PAGES -> Ghostwriting.flood(means);
+      case FLOOD_PREFIXES -> Flooding.prefixes(means);
+      case FLOOD_REQUESTS -> Flooding.requests(means);
+      case FLOOD_CONNECTIONS -> Flooding.connections(means);
+    };
+  }
+}
