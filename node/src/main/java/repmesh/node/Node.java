@@ -54,6 +54,8 @@ public final class Node implements AutoCloseable {
       long newsMillis = config.rules().memoryMillis() + SPARE_NEWS_MILLIS;
       FileDisk disk = FileDisk.open(config.dataDir(), newsMillis, thread);
       stops.push(disk::close);
+      // Again, since the core must have stopped before its disk closes.
+      stops.push(thread::close);
       network =
           new Network(thread, own.key(), new Directory(own.roster().roster()), config.peerListen());
       stops.push(() -> runOnCore(network::close));
@@ -72,7 +74,7 @@ public final class Node implements AutoCloseable {
           own.key().key(),
           NetUtil.toSocketAddressString(peerAddress()),
           NetUtil.toSocketAddressString(apiAddress()));
-      runOnCore(() -> network.start(tap.inbox(new CoreInbox(core)), core::poll));
+      runOnCore(() -> network.start(tap.inbox(new CoreInbox(core), core), core::poll));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

@@ -1,6 +1,7 @@
 package repmesh.node;
 
 import java.util.concurrent.Executor;
+import repmesh.core.MeshNode;
 import repmesh.core.host.Host;
 import repmesh.node.net.Inbox;
 
@@ -13,8 +14,8 @@ public interface Tap {
     return real;
   }
 
-  /** What hears from peers in place of the core. */
-  default Inbox inbox(Inbox core) {
+  /** What hears from peers in place of {@code core}, which passes it on to {@code node}. */
+  default Inbox inbox(Inbox core, MeshNode node) {
     return core;
   }
 }

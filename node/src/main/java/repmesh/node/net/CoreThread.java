@@ -4,6 +4,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -55,10 +56,14 @@ public final class CoreThread implements Executor, AutoCloseable {
   /** Runs the task on this thread, and a turn after it. */
   @Override
   public void execute(Runnable task) {
-    loop.execute(() -> {
-      survives("a task", task);
-      wake();
-    });
+    try {
+      loop.execute(() -> {
+        survives("a task", task);
+        wake();
+      });
+    } catch (RejectedExecutionException _) {
+      // The node has stopped, and the task was for it alone.
+    }
   }
 
   @Override

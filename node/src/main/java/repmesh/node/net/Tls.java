@@ -65,11 +65,7 @@ final class Tls {
     return PinnedKeys.keyOf(engine.getSession().getPeerCertificates()[0]);
   }
 
-  SSLContext context() {
-    return context;
-  }
-
-  SSLParameters parameters() {
+  private SSLParameters parameters() {
     var parameters =
         new SSLParameters(new String[] {"TLS_AES_128_GCM_SHA256"}, new String[] {"TLSv1.3"});
     parameters.setNamedGroups(new String[] {"x25519"});

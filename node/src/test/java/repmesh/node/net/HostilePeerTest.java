@@ -1,0 +1,220 @@
+package repmesh.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.node.net.Station.eventually;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import repmesh.core.wire.Message.Probe;
+import repmesh.core.wire.Message.Snapshot;
+import repmesh.core.wire.Wire;
+import repmesh.node.crypto.Ed25519;
+
+/** Seat 0 is the victim, seat 1 its honest peer, and anyone else may be hostile. */
+class HostilePeerTest {
+  private static final Probe HELLO = new Probe(1);
+
+  private final Neighbourhood mesh = new Neighbourhood(16);
+  private final Station victim = mesh.start(0);
+  private final Station honest = mesh.start(1);
+
+  HostilePeerTest() throws IOException {}
+
+  @AfterEach
+  void stop() throws Exception {
+    mesh.close();
+  }
+
+  @Test
+  void anUnknownKeyAnotherMeshAndAnotherVersionGetNoLink() throws Exception {
+    String ours = Wire.PROTOCOL + "/" + mesh.directory().roster().meshId();
+    assertRefused(Ed25519.generate(), ours);
+    assertRefused(mesh.key(0), ours);
+    assertRefused(mesh.key(2), Wire.PROTOCOL + "/" + mesh.roster("other").meshId());
+    assertRefused(mesh.key(2), ours.replace(Wire.PROTOCOL, "repmesh/0"));
+    assertRefused(mesh.key(2));
+
+    assertThat(victim.linkEvents).isEmpty();
+    assertHonestPeerGetsThrough();
+  }
+
+  @Test
+  void aSeatCannotAnswerInAnothersPlace() throws Exception {
+    mesh.move(2, "127.0.0.1:" + honest.address().getPort());
+
+    victim.send(2, HELLO);
+
+    eventually(() -> victim.count("dials_failed_total") == 1);
+    assertThat(victim.linkEvents).isEmpty();
+    assertThat(honest.heard).isEmpty();
+  }
+
+  @Test
+  void anOversizedOrMalformedFrameClosesTheLink() throws Exception {
+    List<byte[]> offences =
+        List.of(
+            ByteBuffer.allocate(4).putInt(Wire.MAX_FRAME_BYTES + 1).array(),
+            ByteBuffer.allocate(4).putInt(-1).array(),
+            RawPeer.frame(new byte[] {(byte) 0xff}));
+    for (byte[] offence : offences) {
+      RawPeer peer = mesh.linkAs(2, victim);
+      peer.write(offence);
+      peer.framesUntilClosed();
+    }
+
+    assertThat(victim.count("links_closed_for_cause_total")).isEqualTo(offences.size());
+    assertThat(victim.count("link_held_in_bytes")).isZero();
+    assertHonestPeerGetsThrough();
+  }
+
+  @Test
+  void aMessageThatTheCoreFailsOnClosesOnlyThatLink() throws Exception {
+    var recording = victim.onMessage;
+    victim.onMessage =
+        recording.andThen((peer, _) -> {
+          if (peer == 2) {
+            throw new IllegalStateException("planted by the test");
+          }
+        });
+    RawPeer peer = mesh.linkAs(2, victim);
+
+    peer.send(HELLO);
+
+    eventually(() -> victim.linkEvents.contains("down 2"));
+    assertThat(victim.count("links_closed_for_cause_total")).isOne();
+    assertHonestPeerGetsThrough();
+    assertThat(victim.death).isNotDone();
+  }
+
+  @Test
+  void runningOutOfMemoryEndsTheNode() {
+    victim.onMessage =
+        (_, _) -> {
+          throw new OutOfMemoryError("planted by the test");
+        };
+
+    honest.send(0, HELLO);
+
+    eventually(victim.death::isDone);
+    assertThat(victim.death.join()).isInstanceOf(OutOfMemoryError.class);
+  }
+
+  @Test
+  void peersThatNeverReadHoldBoundedMemory() throws Exception {
+    for (int seat = 2; seat < 16; seat++) {
+      mesh.linkAs(seat, victim);
+    }
+    var bulk = new Snapshot(1, new byte[256 << 10]);
+
+    victim.run(links -> IntStream.range(0, 100).forEach(_ -> links.send(2, bulk)));
+    assertThat(victim.count("link_held_out_bytes"))
+        .isLessThan(Network.MAX_QUEUED_BYTES + (300 << 10));
+    for (int round = 0; round < 60; round++) {
+      victim.run(links -> IntStream.range(2, 16).forEach(seat -> links.send(seat, bulk)));
+      assertThat(victim.count("link_held_out_bytes")).isLessThan(2 * Network.MAX_HELD_BYTES);
+    }
+
+    eventually(() -> victim.count("link_held_out_bytes") <= Network.MAX_HELD_BYTES);
+    assertThat(victim.count("links_closed_for_cause_total")).isPositive();
+    assertHonestPeerGetsThrough();
+  }
+
+  @Test
+  void aBacklogShowsAsCongestionUntilItIsRead() throws Exception {
+    RawPeer peer = mesh.linkAs(2, victim);
+    boolean congested =
+        victim.ask(links -> {
+          links.send(2, new Snapshot(1, new byte[Network.CONGESTED_BYTES]));
+          return links.isCongested(2);
+        });
+
+    peer.readMessage();
+
+    assertThat(congested).isTrue();
+    assertThat(victim.<Boolean>ask(links -> links.isCongested(2))).isFalse();
+  }
+
+  @Test
+  void framesThatNeverEndHoldBoundedMemory() throws Exception {
+    byte[] unfinished = ByteBuffer.allocate(6 << 20).putInt(Wire.MAX_FRAME_BYTES).array();
+    for (int seat = 2; seat < 10; seat++) {
+      mesh.linkAs(seat, victim).write(unfinished);
+      assertThat(victim.count("link_held_in_bytes")).isLessThanOrEqualTo(Network.MAX_HELD_BYTES);
+    }
+
+    eventually(() -> victim.count("links_closed_for_cause_total") > 0);
+    assertThat(victim.linkEvents).filteredOn(e -> e.startsWith("down")).startsWith("down 2");
+    assertHonestPeerGetsThrough();
+  }
+
+  @Test
+  void aFlooderCannotKeepAnotherPeerWaiting() throws Exception {
+    assertHonestPeerGetsThrough();
+    var flooded = new AtomicLong();
+    var floodedAtHello = new AtomicLong(-1);
+    victim.onMessage =
+        (peer, _) -> {
+          if (peer == 1) {
+            floodedAtHello.set(flooded.get());
+          } else {
+            flooded.incrementAndGet();
+            LockSupport.parkNanos(1_000_000);
+          }
+        };
+    var flood = new ByteArrayOutputStream();
+    IntStream.range(0, 10_000).forEach(_ -> flood.writeBytes(RawPeer.frame(Wire.encode(HELLO))));
+    mesh.linkAs(2, victim).write(flood.toByteArray());
+    eventually(() -> flooded.get() > 0);
+
+    honest.send(0, HELLO);
+
+    // In order of arrival it would wait for all that the first read brought: 2,000 or more.
+    eventually(() -> floodedAtHello.get() >= 0);
+    assertThat(floodedAtHello.get()).isLessThan(2_000);
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFloodOfHalfOpenConnectionsLeavesRoomForPeers() throws Exception {
+    var flood = new ArrayList<Socket>();
+    for (int i = 0; i < 2 * Lobby.PLACES; i++) {
+      var socket = mesh.keep(new Socket());
+      socket.bind(new InetSocketAddress("127.0.9." + (1 + i % 16), 0));
+      socket.connect(victim.address());
+      flood.add(socket);
+    }
+
+    eventually(() -> victim.count("connections_refused_total") == flood.size() - Lobby.PLACES);
+    honest.send(0, HELLO);
+    eventually(() -> victim.from(1).contains(HELLO));
+    assertThat(honest.count("dials_failed_total")).isZero();
+  }
+
+  private void assertRefused(Ed25519 key, String... protocols) throws Exception {
+    Socket tcp = mesh.keep(RawPeer.connect(victim.address()));
+    assertThatThrownBy(() -> RawPeer.secure(tcp, new Identity(key), true, protocols).readFrame())
+        .isInstanceOf(IOException.class)
+        .isNotInstanceOf(SocketTimeoutException.class);
+  }
+
+  private void assertHonestPeerGetsThrough() {
+    honest.send(0, HELLO);
+    eventually(() -> victim.from(1).contains(HELLO));
+    victim.send(1, HELLO);
+    eventually(() -> honest.from(0).contains(HELLO));
+  }
+}
