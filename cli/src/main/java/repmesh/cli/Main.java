@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       KeyCommand.class,
       RosterCommand.class,
       GuestCommand.class,
+      DemoCommand.class,
       SimulateCommand.class,
       ClusterCommand.class,
       CommandLine.HelpCommand.class,

@@ -1,6 +1,7 @@
 package repmesh.lab.cluster;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -46,6 +47,10 @@ public final class Api {
 
   public Api(Member member) {
     this.member = member;
+  }
+
+  public String id() {
+    return member.id();
   }
 
   public String name() {
@@ -160,6 +165,18 @@ public final class Api {
     }
   }
 
+  /** Follows the node's events from now on. */
+  public BlockFeed followBlocks() {
+    HttpResponse<InputStream> response =
+        exchange(request("/v1/events?states=block"), HttpResponse.BodyHandlers.ofInputStream());
+    var feed = new BlockFeed(response.body());
+    if (response.statusCode() != 200) {
+      feed.close();
+      throw new ClusterException(name() + " answered " + response.statusCode() + " for its events");
+    }
+    return feed;
+  }
+
   /** Has this node sponsor a guest, and returns the text of the invitation. */
   String invite(String guestId, String guestName) {
     String body = JSON.createObjectNode().put("key", guestId).put("name", guestName).toString();
@@ -185,13 +202,17 @@ public final class Api {
   }
 
   private Reply send(HttpRequest.Builder request) {
+    HttpResponse<String> response = exchange(request, HttpResponse.BodyHandlers.ofString());
+    boolean isJson = response.headers().firstValue("Content-Type").orElse("").contains("json");
+    return new Reply(
+        response.statusCode(),
+        isJson ? JSON.readTree(response.body()) : JSON.stringNode(response.body()));
+  }
+
+  private <T> HttpResponse<T> exchange(
+      HttpRequest.Builder request, HttpResponse.BodyHandler<T> body) {
     try {
-      HttpResponse<String> response =
-          HTTP.send(request.build(), HttpResponse.BodyHandlers.ofString());
-      boolean isJson = response.headers().firstValue("Content-Type").orElse("").contains("json");
-      return new Reply(
-          response.statusCode(),
-          isJson ? JSON.readTree(response.body()) : JSON.stringNode(response.body()));
+      return HTTP.send(request.build(), body);
     } catch (IOException e) {
       throw new ClusterException("reach " + member.name() + " at " + member.api(), e);
     } catch (InterruptedException _) {

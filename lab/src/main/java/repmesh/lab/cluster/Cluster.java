@@ -126,6 +126,10 @@ public final class Cluster implements AutoCloseable {
     return new Api(member(name));
   }
 
+  public List<Api> apis() {
+    return members().stream().map(Api::new).toList();
+  }
+
   /** For each member: its condition, or "dead", "paused" or "silent". */
   public List<String> conditions(List<Member> members) {
     return inParallel(members, member -> new Api(member).probe().orElseGet(() -> ailment(member)));

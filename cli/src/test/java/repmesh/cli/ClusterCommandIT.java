@@ -1,0 +1,96 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.cli.Mesh.addresses;
+import static repmesh.cli.Mesh.soonBlockedAt;
+import static repmesh.cli.Run.repmesh;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.lab.cluster.Api;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Faults;
+
+/** The cluster command, on the smallest mesh there is. */
+class ClusterCommandIT {
+  @TempDir Path temp;
+
+  @AfterEach
+  void stopWhatAFailureLeft() {
+    if (Files.exists(dir().resolve("cluster.json"))) {
+      Cluster.open(dir()).down();
+    }
+  }
+
+  @Test
+  void aMeshOfThreeGoesUpTakesAGuestRestartsANodeAndGoesDown() throws IOException {
+    Path sensors = temp.resolve("sensors.csv");
+    Files.writeString(sensors, "sensor,site,role\n0,0,honest\n1,0,sybil\n2,1,smear\n7,1,honest\n");
+    repmesh("cluster", "up", dir(), "--sensors", sensors, "--set", "threshold=0.25").succeeds();
+    Cluster cluster = Cluster.open(dir());
+    assertThat(cluster.names()).containsExactly("sensor-0", "sensor-2", "sensor-7");
+    assertThat(cluster.conditions(cluster.members())).containsOnly("fresh");
+    Api first = cluster.api("sensor-0");
+    assertThat(first.get("/v1/status").body().required("threshold").asDouble()).isEqualTo(0.25);
+    first.attack(addresses(1, 5), 0.9);
+    soonBlockedAt(cluster.apis(), addresses(1, 5));
+
+    repmesh("cluster", "add", dir(), "--sponsor", "sensor-2").succeeds();
+    assertThat(cluster.api("guest-0").blocks()).containsAll(addresses(1, 5));
+
+    try (var faults = new Faults(cluster)) {
+      long oldPid = cluster.member("sensor-7").pid();
+      faults.wipe("sensor-7");
+      assertThat(repmesh("cluster", "status", dir()).succeeds().out())
+          .containsPattern("sensor-7 +site-1 +dead");
+      repmesh("cluster", "start", dir(), "sensor-7").succeeds();
+      assertThat(cluster.member("sensor-7").pid()).isNotEqualTo(oldPid);
+      assertThat(cluster.api("sensor-7").probe()).isPresent();
+      cluster.awaitFresh(List.of("sensor-7"));
+      assertThat(cluster.api("sensor-7").blocks()).containsAll(addresses(1, 5));
+
+      faults.pause(List.of("sensor-0"));
+      repmesh("cluster", "down", dir()).succeeds();
+      assertThat(cluster.conditions(cluster.members())).containsOnly("dead");
+    }
+  }
+
+  @Test
+  void aPlannedMeshStartsHostByHostFromAMovedFolder() throws IOException {
+    String net = "127.255." + ThreadLocalRandom.current().nextInt(255) + ".";
+    Path planned = temp.resolve("planned");
+    repmesh("cluster", "plan", planned, "--nodes", 4, "--hosts", net + "1," + net + "2").succeeds();
+    Files.move(planned, dir());
+
+    repmesh("cluster", "start", dir(), "--host", net + "1").succeeds();
+    repmesh("cluster", "wait", dir(), "--seconds", 0).failsWith(1, "did not become fresh");
+    Path disk = temp.resolve("disk");
+    repmesh("cluster", "start", dir(), "--host", net + "2", "--data", disk).succeeds();
+    repmesh("cluster", "wait", dir()).succeeds();
+
+    Cluster cluster = Cluster.open(dir());
+    cluster.api("sensor-0").attack(addresses(1, 1), 0.9);
+    soonBlockedAt(cluster.apis(), addresses(1, 1));
+    assertThat(cluster.member("sensor-3").data()).startsWith(disk).isNotEmptyDirectory();
+  }
+
+  @Test
+  void aBadSettingIsNamedAndLeavesNothingBehind() {
+    repmesh("cluster", "up", dir(), "--nodes", 3, "--set", "threshold=0.1")
+        .failsWith(1, "threshold");
+    repmesh("cluster", "up", dir(), "--nodes", 3, "--set", "colour=red").failsWith(1, "colour");
+    assertThat(dir()).isEmptyDirectory();
+    repmesh("cluster", "up", dir(), "--nodes", 2).failsWith(2, "at least 3");
+    repmesh("cluster", "down", dir()).failsWith(1, "no cluster.json");
+  }
+
+  private Path dir() {
+    return temp.resolve("mesh");
+  }
+}

@@ -1,0 +1,62 @@
+package repmesh.cli;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.cli.Mesh.within;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DemoIT {
+  @TempDir Path temp;
+
+  @Test
+  void theDemoPassesItsChecksAndLeavesNothing() {
+    assertThat(Run.finish(startDemo()).succeeds().out()).contains("checks passed");
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aDemoThatIsToldToStopLeavesNothing() {
+    Process demo = startDemoAndItsNodes();
+    demo.toHandle().destroy();
+    assertThat(Run.finish(demo).status()).isNotZero();
+    assertNothingIsLeft();
+  }
+
+  @Test
+  void aDemoThatIsKilledOutrightIsSweptUpAfter() {
+    startDemoAndItsNodes().toHandle().destroyForcibly();
+    within(Duration.ofMinutes(1)).untilAsserted(this::assertNothingIsLeft);
+  }
+
+  private Process startDemo() {
+    return Run.start(List.of("-Djava.io.tmpdir=" + temp), "demo");
+  }
+
+  private Process startDemoAndItsNodes() {
+    Process demo = startDemo();
+    within(Duration.ofMinutes(1)).until(() -> demo.children().count() > 4);
+    return demo;
+  }
+
+  private void assertNothingIsLeft() {
+    assertThat(ProcessHandle.allProcesses().map(DemoIT::commandLine))
+        .noneMatch(line -> line.contains(temp.toString()));
+    assertThat(temp).isEmptyDirectory();
+  }
+
+  /** The JDK shows only the start of a long command line. */
+  private static String commandLine(ProcessHandle process) {
+    try {
+      return Files.readString(Path.of("/proc", process.pid() + "", "cmdline"), ISO_8859_1);
+    } catch (IOException _) {
+      return "";
+    }
+  }
+}

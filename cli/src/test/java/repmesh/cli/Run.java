@@ -1,0 +1,70 @@
+package repmesh.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** One run of the command, as a process. */
+record Run(int status, String out, String err) {
+  /** Reads both pipes to their end, so it hangs if a node has inherited one. */
+  static Run repmesh(Object... arguments) {
+    return finish(start(List.of(), arguments));
+  }
+
+  static Process start(List<String> jvmFlags, Object... arguments) {
+    var command = new ArrayList<String>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(jvmFlags);
+    command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp"));
+    command.addAll(List.of(System.getProperty("java.class.path"), Main.class.getName()));
+    for (Object argument : arguments) {
+      command.add(argument.toString());
+    }
+    try {
+      return new ProcessBuilder(command).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static Run finish(Process process) {
+    CompletableFuture<String> out = read(process.getInputStream());
+    CompletableFuture<String> err = read(process.getErrorStream());
+    try {
+      CompletableFuture.allOf(out, err, process.onExit()).orTimeout(4, TimeUnit.MINUTES).join();
+      return new Run(process.exitValue(), out.join(), err.join());
+    } finally {
+      process.destroy();
+    }
+  }
+
+  Run succeeds() {
+    assertThat(status).as("%s", this).isZero();
+    return this;
+  }
+
+  void failsWith(int expected, String... words) {
+    assertThat(status).as("%s", this).isEqualTo(expected);
+    assertThat(err).contains(words).doesNotContain("\tat ", "Exception");
+  }
+
+  private static CompletableFuture<String> read(InputStream pipe) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return new String(pipe.readAllBytes(), UTF_8);
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        },
+        Thread::startVirtualThread);
+  }
+}
