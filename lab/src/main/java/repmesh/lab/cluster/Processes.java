@@ -16,7 +16,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import repmesh.node.Jvm;
-import repmesh.node.Jvm;
 
 /**
  * The processes of one cluster's nodes. A pid may have been given to another process, so one counts
