@@ -106,7 +106,7 @@ class BlocksSpreadIT {
   private static int busiestWitness() {
     return IntStream.range(0, MESH.nodes().size())
         .boxed()
-        .max(Comparator.comparing(node -> logsRelayedBy(node).size()))
+        .max(Comparator.comparingInt(node -> logsRelayedBy(node).size()))
         .orElseThrow();
   }
 
