@@ -1,5 +1,6 @@
 package repmesh.core.trust;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 
@@ -9,7 +10,6 @@ import repmesh.core.bytes.ByteWriter;
  */
 final class Account {
   private static final int COUNTS = 2 * Minutes.OPEN;
-  private static final int UNKNOWN = -1;
 
   private final int[] counted = new int[COUNTS];
 
@@ -17,7 +17,7 @@ final class Account {
   private final int[] restored = new int[COUNTS];
 
   private Debt closed;
-  private int credibility = UNKNOWN;
+  private @Nullable Debt current;
 
   Account(Debt closed) {
     this.closed = closed;
@@ -25,14 +25,14 @@ final class Account {
 
   void add(int openMinute, boolean wrong, int claims) {
     counted[2 * openMinute + (wrong ? 0 : 1)] += claims;
-    credibility = UNKNOWN;
+    current = null;
   }
 
-  int credibility() {
-    if (credibility == UNKNOWN) {
-      credibility = debtAfter(Minutes.OPEN).credibility();
+  Debt debt() {
+    if (current == null) {
+      current = debtAfter(Minutes.OPEN);
     }
-    return credibility;
+    return current;
   }
 
   /** The debt once so many of the open minutes have closed. */
@@ -54,7 +54,7 @@ final class Account {
   /** Replaces what closed minutes left. */
   void owe(Debt debt) {
     closed = debt;
-    credibility = UNKNOWN;
+    current = null;
   }
 
   static Account read(ByteReader in) {

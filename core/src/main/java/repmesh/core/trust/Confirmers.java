@@ -48,6 +48,9 @@ final class Confirmers {
 
   /** The latest time from which confirmations of the outcome make a quorum, or {@link #NEVER}. */
   static long quorumMillis(long[] confirmers, boolean attack, Say say) {
+    if (confirmers.length <= say.liarsAtMost()) {
+      return NEVER;
+    }
     long[] byStamp = new long[confirmers.length];
     int count = 0;
     for (long confirmation : confirmers) {
@@ -55,9 +58,7 @@ final class Confirmers {
         byStamp[count++] = stampMillis(confirmation) << 16 | seat(confirmation);
       }
     }
-    if (count <= say.liarsAtMost()) {
-      return NEVER;
-    }
+
     Arrays.sort(byStamp, 0, count);
     long total = 0;
     for (int i = count - 1; i >= 0; i--) {

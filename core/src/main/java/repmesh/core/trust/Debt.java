@@ -17,12 +17,14 @@ record Debt(int errors, int dues) {
   /** So many right claims make good a wrong one. Error rates under 1 in 17 cost next to nothing. */
   static final int RIGHTS_PER_ERROR = 16;
 
+  /** Errors stop adding up here, so that a mended sensor can recover. */
+  static final int MOST = 120 * ERROR;
+
   static final Debt NONE = new Debt(0, 0);
   static final Debt NEWCOMER = new Debt(0, 36 * ERROR);
 
   private static final int FORGIVEN = 5 * ERROR;
   private static final int HALVING = 12 * ERROR;
-  private static final int MOST = 120 * ERROR;
   private static final int MOST_REPAID_PER_MINUTE = 4 * ERROR;
   private static final int MOST_DUES_PAID_PER_MINUTE = ERROR;
   private static final double FADING_HALF_LIFE_MINUTES = 180;
@@ -36,8 +38,18 @@ record Debt(int errors, int dues) {
     return new Debt(Math.clamp(owed, 0, MOST), dues - paid);
   }
 
+  /** Goes minute by minute, to round exactly as a node does that was up all along. */
   Debt afterSilence(int minutes) {
-    return new Debt((int) (errors * StrictMath.pow(KEPT_PER_MINUTE, minutes)), dues);
+    int left = errors;
+    for (int minute = 0; minute < minutes && left > 0; minute++) {
+      left = (int) (left * KEPT_PER_MINUTE);
+    }
+    return new Debt(left, dues);
+  }
+
+  /** The same errors may be known in two ways, so the larger count stands, not the sum. */
+  Debt withErrorsAtLeast(int least) {
+    return errors >= least ? this : new Debt(least, dues);
   }
 
   /** From 0 to {@link Weights#FULL}. */

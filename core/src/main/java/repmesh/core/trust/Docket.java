@@ -25,6 +25,13 @@ final class Docket {
 
   private static final long[] NOBODY = {};
 
+  /** What became of a confirmation. */
+  enum Filing {
+    NEW,
+    REPEAT,
+    NO_ROOM
+  }
+
   private final List<Long2ObjectMap<long[]>> shards =
       Stream.<Long2ObjectMap<long[]>>generate(() -> new Long2ObjectOpenHashMap<>(0))
           .limit(SHARDS)
@@ -38,17 +45,16 @@ final class Docket {
     roomPerSeat = Math.max(LEAST_ROOM_PER_SEAT, ROOM_IN_ALL / seatCount);
   }
 
-  /** Returns false if the seat has used up its room. */
-  boolean add(Prefix prefix, int seat, boolean attack, long stampMillis) {
+  Filing add(Prefix prefix, int seat, boolean attack, long stampMillis) {
     if (heldBySeat[seat] >= roomPerSeat) {
-      return false;
+      return Filing.NO_ROOM;
     }
     long key = key(prefix);
     long[] before = shard(key).getOrDefault(key, NOBODY);
     long[] after = Confirmers.with(before, Confirmers.pack(seat, attack, stampMillis));
     heldBySeat[seat] += after.length - before.length;
     shard(key).put(key, after);
-    return true;
+    return after.length > before.length ? Filing.NEW : Filing.REPEAT;
   }
 
   /** To be read with {@link Confirmers}. */
@@ -89,7 +95,7 @@ final class Docket {
   }
 
   /** An IPv4 prefix fits. An IPv6 one is hashed, so that nobody can aim at another's key. */
-  private static long key(Prefix prefix) {
+  static long key(Prefix prefix) {
     if (!prefix.v6()) {
       return prefix.high() >>> 8 | prefix.length();
     }

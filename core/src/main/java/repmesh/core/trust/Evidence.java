@@ -9,6 +9,9 @@ public interface Evidence {
     void verdict(int seat, boolean attack, int confidence, long stampMillis);
   }
 
-  /** Visits the verdicts on a prefix that are still held, guests' too. */
+  /**
+   * Visits the verdicts on a prefix that are still held, guests' too. A benign confirmation may
+   * come as a clear verdict.
+   */
   void forEachVerdict(Prefix prefix, Visitor visitor);
 }

@@ -31,8 +31,8 @@ final class Ledger {
     }
   }
 
-  int credibility(int seat) {
-    return accounts.get(seat).credibility();
+  Debt debt(int seat) {
+    return accounts.get(seat).debt();
   }
 
   void advance(long nowMillis) {

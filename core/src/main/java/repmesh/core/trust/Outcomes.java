@@ -30,19 +30,19 @@ final class Outcomes {
       long backedMillis = attack ? attackMillis : benignMillis;
       long deniedMillis = attack ? benignMillis : attackMillis;
       if (stampMillis <= backedMillis) {
-        findings.add(seat, Minutes.of(stampMillis), false);
+        findings.add(seat, attack, stampMillis, false);
       } else if (stampMillis > backedMillis + SLACK_MILLIS
           && stampMillis <= deniedMillis + SLACK_MILLIS) {
-        findings.add(seat, Minutes.of(stampMillis), true);
+        findings.add(seat, attack, stampMillis, true);
       }
     }
 
     /** Confirmers are the quorum, so it does not matter which of them came first. */
     void judgeConfirmer(long confirmation, Marks.Findings findings) {
-      boolean isBacked =
-          (Confirmers.isAttack(confirmation) ? attackMillis : benignMillis) != Confirmers.NEVER;
-      int minute = Minutes.of(Confirmers.stampMillis(confirmation));
-      findings.add(Confirmers.seat(confirmation), minute, !isBacked);
+      boolean attack = Confirmers.isAttack(confirmation);
+      boolean wrong = (attack ? attackMillis : benignMillis) == Confirmers.NEVER;
+      findings.add(
+          Confirmers.seat(confirmation), attack, Confirmers.stampMillis(confirmation), wrong);
     }
 
     boolean exist() {

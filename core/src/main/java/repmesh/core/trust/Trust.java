@@ -12,7 +12,11 @@ import repmesh.core.log.News;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 
-/** Learns credibility from confirmations. Times are mesh time. */
+/**
+ * Learns credibility from confirmations, in two ways: from {@link Outcomes} that a quorum
+ * confirmed, and from the {@link Opinions} of many confirmers who each saw a little. Times are mesh
+ * time.
+ */
 public final class Trust {
   private static final long PUBLISH_EVERY_MILLIS = 500;
 
@@ -20,7 +24,10 @@ public final class Trust {
   private final Ledger confirmations = new Ledger();
   private final Docket docket = new Docket();
   private final Outcomes outcomes;
+  private final Opinions opinions;
+  private final boolean heedsOpinions;
   private final IntSet forks = new IntLinkedOpenHashSet();
+  private Charges charges = new Charges();
   private Directory directory;
   private Weights weights = new Weights(new int[0]);
   private Say say = new Say(weights, 0);
@@ -30,7 +37,14 @@ public final class Trust {
   private boolean isInformed;
 
   public Trust(Directory directory, Evidence evidence) {
+    this(directory, evidence, true);
+  }
+
+  /** Without opinions, it learns from outcomes alone. */
+  public Trust(Directory directory, Evidence evidence, boolean heedsOpinions) {
     this.directory = directory;
+    this.heedsOpinions = heedsOpinions;
+    this.opinions = new Opinions(docket, evidence);
     this.outcomes = new Outcomes(docket, evidence, verdicts, confirmations);
     admit(directory);
   }
@@ -39,6 +53,8 @@ public final class Trust {
   public void admit(Directory next) {
     directory = next;
     docket.resize(rows(), next.roster().seatCount());
+    opinions.resize(rows(), next.roster().liarsAtMost());
+    charges.resize(rows());
     for (Reporter reporter : next.reporters()) {
       verdicts.open(reporter.seat(), reporter.isFounder() ? Debt.NONE : Debt.NEWCOMER);
       if (!reporter.isGuest()) {
@@ -54,9 +70,16 @@ public final class Trust {
       return;
     }
     for (News.Item item : news.items()) {
-      if (!item.kind().isVerdict()
-          && docket.add(item.prefix(), seat, item.kind() == Kind.CONFIRM_ATTACK, stampMillis)) {
+      if (item.kind().isVerdict()) {
+        continue;
+      }
+      boolean attack = item.kind() == Kind.CONFIRM_ATTACK;
+      Docket.Filing filing = docket.add(item.prefix(), seat, attack, stampMillis);
+      if (filing != Docket.Filing.NO_ROOM) {
         outcomes.confirmed(item.prefix(), say);
+      }
+      if (filing == Docket.Filing.NEW && heedsOpinions) {
+        opinions.confirmed(seat, item.prefix(), attack, stampMillis, nowMillis);
       }
     }
   }
@@ -73,8 +96,12 @@ public final class Trust {
     advance(nowMillis);
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
     outcomes.tick(say, nowMillis);
-    if (Math.abs(nowMillis - publishedMillis) >= PUBLISH_EVERY_MILLIS) {
+    opinions.tick(say, nowMillis);
+    if (nowMillis / PUBLISH_EVERY_MILLIS != publishedMillis / PUBLISH_EVERY_MILLIS) {
       publishedMillis = nowMillis;
+      for (int seat = 0; seat < rows(); seat++) {
+        charges.raise(seat, opinions.errors(seat, say));
+      }
       publish();
     }
   }
@@ -109,6 +136,7 @@ public final class Trust {
     out.list(forks, (seat, to) -> to.number(seat));
     verdicts.write(out);
     confirmations.write(out);
+    charges.write(out);
     return out.toBytes();
   }
 
@@ -119,6 +147,8 @@ public final class Trust {
     forks.addAll(in.list(Reporter.LIMIT, Reporter::readNumber));
     verdicts.restore(in);
     confirmations.restore(in);
+    charges = Charges.read(in);
+    charges.resize(rows());
     isInformed = wasInformed;
     publish();
   }
@@ -129,6 +159,7 @@ public final class Trust {
     if (isInformed) {
       verdicts.writeClosed(out, rows());
       confirmations.writeClosed(out, rows());
+      charges.write(out);
     }
     return out.toBytes();
   }
@@ -138,17 +169,20 @@ public final class Trust {
     advance(nowMillis);
     var ofVerdicts = new ArrayList<Debt[]>();
     var ofConfirmations = new ArrayList<Debt[]>();
+    var ofCharges = new ArrayList<Charges>();
     for (byte[] snapshot : snapshots) {
       try {
         var in = new ByteReader(snapshot);
         ofVerdicts.add(verdicts.readClosed(in));
         ofConfirmations.add(confirmations.readClosed(in));
+        ofCharges.add(Charges.read(in));
       } catch (MalformedException _) {
         // The peer knows nothing or is lying. Either way the others decide.
       }
     }
     verdicts.adopt(ofVerdicts, rows(), liarsAtMost);
     confirmations.adopt(ofConfirmations, rows(), liarsAtMost);
+    charges.adopt(ofCharges, liarsAtMost);
     isInformed = true;
     outcomes.tick(say, nowMillis);
     publish();
@@ -157,6 +191,7 @@ public final class Trust {
   private void advance(long nowMillis) {
     verdicts.advance(nowMillis);
     confirmations.advance(nowMillis);
+    charges.advance(nowMillis);
   }
 
   private void publish() {
@@ -169,13 +204,16 @@ public final class Trust {
     weights = next.equals(weights) ? weights : next;
     for (Reporter reporter : directory.roster().seats()) {
       int seat = reporter.seat();
-      bySeat[seat] = (int) ((long) next.of(seat) * confirmations.credibility(seat) / Weights.FULL);
+      bySeat[seat] =
+          (int) ((long) next.of(seat) * confirmations.debt(seat).credibility() / Weights.FULL);
     }
     say = new Say(new Weights(bySeat), seatCount);
   }
 
   private int credibility(int seat) {
-    return forks.contains(seat) ? 0 : verdicts.credibility(seat);
+    return forks.contains(seat)
+        ? 0
+        : verdicts.debt(seat).withErrorsAtLeast(charges.of(seat)).credibility();
   }
 
   private int rows() {

@@ -1,0 +1,102 @@
+package repmesh.core.trust;
+
+import java.util.Arrays;
+
+/**
+ * Every confirmer's {@link Opinion} of every seat, and for each seat their sum without the harshest
+ * that liars could have given. The sums are kept current as opinions change.
+ */
+final class Graph {
+  /** A confirmer's say is rounded down to so many steps, so that it seldom changes. */
+  private static final int STEPS = 16;
+
+  private static final int LEVELS = Opinion.MOST_FINDS + 1;
+  private static final int PER_ERROR = Debt.RIGHTS_PER_ERROR;
+  private static final char[] NO_OPINIONS = {};
+
+  private char[][] byConfirmer = {};
+  private int[] steps = {};
+  private int[] sums = {};
+
+  /** For each seat, the say of the confirmers that hold so many errors against it, rounded up. */
+  private int[] sayByLevel = {};
+
+  void resize(int rows) {
+    int before = byConfirmer.length;
+    byConfirmer = Arrays.copyOf(byConfirmer, rows);
+    Arrays.fill(byConfirmer, before, rows, NO_OPINIONS);
+    steps = Arrays.copyOf(steps, rows);
+    sums = Arrays.copyOf(sums, rows);
+    sayByLevel = Arrays.copyOf(sayByLevel, rows * LEVELS);
+  }
+
+  int rows() {
+    return byConfirmer.length;
+  }
+
+  char get(int confirmer, int seat) {
+    char[] opinions = byConfirmer[confirmer];
+    return seat < opinions.length ? opinions[seat] : 0;
+  }
+
+  void set(int confirmer, int seat, char opinion) {
+    if (seat >= byConfirmer[confirmer].length) {
+      byConfirmer[confirmer] = Arrays.copyOf(byConfirmer[confirmer], rows());
+    }
+    char[] opinions = byConfirmer[confirmer];
+    enter(seat, opinions[seat], -steps[confirmer]);
+    enter(seat, opinion, steps[confirmer]);
+    opinions[seat] = opinion;
+  }
+
+  /** Gives a confirmer's opinions a new say. Returns how many were looked at. */
+  int reweigh(int confirmer, int say) {
+    int change = say * STEPS / Weights.FULL - steps[confirmer];
+    if (change == 0) {
+      return 0;
+    }
+    steps[confirmer] += change;
+    char[] opinions = byConfirmer[confirmer];
+    for (int seat = 0; seat < opinions.length; seat++) {
+      enter(seat, opinions[seat], change);
+    }
+    return opinions.length;
+  }
+
+  /** Drops a confirmer's lapsed opinions. */
+  void sweep(int confirmer, int minute) {
+    char[] opinions = byConfirmer[confirmer];
+    for (int seat = 0; seat < opinions.length; seat++) {
+      if (opinions[seat] != 0 && Opinion.hasLapsed(opinions[seat], minute)) {
+        set(confirmer, seat, (char) 0);
+      }
+    }
+  }
+
+  /** Drops every opinion. */
+  void clear() {
+    Arrays.fill(byConfirmer, NO_OPINIONS);
+    Arrays.fill(sums, 0);
+    Arrays.fill(sayByLevel, 0);
+  }
+
+  /** The errors held against a seat, in {@link Debt#ERROR}s, whichever confirmers are liars. */
+  long trimmedErrors(int seat, int liarsAtMost) {
+    long sum = sums[seat];
+    int toTrim = liarsAtMost * STEPS;
+    for (int level = LEVELS - 1; level > 0 && sum > 0; level--) {
+      int trimmed = Math.min(toTrim, sayByLevel[seat * LEVELS + level]);
+      toTrim -= trimmed;
+      sum -= (long) trimmed * level * PER_ERROR;
+    }
+    return Math.max(0, sum) * Debt.ERROR / (STEPS * PER_ERROR);
+  }
+
+  private void enter(int seat, char opinion, int say) {
+    int weight = Opinion.weight(opinion);
+    sums[seat] += weight * say;
+    if (weight > 0) {
+      sayByLevel[seat * LEVELS + Math.ceilDiv(weight, PER_ERROR)] += say;
+    }
+  }
+}

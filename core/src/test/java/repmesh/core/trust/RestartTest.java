@@ -1,0 +1,136 @@
+package repmesh.core.trust;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CONFIRM_BENIGN;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.roster.Directory;
+
+class RestartTest {
+  private static final int LIARS = 3;
+
+  private final Observer peer = caughtUp();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 10, 11, 12, 90})
+  void aRestartNeitherForgetsNorCountsTwice(int minutesDown) {
+    catchOut(peer, 0, 20);
+    byte[] checkpoint = peer.trust.checkpoint();
+    peer.passMinutes(minutesDown);
+    Observer node = start();
+    node.trust.restore(checkpoint);
+    replay(node);
+    assertThat(node.credibility(0)).isLessThan(0.7);
+    assertThat(node.trust.weights()).isEqualTo(peer.trust.weights());
+  }
+
+  @Test
+  void aRestartKeepsForksAndWhatSparseConfirmationsTaught() {
+    peer.trust.forked(1);
+    peer.tell(0, ATTACK, 0, 100);
+    for (int prefix = 0; prefix < 100; prefix++) {
+      peer.tell(10 + prefix % 10, CONFIRM_BENIGN, prefix, 1);
+    }
+    peer.passSeconds(2);
+    Observer node = start();
+    node.trust.restore(peer.trust.checkpoint());
+    assertThat(node.credibility(0)).isLessThan(0.1);
+    assertThat(node.credibility(1)).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 10, 11, 30})
+  void aWipedNodeAgreesWithItsPeersThoughSomeLieAndSomeAreBlank(int minutesLater) {
+    catchOut(peer, 0, 20);
+    peer.passMinutes(minutesLater);
+    Observer forger = caughtUp();
+    catchOut(forger, 5, 100);
+    forger.passMinutes(12);
+    var snapshots = new ArrayList<byte[]>();
+    snapshots.addAll(Collections.nCopies(LIARS, forger.trust.snapshot()));
+    snapshots.addAll(Collections.nCopies(10, start().trust.snapshot()));
+    snapshots.addAll(Collections.nCopies(LIARS + 1, peer.trust.snapshot()));
+    Observer node = start();
+    replay(node);
+    node.trust.adopt(snapshots, LIARS, node.nowMillis);
+    assertThat(node.trust.weights()).isEqualTo(peer.trust.weights());
+  }
+
+  @Test
+  void aSnapshotFromTheMinuteBeforeStillFits() {
+    catchOut(peer, 0, 20);
+    peer.passMinutes(10);
+    List<byte[]> snapshots = Collections.nCopies(9, peer.trust.snapshot());
+    peer.passMinutes(1);
+    Observer node = start();
+    replay(node);
+    node.trust.adopt(snapshots, LIARS, node.nowMillis);
+    assertThat(node.trust.weights()).isEqualTo(peer.trust.weights());
+  }
+
+  @Test
+  void liarsAloneCanNeitherWashNorStainARecordWithSnapshots() {
+    catchOut(peer, 0, 100);
+    peer.passMinutes(12);
+    Observer forger = caughtUp();
+    catchOut(forger, 5, 100);
+    forger.passMinutes(12);
+    Weights before = peer.trust.weights();
+    peer.trust.adopt(Collections.nCopies(LIARS, forger.trust.snapshot()), LIARS, peer.nowMillis);
+    assertThat(peer.trust.weights()).isEqualTo(before);
+  }
+
+  @Test
+  void damagedSnapshotsAreHarmless() {
+    var random = new Random(1);
+    byte[] good = peer.trust.snapshot();
+    for (int i = 0; i < 2000; i++) {
+      byte[] bad = good.clone();
+      for (int hits = 0; hits < 4; hits++) {
+        bad[random.nextInt(bad.length)] = (byte) random.nextInt();
+      }
+      peer.trust.adopt(List.of(bad, good, good), 1, peer.nowMillis);
+    }
+    assertThat(peer.trust.weights().total()).isEqualTo(20L * Weights.FULL);
+  }
+
+  @Test
+  void aClockThatWasFarAheadDoesNotStopLearning() {
+    peer.nowMillis += 600 * Minutes.MILLIS;
+    peer.passSeconds(1);
+    peer.nowMillis = Observer.START_MILLIS;
+    catchOut(peer, 0, 100);
+    assertThat(peer.credibility(0)).isLessThan(0.1);
+  }
+
+  private static Observer caughtUp() {
+    var node = new Observer(20);
+    node.trust.adopt(List.of(), LIARS, node.nowMillis);
+    return node;
+  }
+
+  private static void catchOut(Observer node, int liar, int lies) {
+    node.tell(liar, ATTACK, 0, lies);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, lies);
+    node.passSeconds(2);
+  }
+
+  private Observer start() {
+    return new Observer(new Directory(Observer.roster(20)), peer.nowMillis);
+  }
+
+  private void replay(Observer node) {
+    peer.heard.stream()
+        .filter(told -> told.stampMillis() >= node.nowMillis - Minutes.OPEN * Minutes.MILLIS)
+        .forEach(node::hear);
+    node.passSeconds(31);
+    peer.passSeconds(31);
+  }
+}

@@ -1,0 +1,237 @@
+package repmesh.core.trust;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CLEAR;
+import static repmesh.core.log.Kind.CONFIRM_ATTACK;
+import static repmesh.core.log.Kind.CONFIRM_BENIGN;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/** Unless a test says otherwise there are 20 seats, so 4 are a quorum and 3 may lie. */
+class TrustTest {
+  private final Observer node = new Observer(20);
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5, 16, 30, 300})
+  void aLiarCaughtOn100OutcomesLosesNineTenthsWithinTwoSeconds(int seats) {
+    var mesh = new Observer(seats);
+    mesh.tell(0, ATTACK, 0, 100);
+    mesh.tellAll(seats - Math.ceilDiv(2 * seats, 5), seats, CONFIRM_BENIGN, 0, 100);
+    mesh.passSeconds(2);
+    assertThat(mesh.trust.weights().of(0)).isLessThan(Weights.FULL / 10);
+    assertThat(mesh.credibility(1)).isEqualTo(1);
+  }
+
+  @Test
+  void aLiarIsAlsoCaughtWhenEachOutcomeHasOneConfirmer() {
+    node.tell(0, ATTACK, 0, 100);
+    for (int prefix = 0; prefix < 100; prefix++) {
+      node.tell(12 + prefix % 8, CONFIRM_BENIGN, prefix, 1);
+    }
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isLessThan(0.1);
+  }
+
+  @Test
+  void liarsCannotHideAFriendByConfirmingItsLiesFirst() {
+    node.tell(0, ATTACK, 0, 170);
+    node.tellAll(1, 3, CONFIRM_BENIGN, 0, 170);
+    node.passSeconds(1);
+    for (int prefix = 0; prefix < 170; prefix++) {
+      node.tell(3 + prefix % 17, CONFIRM_BENIGN, prefix, 1);
+    }
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isLessThan(0.1);
+  }
+
+  @Test
+  void neitherALongGoodRecordNorFriendsSaveABetrayer() {
+    node.tell(0, ATTACK, 1000, 3000);
+    node.tellAll(12, 20, CONFIRM_ATTACK, 1000, 3000);
+    node.passSeconds(60);
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(0, 3, CONFIRM_ATTACK, 0, 100);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isLessThan(0.1);
+  }
+
+  @Test
+  void takingBothSidesIsNoDefence() {
+    node.tell(0, CLEAR, 0, 100);
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isLessThan(0.1);
+  }
+
+  @Test
+  void aFewErrorsCostNothingHoweverOftenTheyAreRepeatedOrConfirmed() {
+    for (int minute = 0; minute < 8; minute++) {
+      node.tell(0, ATTACK, 0, 5);
+      node.tellAll(1, 20, CONFIRM_BENIGN, 0, 5);
+      node.passMinutes(1);
+    }
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
+  @Test
+  void threeErrorsInAHundredCostNothingAtAnyVolume() {
+    for (int first = 0; first < 3000; first += 1000) {
+      node.tell(0, ATTACK, first, 1000);
+      node.tellAll(12, 20, CONFIRM_BENIGN, first, 30);
+      node.tellAll(12, 20, CONFIRM_ATTACK, first + 30, 970);
+      node.passSeconds(60);
+    }
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
+  @Test
+  void anAttackerThatWasLaterCleanedUpDoesNotCountAgainstItsAccusers() {
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(12, 20, CONFIRM_ATTACK, 0, 100);
+    node.passMinutes(2);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
+  @Test
+  void aConfirmationDoesNotJudgeLaterVerdicts() {
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(10);
+    node.tell(0, ATTACK, 0, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
+  @Test
+  void aConfirmerThatContradictsAQuorumLosesItsSay() {
+    node.tellAll(0, 3, CONFIRM_BENIGN, 0, 100);
+    node.tellAll(12, 20, CONFIRM_ATTACK, 0, 100);
+    node.passSeconds(2);
+    node.tell(10, ATTACK, 100, 20);
+    node.tellAll(0, 4, CONFIRM_BENIGN, 100, 20);
+    node.passSeconds(2);
+    assertThat(node.credibility(10)).isEqualTo(1);
+
+    node.tellAll(4, 7, CONFIRM_BENIGN, 100, 20);
+    node.passSeconds(2);
+    assertThat(node.credibility(10)).isLessThan(0.5);
+  }
+
+  @Test
+  void aSensorThatWasWrongRecoversSlowlyByBeingRight() {
+    node.tell(0, ATTACK, 0, 40);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 40);
+    node.passMinutes(1);
+    for (int minute = 1; minute < 10; minute++) {
+      assertThat(node.credibility(0)).isLessThan(minute < 5 ? 0.5 : 1);
+      node.tell(0, ATTACK, 200 * minute, 200);
+      node.tellAll(12, 20, CONFIRM_ATTACK, 200 * minute, 200);
+      node.passMinutes(1);
+    }
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
+  @Test
+  void errorsFadeAndSilenceCostsNothing() {
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 100);
+    node.passMinutes(60);
+    assertThat(node.credibility(0)).isLessThan(0.1);
+    node.passMinutes(15 * 60);
+    assertThat(node.trust.weights().total()).isEqualTo(20L * Weights.FULL);
+  }
+
+  @Test
+  void aNewSeatLeavesProbationOnlyByBeingRightBeforeTheOutcome() {
+    node.trust.admit(new Directory(Observer.roster(20).add(Observer.applicant(20), 1)));
+    double atFirst = node.credibility(20);
+    for (int minute = 0; minute < 12; minute++) {
+      node.tellAll(12, 20, CONFIRM_ATTACK, 20 * minute, 20);
+      node.passSeconds(1);
+      node.tell(20, ATTACK, 20 * minute, 20);
+      node.passMinutes(1);
+    }
+    assertThat(node.standing(20).probation()).isTrue();
+    assertThat(node.credibility(20)).isEqualTo(atFirst);
+
+    for (int minute = 12; minute < 24; minute++) {
+      node.tell(20, ATTACK, 20 * minute, 20);
+      node.tellAll(12, 20, CONFIRM_ATTACK, 20 * minute, 20);
+      node.passMinutes(1);
+    }
+    assertThat(node.standing(20).probation()).isFalse();
+  }
+
+  @Test
+  void seatsOnProbationTogetherWeighTwoPercentAtMost() {
+    Roster roster = Observer.roster(20);
+    for (int seat = 20; seat < 50; seat++) {
+      roster = roster.add(Observer.applicant(seat), 1);
+    }
+    node.trust.admit(new Directory(roster));
+    assertThat(node.trust.weights().total() - 20L * Weights.FULL)
+        .isBetween(Weights.FULL - 30L, (long) Weights.FULL);
+  }
+
+  @Test
+  void guestsAreScoredButWeighNothingAndHaveNoSay() {
+    int guest = Reporter.FIRST_GUEST;
+    var invitation = new Invitation(guest, Observer.applicant(guest).key(), "guest", new byte[0]);
+    node.trust.admit(new Directory(Observer.roster(20)).with(List.of(invitation)));
+    assertThat(node.standing(guest).share()).isZero();
+    node.tell(10, ATTACK, 0, 100);
+    node.tellAll(0, 3, CONFIRM_BENIGN, 0, 100);
+    node.tell(guest, CONFIRM_BENIGN, 0, 100);
+    node.tell(guest, ATTACK, 100, 100);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 100, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(10)).isEqualTo(1);
+    assertThat(node.credibility(guest)).isLessThan(0.01);
+  }
+
+  @Test
+  void aNewKeyDoesNotWashARecord() {
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+    node.trust.admit(
+        new Directory(Observer.roster(20).rotate("sensor-0", Observer.applicant(99).key())));
+    assertThat(node.credibility(0)).isLessThan(0.1);
+  }
+
+  @Test
+  void aForkTakesAllWeightAtOnce() {
+    node.trust.forked(3);
+    assertThat(node.trust.weights().of(3)).isZero();
+  }
+
+  @Test
+  void theTableStaysTheSameObjectWhileNothingChanges() {
+    Weights before = node.trust.weights();
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(12, 20, CONFIRM_ATTACK, 0, 100);
+    node.passMinutes(15);
+    assertThat(node.trust.weights()).isSameAs(before);
+  }
+
+  @Test
+  void aFloodOfConfirmationsDisplacesAndDelaysNobodyElses() {
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(12, 14, CONFIRM_BENIGN, 0, 100);
+    node.tellAll(0, 3, CONFIRM_ATTACK, 1000, 100_000);
+    node.tellAll(14, 16, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(0)).isLessThan(0.1);
+  }
+}
