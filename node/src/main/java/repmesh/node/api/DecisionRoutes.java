@@ -22,6 +22,9 @@ import tools.jackson.core.JsonGenerator;
 final class DecisionRoutes {
   private static final Map<String, State> STATES = Json.words(State.values());
 
+  /** One walk of the pool at a time, so that the core sees to its peers between them. */
+  private final Gate wholePool = new Gate(1);
+
   private final CoreCalls core;
   private final Events events;
   private final EventStreams streams;
@@ -50,7 +53,8 @@ final class DecisionRoutes {
   }
 
   private CompletableFuture<Answer> blocks() {
-    return decided(MeshNode::blocks)
+    return wholePool
+        .pass(1, () -> decided(MeshNode::blocks))
         .thenApply(blocks ->
             Listing.answer(
                 answers,
@@ -63,7 +67,8 @@ final class DecisionRoutes {
   private CompletableFuture<Answer> events(Request request) {
     Set<State> states = states(request.parameter("states"));
     String lastId = request.header("Last-Event-ID");
-    return decided(node -> start(node, states, lastId))
+    return wholePool
+        .pass(1, () -> decided(node -> start(node, states, lastId)))
         .thenApply(start -> streams.open(states, start.value));
   }
 

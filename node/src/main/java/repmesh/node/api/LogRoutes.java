@@ -18,6 +18,7 @@ final class LogRoutes {
   private static final int DEFAULT_LIMIT = 1_000;
   private static final int MAX_LIMIT = 100_000;
 
+  private final Gate entriesBeingRead = new Gate(8L * MAX_LIMIT);
   private final CoreCalls core;
   private final CompletableFuture<String> ownId;
   private final Budget answers;
@@ -81,15 +82,19 @@ final class LogRoutes {
     long fromSeq = request.positiveNumber("from", 1);
     int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", DEFAULT_LIMIT));
     boolean local = request.flag("local");
-    return core.<Reading>await(
-            (node, done) -> {
-              Reporter reporter = node.directory().find(key);
-              if (reporter == null) {
-                throw new Problem(404, "No reporter has the id " + key + ". See /v1/reporters.");
-              }
-              node.read(reporter.number(), fromSeq, limit, local, done);
-            })
+    return entriesBeingRead
+        .pass(limit, () -> fetch(key, fromSeq, limit, local))
         .thenApply(this::list);
+  }
+
+  private CompletableFuture<Reading> fetch(Key key, long fromSeq, int limit, boolean local) {
+    return core.await((node, done) -> {
+      Reporter reporter = node.directory().find(key);
+      if (reporter == null) {
+        throw new Problem(404, "No reporter has the id " + key + ". See /v1/reporters.");
+      }
+      node.read(reporter.number(), fromSeq, limit, local, done);
+    });
   }
 
   private Answer list(Reading reading) {

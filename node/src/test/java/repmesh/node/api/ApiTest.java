@@ -258,24 +258,6 @@ final class ApiTest {
     }
   }
 
-  @Test
-  void aSyncingNodeDecidesNothingAndAcknowledgesNothing(@TempDir Path folder) throws IOException {
-    try (var lonely = new SmallMesh(folder, 3)) {
-      lonely.start(0);
-      CheckedClient client = lonely.client(0);
-      JsonNode status = client.read("/v1/status");
-      assertThat(status.get("state").asString()).isEqualTo("syncing");
-      assertThat(status.get("threshold").asDouble()).isEqualTo(0.21);
-      assertThat(status.get("warnings").toString()).contains("one node alone is a quorum");
-      assertThat(List.of("/v1/blocks", "/v1/events", "/v1/prefixes/192.0.2.0/24"))
-          .allMatch(target -> client.get(target).status() == 503);
-      String confirmation = "[{'prefix':'192.0.2.0/24','outcome':'attack'}]";
-      assertThat(client.post("/v1/confirmations", confirmation).body()).contains("not fresh");
-      assertThat(client.post("/v1/verdicts", "[" + verdict("192.0.2.0/24", 1) + "]").status())
-          .isEqualTo(503);
-    }
-  }
-
   private void block(String prefix) {
     assertThat(attack(0, prefix, 0.9).status()).isEqualTo(200);
     assertThat(attack(1, prefix, 0.9).status()).isEqualTo(200);

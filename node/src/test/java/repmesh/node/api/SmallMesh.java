@@ -10,11 +10,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Host;
 import repmesh.core.pool.Rules;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.node.Node;
+import repmesh.node.Tap;
 import repmesh.node.config.Config;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
@@ -25,6 +30,7 @@ final class SmallMesh implements AutoCloseable {
   private final Ed25519 enrolmentKey = Ed25519.generate();
   private final List<Config> configs = new ArrayList<>();
   private final Map<Integer, Node> running = new HashMap<>();
+  private final AtomicLong skippedMillis = new AtomicLong();
   private final Roster roster;
 
   SmallMesh(Path folder, int seats) throws IOException {
@@ -64,7 +70,12 @@ final class SmallMesh implements AutoCloseable {
   }
 
   void start(int seat) throws IOException {
-    running.put(seat, Node.start(configs.get(seat)));
+    running.put(seat, Node.start(configs.get(seat), new SkippingClock()));
+  }
+
+  /** Moves the nodes' clocks on, as if their process had been paused. */
+  void skip(long millis) {
+    skippedMillis.addAndGet(millis);
   }
 
   void stop(int seat) {
@@ -85,6 +96,26 @@ final class SmallMesh implements AutoCloseable {
   @Override
   public void close() {
     running.values().forEach(Node::close);
+  }
+
+  private final class SkippingClock implements Tap {
+    @Override
+    public Host host(Host real, Executor coreThread) {
+      var clock =
+          new Clock() {
+            @Override
+            public long uptimeMillis() {
+              return real.clock().uptimeMillis() + skippedMillis.get();
+            }
+
+            @Override
+            public long wallMillis() {
+              return real.clock().wallMillis() + skippedMillis.get();
+            }
+          };
+      return new Host(
+          clock, real.links(), real.disk(), real.signer(), real.verifier(), real.random());
+    }
   }
 
   private static InetSocketAddress freeAddress(String host) throws IOException {

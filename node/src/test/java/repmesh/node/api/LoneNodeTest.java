@@ -1,0 +1,59 @@
+package repmesh.node.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.api.RawClient.Reply;
+import tools.jackson.databind.JsonNode;
+
+/** The API of a node that reaches none of its peers. */
+final class LoneNodeTest {
+  private static final String VERDICT =
+      "{\"prefix\":\"192.0.2.0/24\",\"stance\":\"attack\",\"category\":\"scan\",\"confidence\":1}";
+  private static final String CONFIRMATIONS = "[{'prefix':'192.0.2.0/24','outcome':'attack'}]";
+
+  @TempDir Path folder;
+
+  @Test
+  void whileSyncingItShowsItsStatusButNoDecision() throws IOException {
+    try (var mesh = new SmallMesh(folder, 4)) {
+      mesh.start(0);
+      CheckedClient client = mesh.client(0);
+      JsonNode status = client.read("/v1/status");
+      assertThat(status.get("state").asString()).isEqualTo("syncing");
+      assertThat(status.get("threshold").asDouble()).isEqualTo(0.21);
+      assertThat(status.get("warnings").toString()).contains("one node alone is a quorum");
+      assertThat(List.of("/v1/blocks", "/v1/events", "/v1/prefixes/192.0.2.0/24"))
+          .allMatch(target -> client.get(target).status() == 503);
+      assertThat(client.post("/v1/confirmations", CONFIRMATIONS).body()).contains("not fresh");
+    }
+  }
+
+  @Test
+  void onceStaleItMarksEveryDecisionAndAcknowledgesNothing() throws IOException {
+    try (var mesh = new SmallMesh(folder, 6)) {
+      mesh.start(0);
+      mesh.skip(31_000);
+      CheckedClient client = mesh.client(0);
+      assertThat(client.read("/v1/blocks").toString()).isEqualTo("{\"stale\":true,\"blocks\":[]}");
+      assertThat(client.post("/v1/confirmations", CONFIRMATIONS).body()).contains("not fresh");
+
+      try (var events = client.subscribe("/v1/events?states=local");
+          RawClient sensor = client.connect()) {
+        sensor.send(RawClient.post("/v1/verdicts", "[" + VERDICT + "]"));
+        assertThat(events.next().data().get("stale").asBoolean()).isTrue();
+        mesh.skip(6_000);
+        JsonNode decision = client.read("/v1/prefixes/192.0.2.0/24");
+        assertThat(decision.get("state").asString()).isEqualTo("local");
+        assertThat(decision.get("stale").asBoolean()).isTrue();
+        Reply refusal = sensor.reply();
+        assertThat(refusal.body()).contains("Not durable");
+        client.description().check("POST", "/v1/verdicts", "", refusal);
+      }
+    }
+  }
+}
