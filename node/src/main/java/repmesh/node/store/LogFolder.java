@@ -24,6 +24,9 @@ final class LogFolder {
   final Runs full = new Runs();
   final Runs archived = new Runs();
 
+  /** The volume whose name this process last made durable. */
+  long lastNamed;
+
   LogFolder(Path path) {
     this.path = path;
   }

@@ -26,11 +26,9 @@ record Store(Path root, long mark, Drive drive) {
   /** The store in a data folder, made if there is none. Of several, each is just an old disk. */
   static Store in(Path parent, Drive drive) throws IOException {
     List<Store> stores = allIn(parent, drive);
-    if (!stores.isEmpty()) {
-      return stores.getLast();
-    }
     // Never 0, which is what unwritten space holds.
-    return make(parent, new SecureRandom().nextLong() | 1, drive);
+    long mark = stores.isEmpty() ? new SecureRandom().nextLong() | 1 : stores.getLast().mark;
+    return make(parent, mark, drive);
   }
 
   static Store make(Path parent, long mark, Drive drive) throws IOException {
@@ -64,13 +62,14 @@ record Store(Path root, long mark, Drive drive) {
     return new RecordFile(file, mark, drive, options);
   }
 
-  /** Makes a folder and its parents, durably. */
+  /** Durably, even if it is there: a killed process may have made it and not synced it. */
   Path makeFolder(Path folder) throws IOException {
-    if (!Files.isDirectory(folder)) {
-      Path parent = makeFolder(folder.toAbsolutePath().resolve("..").normalize());
-      Files.createDirectories(folder);
-      drive.syncFolder(parent);
+    Path parent = folder.toAbsolutePath().resolve("..").normalize();
+    if (!Files.isDirectory(parent)) {
+      makeFolder(parent);
     }
+    Files.createDirectories(folder);
+    drive.syncFolder(parent);
     return folder;
   }
 

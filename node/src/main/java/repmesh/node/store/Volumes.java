@@ -134,17 +134,25 @@ final class Volumes {
 
   /** Adds pages to one volume, durably. */
   void add(Volume volume, List<Item> pages) throws IOException {
-    Path logFolder = store.makeFolder(logOf(volume.reporter).path);
+    LogFolder log = logOf(volume.reporter);
+    // That a file is there does not say that its name is durable.
+    boolean isNamed = log.lastNamed == volume.number && Files.exists(pathOf(volume));
+    if (!isNamed) {
+      store.makeFolder(folder);
+      store.makeFolder(log.path);
+    }
     long offset;
     try (RecordFile file = openToAdd(volume)) {
       offset = file.end();
       try {
         file.write(pages, offset);
         file.sync();
-        if (!isPresent(volume)) {
-          store.drive().syncFolder(logFolder);
+        if (!isNamed) {
+          store.drive().syncFolder(log.path);
+          log.lastNamed = volume.number;
         }
       } catch (IOException e) {
+        log.lastNamed = 0;
         file.cutBack(offset);
         unindex(volume);
         throw e;
