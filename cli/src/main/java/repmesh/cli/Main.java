@@ -17,6 +17,7 @@ import picocli.CommandLine.Command;
       RosterCommand.class,
       GuestCommand.class,
       DemoCommand.class,
+      ArchiveCommand.class,
       SimulateCommand.class,
       ClusterCommand.class,
       CommandLine.HelpCommand.class,

@@ -47,15 +47,22 @@ final class RunningNode {
   private @Nullable String token;
 
   String get(String path) throws IOException, InterruptedException {
-    return send(request(path).GET().build());
+    return send(request(path).timeout(PATIENCE).GET().build());
   }
 
   String post(String path, String json) throws IOException, InterruptedException {
-    return send(
-        request(path)
-            .header("Content-Type", "application/json")
-            .POST(BodyPublishers.ofString(json))
-            .build());
+    return send(posting(path, json).timeout(PATIENCE).build());
+  }
+
+  /** For work that takes as long as it takes. */
+  String postAndWait(String path, String json) throws IOException, InterruptedException {
+    return send(posting(path, json).build());
+  }
+
+  private HttpRequest.Builder posting(String path, String json) {
+    return request(path)
+        .header("Content-Type", "application/json")
+        .POST(BodyPublishers.ofString(json));
   }
 
   private HttpRequest.Builder request(String path) {
@@ -72,7 +79,7 @@ final class RunningNode {
   }
 
   private static HttpRequest.Builder request(URI url, String token) {
-    return HttpRequest.newBuilder(url).timeout(PATIENCE).header("Authorization", "Bearer " + token);
+    return HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token);
   }
 
   private static URI url(InetSocketAddress listen) {

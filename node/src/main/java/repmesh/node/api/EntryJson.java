@@ -1,5 +1,7 @@
 package repmesh.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -17,7 +19,7 @@ import tools.jackson.core.JsonParser;
 import tools.jackson.core.JsonToken;
 
 /** Entries as clients write and read them. The first fault refuses the whole body. */
-final class EntryJson {
+public final class EntryJson {
   private static final List<String> VERDICT = List.of("prefix", "stance", "category", "confidence");
   private static final List<String> CONFIRMATION = List.of("prefix", "outcome");
   private static final Map<String, Kind> STANCES =
@@ -33,6 +35,16 @@ final class EntryJson {
 
   static List<Entry> confirmations(byte[] body) {
     return Json.read(body, in -> entries(in, CONFIRMATION, EntryJson::confirmation));
+  }
+
+  /** An entry as one JSON object, as in the answer to a read of a log. */
+  public static String line(long seq, Entry entry) {
+    byte[] object =
+        Json.object(out -> {
+          out.writeNumberProperty("seq", seq);
+          writeFields(entry, out);
+        });
+    return new String(object, UTF_8);
   }
 
   static void writeFields(Entry entry, JsonGenerator out) {

@@ -150,13 +150,13 @@ public final class FileDisk implements Disk, AutoCloseable {
   public Archive.Moved archive(Path folder, Duration age) throws IOException {
     Path target = folder.toAbsolutePath().normalize();
     if (realPathOf(target).startsWith(dataDir.toRealPath())) {
-      throw new IOException("cannot archive into the data folder. Name a folder outside it.");
+      throw new IOException("that is in the data folder. Name a folder outside it");
     }
     try {
       return upkeep.archive(target, Instant.now().minus(age), sizes.volumePages());
     } catch (IOException e) {
       throw new IOException(
-          "cannot archive to %s (%s). Nothing is lost: mend that, and archive again."
+          "cannot write to %s (%s). Nothing is lost: mend that, and archive again"
               .formatted(target, e.getMessage()),
           e);
     }

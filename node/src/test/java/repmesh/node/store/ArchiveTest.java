@@ -54,7 +54,7 @@ class ArchiveTest {
     try (var small = withOldPages(30)) {
       drive.syncsFail = true;
       assertThatThrownBy(() -> small.disk.archive(archive, DAY))
-          .hasMessageContaining("cannot archive to " + archive);
+          .hasMessageContaining("cannot write to " + archive);
       drive.syncsFail = false;
       assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
       assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(24);
@@ -66,7 +66,7 @@ class ArchiveTest {
     try (var small = withOldPages(30)) {
       Path link = Files.createSymbolicLink(archive.resolve("link"), folder);
       assertThatThrownBy(() -> small.disk.archive(link, DAY))
-          .hasMessageContaining("cannot archive into the data folder");
+          .hasMessageContaining("in the data folder");
     }
   }
 

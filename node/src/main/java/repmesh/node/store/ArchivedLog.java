@@ -1,0 +1,56 @@
+package repmesh.node.store;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Page;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Verifier;
+
+/** One reporter's entries in an archive. It has been out of our hands, so seals are checked. */
+public record ArchivedLog(Archive archive, int reporter, Directory directory, Verifier verifier) {
+  /** Gives up to {@code limit} entries with their numbers, and a sentence for each gap. */
+  public void read(long fromSeq, long limit, ObjLongConsumer<Entry> entries, Consumer<String> gaps)
+      throws IOException {
+    long seq = fromSeq;
+    long left = limit;
+    for (long number = 0; left > 0 && (number = archive.ceiling(reporter, number + 1)) != 0; ) {
+      try {
+        Page page = pageWithEntriesFrom(number, seq);
+        if (page == null) {
+          continue;
+        }
+        long first = page.header().firstSeq();
+        if (first > seq) {
+          gaps.accept("entries %d to %d are not in this archive".formatted(seq, first - 1));
+          seq = first;
+        }
+        List<Entry> all = page.openBody().entries();
+        for (; seq < page.header().nextSeq() && left > 0; seq++, left--) {
+          entries.accept(all.get((int) (seq - first)), seq);
+        }
+      } catch (MalformedException e) {
+        throw new IOException(
+            "page %d in the archive is not to be believed: %s".formatted(number, e.getMessage()),
+            e);
+      }
+    }
+  }
+
+  private @Nullable Page pageWithEntriesFrom(long number, long seq) {
+    byte[] bytes = archive.get(reporter, number);
+    Page page = bytes == null ? null : ByteReader.decode(bytes, Page::read);
+    if (page == null || page.header().entryCount() == 0 || page.header().nextSeq() <= seq) {
+      return null;
+    }
+    ByteReader.require(
+        page.header().reporter() == reporter && page.sealed().isGenuine(directory, verifier),
+        "that reporter of this roster did not seal it");
+    return page;
+  }
+}
