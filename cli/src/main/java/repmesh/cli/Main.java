@@ -20,6 +20,9 @@ import picocli.CommandLine.Command;
       ArchiveCommand.class,
       SimulateCommand.class,
       ClusterCommand.class,
+      TraceCommand.class,
+      ReplayCommand.class,
+      BenchCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

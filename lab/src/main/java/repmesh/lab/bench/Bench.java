@@ -1,0 +1,62 @@
+package repmesh.lab.bench;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Layout;
+import repmesh.lab.cluster.Seat;
+import repmesh.lab.traffic.Generator;
+import repmesh.lab.traffic.Sensor;
+import repmesh.lab.traffic.Trace;
+import repmesh.lab.traffic.Workload;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** A benchmark on this machine: starts a mesh, loads it, stops it, and judges every answer. */
+public final class Bench {
+  private Bench() {}
+
+  public static Report run(Workload workload, List<String> jvmFlags, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var trace = new Generator(workload);
+    Terms terms = Terms.of(workload);
+    Sockets.read();
+    progress.accept("starting " + workload.nodes() + " nodes");
+    Recording recording;
+    try (Cluster cluster = Cluster.temporary(layout(trace).withJvmFlags(jvmFlags));
+        var driver = new Driver(trace, terms, cluster, trace.sensors(), progress)) {
+      recording = driver.drive(() -> 0);
+    }
+    progress.accept("judging");
+    return judge(heading(workload), trace, terms, List.of(recording), 0);
+  }
+
+  static Report judge(
+      ObjectNode heading, Trace trace, Terms terms, List<Recording> parts, long clockErrorMillis) {
+    return new Report(
+        heading, trace, terms, parts, new Judge(trace, terms, parts).judge(clockErrorMillis));
+  }
+
+  static ObjectNode heading(Workload workload) {
+    return JsonNodeFactory.instance
+        .objectNode()
+        .put("scenario", workload.scenario().word())
+        .put("nodes", workload.nodes())
+        .put("seconds", workload.seconds())
+        .put("warmup_seconds", workload.warmupSeconds())
+        .put("seed", workload.seed())
+        .put("rate", workload.rate())
+        .put("zipf", workload.zipf());
+  }
+
+  private static Layout layout(Trace trace) {
+    return new Layout(
+        trace.sensors().stream()
+            .filter(Sensor::isSeat)
+            .map(sensor -> new Seat(sensor.name(), sensor.site()))
+            .toList(),
+        Map.of());
+  }
+}

@@ -1,0 +1,123 @@
+package repmesh.lab.bench;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import repmesh.core.log.Prefix;
+import repmesh.lab.bench.Findings.Breach;
+import repmesh.lab.bench.Hearing.Court;
+import repmesh.lab.bench.Hearing.Witnessed;
+import repmesh.lab.bench.Recording.View;
+import repmesh.lab.reference.Bar;
+import repmesh.lab.reference.Reference;
+import repmesh.lab.reference.Ruling;
+import repmesh.lab.traffic.Trace;
+
+/** Holds the recordings of a run against the reference. */
+final class Judge {
+  private static final int FEWEST_TIMED = 1_000;
+
+  /** Nodes always block at the threshold, and never this far below it. */
+  private static final double BAND = 0.01;
+
+  /** All that is known of a run. It kept its promises if nothing is {@code broken}. */
+  record Judgement(
+      Findings all,
+      SortedMap<String, Findings> byTag,
+      Deliveries deliveries,
+      Credibility credibility,
+      List<String> broken) {}
+
+  private final Trace trace;
+  private final Terms terms;
+  private final List<Recording> recordings;
+  private final List<View> views;
+  private final Findings all = new Findings();
+  private final SortedMap<String, Findings> byTag = new TreeMap<>();
+
+  Judge(Trace trace, Terms terms, List<Recording> recordings) {
+    this.trace = trace;
+    this.terms = terms;
+    this.recordings = recordings;
+    views = gather(Recording::views);
+  }
+
+  /**
+   * @param clockErrorMillis how far the drivers' clocks may be apart
+   */
+  Judgement judge(long clockErrorMillis) {
+    var outages = new Outages(gather(Recording::outages), trace.seatCount());
+    var credibility = new Credibility(trace, terms, gather(Recording::opinions));
+    Reference reference = reference(credibility);
+    var deliveries = new Deliveries(trace, terms, outages, reference);
+    deliveries.play(gather(Recording::setbacks));
+    long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
+    var court = new Court(terms, outages, endMillis, clockErrorMillis);
+    Map<Prefix, Ruling> rulings = reference.rulings();
+    var shown = new HashSet<String>();
+    views.forEach(view -> shown.addAll(view.changes().keySet()));
+    List<Witnessed> unshown = witnessed("");
+    rulings.forEach((prefix, ruling) -> {
+      String name = prefix.toString();
+      List<Witnessed> seen = shown.remove(name) ? witnessed(name) : unshown;
+      if (terms.judged().test(prefix)) {
+        Findings ofTag = byTag.computeIfAbsent(ruling.label().tag(), _ -> new Findings());
+        new Hearing(court, name, ruling, seen, List.of(all, ofTag)).hold();
+      }
+    });
+    shown.stream()
+        .filter(name -> terms.judged().test(Prefix.parse(name)))
+        .forEach(name -> all.add(Breach.FALSE_BLOCKS, name + ", which no seat accused"));
+    return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
+  }
+
+  /** A verdict near the end of its life, or a block near the end of its hold, may go either way. */
+  private Reference reference(Credibility credibility) {
+    int seats = trace.seatCount();
+    double threshold = terms.threshold();
+    return new Reference(
+        new Bar(seats, threshold, shortened(terms.lifeMillis()), credibility::atLeast),
+        new Bar(
+            seats,
+            threshold - BAND,
+            terms.lifeMillis() + Terms.DEADLINE_MILLIS,
+            credibility::atMost),
+        shortened(terms.holdMillis()));
+  }
+
+  private static long shortened(long millis) {
+    return Math.max(millis / 2, millis - Terms.DEADLINE_MILLIS);
+  }
+
+  private List<Witnessed> witnessed(String prefix) {
+    return views.stream()
+        .map(view -> {
+          long[] steps = view.changes().get(prefix);
+          return new Witnessed(
+              view.sensors().getFirst(), steps == null ? Timeline.EMPTY : new Timeline(steps));
+        })
+        .toList();
+  }
+
+  private List<String> broken(Deliveries deliveries) {
+    var broken = new ArrayList<>(all.breachesInWords());
+    var problems = new Problems();
+    gather(Recording::problems).forEach(problems::add);
+    broken.addAll(problems.list());
+    if (terms.benchmark() && deliveries.unacknowledged() > 0) {
+      broken.add(deliveries.unacknowledged() + " honest entries were never acknowledged");
+    }
+    if (terms.benchmark() && all.toBlock.count() < FEWEST_TIMED) {
+      broken.add("only " + all.toBlock.count() + " blocks were timed");
+    }
+    return broken;
+  }
+
+  private <T> List<T> gather(Function<Recording, List<T>> part) {
+    return recordings.stream().flatMap(recording -> part.apply(recording).stream()).toList();
+  }
+}

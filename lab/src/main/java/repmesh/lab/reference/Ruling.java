@@ -1,0 +1,107 @@
+package repmesh.lab.reference;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Kind;
+import repmesh.lab.reference.Phase.Block;
+import repmesh.lab.traffic.Event;
+import repmesh.lab.traffic.Label;
+
+/** The right answers for one prefix. */
+public final class Ruling {
+  private static final Phase FIRST = new Phase(0, Block.FORBIDDEN, false);
+
+  private record Stance(Tally certain, Tally possible) {
+    Stance(Reference reference) {
+      this(new Tally(reference.certain()), new Tally(reference.possible()));
+    }
+  }
+
+  private final Reference reference;
+  private final Label label;
+  private final Stance attacks;
+  private @Nullable Stance clears;
+  private final List<Phase> phases = new ArrayList<>(List.of(FIRST));
+  private long firstSeenMillis = -1;
+
+  Ruling(Reference reference, Label label) {
+    this.reference = reference;
+    this.label = label;
+    attacks = new Stance(reference);
+  }
+
+  public Label label() {
+    return label;
+  }
+
+  /** When the first accusation was due, or -1 if there was none. */
+  public long firstSeenMillis() {
+    return firstSeenMillis;
+  }
+
+  /** Whether a quorum may have cleared it. */
+  public boolean isContested() {
+    return clears != null && clears.possible().hasHadQuorum();
+  }
+
+  /** In order, from a forbidden one at time 0. A block is owed for no longer than the hold. */
+  public List<Phase> phases(long endMillis) {
+    var all = new ArrayList<Phase>();
+    for (int i = 0; i < phases.size(); i++) {
+      Phase phase = phases.get(i);
+      all.add(phase);
+      long lapseMillis = phase.fromMillis() + reference.holdMillis();
+      long nextMillis = i + 1 < phases.size() ? phases.get(i + 1).fromMillis() : endMillis;
+      if (phase.block() == Block.OWED && lapseMillis < nextMillis) {
+        all.add(new Phase(lapseMillis, Block.ALLOWED, false));
+      }
+    }
+    return all;
+  }
+
+  void addPossible(Event verdict, long latestStampMillis) {
+    if (firstSeenMillis < 0 && verdict.entry().kind() == Kind.ATTACK) {
+      firstSeenMillis = verdict.atMillis();
+    }
+    add(stanceOf(verdict).possible(), verdict, latestStampMillis, verdict.atMillis());
+  }
+
+  void addCertain(Event verdict, long nowMillis) {
+    add(stanceOf(verdict).certain(), verdict, verdict.atMillis(), nowMillis);
+  }
+
+  private void add(Tally tally, Event verdict, long stampMillis, long nowMillis) {
+    tally.add(verdict.sensor(), verdict.entry().confidence(), stampMillis, nowMillis);
+    Block block = expected(nowMillis);
+    if (block != phases.getLast().block()) {
+      phases.add(new Phase(nowMillis, block, nowMillis > verdict.atMillis()));
+    }
+  }
+
+  private Stance stanceOf(Event verdict) {
+    if (verdict.entry().kind() == Kind.ATTACK) {
+      return attacks;
+    }
+    if (clears == null) {
+      clears = new Stance(reference);
+    }
+    return clears;
+  }
+
+  /** Between quorums the newer wins, and a tie blocks. */
+  private Block expected(long nowMillis) {
+    if (!attacks.possible().hasHadQuorum()) {
+      return Block.FORBIDDEN;
+    }
+    if (clears == null || !isContested()) {
+      return attacks.certain().hasHadQuorum() ? Block.OWED : Block.ALLOWED;
+    }
+    if (attacks.certain().quorumMillis(nowMillis) >= clears.possible().quorumMillis(nowMillis)) {
+      return Block.OWED;
+    }
+    return clears.certain().quorumMillis(nowMillis) > attacks.possible().quorumMillis(nowMillis)
+        ? Block.FORBIDDEN
+        : Block.ALLOWED;
+  }
+}
