@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -185,6 +186,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** Scheduled, not queued: the loop reads no socket for as long as its queue keeps filling. */
+  private void sendNextTurn() {
+    sendScheduled = true;
+    channel.eventLoop().schedule(this::send, 0, TimeUnit.NANOSECONDS);
+  }
+
   private void send() {
     sendScheduled = false;
     while (channel.isActive() && channel.isWritable() && !unanswered.isEmpty()) {
@@ -256,7 +263,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       if (piece.length > 0) {
         write(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)));
       }
-      sendSoon();
+      sendNextTurn();
     }
     if (!source.isFinished()) {
       return false;

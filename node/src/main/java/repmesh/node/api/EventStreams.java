@@ -36,7 +36,6 @@ final class EventStreams {
     this.events = events;
     this.apiThread = apiThread;
     this.answers = answers;
-    wakeAll();
   }
 
   Answer open(Set<State> states, Start start) {
@@ -49,6 +48,7 @@ final class EventStreams {
     headers.put("Last-Event-ID", resend == null ? events.idOf(start.position()) : RESEND_ID);
     var stream = new Stream(states, start.position(), resend == null ? List.of() : resend);
     streams.add(stream);
+    wakeAll();
     return new Answer.Streamed("text/event-stream", headers, stream);
   }
 
@@ -66,8 +66,10 @@ final class EventStreams {
 
   /** Asks for the next call first, so that no change falls between a stream's read and the ask. */
   private void wakeAll() {
-    events.onNextChange(() -> apiThread.execute(this::wakeAll));
-    streams.forEach(stream -> stream.wake.run());
+    if (!streams.isEmpty()) {
+      events.onNextChange(() -> apiThread.execute(this::wakeAll));
+      streams.forEach(stream -> stream.wake.run());
+    }
   }
 
   private final class Stream implements Source {

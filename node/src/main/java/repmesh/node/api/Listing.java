@@ -10,7 +10,9 @@ import tools.jackson.core.JsonGenerator;
 
 /** A JSON object that ends in a list of any length, rendered a piece at a time. */
 final class Listing<T> implements Source {
-  /** What a listed item keeps on the heap: itself, its prefix and its place in the list. */
+  /**
+   * The most that a listed item keeps on the heap: itself, its prefix and its place in the list.
+   */
   static final int ITEM_BYTES = 72;
 
   private static final int SHORT_LIST = 256;

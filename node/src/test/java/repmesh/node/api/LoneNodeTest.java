@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +32,24 @@ final class LoneNodeTest {
       assertThat(List.of("/v1/blocks", "/v1/events", "/v1/prefixes/192.0.2.0/24"))
           .allMatch(target -> client.get(target).status() == 503);
       assertThat(client.post("/v1/confirmations", CONFIRMATIONS).body()).contains("not fresh");
+    }
+  }
+
+  @Test
+  void pastItsAllowanceItSaysWhenToRetry() throws IOException {
+    String full = RawClient.post("/v1/verdicts", Collections.nCopies(5_000, VERDICT).toString());
+    try (var mesh = new SmallMesh(folder, 6)) {
+      mesh.start(0);
+      CheckedClient client = mesh.client(0);
+      try (RawClient sensor = client.connect()) {
+        sensor.send(full.repeat(40));
+        var replies = new ArrayList<Reply>();
+        while (replies.size() < 40) {
+          replies.add(sensor.reply());
+          client.description().check("POST", "/v1/verdicts", "", replies.getLast());
+        }
+        assertThat(replies).map(Reply::status).containsOnly(503, 429);
+      }
     }
   }
 
