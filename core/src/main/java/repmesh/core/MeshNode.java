@@ -114,6 +114,7 @@ public final class MeshNode {
 
   /** Does what is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
+    freshness.lapse();
     if (self.hasMailForItself()) {
       self.takeMailForItself().forEach(message -> dispatch(self.number(), message));
     }
@@ -147,6 +148,7 @@ public final class MeshNode {
       return;
     }
     self.rations().charge(peer, MESSAGE_BYTES);
+    freshness.lapse();
     dispatch(peer, message);
   }
 

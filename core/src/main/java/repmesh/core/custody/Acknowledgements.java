@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.host.Self;
 import repmesh.core.log.Page;
-import repmesh.core.wire.Message.Keep;
 import repmesh.core.wire.Message.Seal;
 
 /** Sends out seals, and answers clients once enough nodes have the sealed page on disk. */
@@ -31,7 +30,6 @@ final class Acknowledgements {
           new Waiting(
               new Round(self, holders, new Seal(number, sealed.signature())), new ArrayList<>());
       byPage.put(number, waiting);
-      self.send(self.number(), new Keep(sealed));
     }
     waiting.posts().addAll(posts);
     answerIfDurable(waiting);

@@ -77,7 +77,7 @@ public final class Author {
     return recovery == null && self.disk().failure() == null;
   }
 
-  /** Returns false if the entries were turned away as too many, and so count for nothing. */
+  /** Returns false if the entries count for nothing: they are too many, or were seen before. */
   public boolean post(List<Entry> entries, @Nullable String key, Consumer<Outcome> done) {
     var post = new Post(entries, key, self.uptimeMillis(), done);
     String failure = self.disk().failure();
@@ -90,13 +90,14 @@ public final class Author {
       post.answer(new Outcome.NotFresh());
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
-    } else if (!answerAsRetry(post)) {
-      if (over > 0) {
-        post.answer(
-            new Outcome.OverAllowance(
-                (long) Math.ceil(over * allowance.itemMillis() / CLIENTS_SHARE)));
-        return false;
-      }
+    } else if (answerAsRetry(post)) {
+      return false;
+    } else if (over > 0) {
+      post.answer(
+          new Outcome.OverAllowance(
+              (long) Math.ceil(over * allowance.itemMillis() / CLIENTS_SHARE)));
+      return false;
+    } else {
       outbox.add(post);
     }
     return true;
@@ -208,6 +209,7 @@ public final class Author {
     keys = new RequestKeys(self, vault, fetcher, last);
     Page whole = found.lastFromDraft();
     if (whole != null) {
+      vault.put(whole);
       acknowledgements.await(whole, List.of());
     }
     Page unsettled = found.unsettled();
@@ -288,7 +290,6 @@ public final class Author {
   private void propose(Page page, List<Post> posts) {
     var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
     drafting = new Drafting(draft, new Round(self, holders, new Hold(draft)), posts);
-    self.send(self.number(), new Hold(draft));
   }
 
   private void seal(Drafting held) {

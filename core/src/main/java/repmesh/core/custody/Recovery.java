@@ -30,11 +30,15 @@ final class Recovery {
   /** Slack beyond the answers that are needed: how long to wait for everyone else. */
   private static final long GRACE_MILLIS = 500;
 
+  /** When this disk has turned out to be behind, the others are all there is to go on. */
+  private static final long LOST_DISK_GRACE_MILLIS = 3_000;
+
   private final Self self;
   private final IntSet answered = new IntOpenHashSet();
   private final Map<Hash, Draft> drafts = new LinkedHashMap<>();
   private Claim claim;
   private @Nullable SealedHeader sealed;
+  private long highestOnDisk;
   private long askAtMillis;
   private long enoughAtMillis = Long.MAX_VALUE;
 
@@ -45,8 +49,9 @@ final class Recovery {
   }
 
   /**
-   * A sealed page was held by more than half the seats. So many of the others must answer that they
-   * include more of those holders than there can be liars.
+   * Where every seat is a witness, more than half of them held each sealed page, and this many
+   * answers include more of those than there can be liars. In a larger mesh they include an honest
+   * witness, or one of the nodes that it has told, unless all of those are out of reach.
    */
   static int answersNeeded(Roster roster) {
     int seats = roster.seatCount();
@@ -56,6 +61,12 @@ final class Recovery {
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
+    if (peer == self.number()) {
+      highestOnDisk =
+          Math.max(
+              tail.sealed() == null ? 0 : tail.sealed().header().number(),
+              tail.draft() == null ? 0 : tail.draft().header().number());
+    }
     Claim theirs = tail.claim();
     if (theirs != null && theirs.incarnation() > claim.incarnation()) {
       if (theirs.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier())) {
@@ -98,7 +109,7 @@ final class Recovery {
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
     return others == seats.size() - (self.reporter().isGuest() ? 0 : 1)
-        || now - enoughAtMillis >= GRACE_MILLIS;
+        || now - enoughAtMillis >= (diskIsBehind() ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
   }
 
   long incarnation() {
@@ -125,6 +136,10 @@ final class Recovery {
         .max(Draft.PRECEDENCE)
         .map(Draft::page)
         .orElse(null);
+  }
+
+  private boolean diskIsBehind() {
+    return highestOnDisk < last().number();
   }
 
   private void ask(int peer) {

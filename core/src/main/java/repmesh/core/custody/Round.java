@@ -37,7 +37,10 @@ final class Round {
     receipts.add(peer);
   }
 
-  /** Whether the cells that have a holder have more than half the seats. */
+  /**
+   * Whether the cells that have a holder have more than half the seats, and this node is a holder
+   * too. So a crash that spares its disk can fork nothing, whoever the others are.
+   */
   boolean hasMajority() {
     Cells cells = self.directory().cells();
     int seats =
@@ -46,7 +49,7 @@ final class Round {
             .distinct()
             .mapToInt(cell -> cells.members(cell).size())
             .sum();
-    return seats * 2 > self.roster().seatCount();
+    return receipts.contains(self.number()) && seats * 2 > self.roster().seatCount();
   }
 
   boolean isDurable() {
@@ -72,17 +75,20 @@ final class Round {
   void send() {
     judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS;
     asks.clear();
+    sendTo(self.number());
     for (Holders.Line line : holders.lines()) {
       var ask = new Ask(line, line.standIn());
       asks.add(ask);
-      sendTo(line.witness());
+      if (line.witness() != self.number()) {
+        sendTo(line.witness());
+      }
       sendTo(ask.standIn());
     }
   }
 
   /** Sends again to one who was not ready for it. */
   void sendTo(int peer) {
-    if (peer >= 0 && peer != self.number() && !receipts.contains(peer)) {
+    if (peer >= 0 && !receipts.contains(peer)) {
       self.send(peer, message);
     }
   }

@@ -2,6 +2,7 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -93,14 +94,15 @@ public final class Witness {
   public void seal(int author, long number, byte[] seal) {
     Draft draft = service(author).draft;
     self.rations().charge(author, Rations.SIGNATURE_BYTES);
-    Page page =
-        draft != null && draft.header().number() == number
-            ? draft.page()
-            : vault.get(author, number);
+    Page page = vault.get(author, number);
+    if (page == null && draft != null && draft.header().number() == number) {
+      page = draft.page();
+    }
     // A seal that does not fit is no forgery: this node may hold a draft that was withdrawn.
     if (page != null
-        && author != self.number()
-        && new SealedHeader(page.header(), seal).isGenuine(self.directory(), self.verifier())) {
+        && (Arrays.equals(seal, page.signature())
+            ? vault.has(author, number)
+            : new SealedHeader(page.header(), seal).isGenuine(self.directory(), self.verifier()))) {
       store(page.withSignature(seal));
     } else {
       self.send(author, new Lack(number));

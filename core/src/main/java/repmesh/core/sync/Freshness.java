@@ -51,12 +51,16 @@ public final class Freshness {
     this.startedMillis = self.uptimeMillis();
   }
 
-  /** Looks at the clock itself, so that it is right on the first call after a long pause. */
   public Condition condition() {
+    lapse();
+    return condition;
+  }
+
+  /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
+  public void lapse() {
     if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS) {
       become(Condition.STALE);
     }
-    return condition;
   }
 
   public void snapshot(int peer, Message.Snapshot snapshot) {
