@@ -124,10 +124,10 @@ public final class Logs {
     Track track = tracks.computeIfAbsent(header.reporter(), Track::new);
     Header head = track.head.header();
     if (header.number() <= head.number()) {
-      compare(bulletin, from);
+      compare(bulletin, track.head, from);
       return Result.KNOWN;
     }
-    if (header.number() > head.number() + 1) {
+    if (header.number() > head.number() + 1 && !ForkProof.conflict(head, header)) {
       boolean skipsOnlyOldNews =
           head.stampMillis() < horizon && header.previousStampMillis() < horizon;
       return skipsOnlyOldNews ? accept(track, bulletin, from) : Result.AFTER_A_GAP;
@@ -166,10 +166,12 @@ public final class Logs {
     return Result.ACCEPTED;
   }
 
-  private void compare(Bulletin other, int from) {
+  private void compare(Bulletin other, SealedHeader head, int from) {
     Header header = other.header();
     Hash known = hash(header.reporter(), header.number());
-    if (known != null && !known.equals(header.hash())) {
+    if (known == null && ForkProof.conflict(header, head.header())) {
+      registry.accuse(new ForkProof(other.sealed(), head), from);
+    } else if (known != null && !known.equals(header.hash())) {
       Bulletin ours = recent.get(header.reporter(), header.number());
       if (ours != null && !ours.header().equals(header)) {
         registry.accuse(new ForkProof(ours.sealed(), other.sealed()), from);

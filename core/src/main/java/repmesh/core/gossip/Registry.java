@@ -155,7 +155,7 @@ public final class Registry {
       listener.forked(reporter);
       changed(new Papers(null, List.of(), List.of(proof)));
     } else if (from != self.number()) {
-      self.caughtForging(from);
+      self.caughtForging(from, reporter.number());
     }
   }
 

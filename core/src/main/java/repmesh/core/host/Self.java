@@ -145,8 +145,17 @@ public final class Self {
     if (peer == number || sealed.isGenuine(directory, host.verifier())) {
       return true;
     }
-    caughtForging(peer);
-    return false;
+    caughtForging(peer, sealed.header().reporter());
+return false;
+  }
+
+  /** A lying sponsor can give a guest's place to two keys, and the peer may know the other. */
+  public void caughtForging(int peer, int reporter) {
+    if (Reporter.isGuest(reporter)) {
+      rations.charge(peer, Rations.SIGNATURE_BYTES);
+    } else {
+      caughtForging(peer);
+    }
   }
 
   public void caughtForging(int peer) {

@@ -17,14 +17,18 @@ public record ForkProof(SealedHeader first, SealedHeader second) {
         && second.isGenuine(directory, verifier);
   }
 
-  /** Two pages at one position, or a page that does not follow the one before it. */
+  /**
+   * Two pages at one position, a page that does not follow the one before it, or a later page that
+   * says all before it are older than {@code first} is.
+   */
   public static boolean conflict(Header first, Header second) {
     if (first.reporter() != second.reporter()) {
       return false;
     }
-    return first.number() == second.number()
-        ? !first.equals(second)
-        : second.number() == first.number() + 1 && !second.follows(first, first.hash());
+    if (second.number() > first.number() + 1) {
+      return second.previousStampMillis() < first.stampMillis();
+    }
+    return first.number() == second.number() ? !first.equals(second) : second.number() == first.number() + 1 && !second.follows(first, first.hash());
   }
 
   public static ForkProof read(ByteReader in) {

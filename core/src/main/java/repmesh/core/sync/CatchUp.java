@@ -206,8 +206,9 @@ public final class CatchUp {
     return targets.isEmpty();
   }
 
+  /** No decision rests on a guest, and one with a lying sponsor may never be had. */
   private long lacks(int log, long number) {
-    return gossip.logs().isFollowed(log)
+    return !Reporter.isGuest(log) && gossip.logs().isFollowed(log)
         ? Math.max(0, number - gossip.logs().head(log).number())
         : 0;
   }

@@ -74,7 +74,7 @@ final class Flooding {
       case 5 -> new Message.Lack(edge);
       case 6 -> new Message.Kept(edge);
       case 7 -> new Message.Pulled(List.of(), small);
-      case 8 -> new Message.AskTail(Claim.sign(edge, means.mesh(), means.host().signer()));
+      case 8 -> new Message.AskTail(Claim.sign(edge / 2, means.mesh(), means.host().signer()));
       default -> new Message.Probe(edge);
     };
   }
