@@ -18,6 +18,7 @@ import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Hosts;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Member;
+import repmesh.lab.hostile.Trick;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
@@ -66,6 +67,23 @@ final class ClusterCommand {
     }
     cluster.start(wanted);
     show(target, cluster, cluster.members(wanted));
+  }
+
+  @Command(description = "Restart nodes as hostile peers, to see the mesh withstand them.")
+  void corrupt(
+      @Mixin Target target,
+      @Parameters(index = "1..*", arity = "1..*", paramLabel = "NAME", description = "The liars.")
+          List<String> names,
+      @Option(
+              names = "--tricks",
+              required = true,
+              split = ",",
+              paramLabel = "TRICK",
+              description = "Any of ${COMPLETION-CANDIDATES}.")
+          List<Trick> tricks) {
+    Cluster cluster = Cluster.open(target.dir);
+    cluster.corrupt(names, tricks);
+    show(target, cluster, cluster.members(names));
   }
 
   @Command(description = "Start guests of a seat, and return when they are fresh.")

@@ -2,10 +2,15 @@ package repmesh.cli;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import repmesh.lab.hostile.Trick;
+import repmesh.lab.hostile.process.HostileTap;
 import repmesh.node.Node;
+import repmesh.node.Tap;
 import repmesh.node.config.Config;
 
 /** {@code repmesh node}: one node, in the foreground. */
@@ -18,9 +23,13 @@ final class NodeCommand implements Callable<Integer> {
       description = "The node's settings; see deploy/repmesh.toml.")
   private Path config;
 
+  @Option(names = "--hostile", hidden = true, split = ",", paramLabel = "TRICK")
+  private List<Trick> tricks = new ArrayList<>();
+
   @Override
   public Integer call() throws IOException {
-    Node node = Node.start(Config.load(config));
+    Config loaded = Config.load(config);
+    Node node = Node.start(loaded, tricks.isEmpty() ? Tap.NONE : new HostileTap(loaded, tricks));
     // Without the halt, the JVM would report a clean stop as death by a signal.
     var stop =
         new Thread(

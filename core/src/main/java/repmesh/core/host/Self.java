@@ -146,7 +146,7 @@ public final class Self {
       return true;
     }
     caughtForging(peer, sealed.header().reporter());
-return false;
+    return false;
   }
 
   /** A lying sponsor can give a guest's place to two keys, and the peer may know the other. */

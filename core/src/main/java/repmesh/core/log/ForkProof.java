@@ -28,7 +28,9 @@ public record ForkProof(SealedHeader first, SealedHeader second) {
     if (second.number() > first.number() + 1) {
       return second.previousStampMillis() < first.stampMillis();
     }
-    return first.number() == second.number() ? !first.equals(second) : second.number() == first.number() + 1 && !second.follows(first, first.hash());
+    return first.number() == second.number()
+        ? !first.equals(second)
+        : second.number() == first.number() + 1 && !second.follows(first, first.hash());
   }
 
   public static ForkProof read(ByteReader in) {

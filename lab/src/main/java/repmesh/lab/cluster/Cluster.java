@@ -15,6 +15,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Invitation;
+import repmesh.lab.hostile.Trick;
 import repmesh.node.config.InvitationFile;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.Settings;
@@ -138,6 +139,20 @@ public final class Cluster implements AutoCloseable {
   /** Starts those of the nodes that are dead, and returns once they listen. */
   public void start(Collection<String> names) {
     await(spawn(names), "listen", _ -> true, patience(names.size()));
+  }
+
+  /** Restarts nodes as hostile peers, which they stay at every later start. */
+  public void corrupt(Collection<String> names, List<Trick> tricks) {
+    Processes.stop(processes.of(members(names)));
+    String list = String.join(",", tricks.stream().map(Trick::toString).toList());
+    for (String name : names) {
+      try {
+        Files.writeString(folder.tricks(name), list);
+      } catch (IOException e) {
+        throw new ClusterException("make " + name + " hostile", e);
+      }
+    }
+    start(names);
   }
 
   /** Gives nodes that are not running their data folders under {@code root}. Moves no data. */

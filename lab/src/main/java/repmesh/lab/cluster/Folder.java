@@ -48,6 +48,11 @@ public record Folder(Path dir) {
     return node(name).resolve("invitation.json");
   }
 
+  /** If this file is there, the node is started as a hostile peer that plays the tricks in it. */
+  Path tricks(String name) {
+    return node(name).resolve("hostile");
+  }
+
   Path data(String name) {
     return node(name).resolve("data");
   }

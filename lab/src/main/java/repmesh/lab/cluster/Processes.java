@@ -41,10 +41,14 @@ final class Processes {
   Member spawn(Member member, List<String> extraJvmFlags) {
     var flags = new ArrayList<>(Jvm.nodeFlags());
     flags.addAll(extraJvmFlags);
-    List<String> arguments = List.of("node", "--config", folder.config(member.name()).toString());
+    var arguments =
+        new ArrayList<>(List.of("node", "--config", folder.config(member.name()).toString()));
     File log = folder.log(member.name()).toFile();
     long logOffset = log.length();
     try {
+      if (Files.exists(folder.tricks(member.name()))) {
+        arguments.add("--hostile=" + Files.readString(folder.tricks(member.name())).strip());
+      }
       Process process =
           Tool.inOwnSession(Tool.java(flags, MAIN_CLASS, arguments))
               .redirectInput(new File("/dev/null"))
