@@ -58,9 +58,9 @@ final class Judgement implements CatchUp.Learner {
   }
 
   void count(Header header, News news) {
+    int seat = self.directory().get(header.reporter()).seat();
+    pool.count(seat, header.stampMillis(), news, self.nowMillis());
     if (news.size() > 0) {
-      int seat = self.directory().get(header.reporter()).seat();
-      pool.count(seat, header.stampMillis(), news, self.nowMillis());
       trust.count(seat, header.stampMillis(), news, self.nowMillis());
     }
   }

@@ -296,6 +296,8 @@ public final class MeshNode {
   private void conditionChanged(Condition condition) {
     if (condition == Condition.FRESH) {
       judgement.pool().open(self.nowMillis());
+    } else {
+      judgement.pool().lag();
     }
     listener.conditionChanged(condition);
   }

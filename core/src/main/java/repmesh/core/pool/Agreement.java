@@ -26,7 +26,7 @@ import repmesh.core.pool.Outbox.Topic;
  */
 final class Agreement {
   /** How long a lottery may last. */
-  private static final long LOTTERY_MILLIS = 2_500;
+  private static final long LOTTERY_MILLIS = 2_000;
 
   /** Each step of a lottery lets in this many times as many nodes as the one before. */
   private static final double LOTTERY_GROWTH = 4;
@@ -40,8 +40,11 @@ final class Agreement {
   /** How long after its support a block's end is agreed. The evidence is still held then. */
   static final long CLOSING_MILLIS = 20_000;
 
-  /** How long an agreement takes at most, and so how far back a fresh quorum's weights are. */
+  /** How long an agreement takes at most. */
   static final long ROUND_MILLIS = 10_000;
+
+  /** How old the weights behind a new quorum may be by the time its call is seconded. */
+  private static final long LAG_MILLIS = 20_000;
 
   private final Rules rules;
   private final int ownSeat;
@@ -85,7 +88,7 @@ final class Agreement {
    */
   Scale scaleFor(Case open, long nowMillis) {
     long heldMillis = Math.min(open.quorumMillis(ATTACK), open.quorumMillis(CLEAR));
-    return scales.highestSince((open.hasQuorum() ? heldMillis : nowMillis) - ROUND_MILLIS);
+    return scales.highestSince((open.hasQuorum() ? heldMillis : nowMillis) - LAG_MILLIS);
   }
 
   private Side hear(Case open, Dossier dossier, Stance stance, long nowMillis) {
@@ -127,8 +130,11 @@ final class Agreement {
     if (backed > heard.own()) {
       return outbox.want(topic, backed, 0, nowMillis);
     }
-    long have = Math.max(side.held, heard.own());
-    long askMillis = mattersFrom(side.stance, side.plausible, have, rival, nowMillis);
+    // An earlier second of its own is not enough: the others may have had reason to pass it over.
+    long askMillis =
+        side.plausible > heard.own()
+            ? mattersFrom(side.stance, side.plausible, side.held, rival, nowMillis)
+            : NOT_DUE;
     if (askMillis <= nowMillis) {
       return outbox.want(topic, side.plausible, GRACE_MILLIS, nowMillis);
     }
@@ -138,8 +144,10 @@ final class Agreement {
 
   /** From when a node that holds the later quorum would part from one that holds the earlier. */
   private long mattersFrom(Stance stance, long later, long earlier, Side rival, long nowMillis) {
-    boolean canBeChecked = later >= nowMillis - rules.memoryMillis();
-    if (later <= earlier || !canBeChecked || !stance.wins(later, rival.held)) {
+    boolean isOver =
+        later < nowMillis - rules.memoryMillis()
+            || later <= nowMillis - rules.lifeMillis() - rules.holdMillis();
+    if (later <= earlier || isOver || !stance.wins(later, rival.held)) {
       return NOT_DUE;
     }
     if (!stance.wins(earlier, rival.known())) {

@@ -14,7 +14,7 @@ final class Case {
   /** When the block began, or {@link Stance#NEVER} while there is none. */
   long sinceMillis = NEVER;
 
-  /** When the clear quorum will have led for long enough to lift the block. */
+  /** When the block will have been challenged for long enough for a clear quorum to lift it. */
   long liftMillis = NOT_DUE;
 
   /** Whether an attack quorum has overtaken a clear quorum. */
@@ -23,8 +23,11 @@ final class Case {
   /** When it is next reviewed. Only the {@link Docket} sets it. */
   long dueMillis = NOT_DUE;
 
-  /** The {@link Scales#rise} at which weights alone could change the outcome. */
+  /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
   long dueRise;
+
+  /** When to think again about the last second heard, in case this node's weights were behind. */
+  long recheckMillis;
 
   private long attackMillis = NEVER;
   private long clearMillis = NEVER;

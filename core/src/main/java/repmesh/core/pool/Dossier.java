@@ -37,7 +37,15 @@ final class Dossier {
   private int clearBound;
 
   /** The marks from {@code from} up to but not including {@code to}. */
-  record Range(int from, int to) {}
+  record Range(int from, int to) {
+    int size() {
+      return to - from;
+    }
+
+    boolean isEmpty() {
+      return to == from;
+    }
+  }
 
   /**
    * Adds a verdict, and drops those of its seat that it makes redundant.

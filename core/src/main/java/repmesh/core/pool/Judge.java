@@ -12,12 +12,12 @@ import repmesh.core.trust.Weights;
  * Reviews a case: finds its quorums, blocks or lifts, and sets the next review.
  *
  * <pre>
- * from      when                                      to
- * free      the attack quorum leads                   blocked
- * blocked   the clear quorum leads                    lifting, which still shows as a block
- * lifting   the attack quorum leads again             blocked, and contested
- * lifting   the clear quorum has led for long enough  free
- * any       the attack quorum's life and hold end     free
+ * from      when                                                      to
+ * free      the attack quorum leads                                   blocked
+ * blocked   newer clears reach the floor                              challenged, still a block
+ * challenged  the attack quorum is renewed                            blocked
+ * challenged  it has been so for long enough, and a clear quorum leads  free
+ * any       the attack quorum's life and hold end                     free
  * </pre>
  */
 final class Judge {
@@ -25,6 +25,9 @@ final class Judge {
 
   /** Longer, so that a contest does not flap, yet short enough for the newer quorum to win. */
   private static final long CONTESTED_LIFT_MILLIS = 7_000;
+
+  /** How long a block at the edge takes to reach every node, as a rule. */
+  private static final long SPREAD_MILLIS = 4_200;
 
   private final Rules rules;
   private final Scales scales;
@@ -55,21 +58,24 @@ final class Judge {
   }
 
   void review(Case open, Dossier dossier, long nowMillis) {
-    recount(open, dossier, ATTACK, nowMillis);
-    recount(open, dossier, CLEAR, nowMillis);
+    boolean canCount = scales.isCurrent(nowMillis);
+    if (canCount) {
+      recount(open, dossier, ATTACK, nowMillis);
+      recount(open, dossier, CLEAR, nowMillis);
+    }
     open.expire(nowMillis - rules.lifeMillis() - rules.holdMillis());
     long agreementMillis = agreement.review(open, dossier, nowMillis);
     open.expire(nowMillis - rules.lifeMillis() - rules.holdMillis());
-    rule(open, nowMillis);
-    dossier.settled = open.leads(ATTACK);
+    rule(open, dossier, nowMillis);
+    dossier.settled = open.leads(ATTACK) && open.liftMillis == NOT_DUE;
     dossier.renewed = false;
     if (!open.hasQuorum() && !deservesCase(dossier) && agreementMillis == NOT_DUE) {
       docket.close(open);
       return;
     }
-    open.dueRise = scales.rise() + Math.max(1, shortfall(open, dossier, nowMillis));
-    docket.schedule(
-        open, Math.min(Math.min(agreementMillis, open.liftMillis), nextMillis(open, nowMillis)));
+    open.dueRise =
+        scales.rise() + (canCount ? Math.max(1, shortfall(open, dossier, nowMillis)) : 0);
+    docket.schedule(open, Math.min(agreementMillis, nextMillis(open, nowMillis)));
   }
 
   long untilMillis(Case open) {
@@ -77,7 +83,7 @@ final class Judge {
   }
 
   private boolean isMany(Range notices) {
-    return notices.to() - notices.from() > scales.seats().liarsAtMost();
+    return notices.size() > scales.seats().liarsAtMost();
   }
 
   private void recount(Case open, Dossier dossier, Stance stance, long nowMillis) {
@@ -89,34 +95,65 @@ final class Judge {
     }
   }
 
-  private static void rule(Case open, long nowMillis) {
+  private void rule(Case open, Dossier dossier, long nowMillis) {
+    if (!isChallenged(open, dossier, nowMillis)) {
+      open.liftMillis = NOT_DUE;
+    } else if (open.liftMillis == NOT_DUE) {
+      open.liftMillis = nowMillis + waitMillis(open, nowMillis);
+    }
     if (open.leads(ATTACK)) {
       open.contested |= open.quorumMillis(CLEAR) != NEVER;
-      open.liftMillis = NOT_DUE;
       open.sinceMillis = open.isBlocked() ? open.sinceMillis : nowMillis;
     } else if (open.quorumMillis(ATTACK) == NEVER || nowMillis >= open.liftMillis) {
-      open.liftMillis = NOT_DUE;
       open.sinceMillis = NEVER;
-    } else if (open.isBlocked() && open.liftMillis == NOT_DUE) {
-      open.liftMillis = nowMillis + (open.contested ? CONTESTED_LIFT_MILLIS : LIFT_MILLIS);
     }
   }
 
-  /** How far the stances that do not lead are from the floor. */
-  private long shortfall(Case open, Dossier dossier, long nowMillis) {
+  /**
+   * Whether any node may hold a clear quorum that leads. The wait for a lift runs from then, so
+   * that it overlaps an agreement and ends at about the same time everywhere.
+   */
+  private boolean isChallenged(Case open, Dossier dossier, long nowMillis) {
+    if (open.leads(CLEAR)) {
+      return true;
+    }
     Scale scale = agreement.scaleFor(open, nowMillis);
-    long attack = open.leads(ATTACK) ? 0 : reach(open, dossier, ATTACK, scale, nowMillis);
-    long clear = open.leads(CLEAR) ? 0 : reach(open, dossier, CLEAR, scale, nowMillis);
-    return scales.seats().floor() - Math.max(attack, clear);
+    long attackMillis = open.quorumMillis(ATTACK);
+    return tally.since(dossier, CLEAR, scale, attackMillis + 1, nowMillis)
+        >= scales.seats().floor();
   }
 
-  private long reach(Case open, Dossier dossier, Stance stance, Scale scale, long nowMillis) {
-    return tally.since(dossier, stance, scale, open.quorumMillis(stance.rival()), nowMillis);
+  /** A block that is new may not have reached the others, and must not keep this node apart. */
+  private static long waitMillis(Case open, long nowMillis) {
+    if (!open.contested) {
+      return LIFT_MILLIS;
+    }
+    long ageMillis = nowMillis - open.sinceMillis;
+    return ageMillis < SPREAD_MILLIS
+        ? Math.min(CONTESTED_LIFT_MILLIS, 2 * SPREAD_MILLIS - ageMillis)
+        : CONTESTED_LIFT_MILLIS;
+  }
+
+  /** How much more it takes, at least, for a stance that does not lead to overtake. */
+  private long shortfall(Case open, Dossier dossier, long nowMillis) {
+    long shortfall = Long.MAX_VALUE;
+    for (Stance stance : Stance.values()) {
+      if (!open.leads(stance)) {
+        boolean byFloor = stance == CLEAR || !dossier.notices(stance).isEmpty();
+        Scale scale = byFloor ? agreement.scaleFor(open, nowMillis) : scales.current();
+        long bar = byFloor ? scales.seats().floor() : scales.seats().threshold();
+        long rivalMillis = open.quorumMillis(stance.rival());
+        shortfall =
+            Math.min(shortfall, bar - tally.since(dossier, stance, scale, rivalMillis, nowMillis));
+      }
+    }
+    return shortfall;
   }
 
   /** A renewed quorum must be found before its evidence goes, and a block must end on time. */
   private long nextMillis(Case open, long nowMillis) {
     long next = open.hasQuorum() ? NOT_DUE : nowMillis + rules.memoryMillis();
+    next = earlier(earlier(next, open.recheckMillis, nowMillis), open.liftMillis, nowMillis);
     for (Stance stance : Stance.values()) {
       if (open.quorumMillis(stance) != NEVER) {
         long diesMillis = open.quorumMillis(stance) + rules.lifeMillis();

@@ -30,6 +30,9 @@ public final class Pool implements Evidence {
   /** How long a review that cannot block is put off, so that one serves many pages. */
   private static final long BATCH_MILLIS = 100;
 
+  /** How long the weights of two nodes may be a whole step apart. */
+  private static final long RECHECK_MILLIS = 2_000;
+
   private final Rules rules;
   private final int ownSeat;
   private final Dossiers dossiers;
@@ -72,9 +75,10 @@ public final class Pool implements Evidence {
     scales.reweigh(weights);
   }
 
-  /** Counts one page, this node's own too. Logs come interleaved in any order. */
+  /** Counts one page, an empty one and this node's own too. Logs come interleaved in any order. */
   public void count(int seat, long stampMillis, News news, long nowMillis) {
     lastMillis = nowMillis;
+    scales.heard(seat, stampMillis);
     if (stampMillis < nowMillis - rules.memoryMillis()) {
       return;
     }
@@ -107,10 +111,18 @@ public final class Pool implements Evidence {
     states.allow(new Allowlist(allowlist));
   }
 
-  /** The node has caught up for the first time. Until then only local decisions show. */
+  /**
+   * The node has turned stale. Once it misses news, it finds no quorum by itself until it is opened
+   * again, since its weights may be ones that the mesh has left behind.
+   */
+  public void lag() {
+    scales.turnedStale();
+  }
+
+  /** The node has caught up, its weights too. Until the first time only local decisions show. */
   public void open(long nowMillis) {
+    rounds.caughtUp(nowMillis);
     if (!states.isOpen()) {
-      rounds.reviewAllDue(nowMillis);
       states.open();
     }
   }
@@ -212,7 +224,6 @@ public final class Pool implements Evidence {
   /** Takes one part from peers. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     Snapshot.merge(snapshots, liarsAtMost, this::take);
-    rounds.reviewAllDue(nowMillis);
   }
 
   private void take(Snapshot.Row row) {
@@ -244,9 +255,13 @@ public final class Pool implements Evidence {
       dossier.renewed = true;
     } else if (judge.deservesCase(dossier)) {
       Case open = docket.open(prefix);
-      if (stance == ATTACK && (adds || open.hasQuorum()) && scales.current().of(seat) > 0) {
+      if (adds || open.hasQuorum()) {
+        open.dueRise -= (long) scales.current().of(seat) * item.confidence();
+      }
+      boolean mayCross = scales.rise() >= open.dueRise;
+      if (mayCross && stance == ATTACK) {
         rounds.reviewSoon(open, nowMillis);
-      } else {
+      } else if (mayCross || !dossier.notices(stance).isEmpty()) {
         docket.hasten(open, nowMillis + BATCH_MILLIS);
       }
     }
@@ -270,6 +285,7 @@ public final class Pool implements Evidence {
       Case open =
           judge.deservesCase(dossier) ? docket.open(notice.prefix()) : docket.find(notice.prefix());
       if (open != null) {
+        open.recheckMillis = notice.second() ? nowMillis + RECHECK_MILLIS : open.recheckMillis;
         docket.hasten(open, nowMillis);
       }
     }

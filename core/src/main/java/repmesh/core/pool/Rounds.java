@@ -17,6 +17,9 @@ final class Rounds {
   /** For reviews that may block, which are made as the news comes. */
   private static final int WORK_BETWEEN_TICKS = 300_000;
 
+  /** How long a review waits while the node is behind, so that one serves many pages. */
+  private static final long WAIT_MILLIS = 1_000;
+
   private static final int PATROL_PER_TICK = 10_000;
   private static final int SWEEP_PER_TICK = 400;
 
@@ -70,7 +73,9 @@ final class Rounds {
 
   /** Reviews the case now, or at a tick if too much has been done since the last. */
   void reviewSoon(Case open, long nowMillis) {
-    if (workSinceTick < WORK_BETWEEN_TICKS) {
+    if (!scales.isCurrent(nowMillis)) {
+      docket.hasten(open, nowMillis + WAIT_MILLIS);
+    } else if (workSinceTick < WORK_BETWEEN_TICKS) {
       workSinceTick += review(open, nowMillis);
     } else {
       docket.hasten(open, nowMillis);
@@ -78,7 +83,9 @@ final class Rounds {
   }
 
   /** For the end of a catch-up, when the node is about to vouch for its answers. */
-  void reviewAllDue(long nowMillis) {
+  void caughtUp(long nowMillis) {
+    scales.caughtUp(nowMillis);
+    docket.all().forEach(open -> inspect(open, nowMillis));
     reviewDue(Long.MAX_VALUE, nowMillis);
   }
 
@@ -118,14 +125,14 @@ final class Rounds {
       patrolIsForFork = forkIsUnpatrolled;
       forkIsUnpatrolled = false;
     }
-    patrolling =
-        !docket.patrol(
-            PATROL_PER_TICK,
-            open -> {
-              if (scales.rise() >= open.dueRise || (patrolIsForFork && hasNotices(open))) {
-                docket.hasten(open, nowMillis);
-              }
-            });
+    patrolling = !docket.patrol(PATROL_PER_TICK, open -> inspect(open, nowMillis));
+  }
+
+  /** A fork voids the forker's calls and its part in a quorum beyond doubt. */
+  private void inspect(Case open, long nowMillis) {
+    if (scales.rise() >= open.dueRise || (patrolIsForFork && hasNotices(open))) {
+      docket.hasten(open, nowMillis);
+    }
   }
 
   private boolean hasNotices(Case open) {
@@ -145,7 +152,7 @@ final class Rounds {
     // A roster that shrinks lowers the bars, and can make a case of what was none.
     if (dossier.renewed || (!dossier.settled && judge.deservesCase(dossier))) {
       Case open = docket.open(prefix);
-      if (dossier.renewed || open.dueMillis == Case.NOT_DUE) {
+      if (states.isOpen() && (dossier.renewed || open.dueMillis == Case.NOT_DUE)) {
         review(open, nowMillis);
       }
     }

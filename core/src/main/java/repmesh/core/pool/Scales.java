@@ -20,14 +20,20 @@ final class Scales {
   private Weights weights = new Weights(new int[0]);
   private Scale current = new Scale(new int[0], 0);
   private long rise;
+  private boolean wasCurrent;
+  private final Progress progress = new Progress();
 
-  /** The highest weight of each seat from the start of a period until now. */
+  /**
+   * The highest weight of each seat, and the lowest floor, from the start of a period until now.
+   */
   private static final class Period {
     final long startMillis;
     int[] highest;
+    long lowestFloor;
     @Nullable Scale scale;
 
-    Period(long startMillis, int[] highest) {
+    Period(long startMillis, int[] highest, long lowestFloor) {
+      this.lowestFloor = lowestFloor;
       this.startMillis = startMillis;
       this.highest = highest;
     }
@@ -56,13 +62,34 @@ final class Scales {
     update();
   }
 
+  void heard(int seat, long stampMillis) {
+    progress.heard(seat, stampMillis);
+  }
+
+  void turnedStale() {
+    progress.turnedStale();
+  }
+
+  /** The tables of a node that was catching up were never those of the mesh. */
+  void caughtUp(long nowMillis) {
+    if (!progress.isCurrent(nowMillis)) {
+      periods.clear();
+      startPeriod(nowMillis);
+      rise++;
+    }
+    progress.caughtUp(seats, nowMillis);
+  }
+
   void tick(long nowMillis) {
-    if (periods.isEmpty() || Math.abs(nowMillis - periods.getLast().startMillis) >= PERIOD_MILLIS) {
-      periods.addLast(new Period(nowMillis, current.bySeat().clone()));
-    }
-    while (periods.size() > rules.memoryMillis() / PERIOD_MILLIS + 2) {
-      periods.removeFirst();
-    }
+    progress.tick(seats, nowMillis);
+    rise += isCurrent(nowMillis) && !wasCurrent ? 1 : 0;
+    wasCurrent = isCurrent(nowMillis);
+    startPeriod(nowMillis);
+  }
+
+  /** Whether a quorum on the current weights would be one on other nodes' weights too. */
+  boolean isCurrent(long nowMillis) {
+    return progress.isCurrent(nowMillis);
   }
 
   Seats seats() {
@@ -90,7 +117,7 @@ final class Scales {
       return current;
     }
     if (found.scale == null) {
-      found.scale = Scale.granting(found.highest, forkers);
+      found.scale = Scale.granting(found.highest, forkers, seats.floor() - found.lowestFloor);
     }
     return found.scale;
   }
@@ -98,6 +125,15 @@ final class Scales {
   /** Only grows. No tally has come nearer to a bar, without news, by more than this has grown. */
   long rise() {
     return rise;
+  }
+
+  private void startPeriod(long nowMillis) {
+    if (periods.isEmpty() || Math.abs(nowMillis - periods.getLast().startMillis) >= PERIOD_MILLIS) {
+      periods.addLast(new Period(nowMillis, current.bySeat().clone(), seats.floor()));
+    }
+    while (periods.size() > rules.memoryMillis() / PERIOD_MILLIS + 2) {
+      periods.removeFirst();
+    }
   }
 
   private void update() {
@@ -110,8 +146,9 @@ final class Scales {
     for (Period period : periods) {
       period.highest = Arrays.copyOf(period.highest, bySeat.length);
       for (int seat = 0; seat < bySeat.length; seat++) {
-        period.highest[seat] = seats.has(seat) ? Math.max(period.highest[seat], bySeat[seat]) : 0;
+        period.highest[seat] = Math.max(period.highest[seat], bySeat[seat]);
       }
+      period.lowestFloor = Math.min(period.lowestFloor, seats.floor());
       period.scale = null;
     }
   }

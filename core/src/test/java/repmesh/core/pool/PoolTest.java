@@ -169,6 +169,33 @@ class PoolTest {
     assertThat(node.decide().state()).isEqualTo(BLOCK);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newsMissedInACutIsWeighedOnlyOnceTheWeightsHaveCaughtUp(boolean liarsSank) {
+    node.cutOff = true;
+    node.pass(30_000);
+    node.pool.lag();
+    node.cutOff = false;
+    node.tell(ATTACK, PREFIX, 0, 21, START_MILLIS + 20_000);
+    node.pass(5_000);
+    int[] weights = TestNode.fullWeights(100);
+    Arrays.fill(weights, 0, 19, liarsSank ? 0 : Weights.FULL);
+    node.reweigh(weights);
+    node.pool.open(node.nowMillis);
+    assertThat(node.history().contains(BLOCK)).isEqualTo(!liarsSank);
+  }
+
+  @Test
+  void afterAShortCutANodeBlocksAgainByItself() {
+    node.cutOff = true;
+    node.pass(20_000);
+    node.cutOff = false;
+    node.tell(ATTACK, 0, 21);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.pass(2_000);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
   @Test
   void aMinorityOfClearsNeverLiftsABlock() {
     node.tell(ATTACK, 0, 21);

@@ -23,11 +23,15 @@ final class TestNode {
   final Pool pool;
   final List<Change> changes = new ArrayList<>();
   long nowMillis = START_MILLIS;
+  boolean cutOff;
+  private final int seats;
+  private long heartbeatMillis;
 
   record Change(Prefix prefix, State from, State to) {}
 
   /** A node that has not caught up yet. */
   TestNode(Rules rules, Roster roster, int ownSeat, long seed) {
+    seats = roster.seatCount();
     pool =
         new Pool(
             rules,
@@ -82,13 +86,29 @@ final class TestNode {
   void pass(long millis) {
     for (long left = millis; left > 0; left -= TICK_MILLIS) {
       nowMillis += Math.min(left, TICK_MILLIS);
-      pool.tick(nowMillis);
+      tick();
     }
+  }
+
+  /** Every seat's heartbeat arrives once a second, unless the node is cut off. */
+  void tick() {
+    if (!cutOff && nowMillis >= heartbeatMillis) {
+      heartbeatMillis = nowMillis + 1_000;
+      for (int seat = 0; seat < seats; seat++) {
+        pool.count(seat, nowMillis, News.NONE, nowMillis);
+      }
+    }
+    pool.tick(nowMillis);
   }
 
   /** The state of {@link #PREFIX} as the listener last heard it, without asking the pool. */
   State heard() {
-    return history().isEmpty() ? State.NONE : history().getLast();
+    for (Change change : changes.reversed()) {
+      if (change.prefix.equals(PREFIX)) {
+        return change.to;
+      }
+    }
+    return State.NONE;
   }
 
   List<State> history() {
