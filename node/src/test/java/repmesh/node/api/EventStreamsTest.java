@@ -11,8 +11,10 @@ import static repmesh.node.api.Served.await;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Prefix;
@@ -53,6 +55,35 @@ final class EventStreamsTest {
       for (int i = 0; i < 400_000; i++) {
         assertThat(client.paragraph().contains(prefix(i).toString())).isTrue();
       }
+    }
+  }
+
+  @Test
+  void aLongReplayLetsOtherRequestsIn() throws IOException {
+    var events = new Events();
+    IntStream.range(0, 1_000_000).forEach(i -> events.changed(prefix(i), NONE, WATCH));
+    var server = new Server(Limits.DEFAULT);
+    var streams = new EventStreams(events, server, new Budget(0));
+    var other = new CompletableFuture<RawClient>();
+    Route.Handler replay =
+        _ -> {
+          ask(other.join(), "/other");
+          return completedFuture(streams.open(Set.of(BLOCK), new Start(0, null)));
+        };
+    Route.Handler keepAlive =
+        _ -> {
+          streams.keepAlive();
+          return completedFuture(Answer.object(_ -> {}));
+        };
+    events.changed(prefix(0), WATCH, BLOCK);
+    try (var served =
+        new Served(server, List.of(Route.get("/replay", replay), Route.get("/other", keepAlive)))) {
+      other.complete(served.connect());
+      RawClient client = served.connect().send(head("GET", "/replay"));
+      client.replyHead();
+      assertThat(client.paragraph())
+          .as("ahead of the replay's one block")
+          .isEqualTo(": keep-alive");
     }
   }
 
@@ -106,6 +137,14 @@ final class EventStreamsTest {
       assertThat(client.paragraph()).isEqualTo(": keep-alive");
       client.close();
       await("it is forgotten", () -> feed.served.onApiThread(feed.streams::count) == 0);
+    }
+  }
+
+  private static void ask(RawClient client, String path) {
+    try {
+      client.send(head("GET", path));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
