@@ -1,0 +1,71 @@
+package repmesh.core.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+
+class CellsTest {
+  @Property(tries = 50)
+  void everySeatIsInOneCellAndCellsAreOfLikeSize(
+      @ForAll @Size(min = 4, max = 60) List<@IntRange(min = 1, max = 150) Integer> sites) {
+    Roster roster = Seats.roster(sites.stream().mapToInt(size -> size).toArray()).retire("s0");
+    var cells = new Cells(roster);
+
+    var placed = new ArrayList<Integer>();
+    for (int cell = 0; cell < cells.count(); cell++) {
+      assertThat(cells.members(cell).size()).isBetween(1, 3 * roster.seatCount() / cells.count());
+      for (int member : cells.members(cell)) {
+        assertThat(cells.cellOf(roster.rows().get(member))).isEqualTo(cell);
+        placed.add(member);
+      }
+    }
+    placed.sort(null);
+    assertThat(placed).isEqualTo(roster.seats().stream().map(Reporter::number).toList());
+  }
+
+  @Example
+  void inASmallMeshEveryoneIsACell() {
+    assertThat(new Cells(Seats.roster(3)).count()).isEqualTo(3);
+    assertThat(new Cells(Seats.roster(10, 5, 1)).count()).isEqualTo(16);
+  }
+
+  @Example
+  void aLargeMeshHasAboutFortyCells() {
+    int[] uneven = IntStream.rangeClosed(1, 40).map(rank -> 700 / rank).toArray();
+
+    assertThat(new Cells(Seats.roster(uneven)).count()).isBetween(35, 45);
+  }
+
+  @Example
+  void membersShareTheLogsEvenlyAndNoneWitnessesItsOwn() {
+    var cells = new Cells(Seats.roster(160));
+    int[] logs = new int[160];
+    for (int log = 0; log < 10_000; log++) {
+      int witness = cells.witness(0, log);
+      assertThat(witness).isNotEqualTo(log);
+      logs[witness]++;
+    }
+
+    for (int member : cells.members(0)) {
+      assertThat(logs[member]).isBetween(850, 1_150);
+    }
+  }
+
+  @Example
+  void standInsComeInTurnWithTheAuthorLast() {
+    var cells = new Cells(Seats.roster(160));
+    var line = new ArrayList<Integer>();
+    for (int i = 0; i <= cells.members(0).size(); i++) {
+      line.add(cells.firstInLine(0, 3, member -> !line.contains(member)));
+    }
+
+    assertThat(line).doesNotHaveDuplicates().startsWith(cells.witness(0, 3)).endsWith(3, -1);
+  }
+}

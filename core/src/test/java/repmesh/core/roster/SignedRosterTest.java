@@ -1,0 +1,60 @@
+package repmesh.core.roster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.core.roster.RosterTest.assertRefused;
+import static repmesh.core.roster.Seats.VERIFIER;
+import static repmesh.core.roster.Seats.signer;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.roster.SignedRoster.Approval;
+
+class SignedRosterTest {
+  private final Roster roster = Seats.roster(4);
+  private final SignedRoster once = SignedRoster.unsigned(roster).signedBy(signer(-1));
+  private final SignedRoster signed = once.signedBy(signer(-3));
+
+  @Test
+  void itTakesTheNeededNumberOfDifferentKeys() {
+    Approval first = once.approvals().getFirst();
+
+    signed.check(VERIFIER);
+    assertRefused(() -> once.check(VERIFIER), "it has 1 and needs 2");
+    assertRefused(() -> once.signedBy(signer(-1)).check(VERIFIER), "it has 1 and needs 2");
+    assertRefused(() -> new SignedRoster(roster, List.of(first, first)).check(VERIFIER), "it has 1");
+  }
+
+  @Test
+  void aKeyOutsideTheCharterCountsForNothing() {
+    var stranger = new Approval(Seats.key(0), new byte[Signer.SIGNATURE_BYTES]);
+
+    assertRefused(() -> once.signedBy(signer(0)), "unknown key");
+    assertRefused(() -> new SignedRoster(roster, List.of(stranger)).check(VERIFIER), "unknown key");
+  }
+
+  @Test
+  void signaturesDoNotCarryOverToTheNextVersion() {
+    var next = new SignedRoster(roster.retire("s0"), signed.approvals());
+
+    assertRefused(() -> next.check(VERIFIER), "changed after it");
+  }
+
+  @Test
+  void itSurvivesItsEncodingButNoChangeToIt() {
+    byte[] bytes = ByteWriter.encode(signed::write);
+    SignedRoster read = ByteReader.decode(bytes, SignedRoster::read);
+    read.check(VERIFIER);
+    assertThat(read.roster().rows()).isEqualTo(roster.rows());
+
+    for (int at = 0; at < bytes.length; at++) {
+      byte[] changed = bytes.clone();
+      changed[at] ^= 1;
+      assertThatThrownBy(() -> ByteReader.decode(changed, SignedRoster::read).check(VERIFIER))
+          .isInstanceOfAny(MalformedException.class, RefusedException.class);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package repmesh.node.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Rules;
+
+class ConfigTest {
+  private static final Path EXAMPLE = Path.of("../deploy/repmesh.toml");
+  private static final List<String> TOKENS = List.of("0123456789abcdef");
+
+  @TempDir Path folder;
+
+  @Test
+  void theExampleShowsEveryKeyWithItsTrueDefault() throws IOException {
+    String uncommented = Files.readString(EXAMPLE).replaceAll("(?m)^# (\\w+ = )", "$1");
+    Config shown = Settings.parse(uncommented).set("api.tokens", TOKENS).check(folder);
+
+    assertThat(example().set("invitation_file", "invitation.json").check(folder))
+        .usingRecursiveComparison()
+        .ignoringFields("peerListen")
+        .withEqualsForType(Path::equals, Path.class)
+        .isEqualTo(shown);
+    assertThat(example().check(folder).peerListen().getAddress().isAnyLocalAddress()).isTrue();
+    assertThat(example().check(folder).peerListen().getPort()).isEqualTo(shown.peerListen().getPort());
+    assertThat(shown.rules()).isEqualTo(Rules.DEFAULT);
+    assertThat(shown.apiListen().getAddress().isLoopbackAddress()).isTrue();
+    assertThat(Config.KEYS).allMatch(key -> uncommented.contains(key.replaceAll(".*\\.", "") + " = "));
+  }
+
+  @Test
+  void theExampleDoesNotStartUntilItIsGivenAToken() {
+    assertThatThrownBy(() -> Config.load(EXAMPLE)).hasMessageContaining("api.tokens needs a token");
+  }
+
+  @Test
+  void overridesAreWrittenAndReadBack() throws IOException {
+    Path file = folder.resolve("node.toml");
+    example()
+        .override(
+            List.of(
+                "threshold=0.3",
+                "verdict_life_seconds = 5",
+                "allowlist=[\"10.0.0.0/8\", \"::/0\"]",
+                "data_dir=a \"b\"\\c",
+                "peers.listen=[::1]:9"))
+        .write(file);
+
+    Config config = Config.load(file);
+
+    assertThat(config.rules()).isEqualTo(new Rules(0.3, 5_000, 3_600_000));
+    assertThat(config.allowlist()).map(Prefix::toString).containsExactly("10.0.0.0/8", "::/0");
+    assertThat(config.dataDir()).isEqualTo(folder.resolve("a \"b\"\\c"));
+    assertThat(config.peerListen().getPort()).isEqualTo(9);
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+        .isEqualTo("rw-------");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          treshold=0.3                | unknown key treshold
+          api.port=1                  | unknown key api.port
+          threshold                   | KEY=VALUE
+          threshold=0.2               | threshold must be from 0.21
+          threshold=1.5               | threshold must be from 0.21
+          threshold=nan               | threshold must be
+          threshold=high              | threshold must be a number
+          verdict_life_seconds=0      | verdict_life_seconds must be a whole number
+          block_hold_seconds=1.5      | block_hold_seconds must be a whole number
+          allowlist=["10.0.0.1/8"]    | allowlist[0]: host bits are set
+          allowlist=7                 | allowlist must be a list
+          peers.listen=7300           | peers.listen must be a string
+          api.listen=localhost        | api.listen: an address is written host:port
+          api.listen=127.0.0.1:70000  | api.listen: a port is at most
+          api.tokens=short            | api.tokens: a token is 16 to 256
+          key_file=""                 | key_file must be a path
+          """)
+  void aBadSettingIsNamedAndNothingIsWritten(String setting, String message) {
+    Path file = folder.resolve("node.toml");
+    assertThatThrownBy(() -> example().override(List.of(setting)).write(file))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(message);
+    assertThat(file).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [peers]~lisen = "x"          | unknown key peers.lisen
+          [firewall]                   | unknown key firewall
+          key_file = "a"~data_dir = ?  | bad TOML at line 2
+          key_file = "a"               | roster_file is missing
+          """)
+  void aBadFileIsNamedInOneLine(String lines, String message) throws IOException {
+    Path file = Files.writeString(folder.resolve("node.toml"), lines.replace('~', '\n'));
+    assertThatThrownBy(() -> Config.load(file))
+        .hasMessageStartingWith(file.toString())
+        .hasMessageContaining(message)
+        .hasMessageNotContaining("\n");
+  }
+
+  private static Settings example() {
+    return TextFile.read("config", EXAMPLE, Settings::parse).set("api.tokens", TOKENS);
+  }
+}

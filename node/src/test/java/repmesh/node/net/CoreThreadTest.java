@@ -1,0 +1,68 @@
+package repmesh.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.node.net.Station.eventually;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CoreThreadTest {
+  private final CompletableFuture<Throwable> death = new CompletableFuture<>();
+  private final CoreThread thread = new CoreThread(death::complete);
+  private final List<Long> turnsMillis = new CopyOnWriteArrayList<>();
+
+  @AfterEach
+  void stop() {
+    thread.close();
+  }
+
+  @Test
+  void aTurnFollowsEveryTaskEvenOneThatFails() {
+    takeTurns(() -> Long.MAX_VALUE);
+    eventually(() -> turnsMillis.size() == 1);
+
+    thread.execute(
+        () -> {
+          throw new IllegalStateException("planted by the test");
+        });
+
+    eventually(() -> turnsMillis.size() == 2);
+    assertThat(death).isNotDone();
+  }
+
+  @Test
+  void anIdleThreadTakesATurnOnlyWhenOneIsDue() {
+    takeTurns(() -> turnsMillis.size() < 3 ? turnsMillis.getLast() + 100 : Long.MAX_VALUE);
+
+    eventually(() -> turnsMillis.size() >= 3);
+
+    assertThat(turnsMillis).hasSize(3);
+    assertThat(turnsMillis.getLast() - turnsMillis.getFirst()).isGreaterThanOrEqualTo(200);
+  }
+
+  @Test
+  void aCoreThatKeepsFailingEndsTheNode() {
+    takeTurns(
+        () -> {
+          throw new IllegalStateException("planted by the test");
+        });
+
+    eventually(death::isDone);
+
+    assertThat(turnsMillis).hasSizeGreaterThan(1);
+  }
+
+  private void takeTurns(LongSupplier turn) {
+    thread.execute(
+        () ->
+            thread.takeTurns(
+                () -> {
+                  turnsMillis.add(thread.uptimeMillis());
+                  return turn.getAsLong();
+                }));
+  }
+}

@@ -1,0 +1,61 @@
+package repmesh.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class DialPlanTest {
+  private final DialPlan plan = new DialPlan();
+
+  @Test
+  void anUrgentDialNeverWaitsBehindACallToEverySeat() {
+    IntStream.range(0, 3_000).forEach(peer -> plan.want(peer, false));
+    assertThat(start(0)).hasSize(DialPlan.BULK_AT_ONCE);
+
+    plan.want(2_999, true);
+
+    assertThat(start(0)).containsExactly(2_999);
+  }
+
+  @Test
+  void unansweredDialsMakeRoomUpToABoundOnSockets() {
+    IntStream.range(0, 3_000).forEach(peer -> plan.want(peer, false));
+    var inFlight = new ArrayList<Integer>();
+    for (List<Integer> more = start(0); !more.isEmpty(); more = start(0)) {
+      inFlight.addAll(more);
+      more.forEach(plan::unanswered);
+    }
+    assertThat(inFlight).hasSize(DialPlan.MAX_IN_FLIGHT).doesNotHaveDuplicates();
+
+    plan.ended(0);
+
+    assertThat(start(0)).hasSize(1);
+  }
+
+  @Test
+  void backoffDoublesUpToACapAndALinkClearsIt() {
+    var startsMillis = new ArrayList<Long>();
+    for (long nowMillis = 0; startsMillis.size() < 7; nowMillis = plan.dueMillis()) {
+      assertThat(startsMillis.isEmpty() || nowMillis > startsMillis.getLast()).isTrue();
+      plan.want(1, true);
+      assertThat(start(nowMillis)).containsExactly(1);
+      startsMillis.add(nowMillis);
+      plan.ended(1);
+      plan.want(1, true);
+      assertThat(start(nowMillis)).isEmpty();
+    }
+    assertThat(startsMillis).containsExactly(0L, 50L, 150L, 350L, 750L, 1_150L, 1_550L);
+
+    plan.linked(1);
+    plan.want(1, true);
+
+    assertThat(start(1_551)).containsExactly(1);
+  }
+
+  private List<Integer> start(long nowMillis) {
+    return plan.start(nowMillis);
+  }
+}
