@@ -32,11 +32,28 @@ class PrefixTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "", "198.51.100.0", "/24", "198.51.100.0/", "198.51.100.1/24", "198.0.0.0/15",
-        "198.51.100.0/33", "198.51.100.0/024", "198.51.100.0/-1", "198.51.256.0/24",
-        "198.051.100.0/24", "198.51.100/24", " 198.51.100.0/24", "example.com/24", "2000::/31",
-        "2001:db8::/129", "2001:db8::1/127", "2001:db8::1::/128", "fe80::%1/64", ":/64",
-        "::ffff:c633:6400/120", "::ffff:198.51.100.0/120"
+        "",
+        "198.51.100.0",
+        "/24",
+        "198.51.100.0/",
+        "198.51.100.1/24",
+        "198.0.0.0/15",
+        "198.51.100.0/33",
+        "198.51.100.0/024",
+        "198.51.100.0/-1",
+        "198.51.256.0/24",
+        "198.051.100.0/24",
+        "198.51.100/24",
+        " 198.51.100.0/24",
+        "example.com/24",
+        "2000::/31",
+        "2001:db8::/129",
+        "2001:db8::1/127",
+        "2001:db8::1::/128",
+        "fe80::%1/64",
+        ":/64",
+        "::ffff:c633:6400/120",
+        "::ffff:198.51.100.0/120"
       })
   void anythingElseIsRefused(String text) {
     assertThatThrownBy(() -> Prefix.parse(text)).isInstanceOf(MalformedException.class);
@@ -51,7 +68,8 @@ class PrefixTest {
       Prefix prefix = first(length, v6, new BigInteger(128, random));
 
       assertThat(Prefix.parse(prefix.toString())).isEqualTo(prefix);
-      assertThat(ByteReader.decode(ByteWriter.encode(prefix::write), Prefix::read)).isEqualTo(prefix);
+      assertThat(ByteReader.decode(ByteWriter.encode(prefix::write), Prefix::read))
+          .isEqualTo(prefix);
     }
   }
 
@@ -82,7 +100,13 @@ class PrefixTest {
   @Test
   void theOrderIsByFamilyThenAddressThenLength() {
     assertThat(
-            Stream.of("10.0.0.0/16", "10.0.0.0/24", "200.0.0.0/16", "::1/128", "::8000:0:0:0/128", "8000::/32")
+            Stream.of(
+                    "10.0.0.0/16",
+                    "10.0.0.0/24",
+                    "200.0.0.0/16",
+                    "::1/128",
+                    "::8000:0:0:0/128",
+                    "8000::/32")
                 .map(Prefix::parse)
                 .toList())
         .isSorted();

@@ -25,12 +25,14 @@ class DirectoryTest {
     assertThat(guest.isSeated()).isFalse();
     assertThat(guest.sponsor()).isEqualTo(3);
     assertThat(guest.site()).isEqualTo("site-1");
-    assertThat(directory.cells().cellOf(guest)).isEqualTo(directory.cells().cellOf(directory.get(3)));
+    assertThat(directory.cells().cellOf(guest))
+        .isEqualTo(directory.cells().cellOf(directory.get(3)));
   }
 
   @Test
   void invitingAGuestAgainTakesNoSecondPlace() {
-    assertThat(directory.invite(signer(3), key(GUEST), "g").number()).isEqualTo(invitation.number());
+    assertThat(directory.invite(signer(3), key(GUEST), "g").number())
+        .isEqualTo(invitation.number());
   }
 
   @Test
@@ -73,7 +75,8 @@ class DirectoryTest {
   void aGuestLeavesWithItsSponsorsKey() {
     assertThat(directory.get(invitation.number()).retired()).isFalse();
     assertThat(directory.with(roster.retire("s3")).get(invitation.number()).retired()).isTrue();
-    assertThat(directory.with(roster.rotate("s3", key(9))).get(invitation.number()).retired()).isTrue();
+    assertThat(directory.with(roster.rotate("s3", key(9))).get(invitation.number()).retired())
+        .isTrue();
   }
 
   @Test

@@ -20,7 +20,9 @@ class RosterTest {
 
     next.checkSucceeds(roster);
     assertThat(next.version()).isEqualTo(3);
-    assertThat(next.seats()).map(Reporter::isFounder).containsExactly(true, true, true, true, false);
+    assertThat(next.seats())
+        .map(Reporter::isFounder)
+        .containsExactly(true, true, true, true, false);
   }
 
   @Test
@@ -31,7 +33,10 @@ class RosterTest {
     assertThat(next.seatCount()).isEqualTo(4);
     assertThat(next.seats().getLast())
         .isEqualTo(new Reporter(5, 1, key(9), "s1", "site-0", "host:1", 0, false));
-    assertThat(next.rows()).filteredOn(Reporter::retired).map(Reporter::number).containsExactly(1, 4);
+    assertThat(next.rows())
+        .filteredOn(Reporter::retired)
+        .map(Reporter::number)
+        .containsExactly(1, 4);
   }
 
   @Test
@@ -76,7 +81,8 @@ class RosterTest {
 
     assertRefused(() -> roster.checkSucceeds(roster), "is old");
     assertRefused(() -> roster.checkSucceeds(retired), "is old");
-    assertRefused(() -> new Roster(otherMesh, 9, roster.rows()).checkSucceeds(roster), "another mesh");
+    assertRefused(
+        () -> new Roster(otherMesh, 9, roster.rows()).checkSucceeds(roster), "another mesh");
     assertRefused(() -> later(roster.rows().subList(0, 3)).checkSucceeds(roster), "drops rows");
     assertRefused(() -> later(rekeyed).checkSucceeds(roster), "rewrites row 0");
     assertRefused(() -> later(roster.rows()).checkSucceeds(retired), "rewrites row 3");

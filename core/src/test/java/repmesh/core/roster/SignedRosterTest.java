@@ -25,7 +25,8 @@ class SignedRosterTest {
     signed.check(VERIFIER);
     assertRefused(() -> once.check(VERIFIER), "it has 1 and needs 2");
     assertRefused(() -> once.signedBy(signer(-1)).check(VERIFIER), "it has 1 and needs 2");
-    assertRefused(() -> new SignedRoster(roster, List.of(first, first)).check(VERIFIER), "it has 1");
+    assertRefused(
+        () -> new SignedRoster(roster, List.of(first, first)).check(VERIFIER), "it has 1");
   }
 
   @Test

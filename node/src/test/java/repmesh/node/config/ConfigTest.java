@@ -32,10 +32,12 @@ class ConfigTest {
         .withEqualsForType(Path::equals, Path.class)
         .isEqualTo(shown);
     assertThat(example().check(folder).peerListen().getAddress().isAnyLocalAddress()).isTrue();
-    assertThat(example().check(folder).peerListen().getPort()).isEqualTo(shown.peerListen().getPort());
+    assertThat(example().check(folder).peerListen().getPort())
+        .isEqualTo(shown.peerListen().getPort());
     assertThat(shown.rules()).isEqualTo(Rules.DEFAULT);
     assertThat(shown.apiListen().getAddress().isLoopbackAddress()).isTrue();
-    assertThat(Config.KEYS).allMatch(key -> uncommented.contains(key.replaceAll(".*\\.", "") + " = "));
+    assertThat(Config.KEYS)
+        .allMatch(key -> uncommented.contains(key.replaceAll(".*\\.", "") + " = "));
   }
 
   @Test

@@ -15,7 +15,8 @@ final class Curve {
   static final BigInteger P = TWO.pow(255).subtract(BigInteger.valueOf(19));
   static final BigInteger ORDER =
       TWO.pow(252).add(new BigInteger("27742317777372353535851937790883648493"));
-  private static final BigInteger D = divide(BigInteger.valueOf(-121665), BigInteger.valueOf(121666));
+  private static final BigInteger D =
+      divide(BigInteger.valueOf(-121665), BigInteger.valueOf(121666));
 
   static final Point NEUTRAL = new Point(ZERO, ONE);
   static final Point BASE = withY(divide(BigInteger.valueOf(4), BigInteger.valueOf(5)));

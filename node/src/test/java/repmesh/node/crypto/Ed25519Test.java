@@ -103,7 +103,8 @@ class Ed25519Test {
     assertThat(accepts(engine, KEY, signature)).isFalse();
 
     byte[] r = BASE.times(NONCE).encoded();
-    for (BigInteger y : new BigInteger[] {Curve.P.add(BigInteger.ONE), BigInteger.ONE.setBit(255)}) {
+    for (BigInteger y :
+        new BigInteger[] {Curve.P.add(BigInteger.ONE), BigInteger.ONE.setBit(255)}) {
       byte[] neutral = Curve.encode(y);
       assertThat(accepts(engine, KEY, Curve.sign(SECRET, KEY, 0, neutral, MESSAGE))).isFalse();
       assertThat(accepts(engine, neutral, Curve.sign(0, neutral, NONCE, r, MESSAGE))).isFalse();

@@ -25,10 +25,9 @@ class CoreThreadTest {
     takeTurns(() -> Long.MAX_VALUE);
     eventually(() -> turnsMillis.size() == 1);
 
-    thread.execute(
-        () -> {
-          throw new IllegalStateException("planted by the test");
-        });
+    thread.execute(() -> {
+      throw new IllegalStateException("planted by the test");
+    });
 
     eventually(() -> turnsMillis.size() == 2);
     assertThat(death).isNotDone();
@@ -46,10 +45,9 @@ class CoreThreadTest {
 
   @Test
   void aCoreThatKeepsFailingEndsTheNode() {
-    takeTurns(
-        () -> {
-          throw new IllegalStateException("planted by the test");
-        });
+    takeTurns(() -> {
+      throw new IllegalStateException("planted by the test");
+    });
 
     eventually(death::isDone);
 
@@ -57,12 +55,10 @@ class CoreThreadTest {
   }
 
   private void takeTurns(LongSupplier turn) {
-    thread.execute(
-        () ->
-            thread.takeTurns(
-                () -> {
-                  turnsMillis.add(thread.uptimeMillis());
-                  return turn.getAsLong();
-                }));
+    thread.execute(() ->
+        thread.takeTurns(() -> {
+          turnsMillis.add(thread.uptimeMillis());
+          return turn.getAsLong();
+        }));
   }
 }
