@@ -1,0 +1,221 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.Node;
+import repmesh.node.config.Config;
+import repmesh.node.config.RosterFile;
+import repmesh.node.config.Settings;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The steps of {@code docs/operating.md}, with commands and nodes in this process. */
+class OperatorTest {
+  private static final List<String> SEATS = List.of("a", "b", "c");
+  private static final String TOKEN = "0123456789abcdef";
+
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<ServerSocket> reserved = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  @BeforeEach
+  void foundAMesh() throws IOException {
+    var seats = new StringBuilder("name,site,address,key\n");
+    for (String name : SEATS) {
+      seats.append("%s, \"a, site\",%s,%s%n".formatted(name, prepare(name), id(name)));
+    }
+    Files.writeString(folder.resolve("seats.csv"), seats);
+    var create =
+        new StringBuilder("roster create ./roster --mesh m --seats ./seats.csv --needed 2");
+    for (String name : List.of("e1", "e2", "e3")) {
+      create
+          .append(" --enrolment-key ")
+          .append(run("key new ./" + name + ".key").succeeds().out().strip());
+    }
+    run(create.toString()).succeeds();
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    nodes.forEach(Node::close);
+    for (ServerSocket port : reserved) {
+      port.close();
+    }
+  }
+
+  @Test
+  void aRosterIsSignedOneKeyAtATimeAndAChangeVoidsTheSignatures() {
+    assertThat(run("roster sign ./roster --with ./e1.key").out()).contains("has 1 and needs 2");
+    run("roster sign ./roster --with ./a.key").failsWith(1, "unknown key " + id("a"));
+    assertThat(run("roster sign ./roster --with ./e3.key").out()).contains("ready to publish");
+
+    run("key new ./d.key").succeeds();
+    run("key new ./b2.key").succeeds();
+    run("roster add ./roster --name d --site far --address d:1 --key " + id("d")).succeeds();
+    run("roster rotate ./roster --name b --key " + id("b2")).succeeds();
+    run("roster move ./roster --name d --address d:2").succeeds();
+    run("roster retire ./roster --name a").succeeds();
+
+    JsonNode shown = new JsonMapper().readTree(run("roster show ./roster --json").out());
+    assertThat(shown.required("version").asInt()).isEqualTo(5);
+    assertThat(shown.required("signed").asBoolean()).isFalse();
+    assertThat(shown.findValuesAsString("id")).containsExactly(id("c"), id("d"), id("b2"));
+    assertThat(run("roster show ./roster").out()).contains("d:2", "a, site", id("a") + "  retired");
+  }
+
+  @Test
+  void aMistakeIsNamedAndChangesNoFile() throws IOException {
+    String roster = Files.readString(folder.resolve("roster"));
+    String create = " --mesh m --seats ./seats.csv --needed 1 --enrolment-key " + id("e1");
+
+    run("key new ./a.key").failsWith(1, "exists already");
+    run("roster create ./roster" + create).failsWith(1, "exists already");
+    run("roster retire ./roster --name z").failsWith(1, "no seat named z");
+    run("roster retire ./roster --name a").failsWith(1, "at least 3 seats");
+    run("roster move ./roster --name a --address nowhere").failsWith(1, "host:port");
+    run("roster rotate ./roster --name a --key " + id("b")).failsWith(1, "listed twice");
+    run("roster rotate ./roster --name a --key " + "0".repeat(64)).failsWith(2, "no Ed25519 key");
+    run("roster fetch ./roster").failsWith(2, "--config");
+    Files.writeString(folder.resolve("seats.csv"), "name,site,address,key\na,s,a:1,beef\n");
+    run("roster create ./other" + create).failsWith(1, "seats.csv: seat 1 (a)", "64 hex");
+
+    assertThat(folder.resolve("roster")).hasContent(roster);
+  }
+
+  @Test
+  void aNodeRefusesToStartWithoutASignedRosterAndAPlaceInIt() throws IOException {
+    assertThatThrownBy(() -> start("a")).hasMessageContaining("roster: the roster is short of");
+    sign("roster");
+    prepare("stranger");
+    assertThatThrownBy(() -> start("stranger")).hasMessageContaining("unknown key");
+
+    // The same refusal again shows that the first let go of the port and the folder.
+    assertThatThrownBy(() -> start("stranger")).hasMessageContaining("unknown key");
+  }
+
+  @Test
+  void aPublishedRosterSpreadsAndOutlivesARestartAndAnOldOneIsRefused() throws IOException {
+    startAll();
+    run("roster fetch ./next --config ./a.toml").succeeds();
+    run("roster add ./next --name d --site far --address %s --key %s"
+            .formatted(prepare("d"), id("d")))
+        .succeeds();
+    run("roster publish ./next --config ./a.toml").failsWith(1, "short of signatures");
+    sign("next");
+    String api = " --api http://127.0.0.1:" + nodes.getFirst().apiAddress().getPort();
+    run("roster publish ./next --token wrong" + api).failsWith(1, "refused", "token");
+
+    run("roster publish ./next --token " + TOKEN + api).succeeds();
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> versionAt("c") == 2);
+    run("roster publish ./roster --config ./c.toml").failsWith(1, "the roster is old");
+    nodes.forEach(Node::close);
+    run("roster fetch ./seen --config ./c.toml").failsWith(1, "is the node running?");
+    start("c");
+    assertThat(versionAt("c")).isEqualTo(2);
+  }
+
+  @Test
+  void aGuestStartsWithItsOwnInvitationOnly() throws IOException {
+    startAll();
+    prepare("guest", "invitation_file=invitation");
+    prepare("thief", "invitation_file=invitation");
+    String invite = "guest invite ./invitation --config ./a.toml --name guest --key ";
+
+    // A sponsor invites nobody until it is fresh.
+    await().atMost(Duration.ofSeconds(30)).until(() -> run(invite + id("guest")).status() == 0);
+
+    run(invite + id("b")).failsWith(1, "already in the mesh");
+    assertThatThrownBy(() -> start("thief")).hasMessageContaining("invites the key " + id("guest"));
+    start("guest");
+    assertThat(versionAt("guest")).isOne();
+  }
+
+  /** Writes a key and a config, and returns the address for the roster. */
+  private String prepare(String name, String... settings) throws IOException {
+    run("key new ./" + name + ".key").succeeds();
+    String address = freeAddress();
+    new Settings()
+        .set("key_file", name + ".key")
+        .set("roster_file", "roster")
+        .set("data_dir", name)
+        .set("peers.listen", address)
+        .set("api.listen", freeAddress())
+        .set("api.tokens", TOKEN)
+        .override(List.of(settings))
+        .write(folder.resolve(name + ".toml"));
+    return address;
+  }
+
+  private String freeAddress() throws IOException {
+    reserved.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    return "127.0.0.1:" + reserved.getLast().getLocalPort();
+  }
+
+  private void startAll() throws IOException {
+    sign("roster");
+    for (String name : SEATS) {
+      start(name);
+    }
+  }
+
+  /** A node's ports stay reserved until now, so that no other node dials from them. */
+  private void start(String name) throws IOException {
+    Config config = Config.load(folder.resolve(name + ".toml"));
+    for (ServerSocket port : reserved) {
+      if (List.of(config.peerListen().getPort(), config.apiListen().getPort())
+          .contains(port.getLocalPort())) {
+        port.close();
+      }
+    }
+    nodes.add(Node.start(config));
+  }
+
+  private void sign(String roster) {
+    run("roster sign ./" + roster + " --with ./e1.key").succeeds();
+    run("roster sign ./" + roster + " --with ./e2.key").succeeds();
+  }
+
+  private String id(String name) {
+    return run("key show ./" + name + ".key").succeeds().out().strip();
+  }
+
+  private long versionAt(String name) {
+    run("roster fetch ./seen --config ./" + name + ".toml").succeeds();
+    return RosterFile.read(folder.resolve("seen")).roster().version();
+  }
+
+  private Run run(String line) {
+    var out = new StringWriter();
+    var err = new StringWriter();
+    String[] arguments = line.split(" ", -1);
+    for (int i = 0; i < arguments.length; i++) {
+      if (arguments[i].startsWith("./")) {
+        arguments[i] = folder.resolve(arguments[i]).toString();
+      }
+    }
+    int status =
+        Main.commandLine()
+            .setOut(new PrintWriter(out, true))
+            .setErr(new PrintWriter(err, true))
+            .execute(arguments);
+    return new Run(status, out.toString(), err.toString());
+  }
+}
