@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
       DemoCommand.class,
       ArchiveCommand.class,
       SimulateCommand.class,
+      ArenaCommand.class,
       ClusterCommand.class,
       TraceCommand.class,
       ReplayCommand.class,

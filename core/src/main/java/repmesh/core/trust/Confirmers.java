@@ -34,8 +34,7 @@ final class Confirmers {
 
   /** Adds a confirmation to a copy, or moves the stamp of a repeated one in place. */
   static long[] with(long[] confirmers, long confirmation) {
-    int found = Arrays.binarySearch(confirmers, confirmation & ~STAMP_MASK);
-    int at = found >= 0 ? found : -found - 1;
+    int at = firstFrom(confirmers, confirmation & ~STAMP_MASK);
     if (at < confirmers.length && (confirmers[at] ^ confirmation) >>> STAMP_BITS == 0) {
       confirmers[at] = Math.max(confirmers[at], confirmation);
       return confirmers;
@@ -48,18 +47,16 @@ final class Confirmers {
 
   /** The latest time from which confirmations of the outcome make a quorum, or {@link #NEVER}. */
   static long quorumMillis(long[] confirmers, boolean attack, Say say) {
-    if (confirmers.length <= say.liarsAtMost()) {
+    int firstAttack = firstFrom(confirmers, ATTACK);
+    int from = attack ? firstAttack : 0;
+    int count = attack ? confirmers.length - firstAttack : firstAttack;
+    if (count <= say.liarsAtMost()) {
       return NEVER;
     }
-    long[] byStamp = new long[confirmers.length];
-    int count = 0;
-    for (long confirmation : confirmers) {
-      if (isAttack(confirmation) == attack) {
-        byStamp[count++] = stampMillis(confirmation) << 16 | seat(confirmation);
-      }
-    }
-
-    Arrays.sort(byStamp, 0, count);
+    long[] byStamp = new long[count];
+    Arrays.setAll(
+        byStamp, i -> stampMillis(confirmers[from + i]) << 16 | seat(confirmers[from + i]));
+    Arrays.sort(byStamp);
     long total = 0;
     for (int i = count - 1; i >= 0; i--) {
       total += say.of((int) byStamp[i] & SEAT_MASK);
@@ -68,5 +65,10 @@ final class Confirmers {
       }
     }
     return NEVER;
+  }
+
+  private static int firstFrom(long[] confirmers, long least) {
+    int found = Arrays.binarySearch(confirmers, least);
+    return found >= 0 ? found : -found - 1;
   }
 }

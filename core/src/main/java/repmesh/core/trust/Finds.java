@@ -1,35 +1,37 @@
 package repmesh.core.trust;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.Arrays;
+import java.util.BitSet;
 import repmesh.core.log.Prefix;
 
-/** For each prefix, the seats whose error on it some confirmer has already found. */
+/**
+ * For each prefix, the seats whose error on it some confirmer has already found. A confirmer makes
+ * only a few finds against each seat, which bounds this.
+ */
 final class Finds {
-  private static final char[] NONE = {};
-
   private record Found(char[] seats, int minute) {}
 
   private final Long2ObjectLinkedOpenHashMap<Found> byAge = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** Sorted. */
-  char[] on(Prefix prefix) {
+  /** A copy. */
+  BitSet on(Prefix prefix) {
+    var seats = new BitSet();
     Found found = byAge.get(Docket.key(prefix));
-    return found == null ? NONE : found.seats();
+    if (found != null) {
+      for (char seat : found.seats()) {
+        seats.set(seat);
+      }
+    }
+    return seats;
   }
 
-  void add(Prefix prefix, IntArrayList seats, int minute) {
-    if (seats.isEmpty()) {
-      return;
+  void put(Prefix prefix, BitSet seats, int minute) {
+    char[] packed = new char[seats.cardinality()];
+    for (int i = 0, seat = -1; i < packed.length; i++) {
+      seat = seats.nextSetBit(seat + 1);
+      packed[i] = (char) seat;
     }
-    char[] before = on(prefix);
-    char[] after = Arrays.copyOf(before, before.length + seats.size());
-    for (int i = 0; i < seats.size(); i++) {
-      after[before.length + i] = (char) seats.getInt(i);
-    }
-    Arrays.sort(after);
-    byAge.putAndMoveToLast(Docket.key(prefix), new Found(after, minute));
+    byAge.putAndMoveToLast(Docket.key(prefix), new Found(packed, minute));
   }
 
   /** Forgets finds whose verdicts are gone. */

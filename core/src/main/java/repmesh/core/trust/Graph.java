@@ -44,8 +44,10 @@ final class Graph {
       byConfirmer[confirmer] = Arrays.copyOf(byConfirmer[confirmer], rows());
     }
     char[] opinions = byConfirmer[confirmer];
-    enter(seat, opinions[seat], -steps[confirmer]);
-    enter(seat, opinion, steps[confirmer]);
+    if (Opinion.weight(opinions[seat]) != Opinion.weight(opinion)) {
+      enter(seat, opinions[seat], -steps[confirmer]);
+      enter(seat, opinion, steps[confirmer]);
+    }
     opinions[seat] = opinion;
   }
 

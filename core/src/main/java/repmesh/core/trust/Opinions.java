@@ -1,6 +1,5 @@
 package repmesh.core.trust;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import repmesh.core.log.Prefix;
@@ -28,7 +27,7 @@ final class Opinions {
   private final Graph graph = new Graph();
   private final Backlog backlog = new Backlog();
   private final Finds finds = new Finds();
-  private final BitSet judged = new BitSet();
+  private boolean[] judged = {};
   private int mostFinds;
   private long sweptMillis;
   private int work;
@@ -40,6 +39,7 @@ final class Opinions {
 
   void resize(int rows, int liarsAtMost) {
     graph.resize(rows);
+    judged = new boolean[2 * rows];
     mostFinds = Math.clamp(FINDS_OF_ALL_LIARS / Math.max(1, liarsAtMost), 1, Opinion.MOST_FINDS);
   }
 
@@ -70,51 +70,67 @@ final class Opinions {
   private void hear(Confirmation confirmation, Say say, long nowMillis) {
     work += WORK_PER_HEARING;
     int minute = Minutes.of(Math.min(confirmation.stampMillis(), nowMillis));
-    if (minute < Minutes.firstOpen(nowMillis)) {
-      return;
+    if (minute >= Minutes.firstOpen(nowMillis)) {
+      var hearing = new Hearing(confirmation, say, minute);
+      evidence.forEachVerdict(confirmation.prefix(), hearing);
+      if (hearing.hasFinds) {
+        finds.put(confirmation.prefix(), hearing.found, Minutes.of(nowMillis));
+      }
     }
-    int confirmer = confirmation.seat();
-    // A quorum that saw the other outcome bore out the verdicts before it: the prefix has changed.
-    long borneOutMillis =
-        Confirmers.quorumMillis(
-            docket.confirmers(confirmation.prefix()), !confirmation.attack(), say);
-    char[] foundBefore = finds.on(confirmation.prefix());
-    var foundNow = new IntArrayList();
-    judged.clear();
-    evidence.forEachVerdict(
-        confirmation.prefix(),
-        (seat, attack, confidence, stampMillis) -> {
-          work++;
-          boolean isWrong = attack != confirmation.attack();
-          if (seat >= graph.rows()
-              || seat == confirmer
-              || confidence == 0
-              || stampMillis > confirmation.stampMillis() + (isWrong ? Outcomes.SLACK_MILLIS : 0)
-              || (isWrong && stampMillis <= borneOutMillis)
-              || !isFirstTime(seat, isWrong)) {
-            return;
-          }
-          char opinion = graph.get(confirmer, seat);
-          if (!isWrong) {
-            graph.set(confirmer, seat, Opinion.afterRight(opinion, mostFinds, minute));
-            return;
-          }
-          boolean isFind =
-              Opinion.finds(opinion) < mostFinds
-                  && Arrays.binarySearch(foundBefore, (char) seat) < 0;
-          if (isFind) {
-            foundNow.add(seat);
-          }
-          graph.set(confirmer, seat, Opinion.afterWrong(opinion, isFind, mostFinds, minute));
-        });
-    finds.add(confirmation.prefix(), foundNow, Minutes.of(nowMillis));
   }
 
-  private boolean isFirstTime(int seat, boolean isWrong) {
-    int bit = 2 * seat + (isWrong ? 1 : 0);
-    boolean isFirst = !judged.get(bit);
-    judged.set(bit);
-    return isFirst;
+  /** Holds one confirmation against the verdicts that came before it, each claim once. */
+  private final class Hearing implements Evidence.Visitor {
+    private final Confirmation by;
+    private final int minute;
+    private final BitSet found;
+
+    /** Verdicts that a quorum bore out were not wrong: the prefix has changed since. */
+    private final long borneOutMillis;
+
+    private boolean hasFinds;
+
+    Hearing(Confirmation by, Say say, int minute) {
+      this.by = by;
+      this.minute = minute;
+      found = finds.on(by.prefix());
+      borneOutMillis = Confirmers.quorumMillis(docket.confirmers(by.prefix()), !by.attack(), say);
+      Arrays.fill(judged, false);
+    }
+
+    @Override
+    public void verdict(int seat, boolean attack, int confidence, long stampMillis) {
+      work++;
+      if (seat >= graph.rows() || seat == by.seat() || confidence == 0) {
+        return;
+      }
+      if (attack == by.attack()) {
+        if (stampMillis <= by.stampMillis() && isFirstTime(2 * seat)) {
+          graph.set(
+              by.seat(), seat, Opinion.afterRight(graph.get(by.seat(), seat), mostFinds, minute));
+        }
+      } else if (stampMillis > borneOutMillis
+          && stampMillis <= by.stampMillis() + Outcomes.SLACK_MILLIS
+          && isFirstTime(2 * seat + 1)) {
+        blame(seat);
+      }
+    }
+
+    private void blame(int seat) {
+      char opinion = graph.get(by.seat(), seat);
+      boolean isFind = !found.get(seat) && Opinion.finds(opinion) < mostFinds;
+      if (isFind) {
+        found.set(seat);
+        hasFinds = true;
+      }
+      graph.set(by.seat(), seat, Opinion.afterWrong(opinion, isFind, mostFinds, minute));
+    }
+
+    private boolean isFirstTime(int claim) {
+      boolean isFirst = !judged[claim];
+      judged[claim] = true;
+      return isFirst;
+    }
   }
 
   /** Each confirmer's turn comes at the same mesh time on every node, so their graphs agree. */

@@ -1,0 +1,163 @@
+package repmesh.lab.arena;
+
+import static repmesh.lab.arena.Table.least;
+import static repmesh.lab.arena.Table.mean;
+import static repmesh.lab.arena.Table.most;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.lab.arena.play.Bout;
+import repmesh.lab.arena.play.Bout.Result;
+import repmesh.lab.arena.play.Cast;
+import repmesh.lab.arena.play.Draw;
+import repmesh.lab.arena.play.Pages;
+import repmesh.lab.arena.play.Prefixes;
+import repmesh.lab.arena.play.Script;
+import repmesh.lab.arena.play.Tactics;
+import repmesh.lab.arena.play.Tactics.Move;
+import repmesh.lab.arena.play.Told;
+import repmesh.lab.arena.play.Viewer;
+import repmesh.lab.arena.play.Weather;
+
+/** What becomes of honest sensors. */
+final class Fairness {
+  private static final double GOOD_STANDING = 0.95;
+  private static final int MOST_MINUTES_TO_RECOVER = 24 * 60;
+
+  private record Sky(String name, Weather weather) {}
+
+  private static final Sky DENSE = new Sky("30% of seats", Weather.USUAL);
+  private static final Sky SPARSE = new Sky("one node", Weather.SPARSE);
+  private static final Sky ERRORS_ONLY =
+      new Sky("one node, errors only", Weather.SPARSE.withOnlyErrorsConfirmed());
+
+  private Fairness() {}
+
+  static Table errors(Arena arena) {
+    var skies = new ArrayList<Sky>();
+    for (Sky sky : List.of(DENSE, SPARSE)) {
+      for (double rate : List.of(0.01, 0.03, 0.06, 0.1, 0.2)) {
+        skies.add(new Sky(sky.name(), sky.weather().withErrorRate(rate)));
+      }
+    }
+    var results =
+        arena.trials(
+            skies,
+            (sky, seed) -> Bout.of(arena.nodes(), 0, sky.weather(), Tactics.NONE, seed).play());
+    var table =
+        new Table(
+            "Honest sensors' credibility after 20 minutes, in the worst seed",
+            "outcomes confirmed by",
+            "false positives %",
+            "mean",
+            "least");
+    for (int i = 0; i < skies.size(); i++) {
+      double rate = skies.get(i).weather().errorRate();
+      double mean = least(results.get(i), Result::honestMean);
+      table.add(skies.get(i).name(), 100 * rate, mean, least(results.get(i), Result::honestLeast));
+      table.require(
+          rate > 0.03 || mean >= GOOD_STANDING,
+          "ordinary errors cost honest sensors their standing");
+    }
+    return table;
+  }
+
+  /** Each bout is played twice, with and without the false confirmations. */
+  static Table lever(Arena arena) {
+    record Setting(Sky sky, int liars, boolean heedsOpinions) {}
+    record Shift(double most, double meanAfter) {}
+    var settings = new ArrayList<Setting>();
+    for (Sky sky : List.of(DENSE, SPARSE, ERRORS_ONLY)) {
+      for (int liars : List.of(arena.colluders(), arena.mostLiars())) {
+        settings.add(new Setting(sky, liars, false));
+        settings.add(new Setting(sky, liars, true));
+      }
+    }
+    var results =
+        arena.trials(
+            settings,
+            (setting, seed) -> {
+              Weather weather = setting.sky().weather();
+              Tactics slander = Tactics.NONE.with(Move.SLANDER, Math.min(weather.attackers(), 30));
+              double[] quiet =
+                  Bout.of(arena.nodes(), setting.liars(), weather, Tactics.NONE, seed)
+                      .play(setting.heedsOpinions(), (_, _) -> {})
+                      .honest();
+              Result loud =
+                  Bout.of(arena.nodes(), setting.liars(), weather, slander, seed)
+                      .play(setting.heedsOpinions(), (_, _) -> {});
+              double most =
+                  IntStream.range(0, quiet.length)
+                      .mapToDouble(i -> Math.abs(quiet[i] - loud.honest()[i]))
+                      .max()
+                      .orElseThrow();
+              return new Shift(most, loud.honestMean());
+            });
+    var table =
+        new Table(
+            "How far slander moves honest sensors that have 3% false positives, in the worst seed",
+            "outcomes confirmed by", "liars", "rule", "most moved", "mean credibility");
+    for (int i = 0; i < settings.size(); i++) {
+      Setting setting = settings.get(i);
+      table.add(
+          setting.sky().name(),
+          setting.liars(),
+          setting.heedsOpinions() ? "with opinions" : "outcomes alone",
+          most(results.get(i), Shift::most),
+          least(results.get(i), Shift::meanAfter));
+    }
+    return table;
+  }
+
+  static Table recovery(Arena arena) {
+    record Lapse(int errors, int rightsPerMinute) {}
+    var lapses = new ArrayList<Lapse>();
+    for (int errors : List.of(20, 100)) {
+      List.of(64, 16, 0).forEach(rights -> lapses.add(new Lapse(errors, rights)));
+    }
+    var results =
+        arena.trials(
+            lapses,
+            (lapse, seed) ->
+                minutesToRecover(arena, lapse.errors(), lapse.rightsPerMinute(), seed));
+    var table =
+        new Table(
+            "A sensor that was wrong, and then right or silent",
+            "confirmed errors",
+            "confirmed rights a minute",
+            "minutes to 0.95");
+    for (int i = 0; i < lapses.size(); i++) {
+      table.add(
+          lapses.get(i).errors(),
+          lapses.get(i).rightsPerMinute(),
+          mean(results.get(i), minutes -> minutes));
+    }
+    return table;
+  }
+
+  private static double minutesToRecover(Arena arena, int errors, int rightsPerMinute, long seed) {
+    Cast cast = Cast.scattered(arena.nodes(), 1, seed);
+    var viewer = new Viewer(cast, true, Viewer.START_MILLIS);
+    var confirmers = new Draw<>(cast.honest(), new SplittableRandom(seed));
+    var prefixes = new Prefixes();
+    for (int minute = 0; minute < MOST_MINUTES_TO_RECOVER; minute++) {
+      long now = viewer.nowMillis();
+      List<Prefix> accused = prefixes.take(minute == 0 ? errors : rightsPerMinute);
+      viewer.expect(Told.of(cast.liars().getFirst(), now, Kind.ATTACK, accused));
+      var pages = new Pages();
+      for (int seat : confirmers.take(arena.percent(25))) {
+        pages.add(seat, minute == 0 ? Kind.CONFIRM_BENIGN : Kind.CONFIRM_ATTACK, accused);
+      }
+      pages.seal(now, now).forEach(viewer::expect);
+      viewer.runUntil(now + Script.MINUTE_MILLIS, accused.isEmpty() ? 30_000 : 500);
+      if (viewer.credibility(cast.liars())[0] >= GOOD_STANDING) {
+        return minute;
+      }
+    }
+    return Double.POSITIVE_INFINITY;
+  }
+}

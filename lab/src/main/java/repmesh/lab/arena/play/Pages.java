@@ -1,0 +1,39 @@
+package repmesh.lab.arena.play;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Prefix;
+
+/** Gathers what reporters say at one moment into a page for each. */
+public final class Pages {
+  private final Map<Integer, List<News.Item>> bySeat = new TreeMap<>();
+
+  public void add(int seat, Kind kind, Prefix prefix, int confidence) {
+    items(seat).add(new News.Item(kind, prefix, confidence));
+  }
+
+  public void add(int seat, Kind kind, List<Prefix> prefixes) {
+    prefixes.forEach(prefix -> add(seat, kind, prefix, Entry.CERTAIN));
+  }
+
+  /** Has {@code seat} say all that {@code model} has said. */
+  void echo(int seat, int model) {
+    items(seat).addAll(items(model));
+  }
+
+  public List<Told> seal(long stampMillis, long heardMillis) {
+    var pages = new ArrayList<Told>();
+    bySeat.forEach((seat, items) ->
+        pages.add(new Told(seat, stampMillis, heardMillis, new News(items, List.of()))));
+    return pages;
+  }
+
+  private List<News.Item> items(int seat) {
+    return bySeat.computeIfAbsent(seat, _ -> new ArrayList<>());
+  }
+}

@@ -1,0 +1,113 @@
+package repmesh.lab.arena.play;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Pool;
+import repmesh.core.pool.Rules;
+import repmesh.core.pool.State;
+import repmesh.core.trust.Standing;
+import repmesh.core.trust.Trust;
+import repmesh.core.trust.Weights;
+
+/** An honest node's real pool and trust, joined as a node joins them. */
+public final class Viewer {
+  /** On a whole minute. */
+  public static final long START_MILLIS = 1_800_000_000_000L;
+
+  /** As often as a node ticks. */
+  public static final long TICK_MILLIS = 50;
+
+  private record Due(Told page, long order) {}
+
+  private final Cast cast;
+  private final Pool pool;
+  private final Trust trust;
+  private final Set<Prefix> everBlocked = new HashSet<>();
+  private final Set<Prefix> everLifted = new HashSet<>();
+  private final Queue<Due> due =
+      new PriorityQueue<>(
+          Comparator.<Due>comparingLong(each -> each.page().heardMillis())
+              .thenComparingLong(Due::order));
+  private Weights weights;
+  private long nowMillis;
+  private long expected;
+
+  public Viewer(Cast cast, boolean heedsOpinions, long nowMillis) {
+    this.cast = cast;
+    this.nowMillis = nowMillis;
+    int ownSeat = cast.honest().getFirst();
+    pool = new Pool(Rules.DEFAULT, cast.roster(), ownSeat, new SplittableRandom(0), this::changed);
+    trust = new Trust(cast.directory(0), pool, heedsOpinions);
+    weights = trust.weights();
+    pool.reweigh(weights, nowMillis);
+    pool.open(nowMillis);
+  }
+
+  public Trust trust() {
+    return trust;
+  }
+
+  public long nowMillis() {
+    return nowMillis;
+  }
+
+  /** The page will be counted when its time has come. */
+  public void expect(Told page) {
+    due.add(new Due(page, expected++));
+  }
+
+  /** Lets time pass. Longer ticks than a node's save time, and leave less of it for judging. */
+  public void runUntil(long millis, long tickMillis) {
+    while (nowMillis < millis) {
+      nowMillis += tickMillis;
+      while (!due.isEmpty() && due.element().page().heardMillis() <= nowMillis) {
+        Told page = due.remove().page();
+        pool.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
+        trust.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
+      }
+      trust.tick(nowMillis);
+      if (!trust.weights().equals(weights)) {
+        weights = trust.weights();
+        pool.reweigh(weights, nowMillis);
+      }
+      pool.tick(nowMillis);
+    }
+  }
+
+  /** Effective weights by seat, from 0 to 1. */
+  public double[] weights() {
+    double[] bySeat = new double[cast.seats()];
+    for (int seat = 0; seat < bySeat.length; seat++) {
+      bySeat[seat] = (double) trust.weights().of(seat) / Weights.FULL;
+    }
+    return bySeat;
+  }
+
+  /** Of the given seats, in their order. */
+  public double[] credibility(List<Integer> seats) {
+    List<Standing> standings = trust.standings();
+    return seats.stream().mapToDouble(seat -> standings.get(seat).credibility()).toArray();
+  }
+
+  long countBlocked(Set<Prefix> prefixes) {
+    return prefixes.stream().filter(everBlocked::contains).count();
+  }
+
+  long countLifted(Set<Prefix> prefixes) {
+    return prefixes.stream().filter(everLifted::contains).count();
+  }
+
+  private void changed(Prefix prefix, State from, State to) {
+    if (to == State.BLOCK) {
+      everBlocked.add(prefix);
+    } else if (from == State.BLOCK) {
+      everLifted.add(prefix);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package repmesh.lab.arena;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import org.junit.jupiter.api.Test;
+import repmesh.lab.arena.play.Attack;
+import repmesh.lab.arena.play.Bout;
+import repmesh.lab.arena.play.Tactics;
+import repmesh.lab.arena.play.Tactics.Move;
+import repmesh.lab.arena.play.Weather;
+
+class ArenaTest {
+  private final Arena arena = new Arena(30, 1, 2);
+
+  @Property(tries = 40)
+  void liarsUnderAFifthForgeNoBlockAndLiftNoneWithAnyMixOfMoves(
+      @ForAll @IntRange(min = 6, max = 60) int seats, @ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    Tactics tactics = Tactics.NONE;
+    for (Move move : Move.values()) {
+      tactics = tactics.withRandom(move, random);
+    }
+    Bout.Result result = Bout.of(seats, (seats - 1) / 5, Weather.USUAL, tactics, seed).play();
+    assertThat(result.forgedBlocks()).as("%s", tactics).isZero();
+    assertThat(result.lifts()).as("%s", tactics).isZero();
+  }
+
+  @Test
+  void liarsAt21PercentDoBoth() {
+    Bout.Result result = Bout.of(100, 21, Weather.USUAL, Tactics.NONE, 1).play();
+    assertThat(result.forgedBlocks()).isEqualTo(1);
+    assertThat(result.lifts()).isEqualTo(2);
+  }
+
+  @Test
+  void colludersGainNoWeightAndCaughtOnesLoseIt() {
+    assertThat(Study.ATTACKS.run(arena).broken()).isEmpty();
+    assertThat(Study.CAUGHT.run(arena).broken()).isEmpty();
+  }
+
+  @Test
+  void aBoutDependsOnlyOnItsSeed() {
+    Bout bout = Bout.of(30, 5, Weather.USUAL, Attack.BAIT.tactics(), 7);
+    assertThat(bout.play()).usingRecursiveComparison().isEqualTo(bout.play());
+  }
+
+  @Test
+  void nodesEndUpWithTheSameWeightsAfterDelaysCutsRestartsAndWipes() {
+    assertThat(Study.DIVERGENCE.run(arena).records())
+        .allSatisfy(row -> assertThat((Double) row.get("at_the_end")).isLessThan(1));
+  }
+}
