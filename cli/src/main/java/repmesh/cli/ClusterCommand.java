@@ -1,5 +1,6 @@
 package repmesh.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class ClusterCommand {
   }
 
   @Command(description = "Start one process per node, and return when all are fresh.")
-  void up(@Mixin Target target, @Mixin LayoutOptions options) {
+  void up(@Mixin Target target, @Mixin LayoutOptions options) throws IOException {
     Layout layout = options.layout();
     System.err.printf("Starting %d nodes in %s%n", layout.seats().size(), target.dir);
     Cluster cluster = Cluster.up(target.dir, layout);
@@ -125,7 +126,8 @@ final class ClusterCommand {
               names = "--pin",
               paramLabel = "SITE=HOST,...",
               description = "Put a site, such as site-0, on these hosts. May be repeated.")
-          @Nullable Map<String, String> pins) {
+          @Nullable Map<String, String> pins)
+      throws IOException {
     require("plan", hosts != null || pins != null, "Give --hosts, or --pin for every site.");
     var pinned = new LinkedHashMap<String, List<String>>();
     if (pins != null) {

@@ -1,7 +1,10 @@
 package repmesh.cli;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -11,6 +14,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Layout;
+import repmesh.lab.traffic.TraceFolder;
 
 /** The options that say what a new mesh is made of. */
 @Command
@@ -41,13 +45,19 @@ final class LayoutOptions {
       description = "A setting for every node's config file. May be repeated.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
-  Layout layout() {
-    return new Layout(seating().seats(), settings);
+  @Option(
+      names = "--jvm",
+      paramLabel = "FLAG",
+      description = "A flag for every node's JVM, as in --jvm=-Xmx2g. May be repeated.")
+  private List<String> jvmFlags = new ArrayList<>();
+
+  Layout layout() throws IOException {
+    return new Layout(seating().seats(), settings, jvmFlags);
   }
 
-  private Layout seating() {
+  private Layout seating() throws IOException {
     if (sensors != null && nodes == null && sites == null) {
-      return Layout.fromSensors(sensors);
+      return Layout.of(TraceFolder.readSensors(sensors));
     }
     if (sensors != null || nodes == null) {
       throw new ParameterException(

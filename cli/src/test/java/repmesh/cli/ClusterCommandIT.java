@@ -31,10 +31,10 @@ class ClusterCommandIT {
   @Test
   void aMeshOfThreeGoesUpTakesAGuestRestartsANodeAndGoesDown() throws IOException {
     Path sensors = temp.resolve("sensors.csv");
-    Files.writeString(sensors, "sensor,site,role\n0,0,honest\n1,0,sybil\n2,1,smear\n7,1,honest\n");
+    Files.writeString(sensors, "sensor,site,role\n0,0,honest\n1,0,sybil\n2,1,smear\n3,1,honest\n");
     repmesh("cluster", "up", dir(), "--sensors", sensors, "--set", "threshold=0.25").succeeds();
     Cluster cluster = Cluster.open(dir());
-    assertThat(cluster.names()).containsExactly("sensor-0", "sensor-2", "sensor-7");
+    assertThat(cluster.names()).containsExactly("sensor-0", "sensor-2", "sensor-3");
     assertThat(cluster.conditions(cluster.members())).containsOnly("fresh");
     Api first = cluster.api("sensor-0");
     assertThat(first.get("/v1/status").body().required("threshold").asDouble()).isEqualTo(0.25);
@@ -45,15 +45,15 @@ class ClusterCommandIT {
     assertThat(cluster.api("guest-0").blocks()).containsAll(addresses(1, 5));
 
     try (var faults = new Faults(cluster)) {
-      long oldPid = cluster.member("sensor-7").pid();
-      faults.wipe("sensor-7");
+      long oldPid = cluster.member("sensor-3").pid();
+      faults.wipe("sensor-3");
       assertThat(repmesh("cluster", "status", dir()).succeeds().out())
-          .containsPattern("sensor-7 +site-1 +dead");
-      repmesh("cluster", "start", dir(), "sensor-7").succeeds();
-      assertThat(cluster.member("sensor-7").pid()).isNotEqualTo(oldPid);
-      assertThat(cluster.api("sensor-7").probe()).isPresent();
-      cluster.awaitFresh(List.of("sensor-7"));
-      assertThat(cluster.api("sensor-7").blocks()).containsAll(addresses(1, 5));
+          .containsPattern("sensor-3 +site-1 +dead");
+      repmesh("cluster", "start", dir(), "sensor-3").succeeds();
+      assertThat(cluster.member("sensor-3").pid()).isNotEqualTo(oldPid);
+      assertThat(cluster.api("sensor-3").probe()).isPresent();
+      cluster.awaitFresh(List.of("sensor-3"));
+      assertThat(cluster.api("sensor-3").blocks()).containsAll(addresses(1, 5));
 
       faults.pause(List.of("sensor-0"));
       repmesh("cluster", "down", dir()).succeeds();

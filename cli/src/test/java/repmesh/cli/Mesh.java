@@ -39,7 +39,7 @@ final class Mesh
   private List<String> founders = List.of();
 
   Mesh(Layout layout) {
-    this.layout = layout;
+    this.layout = layout.forLightLoad();
   }
 
   Cluster cluster() {

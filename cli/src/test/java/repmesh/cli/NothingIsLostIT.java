@@ -36,7 +36,7 @@ class NothingIsLostIT {
     Api author = MESH.node(0);
     for (String prefix : addresses(1, 3)) {
       Api.Receipt receipt = author.attack(List.of(prefix), 0.37);
-      // With the author frozen, no copy can arrive between the answer and the count.
+      // Frozen, the author cannot make up for a missing copy while they are being counted.
       MESH.faults().pause(List.of(author.name()));
       long others =
           MESH.nodesBut(List.of(author)).stream()
@@ -46,6 +46,20 @@ class NothingIsLostIT {
       assertThat(others + (holdsLocally(author, receipt, prefix) ? 1 : 0))
           .isGreaterThanOrEqualTo(3);
     }
+  }
+
+  @Test
+  void withOnlyTwoDisksInReachNothingIsAcknowledged() {
+    Api author = MESH.node(0);
+    List<String> frozen = names(MESH.nodes().subList(2, 6));
+    List<String> request = addresses(12, 20);
+    MESH.faults().pause(frozen);
+    assertThat(author.post("/v1/verdicts", Api.verdicts(request, "attack", 0.1), "two").status())
+        .isEqualTo(503);
+
+    MESH.faults().resume(frozen);
+    Api.Receipt receipt = Writer.postUntilAcknowledged(author, request, "two");
+    assertEveryoneReads(author, List.of(new Writer.Acknowledged(request, receipt)));
   }
 
   @Test

@@ -2,13 +2,10 @@ package repmesh.lab.bench;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Layout;
-import repmesh.lab.cluster.Seat;
 import repmesh.lab.traffic.Generator;
-import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
 import repmesh.lab.traffic.Workload;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -25,7 +22,7 @@ public final class Bench {
     Sockets.read();
     progress.accept("starting " + workload.nodes() + " nodes");
     Recording recording;
-    try (Cluster cluster = Cluster.temporary(layout(trace).withJvmFlags(jvmFlags));
+    try (Cluster cluster = Cluster.temporary(Layout.of(trace.sensors()).withJvmFlags(jvmFlags));
         var driver = new Driver(trace, terms, cluster, trace.sensors(), progress)) {
       recording = driver.drive(() -> 0);
     }
@@ -49,14 +46,5 @@ public final class Bench {
         .put("seed", workload.seed())
         .put("rate", workload.rate())
         .put("zipf", workload.zipf());
-  }
-
-  private static Layout layout(Trace trace) {
-    return new Layout(
-        trace.sensors().stream()
-            .filter(Sensor::isSeat)
-            .map(sensor -> new Seat(sensor.name(), sensor.site()))
-            .toList(),
-        Map.of());
   }
 }

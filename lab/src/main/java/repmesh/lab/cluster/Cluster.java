@@ -3,37 +3,30 @@ package repmesh.lab.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.roster.Invitation;
 import repmesh.lab.hostile.Trick;
-import repmesh.node.config.InvitationFile;
-import repmesh.node.config.KeyFile;
 import repmesh.node.config.Settings;
-import repmesh.node.crypto.Ed25519;
 
 /**
  * A mesh of real processes, kept in a folder. Methods block, are thread-safe, and fail with {@link
  * ClusterException}. Several launchers may work on one folder at once.
  */
 public final class Cluster implements AutoCloseable {
-  private static final int PROBES_AT_ONCE = 64;
-
   /** What ties a cluster's life to this JVM's. */
   private record Tether(Sweeper sweeper, Process standby, AtExit atExit) {}
 
   private final Folder folder;
   private final Processes processes;
   private final Founding founding;
+  private final Newcomers newcomers;
+  private final RollCall rollCall;
   private @Nullable Tether tether;
   private boolean swept;
 
@@ -41,6 +34,8 @@ public final class Cluster implements AutoCloseable {
     this.folder = folder;
     this.processes = new Processes(folder);
     this.founding = new Founding(folder);
+    this.newcomers = new Newcomers(folder, founding);
+    this.rollCall = new RollCall(processes);
   }
 
   /** Starts nodes that outlive this JVM. Returns when all are fresh, or else leaves nothing. */
@@ -133,12 +128,15 @@ public final class Cluster implements AutoCloseable {
 
   /** For each member: its condition, or "dead", "paused" or "silent". */
   public List<String> conditions(List<Member> members) {
-    return inParallel(members, member -> new Api(member).probe().orElseGet(() -> ailment(member)));
+    return rollCall.conditions(members);
   }
 
-  /** Starts those of the nodes that are dead, and returns once they listen. */
+  /** Starts those of the nodes that are dead, and returns once all listen that are not paused. */
   public void start(Collection<String> names) {
-    await(spawn(names), "listen", _ -> true, patience(names.size()));
+    // A node that was just sent SIGTERM still runs, but has to be started once it has ended.
+    rollCall.awaitAnswerOrEnd(members(names));
+    spawn(names);
+    rollCall.awaitListening(members(names));
   }
 
   /** Restarts nodes as hostile peers, which they stay at every later start. */
@@ -171,11 +169,11 @@ public final class Cluster implements AutoCloseable {
   }
 
   public void awaitFresh(Collection<String> names) {
-    awaitFresh(names, patience(names.size()));
+    awaitFresh(names, RollCall.patience(names.size()));
   }
 
   public void awaitFresh(Collection<String> names, Duration limit) {
-    await(members(names), "become fresh", "fresh"::equals, limit);
+    rollCall.awaitFresh(members(names), limit);
   }
 
   /** Starts guests named guest-0 and so on, and returns once they are fresh. */
@@ -196,11 +194,7 @@ public final class Cluster implements AutoCloseable {
 
   /** Sets up a node that can be started once a roster gives it a seat at {@link #peerAddress}. */
   public Member prepare(Seat seat) {
-    return update(manifest -> {
-      checkFree(manifest, seat.name());
-      Settings settings = founding.settingsOf(manifest.members().getFirst().name());
-      return join(manifest, seat, Ed25519.generate(), settings);
-    });
+    return update(manifest -> newcomers.prepare(manifest, seat));
   }
 
   public String peerAddress(String name) {
@@ -210,13 +204,8 @@ public final class Cluster implements AutoCloseable {
   /** Stops a node and gives it a new key, with which it can start once a roster says so. */
   public Member rekey(String name) {
     return update(manifest -> {
-      Member member = manifest.member(name);
-      Processes.stop(processes.of(List.of(member)));
-      Ed25519 key = Ed25519.generate();
-      Folder.deleteTree(folder.key(name));
-      KeyFile.write(folder.key(name), key);
-      manifest.put(member.withId(key.key().toString()));
-      return manifest.member(name);
+      Processes.stop(processes.of(manifest.members(List.of(name))));
+      return newcomers.rekey(manifest, name);
     });
   }
 
@@ -289,29 +278,15 @@ public final class Cluster implements AutoCloseable {
     return Manifest.update(folder, change);
   }
 
-  private List<Member> spawn(Collection<String> names) {
-    return update(manifest -> {
-      var started = new ArrayList<Member>();
+  private void spawn(Collection<String> names) {
+    update(manifest -> {
       for (Member member : manifest.members(names)) {
         if (!processes.isRunning(member)) {
-          guardKey(member.name());
-          started.add(processes.spawn(member, manifest.jvmFlags()));
-          manifest.put(started.getLast());
+          manifest.put(processes.spawn(member, manifest.jvmFlags()));
         }
       }
-      return started;
+      return manifest;
     });
-  }
-
-  /**
-   * Copying a folder to a host often loses modes, and a node refuses a key that others can read.
-   */
-  private void guardKey(String name) {
-    try {
-      Files.setPosixFilePermissions(folder.key(name), PosixFilePermissions.fromString("rw-------"));
-    } catch (IOException e) {
-      throw new ClusterException("use the key of " + name, e);
-    }
   }
 
   /** Guests who were invited before the sponsor refused one are started all the same. */
@@ -319,93 +294,24 @@ public final class Cluster implements AutoCloseable {
     var invited = new ArrayList<String>();
     try {
       update(manifest -> {
-        naming.apply(manifest).forEach(name -> invited.add(invite(manifest, sponsor, name)));
+        for (String name : naming.apply(manifest)) {
+          invited.add(newcomers.invite(manifest, sponsor, name).name());
+        }
         return manifest;
       });
-    } finally {
-      spawn(invited);
+    } catch (ClusterException e) {
+      if (invited.isEmpty()) {
+        throw e;
+      }
+      start(invited);
+      throw new ClusterException("started only " + invited + ": " + e.getMessage());
     }
+    spawn(invited);
     awaitFresh(invited);
     return members(invited);
   }
 
-  private String invite(Manifest manifest, String sponsorName, String name) {
-    checkFree(manifest, name);
-    Member sponsor = manifest.member(sponsorName);
-    var seat = new Seat(name, sponsor.site());
-    Ed25519 key = Ed25519.generate();
-    Invitation invitation =
-        InvitationFile.parse(new Api(sponsor).invite(key.key().toString(), name));
-    Settings settings = founding.settingsOf(sponsorName);
-    settings.set("invitation_file", folder.invitation(name).getFileName().toString());
-    join(manifest, seat, key, settings);
-    InvitationFile.write(folder.invitation(name), invitation);
-    return name;
-  }
-
-  private Member join(Manifest manifest, Seat seat, Ed25519 key, Settings settings) {
-    Place place = manifest.subnet().place(manifest.members().size());
-    Member member = founding.writeNode(seat, key, place, settings);
-    manifest.put(member);
-    return member;
-  }
-
-  private static void checkFree(Manifest manifest, String name) {
-    if (manifest.has(name)) {
-      throw new ClusterException("the cluster already has a node named " + name);
-    }
-  }
-
-  private void await(List<Member> members, String goal, Predicate<String> reached, Duration limit) {
-    var late = new ArrayList<>(members);
-    Function<Member, Optional<Member>> ifLate =
-        member ->
-            Optional.of(member).filter(_ -> new Api(member).probe().filter(reached).isEmpty());
-    boolean inTime =
-        Wait.until(
-            limit,
-            () -> {
-              members.forEach(processes::checkAlive);
-              List<Optional<Member>> probed = inParallel(late, ifLate);
-              late.clear();
-              probed.forEach(member -> member.ifPresent(late::add));
-              return late.isEmpty();
-            });
-    if (!inTime) {
-      Member first = late.getFirst();
-      throw new ClusterException(
-          "%d of %d nodes did not %s in %d s; %s is %s%s"
-              .formatted(
-                  late.size(),
-                  members.size(),
-                  goal,
-                  limit.toSeconds(),
-                  first.name(),
-                  conditions(List.of(first)).getFirst(),
-                  processes.lastWords(first.name())));
-    }
-  }
-
-  private String ailment(Member member) {
-    if (member.pid() == 0) {
-      return "silent";
-    }
-    if (!processes.isRunning(member)) {
-      return "dead";
-    }
-    return new Proc(member.pid()).isStopped() ? "paused" : "silent";
-  }
-
   private List<String> namesOf(Predicate<Member> wanted) {
     return members().stream().filter(wanted).map(Member::name).toList();
-  }
-
-  /** JVMs that start together share the cores. */
-  private static Duration patience(int nodes) {
-    return Duration.ofSeconds(90 + 10L * nodes / Runtime.getRuntime().availableProcessors());
-  }
-
-  private static <T> List<T> inParallel(List<Member> members, Function<Member, T> ask) {
-    return members.stream().gather(Gatherers.mapConcurrent(PROBES_AT_ONCE, ask)).toList();
   }
 }

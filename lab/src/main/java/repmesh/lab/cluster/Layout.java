@@ -1,8 +1,5 @@
 package repmesh.lab.cluster;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -11,6 +8,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import repmesh.core.roster.Roster;
+import repmesh.lab.traffic.Sensor;
 
 /**
  * What a new mesh is made of.
@@ -52,37 +50,17 @@ public record Layout(List<Seat> seats, Map<String, String> settings, List<String
     var seats = new ArrayList<Seat>();
     for (int site = 0; site < sites; site++) {
       for (int i = 0; i < sizes[site]; i++) {
-        seats.add(Seat.numbered(seats.size(), site));
+        seats.add(new Seat("sensor-" + seats.size(), "site-" + site));
       }
     }
     return new Layout(seats, Map.of());
   }
 
-  /** The sensors in a trace's {@code sensors.csv}, but for the sybils, which have no seat. */
-  public static Layout fromSensors(Path csv) {
-    List<String> lines;
-    try {
-      lines = Files.readAllLines(csv);
-    } catch (IOException e) {
-      throw new ClusterException("read the sensors", e);
-    }
-    if (lines.isEmpty() || !lines.getFirst().strip().equals("sensor,site,role")) {
-      throw new ClusterException(csv + " must begin with the line sensor,site,role");
-    }
-    var seats = new ArrayList<Seat>();
-    for (int i = 1; i < lines.size(); i++) {
-      String line = lines.get(i).strip();
-      if (line.matches("[0-9]{1,9},[0-9]{1,9},[^,]+")) {
-        String[] fields = line.split(",", 3);
-        if (!fields[2].equals("sybil")) {
-          seats.add(Seat.numbered(Integer.parseInt(fields[0]), Integer.parseInt(fields[1])));
-        }
-      } else if (!line.isEmpty()) {
-        throw new ClusterException(
-            "%s, line %d: expected two numbers and a role, as in 7,2,honest".formatted(csv, i + 1));
-      }
-    }
-    return new Layout(seats, Map.of());
+  /** A trace's sensors, but for the sybils, which have no seat. */
+  public static Layout of(List<Sensor> sensors) {
+    return new Layout(
+        sensors.stream().filter(Sensor::isSeat).map(s -> new Seat(s.name(), s.site())).toList(),
+        Map.of());
   }
 
   public Layout with(String key, String value) {
@@ -93,5 +71,13 @@ public record Layout(List<Seat> seats, Map<String, String> settings, List<String
 
   public Layout withJvmFlags(List<String> flags) {
     return new Layout(seats, settings, flags);
+  }
+
+  /**
+   * For a mesh that lives briefly and carries little, where optimising code costs more than it
+   * saves.
+   */
+  public Layout forLightLoad() {
+    return withJvmFlags(List.of("-XX:TieredStopAtLevel=1"));
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,6 +50,9 @@ final class Processes {
       if (Files.exists(folder.tricks(member.name()))) {
         arguments.add("--hostile=" + Files.readString(folder.tricks(member.name())).strip());
       }
+      // A copy of the folder may have lost modes, and a node refuses a key that others can read.
+      Files.setPosixFilePermissions(
+          folder.key(member.name()), PosixFilePermissions.fromString("rw-------"));
       Process process =
           Tool.inOwnSession(Tool.java(flags, MAIN_CLASS, arguments))
               .redirectInput(new File("/dev/null"))
@@ -66,6 +70,10 @@ final class Processes {
     return new Proc(member.pid())
         .settledArguments()
         .contains(folder.config(member.name()).toString());
+  }
+
+  boolean isPaused(Member member) {
+    return new Proc(member.pid()).isStopped() && isRunning(member);
   }
 
   List<Proc> of(Collection<Member> members) {

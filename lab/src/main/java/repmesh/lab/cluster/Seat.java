@@ -8,8 +8,4 @@ public record Seat(String name, String site) {
           "'%s' cannot name a node: use letters, digits, dots and dashes".formatted(name));
     }
   }
-
-  static Seat numbered(int sensor, int site) {
-    return new Seat("sensor-" + sensor, "site-" + site);
-  }
 }

@@ -72,7 +72,7 @@ public final class Demo {
             .formatted(NODES, SITES));
     long startNanos = System.nanoTime();
     Figures figures;
-    try (Cluster cluster = Cluster.temporary(Layout.uneven(NODES, SITES))) {
+    try (Cluster cluster = Cluster.temporary(Layout.uneven(NODES, SITES).forLightLoad())) {
       narrator.show("all are linked and fresh after " + secondsSince(startNanos));
       figures = new Demo(cluster, narrator).play();
     }

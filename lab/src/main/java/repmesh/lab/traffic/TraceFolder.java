@@ -29,7 +29,7 @@ public final class TraceFolder implements Trace {
   /** Throws {@link IllegalArgumentException}, naming the place, if the folder is not a trace. */
   public static TraceFolder read(Path folder) throws IOException {
     var trace = new TraceFolder();
-    trace.readSensors(folder.resolve("sensors.csv"));
+    trace.sensors.addAll(readSensors(folder.resolve("sensors.csv")));
     CsvRow.forEach(folder.resolve("truth.csv"), trace::addTruth);
     for (Sensor sensor : trace.sensors) {
       CsvRow.forEach(eventsFile(folder, sensor), row -> trace.addEvent(sensor, row));
@@ -38,6 +38,29 @@ public final class TraceFolder implements Trace {
     CsvRow.forEach(folder.resolve("faults.csv"), trace::addFault);
     trace.faults.sort(Comparator.comparingLong(Fault::atMillis));
     return trace;
+  }
+
+  /** Reads a {@code sensors.csv} by itself, and fails as {@link #read} does. */
+  public static List<Sensor> readSensors(Path file) throws IOException {
+    var sensors = new ArrayList<Sensor>();
+    CsvRow.forEach(
+        file,
+        row ->
+            sensors.add(
+                new Sensor(
+                    row.get("sensor", "a number", Integer::parseInt),
+                    siteName(row.text("site")),
+                    row.get("role", "honest, sybil or a kind of liar", TraceFolder::word))));
+    if (sensors.isEmpty()) {
+      throw new IllegalArgumentException(file + " is missing or empty; a trace lists its sensors");
+    }
+    sensors.sort(Comparator.comparingInt(Sensor::number));
+    for (int number = 0; number < sensors.size(); number++) {
+      if (sensors.get(number).number() != number) {
+        throw new IllegalArgumentException(file + " should list sensor " + number + " once");
+      }
+    }
+    return sensors;
   }
 
   @Override
@@ -63,26 +86,6 @@ public final class TraceFolder implements Trace {
   private static Path eventsFile(Path folder, Sensor sensor) {
     Path byNumber = folder.resolve("events").resolve(sensor.number() + ".csv");
     return Files.exists(byNumber) ? byNumber : byNumber.resolveSibling(sensor.name() + ".csv");
-  }
-
-  private void readSensors(Path file) throws IOException {
-    CsvRow.forEach(
-        file,
-        row ->
-            sensors.add(
-                new Sensor(
-                    row.get("sensor", "a number", Integer::parseInt),
-                    siteName(row.text("site")),
-                    row.get("role", "honest, sybil or a kind of liar", TraceFolder::word))));
-    if (sensors.isEmpty()) {
-      throw new IllegalArgumentException(file + " is missing or empty; a trace lists its sensors");
-    }
-    sensors.sort(Comparator.comparingInt(Sensor::number));
-    for (int number = 0; number < sensors.size(); number++) {
-      if (sensors.get(number).number() != number) {
-        throw new IllegalArgumentException(file + " should list sensor " + number + " once");
-      }
-    }
   }
 
   /** A prefix that was ever an attacker counts as one: a block outlives the attack. */
