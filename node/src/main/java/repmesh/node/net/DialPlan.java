@@ -16,10 +16,10 @@ import java.util.List;
  */
 final class DialPlan {
   static final int URGENT_AT_ONCE = 64;
-  static final int BULK_AT_ONCE = 32;
+  static final int BULK_AT_ONCE = 64;
 
   /** In each lane, counting the unanswered ones. Each takes a socket. */
-  static final int MAX_IN_FLIGHT = 512;
+  static final int MAX_IN_FLIGHT = 1024;
 
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 400;

@@ -1,23 +1,19 @@
 package repmesh.node.net;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
-import java.util.ArrayDeque;
-import java.util.List;
+import io.netty.util.ReferenceCountUtil;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.wire.Wire;
 
 /**
  * One connection: a socket, TLS on it, and frames in and out.
@@ -61,7 +57,7 @@ final class Link {
   interface Owner {
     void secured(Link link, SSLEngine engine);
 
-    /** A frame is waiting. */
+    /** Bytes have come, which may have completed a frame. */
     void readable(Link link);
 
     /** The socket has taken the last write. */
@@ -84,10 +80,8 @@ final class Link {
   private final SocketChannel channel;
   private final Owner owner;
   private final Traffic traffic;
-  private final ArrayDeque<byte[]> received = new ArrayDeque<>(2);
+  private final Intake intake;
   private final Meter meter = new Meter();
-  private long receivedBytes;
-  private long partialBytes;
   private boolean writing;
   private boolean answered;
   private int ageTicks;
@@ -102,6 +96,7 @@ final class Link {
     this.dialled = dialled;
     this.owner = owner;
     this.traffic = traffic;
+    this.intake = new Intake(traffic);
     channel
         .config()
         .setTcpNoDelay(true)
@@ -130,13 +125,12 @@ final class Link {
   }
 
   boolean hasFrame() {
-    return !received.isEmpty();
+    return intake.hasFrame();
   }
 
   byte[] takeFrame() {
-    byte[] frame = received.removeFirst();
-    countReceived(-frame.length - Outbox.OVERHEAD_BYTES);
-    if (received.isEmpty()) {
+    byte[] frame = intake.takeFrame();
+    if (!intake.hasFrame()) {
       holdingTicks = 0;
       channel.config().setAutoRead(true);
     }
@@ -171,8 +165,8 @@ final class Link {
     quietTicks++;
     unusedTicks++;
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
-    silentTicks = received.isEmpty() ? silentTicks + 1 : 0;
-    holdingTicks = receivedBytes + partialBytes > 0 ? holdingTicks + 1 : 0;
+    silentTicks = intake.hasFrame() ? 0 : silentTicks + 1;
+    holdingTicks = intake.bytes() > 0 ? holdingTicks + 1 : 0;
   }
 
   boolean isExpired() {
@@ -187,29 +181,17 @@ final class Link {
 
   /** How much received memory it has tied up, and for how long. */
   long burden() {
-    return (receivedBytes + partialBytes) * (holdingTicks + 1);
+    return intake.bytes() * (holdingTicks + 1);
   }
 
   /** Closes beneath TLS, which would wait for the peer to take its goodbye. */
   void close() {
     stage = Stage.CLOSED;
-    received.clear();
-    countReceived(-receivedBytes);
-    countPartial(0);
+    intake.clear();
     ChannelHandlerContext socket = channel.pipeline().context(meter);
     if (socket != null && channel.isRegistered()) {
       var _ = socket.close();
     }
-  }
-
-  private void countReceived(long change) {
-    receivedBytes += change;
-    traffic.heldInBytes += change;
-  }
-
-  private void countPartial(long bytes) {
-    traffic.heldInBytes += bytes - partialBytes;
-    partialBytes = bytes;
   }
 
   /** Beneath TLS, so it sees the bytes on the wire. */
@@ -236,35 +218,22 @@ final class Link {
     }
   }
 
-  /** Above TLS. Memory is spent only on bytes that have come, whatever length was announced. */
-  private final class Frames extends ByteToMessageDecoder {
+  /** Above TLS. */
+  private final class Frames extends ChannelInboundHandlerAdapter {
     @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-      while (stage != Stage.CLOSED && in.readableBytes() >= Outbox.HEADER_BYTES) {
-        long length = in.getUnsignedInt(in.readerIndex());
-        ByteReader.require(length <= Wire.MAX_FRAME_BYTES, "it sent an oversized frame");
-        if (in.readableBytes() - Outbox.HEADER_BYTES < length) {
-          break;
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      try {
+        if (stage == Stage.CLOSED) {
+          return;
         }
-        received.add(
-            ByteBufUtil.getBytes(in.skipBytes(Outbox.HEADER_BYTES).readSlice((int) length)));
-        countReceived(length + Outbox.OVERHEAD_BYTES);
+        intake.add((ByteBuf) bytes);
+      } finally {
+        ReferenceCountUtil.release(bytes);
       }
-      if (stage == Stage.CLOSED) {
-        in.skipBytes(in.readableBytes());
-        return;
-      }
-      countPartial(in.readableBytes());
-      if (receivedBytes > READ_AHEAD_BYTES) {
+      if (intake.hasFrame() && intake.bytes() > READ_AHEAD_BYTES) {
         channel.config().setAutoRead(false);
       }
       owner.readable(Link.this);
-    }
-
-    /** The decoder's own would ask for another read, however much is waiting. */
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
-      discardSomeReadBytes();
     }
 
     @Override

@@ -1,0 +1,92 @@
+package repmesh.node.net;
+
+import io.netty.buffer.ByteBuf;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.wire.Wire;
+
+/**
+ * Cuts one link's stream into frames, and holds them until it is their turn. Memory is spent only
+ * on bytes that have come, whatever length was announced, and all of it is counted. Netty's decoder
+ * would let a peer pin an uncounted buffer as large as its largest frame.
+ */
+final class Intake {
+  private static final byte[] NOTHING = {};
+
+  private final Traffic traffic;
+  private final ArrayDeque<byte[]> frames = new ArrayDeque<>(2);
+  private long bytes;
+
+  // The frame that is arriving.
+  private int headerBytes;
+  private long length;
+  private byte[] content = NOTHING;
+  private int filled;
+
+  Intake(Traffic traffic) {
+    this.traffic = traffic;
+  }
+
+  /** Takes all of {@code in}, or throws {@link MalformedException}. */
+  void add(ByteBuf in) {
+    while (in.isReadable()) {
+      if (headerBytes < Outbox.HEADER_BYTES) {
+        length = length << 8 | in.readUnsignedByte();
+        headerBytes++;
+        ByteReader.require(length <= Wire.MAX_FRAME_BYTES, "it sent an oversized frame");
+      } else {
+        fill(in);
+      }
+      if (headerBytes == Outbox.HEADER_BYTES && filled == length) {
+        frames.add(content);
+        count(Outbox.OVERHEAD_BYTES);
+        startFrame();
+      }
+    }
+  }
+
+  boolean hasFrame() {
+    return !frames.isEmpty();
+  }
+
+  byte[] takeFrame() {
+    byte[] frame = frames.removeFirst();
+    count(-frame.length - Outbox.OVERHEAD_BYTES);
+    return frame;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  void clear() {
+    frames.clear();
+    startFrame();
+    count(-bytes);
+  }
+
+  private void fill(ByteBuf in) {
+    int end = (int) Math.min(length, (long) filled + in.readableBytes());
+    if (end > content.length) {
+      int capacity = (int) Math.min(length, 2L * end);
+      count(capacity - content.length);
+      content = Arrays.copyOf(content, capacity);
+    }
+    in.readBytes(content, filled, end - filled);
+    filled = end;
+  }
+
+  private void startFrame() {
+    headerBytes = 0;
+    length = 0;
+    content = NOTHING;
+    filled = 0;
+  }
+
+  private void count(long change) {
+    bytes += change;
+    traffic.heldInBytes += change;
+  }
+}

@@ -1,0 +1,41 @@
+package repmesh.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.util.List;
+import net.jqwik.api.Example;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.Size;
+import repmesh.core.wire.Wire;
+
+class IntakeTest {
+  @Property(tries = 200)
+  void aStreamInPiecesOfAnySizeGivesItsFramesInOrder(
+      @ForAll @Size(max = 20) List<byte[]> frames, @ForAll @IntRange(min = 1, max = 300) int size) {
+    var traffic = new Traffic();
+    var intake = new Intake(traffic);
+    ByteBuf stream = Unpooled.buffer();
+    frames.forEach(frame -> stream.writeBytes(RawPeer.frame(frame)));
+
+    while (stream.isReadable()) {
+      intake.add(stream.readSlice(Math.min(size, stream.readableBytes())));
+    }
+
+    frames.forEach(frame -> assertThat(intake.takeFrame()).isEqualTo(frame));
+    assertThat(intake.hasFrame()).isFalse();
+    assertThat(traffic.heldInBytes).isZero();
+  }
+
+  @Example
+  void anAnnouncedLengthCostsNoMemory() {
+    var intake = new Intake(new Traffic());
+
+    intake.add(Unpooled.buffer().writeInt(Wire.MAX_FRAME_BYTES).writeZero(100));
+
+    assertThat(intake.bytes()).isBetween(100L, 200L);
+  }
+}

@@ -1,0 +1,62 @@
+package repmesh.node.net;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The timeouts that are too long to wait for, counted in ticks. */
+class LinkTest implements Link.Owner {
+  @Test
+  void aHandshakeGetsEightSecondsHoweverMuchItTrickles() {
+    assertThat(millisUntilExpired(Link.Stage.OPENING, _ -> {})).isBetween(8_000, 8_250);
+  }
+
+  @Test
+  void keepAlivesAloneHoldALinkForThirtySeconds() {
+    assertThat(millisUntilExpired(Link.Stage.UP, _ -> {})).isBetween(30_000, 30_250);
+  }
+
+  @Test
+  void aLinkInUseStays() {
+    assertThat(millisUntilExpired(Link.Stage.UP, Link::used)).isEqualTo(60_000);
+  }
+
+  /** Gives the link a keep-alive before every tick, for a minute at most. */
+  private int millisUntilExpired(Link.Stage stage, Consumer<Link> eachTick) {
+    try (var thread = new CoreThread(_ -> {})) {
+      return CompletableFuture.supplyAsync(
+              () -> {
+                var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
+                var _ = thread.loop().register(link.channel());
+                link.stage = stage;
+                int millis = 0;
+                for (; millis < 60_000 && !link.isExpired(); millis += Link.TICK_MILLIS) {
+                  link.channel().pipeline().fireChannelRead(Unpooled.copyInt(0));
+                  link.takeFrame();
+                  eachTick.accept(link);
+                  link.tick();
+                }
+                return millis;
+              },
+              thread)
+          .join();
+    }
+  }
+
+  @Override
+  public void secured(Link link, SSLEngine engine) {}
+
+  @Override
+  public void readable(Link link) {}
+
+  @Override
+  public void writable(Link link) {}
+
+  @Override
+  public void broken(Link link, @Nullable Throwable cause) {}
+}
