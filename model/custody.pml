@@ -1,0 +1,235 @@
+/*
+ * Draft, seal and recovery of one honest author's log, as repmesh.core.custody does them.
+ * scripts/model runs it; docs/model.md says what it shows and what it leaves out.
+ *
+ * The network is the set of all that the author ever signed: any of it may reach any holder at any
+ * time, often or never. A holder answers after its sync, so its step is atomic, and its crash is a
+ * message that never came. Liars need no state: they give every receipt at once, store nothing,
+ * and answer for a tail with anything genuine, or with nothing.
+ *
+ * Holders never talk to each other, so whatever reaches one between its answer and the author's
+ * decision could as well come just after. Hence a round of answers is one step here.
+ */
+
+#ifndef SEATS
+#define SEATS 6
+#endif
+#ifndef POSITIONS
+#define POSITIONS 2
+#endif
+#ifndef DRAFTS
+#define DRAFTS 3
+#endif
+#ifndef INCARNATIONS
+#define INCARNATIONS 3
+#endif
+
+#define LIARS_AT_MOST ((SEATS - 1) / 5)
+#define MAJORITY (SEATS / 2 + 1)
+#define COPIES 3
+
+#ifndef LIARS
+#define LIARS LIARS_AT_MOST
+#endif
+/* How many times an honest holder other than the author may lose its disk. */
+#ifndef HOLDER_WIPES
+#define HOLDER_WIPES 0
+#endif
+#ifndef AUTHOR_WIPES
+#define AUTHOR_WIPES true
+#endif
+
+/* The rules. scripts/model breaks each in turn, and expects a counterexample. */
+#ifndef ANSWERS
+#define ANSWERS (SEATS - MAJORITY + LIARS_AT_MOST + 1)
+#endif
+#ifndef TO_SEAL
+#define TO_SEAL MAJORITY
+#endif
+#ifndef TO_ACKNOWLEDGE
+#define TO_ACKNOWLEDGE (MAJORITY > COPIES -> MAJORITY : COPIES)
+#endif
+#ifndef CLAIMS
+#define CLAIMS true
+#endif
+#ifndef OWN_RECEIPT
+#define OWN_RECEIPT true
+#endif
+#ifndef ON_TOP_OF_SEALED
+#define ON_TOP_OF_SEALED true
+#endif
+#ifndef REDRAFTS
+#define REDRAFTS true
+#endif
+
+/* Holder 0 is the author's own disk. */
+#define HOLDERS (SEATS - LIARS)
+#define BIT(n) (1 << (n))
+
+/* Drafts are numbered from 1 as they are signed. A page is named for its first draft. */
+typedef Draft { byte position; byte page; byte incarnation }
+Draft drafts[DRAFTS + 1];
+byte signed_drafts;
+byte signed_claims;           /* a set of incarnations */
+byte sealed[POSITIONS + 1];   /* the page at each position */
+byte acknowledged;            /* the highest position that may have been */
+byte holder_wipes;
+
+typedef Holder { byte claim; byte draft; byte vault /* a set of positions */ }
+Holder holders[HOLDERS];
+
+/* The author's memory. */
+byte incarnation;             /* 0 while it is down */
+byte last;                    /* the position of its last page */
+byte drafting;
+bool may_withdraw;            /* only a draft with clients' confirmations, so no recovered one */
+
+/* Scratch, all 0 between steps. */
+hidden byte i, j, swap;
+byte h, x, count, answering, found, best;
+
+#define HAS(holder, p) ((holders[holder].vault & BIT(p)) != 0)
+#define OUTRANKS(a, b) ((b) == 0 || drafts[a].incarnation > drafts[b].incarnation || \
+  (drafts[a].incarnation == drafts[b].incarnation && (a) >= (b)))
+#define KEY(n) (holders[n].claim << 16 | holders[n].draft << 8 | holders[n].vault)
+#define SWAP(field) swap = holders[j].field; holders[j].field = holders[j + 1].field; \
+  holders[j + 1].field = swap
+#define ANY(variable, low, high) select (variable : low .. high); skip
+#define WHEN(condition, action) if :: (condition) -> action :: else fi
+#define COUNT(from, condition) count = LIARS; \
+  for (i : from .. HOLDERS - 1) { count = count + (condition) }; skip
+#define ANSWERS_NOW(holder) ((answering & BIT(holder)) != 0)
+
+inline wipe(holder) {
+  holders[holder].claim = 0; holders[holder].draft = 0; holders[holder].vault = 0
+}
+
+/* Author.propose. Page 0 means a new one. */
+inline propose(old_page) {
+  signed_drafts++; drafting = signed_drafts;
+  drafts[drafting].position = last + 1;
+  drafts[drafting].incarnation = incarnation;
+  drafts[drafting].page = (old_page == 0 -> drafting : old_page);
+  may_withdraw = (old_page == 0)
+}
+
+/* Witness.hold, of draft x at holder h. */
+inline hold() {
+  WHEN(OUTRANKS(x, holders[h].draft) && holders[h].claim <= drafts[x].incarnation &&
+       holders[h].vault < BIT(drafts[x].position) &&
+       (drafts[x].position == 1 || HAS(h, drafts[x].position - 1) || !ON_TOP_OF_SEALED),
+       holders[h].draft = x)
+}
+
+/* Witness.seal and keep, of position x at holder h. A sealed draft is never shown again. */
+inline keep() {
+  holders[h].vault = holders[h].vault | BIT(x);
+  WHEN(drafts[holders[h].draft].position == x, holders[h].draft = 0)
+}
+
+/* Author.held and seal. Its own vault gets the page later, like any other. */
+inline seal() {
+  COUNT(0, holders[i].draft == drafting);
+  if
+  :: count >= TO_SEAL && (holders[0].draft == drafting || !OWN_RECEIPT) ->
+     last = drafts[drafting].position;
+     /* An honest author never seals two pages at one position. */
+     assert(sealed[last] == 0 || sealed[last] == drafts[drafting].page);
+     sealed[last] = drafts[drafting].page;
+     drafting = 0; may_withdraw = false
+  :: else
+  fi
+}
+
+inline take_draft(shown) {
+  WHEN(shown != 0 && drafts[shown].position == found + 1 && OUTRANKS(shown, best), best = shown)
+}
+
+/* Author.settle, in incarnation x. Liars and gossip have shown `found` and the draft `best`. */
+inline settle() {
+  incarnation = x; signed_claims = signed_claims | BIT(x);
+  drafting = 0; may_withdraw = false;
+  for (j : 0 .. HOLDERS - 1) {
+    WHEN(ANSWERS_NOW(j) && CLAIMS, holders[j].claim = x);
+    for (i : 1 .. POSITIONS) { WHEN(ANSWERS_NOW(j) && HAS(j, i) && i > found, found = i) }
+  }
+  WHEN(drafts[best].position != found + 1, best = 0);
+  for (j : 0 .. HOLDERS - 1) { WHEN(ANSWERS_NOW(j), take_draft(holders[j].draft)) }
+  x = (found >= last && REDRAFTS -> drafts[best].page : 0);
+  last = (found > last -> found : last);
+  /* The log goes on from every acknowledged page. */
+  assert(acknowledged <= last || (acknowledged == last + 1 && x == sealed[acknowledged]));
+  WHEN(x != 0 && signed_drafts < DRAFTS, propose(x))
+}
+
+/*
+ * Recovery. The clock may be anything, so the claim is any unused incarnation; a holder with a
+ * higher one does not count as an answer. More answers than are needed tell no more than gossip.
+ */
+inline recover() {
+  ANY(x, 1, INCARNATIONS);
+  ANY(answering, 0, (BIT(HOLDERS - 1) - 1));
+  d_step {
+    answering = answering << 1 | 1;
+    for (j : 0 .. HOLDERS - 1) { h = h + (ANSWERS_NOW(j) && holders[j].claim > x) }
+    COUNT(1, ANSWERS_NOW(i))
+  }
+  if
+  :: (x > incarnation && (signed_claims & BIT(x)) == 0 && h == 0 &&
+      count == (ANSWERS > LIARS -> ANSWERS : LIARS)) ->
+     ANY(found, 0, POSITIONS);
+     ANY(best, 0, signed_drafts);
+     d_step { WHEN(sealed[found] == 0, found = 0); settle() }
+  :: else
+  fi
+}
+
+/* Acknowledgements: as early as the receipts allow, which is the hardest case. */
+inline acknowledge() {
+  COUNT(0, HAS(i, last));
+  WHEN(count >= TO_ACKNOWLEDGE && last > acknowledged, acknowledged = last)
+}
+
+/* Every page up to an acknowledged one is whole on an honest disk, as a page or as its draft. */
+inline check_nothing_is_lost() {
+  for (j : 1 .. acknowledged) {
+    COUNT(0, HAS(i, j) || drafts[holders[i].draft].page == sealed[j]);
+    assert(count > LIARS)
+  }
+}
+
+/* The other holders are alike, so one order stands for all. */
+inline sort_holders() {
+  for (i : 2 .. HOLDERS - 1) {
+    for (j : 1 .. HOLDERS - 2) {
+      WHEN(KEY(j) > KEY(j + 1), SWAP(claim); SWAP(draft); SWAP(vault))
+    }
+  }
+}
+
+active proctype mesh() {
+  do
+  :: atomic {
+       if
+       :: incarnation != 0 -> incarnation = 0; last = 0; drafting = 0; may_withdraw = false
+       /* An old disk is an empty one that late messages have reached. */
+       :: incarnation == 0 && AUTHOR_WIPES -> wipe(0)
+       :: holder_wipes < HOLDER_WIPES -> ANY(h, 1, (HOLDERS - 1)); wipe(h); holder_wipes++
+       /* After a start, or when shown a later life. */
+       :: signed_claims != BIT(INCARNATIONS + 1) - 2 -> recover()
+       :: incarnation != 0 && drafting == 0 && last < POSITIONS && signed_drafts < DRAFTS ->
+          d_step { propose(0) }
+       :: may_withdraw -> drafting = 0; may_withdraw = false
+       :: drafting != 0 -> d_step { seal() }
+       :: signed_drafts > 0 -> ANY(h, 0, (HOLDERS - 1)); ANY(x, 1, signed_drafts); hold()
+       :: sealed[1] != 0 -> ANY(h, 0, (HOLDERS - 1)); ANY(x, 1, POSITIONS);
+          WHEN(sealed[x] != 0, keep())
+       fi;
+       skip;
+       d_step {
+         acknowledge(); check_nothing_is_lost(); sort_holders();
+         h = 0; x = 0; count = 0; answering = 0; found = 0; best = 0
+       }
+     }
+  od
+}
