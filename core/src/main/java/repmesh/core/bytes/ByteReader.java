@@ -90,8 +90,13 @@ public final class ByteReader {
     return raw(integer());
   }
 
+  /** ASCII only, so that what is read is written back the same. */
   public String text() {
-    return new String(raw(upTo(255)), StandardCharsets.UTF_8);
+    byte[] text = raw(upTo(255));
+    for (byte character : text) {
+      require(character >= 0, "text is ASCII");
+    }
+    return new String(text, StandardCharsets.US_ASCII);
   }
 
   public <T> List<T> list(int maxItems, Function<ByteReader, T> read) {

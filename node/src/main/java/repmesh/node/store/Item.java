@@ -19,6 +19,7 @@ record Item(Label label, byte[] content) {
   /** Stops a damaged length from costing much memory. */
   static final int MAX_BYTES = 64 << 20;
 
+  private static final long MAX_PAGE_NUMBER = (1L << 48) - 1;
   private static final int CHECKSUM_AT = 8;
   private static final int LENGTH_AT = 12;
 
@@ -58,7 +59,9 @@ record Item(Label label, byte[] content) {
     int reporter = bytes.getInt();
     long number = bytes.getLong();
     if (reporter >= 0) {
-      return new Item(Label.page(reporter, number), take(bytes, bytes.remaining()));
+      return number < 1 || number > MAX_PAGE_NUMBER
+          ? null
+          : new Item(Label.page(reporter, number), take(bytes, bytes.remaining()));
     }
     if (number < 0 || number > bytes.remaining()) {
       return null;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Shelf;
 
 /** The obvious shelf, which the real ones are compared with. */
-final class PlainShelf implements Shelf {
+public final class PlainShelf implements Shelf {
   private final TreeMap<Integer, TreeMap<Long, byte[]>> logs = new TreeMap<>();
 
   @Override

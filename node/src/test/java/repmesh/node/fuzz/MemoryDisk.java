@@ -1,0 +1,42 @@
+package repmesh.node.fuzz;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
+import repmesh.node.store.PlainShelf;
+
+/** A disk that never fails. */
+record MemoryDisk(Shelf vault, Shelf recent, Map<String, byte[]> values, Executor later)
+    implements Disk {
+  MemoryDisk(Executor later) {
+    this(new PlainShelf(), new PlainShelf(), new HashMap<>(), later);
+  }
+
+  @Override
+  public void save(String name, byte[] value) {
+    values.put(name, value);
+  }
+
+  @Override
+  public byte @Nullable [] load(String name) {
+    return values.get(name);
+  }
+
+  @Override
+  public void sync(Runnable done) {
+    later.execute(done);
+  }
+
+  @Override
+  public void syncSoon(Runnable done) {
+    later.execute(done);
+  }
+
+  @Override
+  public @Nullable String failure() {
+    return null;
+  }
+}

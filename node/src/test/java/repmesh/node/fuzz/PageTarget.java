@@ -1,0 +1,70 @@
+package repmesh.node.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Body;
+import repmesh.core.log.News;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Wire;
+import repmesh.node.fuzz.MemoryMesh.Said;
+
+/** The inside of a page: its news and its entries. What is read can be written and read again. */
+final class PageTarget implements Target {
+  @Override
+  public void take(byte[] input) {
+    survivesRewriting(input, News::read, News::write);
+    survivesRewriting(input, Body::read, Body::write);
+    survivesRewriting(input, Prefix::read, PageTarget::writeByWayOfText);
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    Page page = fullestPage(MemoryMesh.honestTraffic());
+    Prefix prefix = Cast.VERDICTS.getLast().prefix();
+    var notices = new News(List.of(), List.of(new Notice(prefix, true, true, Cast.START_MILLIS)));
+    return List.of(
+        page.news(),
+        page.body(),
+        ByteWriter.encode(notices::write),
+        ByteWriter.encode(prefix::write));
+  }
+
+  static Page fullestPage(List<Said> traffic) {
+    return traffic.stream()
+        .map(said -> Wire.decode(said.frame()))
+        .<Page>mapMulti((message, pages) -> {
+          if (message instanceof Message.Hold hold) {
+            pages.accept(hold.draft().page());
+          }
+        })
+        .max(Comparator.comparingInt(Page::weight))
+        .orElseThrow();
+  }
+
+  /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */
+  private static void writeByWayOfText(Prefix prefix, ByteWriter out) {
+    Prefix.parse(prefix.toString()).write(out);
+  }
+
+  private static <T> void survivesRewriting(
+      byte[] input, Function<ByteReader, T> read, BiConsumer<T, ByteWriter> write) {
+    T value;
+    try {
+      value = ByteReader.decode(input, read);
+    } catch (MalformedException _) {
+      return;
+    }
+    byte[] again = ByteWriter.encode(out -> write.accept(value, out));
+    assertThat(ByteReader.decode(again, read)).isEqualTo(value);
+  }
+}

@@ -1,0 +1,92 @@
+package repmesh.node.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.MeshNode;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Wire;
+import repmesh.node.fuzz.MemoryMesh.Said;
+
+/**
+ * Five honest nodes hear a liar, from their start on. None may throw, send what the others cannot
+ * decode, brand an honest seat, or stop acknowledging. The input is a row of step, node and frame.
+ */
+final class PeerTarget implements Target {
+  private static final int LIAR_STEPS = 24;
+
+  /** Too weak to make a quorum with the liar's. */
+  private static final Entry FAINT =
+      new Entry(Kind.ATTACK, Prefix.parse("203.0.113.0/24"), Category.SCAN, 1);
+
+  @Override
+  public void take(byte[] input) {
+    var mesh = new MemoryMesh(false);
+    List<Said> script = script(input);
+    var outcomes = new ArrayList<Outcome>();
+    for (int step = 0; step < LIAR_STEPS; step++) {
+      for (Said said : script) {
+        Message message = said.step() == step ? WireTarget.decode(said.frame()) : null;
+        if (message != null) {
+          mesh.nodes.get(said.to()).receive(Cast.LIAR, message);
+        }
+      }
+      mesh.run(1);
+    }
+    MeshNode first = mesh.nodes.getFirst();
+    first.post(List.of(FAINT), "key", outcomes::add);
+    first.read(Cast.LIAR, 1, 10, false, _ -> {});
+    mesh.run(8);
+    assertThat(outcomes).containsExactly(new Outcome.Acknowledged(1, 1));
+    for (MeshNode node : mesh.nodes) {
+      assertThat(node.status().forked()).isSubsetOf(Cast.LIAR);
+      assertThat(node.blocks()).isEmpty();
+    }
+  }
+
+  /** For each kind of message, its first few; and all that the first node hears. */
+  @Override
+  public List<byte[]> seeds() {
+    List<Said> traffic = MemoryMesh.honestTraffic();
+    List<Said> toFirst = traffic.stream().filter(said -> said.to() == 0).toList();
+    var seeds = new ArrayList<>(List.of(encode(toFirst)));
+    for (byte[] frame : WireTarget.oneOfEach(traffic)) {
+      seeds.add(encode(List.of(new Said(12, 0, frame))));
+      seeds.add(
+          encode(toFirst.stream().filter(said -> said.frame()[0] == frame[0]).limit(4).toList()));
+    }
+    seeds.add(encode(List.of(new Said(12, 0, Wire.encode(new Message.Lack(1))))));
+    return seeds;
+  }
+
+  private static byte[] encode(List<Said> script) {
+    var out = new ByteWriter();
+    for (Said said : script) {
+      out.u8((int) said.step());
+      out.u8(said.to());
+      out.bytes(said.frame());
+    }
+    return out.toBytes();
+  }
+
+  private static List<Said> script(byte[] input) {
+    var script = new ArrayList<Said>();
+    try {
+      for (var in = new ByteReader(input); in.remaining() > 0; ) {
+        script.add(new Said(in.u8() % LIAR_STEPS, in.u8() % Cast.LIAR, in.bytes()));
+      }
+    } catch (MalformedException _) {
+      // The script ends here.
+    }
+    return script;
+  }
+}

@@ -1,0 +1,64 @@
+package repmesh.node.fuzz;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Wire;
+import repmesh.node.config.ConfigException;
+import repmesh.node.config.InvitationFile;
+import repmesh.node.config.RosterFile;
+
+/**
+ * Roster and invitation files. What one node takes from a file, the others can take off the wire.
+ */
+final class RosterTarget implements Target {
+  @Override
+  public void take(byte[] input) {
+    var text = new String(input, UTF_8);
+    takeRoster(text);
+    takeInvitation(text);
+  }
+
+  @Override
+  public List<byte[]> seeds() {
+    return List.of(
+        RosterFile.format(Cast.SIGNED).getBytes(UTF_8),
+        InvitationFile.format(Cast.INVITATION).getBytes(UTF_8));
+  }
+
+  private static void takeRoster(String text) {
+    SignedRoster signed;
+    try {
+      signed = RosterFile.parse(text);
+    } catch (ConfigException _) {
+      return;
+    }
+    var spread = (Papers) Wire.decode(Wire.encode(new Papers(signed, List.of(), List.of())));
+    assertThat(spread.roster())
+        .isNotNull()
+        .extracting(RosterFile::format)
+        .isEqualTo(RosterFile.format(signed));
+    assertThat(new Directory(signed.roster()).cells().count()).isPositive();
+  }
+
+  private static void takeInvitation(String text) {
+    Invitation invitation;
+    try {
+      invitation = InvitationFile.parse(text);
+      invitation.check(Cast.SIGNED.roster(), Signatures.OFFLINE);
+    } catch (ConfigException | RefusedException _) {
+      return;
+    }
+    var spread =
+        (Papers) Wire.decode(Wire.encode(new Papers(null, List.of(invitation), List.of())));
+    assertThat(spread.invitations())
+        .map(InvitationFile::format)
+        .containsExactly(InvitationFile.format(invitation));
+  }
+}
