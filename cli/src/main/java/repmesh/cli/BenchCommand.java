@@ -1,12 +1,18 @@
 package repmesh.cli;
 
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 import repmesh.lab.bench.Bench;
+import repmesh.lab.bench.HostRun;
+import repmesh.lab.bench.Merge;
+import repmesh.lab.cluster.Cluster;
 import repmesh.lab.traffic.Scenario;
 
 /** {@code repmesh bench}: the time to block everywhere, with every answer checked. */
@@ -27,6 +33,36 @@ final class BenchCommand {
     }
   }
 
+  /** One host's share of a run over many. */
+  @Command
+  static final class Share {
+    @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The plan.")
+    private Path cluster;
+
+    @Option(
+        names = "--host",
+        required = true,
+        paramLabel = "HOST",
+        description = "This host, as the plan names it.")
+    private String host;
+
+    @Option(
+        names = "--start",
+        required = true,
+        paramLabel = "TIME",
+        description = "When to begin, in Unix seconds: the same on every host.")
+    private long startEpochSeconds;
+
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "For the result.")
+    private Path out;
+
+    @Option(
+        names = "--clock-port",
+        paramLabel = "PORT",
+        description = "The first host's UDP port for comparing clocks. Default: 7399.")
+    private int clockPort = 7399;
+  }
+
   @Command(description = "Everyday traffic, with attacks and liars.")
   int steady(@Mixin Run run) throws IOException, InterruptedException {
     return run.of(Scenario.STEADY);
@@ -45,5 +81,33 @@ final class BenchCommand {
   @Command(name = "crash-at-peak", description = "A burst in which a whole site dies and returns.")
   int crashAtPeak(@Mixin Run run) throws IOException, InterruptedException {
     return run.of(Scenario.CRASH_AT_PEAK);
+  }
+
+  @Command(description = "Load and watch one host's share of a mesh that `cluster plan` laid out.")
+  void drive(
+      @Parameters(
+              paramLabel = "SCENARIO",
+              converter = WorkloadOptions.ScenarioConverter.class,
+              description = "The same on every host, like the options that choose the traffic.")
+          Scenario scenario,
+      @Mixin WorkloadOptions traffic,
+      @Mixin Share share)
+      throws IOException, InterruptedException {
+    new HostRun(
+            traffic.workload(scenario),
+            Cluster.open(share.cluster),
+            share.host,
+            Instant.ofEpochSecond(share.startEpochSeconds),
+            share.clockPort)
+        .drive(share.out, System.err::println);
+  }
+
+  @Command(description = "Judge a run over many hosts from the files that `bench drive` wrote.")
+  int merge(
+      @Parameters(arity = "1..*", paramLabel = "FILE", description = "Every host's file.")
+          List<Path> files,
+      @Mixin ReportOptions report)
+      throws IOException {
+    return report.show(Merge.judge(files));
   }
 }

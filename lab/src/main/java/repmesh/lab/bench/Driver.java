@@ -96,6 +96,9 @@ final class Driver implements AutoCloseable {
     Set<Integer> numbers = local.stream().map(Sensor::number).collect(Collectors.toSet());
     Iterator<Event> events = trace.events(numbers::contains);
     try (var faults = new FaultPlayer(trace, local, cluster, clock, problems)) {
+      if (terms.benchmark()) {
+        background.submit(() -> Niceness.keepLowered(cluster::members, clock));
+      }
       watch();
       // Asking makes a generator plan its first half minute, which is not to make the start late.
       boolean hasEvents = events.hasNext();

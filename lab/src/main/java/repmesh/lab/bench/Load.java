@@ -8,8 +8,12 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+import repmesh.lab.bench.Recording.Setback;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Sensor;
@@ -23,7 +27,12 @@ final class Load {
   private static final long RETRY_TICK_MILLIS = 50;
 
   private record Sender(
-      Sensor sensor, EventLoop loop, Poster verdicts, Poster confirmations, Receipts receipts) {
+      Sensor sensor,
+      EventLoop loop,
+      Queue<Event> inbox,
+      Poster verdicts,
+      Poster confirmations,
+      Receipts receipts) {
     Poster posterOf(Event event) {
       return event.entry().kind().isVerdict() ? verdicts : confirmations;
     }
@@ -46,6 +55,7 @@ final class Load {
   private final RunClock clock;
   private final Terms terms;
   private final Map<Integer, Sender> senders = new HashMap<>();
+  private final Map<EventLoop, Queue<Event>> inboxes = new HashMap<>();
   private final Latencies promptAcks = new Latencies();
   private final Latencies lateness = new Latencies();
 
@@ -58,10 +68,12 @@ final class Load {
           sensor.isSeat()
               ? new Receipts(clock, terms, promptAcks, problems)
               : new Receipts(clock, terms, new Latencies(), new Problems());
+      EventLoop loop = loops.next();
       var sender =
           new Sender(
               sensor,
-              loops.next(),
+              loop,
+              inboxes.computeIfAbsent(loop, _ -> new ConcurrentLinkedQueue<>()),
               new Poster(clock, receipts),
               new Poster(clock, receipts),
               receipts);
@@ -81,34 +93,25 @@ final class Load {
 
   /** Returns when the last event is due. */
   void play(Iterator<Event> events, IntConsumer onEventOf) {
-    var due = new HashMap<EventLoop, List<Event>>();
-    long tickMillis = 0;
+    long tickMillis = Long.MIN_VALUE;
     while (events.hasNext()) {
       Event event = events.next();
       if (event.atMillis() > tickMillis) {
-        handOver(due, tickMillis);
-        tickMillis = Math.ceilDiv(event.atMillis(), TICK_MILLIS) * TICK_MILLIS;
+        wakeLoops();
+        clock.sleepUntil(Math.ceilDiv(event.atMillis(), TICK_MILLIS) * TICK_MILLIS);
+        // A driver that is behind sends all that is due at once, and so catches up.
+        tickMillis = Math.max(event.atMillis(), clock.millis() - 1);
       }
       onEventOf.accept(event.sensor());
-      due.computeIfAbsent(senderOf(event.sensor()).loop(), _ -> new ArrayList<>()).add(event);
+      senderOf(event.sensor()).inbox().add(event);
     }
-    handOver(due, tickMillis);
+    wakeLoops();
   }
 
-  /** Waits for the honest sensors' last answers, and then gives up what is left. */
+  /** Waits for the last answers, a liar's only briefly, and then gives up what is left. */
   void drain(long limitMillis) {
-    clock.await(
-        () ->
-            senders.values().stream()
-                .filter(sender -> sender.sensor().isHonest())
-                .allMatch(s -> s.loop().submit(s::isIdle).syncUninterruptibly().getNow()),
-        limitMillis);
-    // The liars' last requests deserve an ordinary wait too.
-    clock.await(
-        () ->
-            senders.values().stream()
-                .allMatch(s -> s.loop().submit(s::isIdle).syncUninterruptibly().getNow()),
-        Recording.Setback.PROMPT_MILLIS);
+    clock.await(() -> areIdle(Sensor::isHonest), limitMillis);
+    clock.await(() -> areIdle(Sensor::isSeat), Setback.PROMPT_MILLIS);
     senders.values().forEach(sender -> sender.loop().submit(sender::giveUp).syncUninterruptibly());
   }
 
@@ -125,13 +128,21 @@ final class Load {
     return lateness;
   }
 
-  private void handOver(Map<EventLoop, List<Event>> due, long tickMillis) {
-    clock.sleepUntil(tickMillis);
-    due.forEach((loop, events) -> loop.execute(() -> send(events)));
-    due.clear();
+  private boolean areIdle(Predicate<Sensor> which) {
+    return senders.values().stream()
+        .filter(sender -> which.test(sender.sensor()))
+        .allMatch(sender -> sender.loop().submit(sender::isIdle).syncUninterruptibly().getNow());
   }
 
-  private void send(List<Event> events) {
+  private void wakeLoops() {
+    inboxes.forEach((loop, inbox) -> loop.execute(() -> send(inbox)));
+  }
+
+  private void send(Queue<Event> inbox) {
+    var events = new ArrayList<Event>();
+    for (Event event = inbox.poll(); event != null; event = inbox.poll()) {
+      events.add(event);
+    }
     events.forEach(event -> senderOf(event.sensor()).posterOf(event).add(event));
     for (Event event : events) {
       senderOf(event.sensor()).posterOf(event).flush();

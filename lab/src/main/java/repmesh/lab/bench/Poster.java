@@ -54,7 +54,6 @@ final class Poster {
   /** Until its node exists, a poster only collects. */
   void aim(Dialer at) {
     dialer = at;
-    connect(at);
   }
 
   void add(Event event) {

@@ -111,7 +111,7 @@ public final class Report {
 
   private void putReporters(Trace trace, List<Recording> parts, Credibility credibility) {
     List<Sensor> sensors = trace.sensors();
-    List<Sensor> liars = Sybils.sponsors(trace);
+    List<Sensor> liars = trace.liars();
     json.put("liars", liars.size());
     json.put("sybils", sensors.size() - trace.seatCount());
     json.put("sybils_joined", parts.stream().mapToInt(Recording::sybilsJoined).sum());

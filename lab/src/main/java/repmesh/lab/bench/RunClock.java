@@ -21,7 +21,10 @@ final class RunClock {
   }
 
   void sleepUntil(long millis) {
-    long wakeNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(millis);
+    park(startNanos + TimeUnit.MILLISECONDS.toNanos(millis));
+  }
+
+  private static void park(long wakeNanos) {
     while (wakeNanos - System.nanoTime() > 0) {
       LockSupport.parkNanos(wakeNanos - System.nanoTime());
       if (Thread.currentThread().isInterrupted()) {
@@ -31,7 +34,7 @@ final class RunClock {
   }
 
   void sleep(long millis) {
-    sleepUntil(millis() + millis);
+    park(System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
   /** Returns whether the condition came to hold in time. */

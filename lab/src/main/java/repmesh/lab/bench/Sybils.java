@@ -3,6 +3,7 @@ package repmesh.lab.bench;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,8 +34,11 @@ final class Sybils {
   }
 
   /** The liars take turns. With none, a sybil has no sponsor. */
-  static List<Sensor> sponsors(Trace trace) {
-    return trace.sensors().stream().filter(s -> s.isSeat() && !s.isHonest()).toList();
+  static Optional<Sensor> sponsorOf(Trace trace, Sensor sybil) {
+    List<Sensor> liars = trace.liars();
+    return liars.isEmpty()
+        ? Optional.empty()
+        : Optional.of(liars.get(sybil.number() % liars.size()));
   }
 
   void onEventOf(int sensor) {
@@ -53,15 +57,14 @@ final class Sybils {
   }
 
   private void join(Sensor sybil) {
-    List<Sensor> sponsors = sponsors(trace);
+    Optional<Sensor> sponsor = sponsorOf(trace, sybil);
     turns.acquireUninterruptibly();
     try {
-      if (over || sponsors.isEmpty()) {
+      if (over || sponsor.isEmpty()) {
         return;
       }
       if (!cluster.names().contains(sybil.name())) {
-        Sensor sponsor = sponsors.get(sybil.number() % sponsors.size());
-        cluster.addGuests(sponsor.name(), List.of(sybil.name()));
+        cluster.addGuests(sponsor.get().name(), List.of(sybil.name()));
       }
       load.aim(sybil.number(), cluster.member(sybil.name()));
       joined.incrementAndGet();

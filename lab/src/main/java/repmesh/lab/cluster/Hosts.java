@@ -54,7 +54,7 @@ public record Hosts(List<String> shared, Map<String, List<String>> pinned) {
     return hosts;
   }
 
-  private static Place place(String host, int index) {
+  static Place place(String host, int index) {
     if (!host.matches("[A-Za-z0-9][A-Za-z0-9.-]*|[0-9a-fA-F]*(:[0-9a-fA-F]*){2,7}")) {
       throw new ClusterException("'%s' is neither a host's name nor an address".formatted(host));
     }

@@ -1,5 +1,6 @@
 package repmesh.lab.cluster;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Invitation;
 import repmesh.node.config.InvitationFile;
 import repmesh.node.config.KeyFile;
@@ -20,7 +21,7 @@ final class Newcomers {
   Member invite(Manifest manifest, String sponsorName, String name) {
     Member sponsor = manifest.member(sponsorName);
     var seat = new Seat(name, sponsor.site());
-    Place place = placeFor(manifest, seat);
+    Place place = placeFor(manifest, seat, sponsor);
     Ed25519 key = Ed25519.generate();
     Invitation invitation =
         InvitationFile.parse(new Api(sponsor).invite(key.key().toString(), name));
@@ -33,7 +34,8 @@ final class Newcomers {
 
   Member prepare(Manifest manifest, Seat seat) {
     Settings settings = founding.settingsOf(manifest.members().getFirst().name());
-    manifest.put(founding.writeNode(seat, Ed25519.generate(), placeFor(manifest, seat), settings));
+    manifest.put(
+        founding.writeNode(seat, Ed25519.generate(), placeFor(manifest, seat, null), settings));
     return manifest.member(seat.name());
   }
 
@@ -45,10 +47,16 @@ final class Newcomers {
     return manifest.member(name);
   }
 
-  private static Place placeFor(Manifest manifest, Seat seat) {
+  /** In a mesh over many hosts, a guest runs on its sponsor's. */
+  private static Place placeFor(Manifest manifest, Seat seat, @Nullable Member sponsor) {
     if (manifest.has(seat.name())) {
       throw new ClusterException("the cluster already has a node named " + seat.name());
     }
-    return manifest.subnet().place(manifest.members().size());
+    if (sponsor == null || manifest.isOnOneMachine()) {
+      return manifest.subnet().place(manifest.members().size());
+    }
+    String host = sponsor.address();
+    long there = manifest.members().stream().filter(node -> node.address().equals(host)).count();
+    return Hosts.place(host, (int) there);
   }
 }

@@ -20,6 +20,11 @@ public interface Trace {
    */
   Iterator<Event> events(IntPredicate chosen);
 
+  /** The seats that are not honest. */
+  default List<Sensor> liars() {
+    return sensors().stream().filter(sensor -> sensor.isSeat() && !sensor.isHonest()).toList();
+  }
+
   default int seatCount() {
     return (int) sensors().stream().filter(Sensor::isSeat).count();
   }
