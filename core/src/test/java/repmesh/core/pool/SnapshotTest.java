@@ -1,0 +1,81 @@
+package repmesh.core.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CLEAR;
+import static repmesh.core.pool.TestNode.PREFIX;
+import static repmesh.core.pool.TestNode.START_MILLIS;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Snapshot.Row;
+
+class SnapshotTest {
+  private static final int PART = Docket.partOf(PREFIX);
+
+  private final TestNode peer = TestNode.open(Rules.DEFAULT, 10);
+  private final TestNode starting = new TestNode(Rules.DEFAULT, TestNode.roster(10), 0, 1);
+
+  @Test
+  void blocksComeBackFromTheDiskEvenIfTheClockStartsOutWrong() {
+    IntStream.range(0, 100)
+        .forEach(n -> peer.tell(ATTACK, Prefix.v4(n << 8, 24), 0, 3, START_MILLIS));
+    starting.nowMillis += 86_400_000;
+    for (int part = 0; part < Pool.SNAPSHOT_PARTS; part++) {
+      starting.pool.restore(peer.pool.snapshot(part), starting.nowMillis);
+    }
+    starting.pass(2_000);
+    starting.nowMillis = START_MILLIS + 1_000_000;
+    starting.pool.open(starting.nowMillis);
+    assertThat(starting.blocks()).hasSize(100).isEqualTo(peer.blocks());
+    assertThat(starting.changes).hasSize(100);
+  }
+
+  @Test
+  void aLiftThatWasMissedEndsARestoredBlockBeforeItShows() {
+    peer.tell(ATTACK, 0, 3);
+    starting.pool.restore(peer.pool.snapshot(PART), START_MILLIS);
+    peer.pass(1_000);
+    peer.tell(CLEAR, 3, 6);
+    peer.pass(5_000);
+    adopt(peer.pool.snapshot(PART), peer.pool.snapshot(PART), new byte[0]);
+    assertThat(starting.history()).isEmpty();
+  }
+
+  @Test
+  void aLiarCannotBlockEvenByRepeatingARow() {
+    var row = new Row(PREFIX, START_MILLIS, Stance.NEVER, START_MILLIS);
+    adopt(encode(row, row, row), new byte[0], new byte[0]);
+    assertThat(starting.blocks()).isEmpty();
+  }
+
+  @Test
+  void aLiarCanNeitherLiftNorProlongABlock() {
+    peer.tell(ATTACK, 0, 3);
+    var lie = new Row(PREFIX, START_MILLIS + 5_000, START_MILLIS + 9_000, 0);
+    adopt(encode(lie), peer.pool.snapshot(PART), peer.pool.snapshot(PART));
+    assertThat(starting.blocks()).hasSize(1).isEqualTo(peer.blocks());
+  }
+
+  @Property(tries = 200)
+  void anyBytesFromALiarChangeNothing(@ForAll byte[] lie) {
+    var fresh = new SnapshotTest();
+    fresh.peer.tell(ATTACK, 0, 3);
+    fresh.adopt(lie, fresh.peer.pool.snapshot(PART), fresh.peer.pool.snapshot(PART));
+    assertThat(fresh.starting.blocks()).hasSize(1).isEqualTo(fresh.peer.blocks());
+  }
+
+  private void adopt(byte[]... snapshots) {
+    starting.pool.adopt(List.of(snapshots), 1, starting.nowMillis);
+    starting.pool.open(starting.nowMillis);
+  }
+
+  private static byte[] encode(Row... rows) {
+    return ByteWriter.encode(out -> List.of(rows).forEach(row -> row.write(out)));
+  }
+}
