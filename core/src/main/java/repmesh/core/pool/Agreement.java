@@ -145,7 +145,7 @@ final class Agreement {
   /** From when a node that holds the later quorum would part from one that holds the earlier. */
   private long mattersFrom(Stance stance, long later, long earlier, Side rival, long nowMillis) {
     boolean isOver =
-        later < nowMillis - rules.memoryMillis()
+        later < nowMillis - rules.memoryMillis() + ROUND_MILLIS
             || later <= nowMillis - rules.lifeMillis() - rules.holdMillis();
     if (later <= earlier || isOver || !stance.wins(later, rival.held)) {
       return NOT_DUE;

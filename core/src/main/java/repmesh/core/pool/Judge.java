@@ -29,6 +29,9 @@ final class Judge {
   /** How long a block at the edge takes to reach every node, as a rule. */
   private static final long SPREAD_MILLIS = 4_200;
 
+  /** A quorum that ended longer ago is left alone: the others would soon be unable to check it. */
+  private static final long FINDING_MILLIS = 35_000;
+
   private final Rules rules;
   private final Scales scales;
   private final Tally tally;
@@ -89,9 +92,10 @@ final class Judge {
   private void recount(Case open, Dossier dossier, Stance stance, long nowMillis) {
     long bar = scales.seats().threshold();
     if ((long) dossier.bound(stance) * Weights.FULL >= bar) {
-      long held = open.quorumMillis(stance);
+      long after =
+          Math.max(open.quorumMillis(stance), nowMillis - rules.lifeMillis() - FINDING_MILLIS);
       open.raise(
-          stance, tally.quorumMillis(dossier, stance, scales.current(), bar, held, nowMillis));
+          stance, tally.quorumMillis(dossier, stance, scales.current(), bar, after, nowMillis));
     }
   }
 

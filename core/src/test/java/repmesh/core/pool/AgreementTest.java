@@ -125,6 +125,19 @@ class AgreementTest {
     assertThat(mesh.blocking()).isEqualTo(HONEST);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {30_000, 34_000, 36_000, 50_000, 59_500})
+  void votesShownToOneNodeAtTheLastMomentDoNotSplitTheMesh(int endedMillis) {
+    weighSeat(0, node -> node == 0 ? Weights.FULL : 0);
+    mesh.tell(ATTACK, 0, 2);
+    mesh.pass(RULES.lifeMillis() + endedMillis);
+    mesh.nodes.getFirst().tell(ATTACK, PREFIX, HONEST, 100, START_MILLIS);
+    mesh.pass(1_000);
+    mesh.nodes.forEach(node -> node.tell(ATTACK, PREFIX, HONEST, 100, START_MILLIS));
+    mesh.pass(15_000);
+    assertThat(mesh.blocking()).isEqualTo(endedMillis < 35_000 ? HONEST : 0);
+  }
+
   @Test
   void forkersAloneMakeNoQuorumWhateverTheyCall() {
     mesh.tell(ATTACK, HONEST, 100);

@@ -92,8 +92,11 @@ final class PoolLoad {
 
   private void report(long countNanos, long[] tickNanos, int seconds) {
     Arrays.sort(tickNanos);
-    for (int part = 1; part < Pool.SNAPSHOT_PARTS; part++) { pool.snapshot(part); }
- long start = cpuNanos(); int snapshotBytes = pool.snapshot(0).length;
+    for (int part = 1; part < Pool.SNAPSHOT_PARTS; part++) {
+      pool.snapshot(part);
+    }
+    long start = cpuNanos();
+    int snapshotBytes = pool.snapshot(0).length;
     long snapshotNanos = cpuNanos() - start;
     System.gc();
     System.out.printf(

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.pool.TestNode.PREFIX;
 import static repmesh.core.pool.TestNode.START_MILLIS;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -115,13 +115,12 @@ class PoolPropertiesTest {
     int stepMillis = random.nextBoolean() ? 1 : 2_500;
     List<Verdict> verdicts =
         IntStream.range(0, random.nextInt(8 * seats))
-            .mapToObj(
-                _ ->
-                    new Verdict(
-                        random.nextInt(random.nextInt(seats) + 1),
-                        random.nextInt(5) < 3,
-                        random.nextBoolean() ? 100 : random.nextInt(101),
-                        START_MILLIS + 2_000 - random.nextInt(40_000) / stepMillis * stepMillis))
+            .mapToObj(_ ->
+                new Verdict(
+                    random.nextInt(random.nextInt(seats) + 1),
+                    random.nextInt(5) < 3,
+                    random.nextBoolean() ? 100 : random.nextInt(101),
+                    START_MILLIS + 2_000 - random.nextLong(40_000) / stepMillis * stepMillis))
             .toList();
     return new PlainPool(verdicts, drawWeights(seats, random), RULES.lifeMillis());
   }
