@@ -51,16 +51,24 @@ final class Faults {
     int gapMillis = random.nextInt(500, 8_000);
     while (run.faults().size() < wanted) {
       world.timeline().runFor(random.nextInt(gapMillis));
-      if (!forgetful.isEmpty() && random.nextBoolean()) {
-        awaitRepair();
-      }
-      Fault fault = deck.get(random.nextInt(deck.size()));
       Machine target = pick(Machine::isRunning);
-      if (target != null && isFair(fault, target)) {
+      if (target != null) {
+        Fault fault = drawFair(target);
         run.inject(fault + " at " + target, () -> inject(fault, target));
       }
     }
     world.timeline().runUntil(() -> active == 0, Integer.MAX_VALUE);
+  }
+
+  private Fault drawFair(Machine target) {
+    Fault fault = deck.get(random.nextInt(deck.size()));
+    if (!isFair(fault, target) && random.nextBoolean()) {
+      awaitRepair();
+    }
+    while (!isFair(fault, target)) {
+      fault = deck.get(random.nextInt(deck.size()));
+    }
+    return fault;
   }
 
   private void inject(Fault fault, Machine target) {
@@ -141,7 +149,7 @@ final class Faults {
   /** A lost disk counts against the next until the mesh has been whole and has repaired it. */
   private void awaitRepair() {
     world.timeline().runUntil(() -> active == 0, 10_000);
-    if (active == 0 && world.timeline().runUntil(run.referee()::isSettled, 10_000)) {
+    if (active == 0 && world.timeline().runUntil(run.referee()::isSettled, 10_000) && !forgetful.isEmpty()) {
       world.timeline().runFor(3_000);
       if (run.referee().isRepaired()) {
         forgetful.clear();

@@ -1,0 +1,44 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.cli.Mesh.addresses;
+import static repmesh.cli.Mesh.credibility;
+import static repmesh.cli.Mesh.nowAt;
+import static repmesh.cli.Mesh.soonBlockedAt;
+
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import repmesh.lab.cluster.Api;
+import repmesh.lab.cluster.Layout;
+import repmesh.lab.hostile.Trick;
+
+/** The simulator plays every trick. This shows that they are as real, and as futile, on sockets. */
+class HostilePeersIT {
+  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(6, 3));
+
+  @Test
+  void aHostileProcessIsCaughtForkingAndStopsNoBlock() {
+    Api liar = MESH.node(5);
+    List<Api> honest = MESH.nodesBut(List.of(liar));
+    MESH.cluster()
+        .corrupt(
+            List.of(liar.name()),
+            List.of(
+                Trick.FORK,
+                Trick.SMEAR,
+                Trick.DROP_PAGES,
+                Trick.STORE_NOTHING,
+                Trick.FAKE_TIME,
+                Trick.FLOOD_CONNECTIONS));
+
+    Mesh.within(Duration.ofMinutes(1))
+        .untilAsserted(() -> nowAt(honest, node -> assertThat(credibility(node, liar.id())).isZero()));
+    List<String> attackers = addresses(1, 20);
+    honest.subList(0, 2).forEach(node -> node.attack(attackers, 0.9));
+
+    soonBlockedAt(honest, attackers);
+    nowAt(honest, node -> assertThat(node.blocks()).hasSameSizeAs(attackers));
+  }
+}

@@ -1,0 +1,59 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import repmesh.lab.sim.world.Trace;
+
+/** The everyday slice. docs/testing.md has the command for the whole. */
+class SimulationTest {
+  @ParameterizedTest
+  @CsvSource({"3, 1..15", "5, 16..25", "6, 26..50", "11, 51..58", "24, 59..60"})
+  void noSeedBreaksAnInvariant(int nodes, String seeds) {
+    List<Result> results = run(Scenario.RANDOM, nodes, seeds);
+
+    assertThat(failures(results)).isEmpty();
+    assertThat(results).allMatch(result -> result.faults() >= 10 && result.acknowledged() > 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "RANDOM", mode = EnumSource.Mode.EXCLUDE)
+  void theMeshRecoversInTime(Scenario scenario) {
+    int nodes = scenario == Scenario.ROLLING_RESTART ? 8 : 20;
+    assertThat(failures(run(scenario, nodes, "1"))).isEmpty();
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    var first = new ArrayList<String>();
+    var second = new ArrayList<String>();
+    var untraced = new Simulation(Scenario.RANDOM, OptionalInt.of(6), Trace.NONE);
+
+    Result result = traced(first).run(7);
+
+    assertThat(traced(second).run(7)).isEqualTo(result);
+    assertThat(first).isNotEmpty();
+    assertThat(second.equals(first)).as("the two traces are the same").isTrue();
+    assertThat(untraced.run(7)).isEqualTo(result);
+    assertThat(untraced.run(8).digest()).isNotEqualTo(result.digest());
+  }
+
+  private static Simulation traced(List<String> lines) {
+    return new Simulation(Scenario.RANDOM, OptionalInt.of(6), new Trace(lines::add, true));
+  }
+
+  private static List<Result> run(Scenario scenario, int nodes, String seeds) {
+    return new Simulation(scenario, OptionalInt.of(nodes), Trace.NONE)
+        .runAll(Seeds.parse(seeds), () -> {});
+  }
+
+  private static List<String> failures(List<Result> results) {
+    return Summary.of(results).failures().stream().map(Result::describe).toList();
+  }
+}
