@@ -34,7 +34,8 @@ class HostilePeersIT {
                 Trick.FLOOD_CONNECTIONS));
 
     Mesh.within(Duration.ofMinutes(1))
-        .untilAsserted(() -> nowAt(honest, node -> assertThat(credibility(node, liar.id())).isZero()));
+        .untilAsserted(
+            () -> nowAt(honest, node -> assertThat(credibility(node, liar.id())).isZero()));
     List<String> attackers = addresses(1, 20);
     honest.subList(0, 2).forEach(node -> node.attack(attackers, 0.9));
 

@@ -71,10 +71,8 @@ final class Judgement implements CatchUp.Learner {
     reweigh();
   }
 
-  void forked(Reporter reporter, boolean justNow) {
-    if (justNow) {
-      pool.forked(reporter.seat(), self.nowMillis());
-    }
+  void forked(Reporter reporter) {
+    pool.forked(reporter.seat(), self.nowMillis());
     trust.forked(reporter.seat());
     reweigh();
   }

@@ -108,7 +108,7 @@ public final class MeshNode {
             new FixedPace(self, judgement.pool()),
             () -> condition() == Condition.FRESH);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
-    registry.forked().forEach(number -> judgement.forked(directory.get(number), false));
+    registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
   }
 
@@ -327,7 +327,7 @@ public final class MeshNode {
     @Override
     public void forked(Reporter reporter) {
       self.warn(reporter.name() + " has sealed two different logs; its weight is 0 from now on");
-      judgement.forked(reporter, true);
+      judgement.forked(reporter);
     }
 
     @Override

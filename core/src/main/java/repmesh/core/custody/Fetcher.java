@@ -26,7 +26,8 @@ public final class Fetcher {
   private final Vault vault;
   private final Long2ObjectMap<Asked> asked = new Long2ObjectLinkedOpenHashMap<>();
 
-  private record Asked(int peer, Fetch fetch, long deadlineMillis, Consumer<List<Page>> done) {}
+  private record Asked(
+      int peer, Fetch fetch, long deadlineMillis, Consumer<List<Page>> done, Runnable silence) {}
 
   public Fetcher(Self self, Vault vault) {
     this.self = self;
@@ -66,19 +67,29 @@ public final class Fetcher {
       Asked ask = asked.get(request);
       if (ask.peer() != self.number() && self.uptimeMillis() >= ask.deadlineMillis()) {
         asked.remove(request);
-        ask.done().accept(List.of());
+        ask.silence().run();
       }
     }
   }
 
   /** Asks for pages by number. {@code done} gets the genuine ones, or none after a timeout. */
   void pages(int peer, int reporter, long from, int limit, Consumer<List<Page>> done) {
-    ask(peer, new Fetch(self.random().nextLong(), reporter, false, from, limit), done);
+    pages(peer, reporter, from, limit, done, () -> done.accept(List.of()));
+  }
+
+  /** The same, but a timeout goes to {@code silence}. */
+  void pages(
+      int peer, int reporter, long from, int limit, Consumer<List<Page>> done, Runnable silence) {
+    ask(peer, new Fetch(self.random().nextLong(), reporter, false, from, limit), done, silence);
   }
 
   /** The same, for the pages that hold these entries. */
   void entries(int peer, int reporter, long fromSeq, int limit, Consumer<List<Page>> done) {
-    ask(peer, new Fetch(self.random().nextLong(), reporter, true, fromSeq, limit), done);
+    ask(
+        peer,
+        new Fetch(self.random().nextLong(), reporter, true, fromSeq, limit),
+        done,
+        () -> done.accept(List.of()));
   }
 
   /** Whom to ask for a log: its author, its witnesses from the nearest on, then every seat. */
@@ -107,9 +118,10 @@ public final class Fetcher {
     return likelySources() + (seats > self.directory().cells().count() ? seats : 0);
   }
 
-  private void ask(int peer, Fetch fetch, Consumer<List<Page>> done) {
+  private void ask(int peer, Fetch fetch, Consumer<List<Page>> done, Runnable silence) {
     long timeout = self.isLinked(peer) ? TIMEOUT_MILLIS : UNLINKED_TIMEOUT_MILLIS;
-    asked.put(fetch.request(), new Asked(peer, fetch, self.uptimeMillis() + timeout, done));
+    asked.put(
+        fetch.request(), new Asked(peer, fetch, self.uptimeMillis() + timeout, done, silence));
     self.send(peer, fetch);
   }
 

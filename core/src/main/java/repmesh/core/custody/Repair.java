@@ -53,6 +53,9 @@ public final class Repair {
     /** The head at which the log fell silent, once others have been asked if it goes further. */
     long checkedEnd = -1;
 
+    /** The misses that were answers. Silence says nothing of where a log ends. */
+    int denials;
+
     boolean fetching;
     int attempt;
     int misses;
@@ -131,12 +134,18 @@ public final class Repair {
           from,
           limit,
           pages -> {
-            fetches--;
-            duty.fetching = false;
-            take(duty, pages, from, limit);
-            work();
-          });
+            duty.denials += pages.isEmpty() ? 1 : 0;
+            fetched(duty, pages, from, limit);
+          },
+          () -> fetched(duty, List.of(), from, limit));
     }
+  }
+
+  private void fetched(Duty duty, List<Page> pages, long from, int limit) {
+    fetches--;
+    duty.fetching = false;
+    take(duty, pages, from, limit);
+    work();
   }
 
   private void take(Duty duty, List<Page> pages, long from, int limit) {
@@ -164,6 +173,7 @@ public final class Repair {
     if (!queue.contains(duty)) {
       duty.attempt = 0;
       duty.misses = 0;
+      duty.denials = 0;
     }
   }
 
@@ -171,7 +181,7 @@ public final class Repair {
   private void giveUp(Duty duty, long from) {
     long next = vault.ceiling(duty.log, from);
     duty.floor = Math.max(1, next);
-    if (next == 0) {
+    if (next == 0 && 2 * duty.denials > self.directory().cells().count()) {
       duty.checkedEnd = heads.apply(duty.log).number();
     }
     if (next == 0 || !hasGap(duty)) {

@@ -17,7 +17,7 @@ import repmesh.core.wire.Message.Relay;
 
 /**
  * Follows every log. It starts once the time is known, by reading back the news on its own disk,
- * and takes nothing from others until that is done.
+ * and takes no pages from others until that is done.
  */
 public final class Gossip {
   private static final int REPLAY_STEP_BYTES = 256 << 10;
@@ -109,9 +109,7 @@ public final class Gossip {
   }
 
   public void heads(int peer, Heads heads) {
-    if (isFollowing()) {
-      swaps.heads(peer, heads);
-    }
+    swaps.heads(peer, heads);
   }
 
   public void spread(Papers papers) {
@@ -143,9 +141,10 @@ public final class Gossip {
     return false;
   }
 
+  /** Swaps bring the roster too, without which a node may know too few seats to learn the time. */
   public void tick() {
+    swaps.tick();
     if (isFollowing()) {
-      swaps.tick();
       sources.tick();
     }
   }
@@ -175,6 +174,7 @@ public final class Gossip {
   private boolean replaySome() {
     int log = unreplayed.getFirst().number();
     long before = logs.head(log).number();
+    logs.vouchFor(log, self.disk().recent().highest(log));
     recent
         .run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES)
         .forEach(bulletin -> logs.offer(bulletin, self.number()));

@@ -1,5 +1,7 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -17,7 +19,6 @@ import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.SealedHeader;
-import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.RecentNews;
 
 /**
@@ -60,6 +61,7 @@ public final class Logs {
   private final long memoryMillis;
   private final Listener listener;
   private final Int2ObjectMap<Track> tracks = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2LongMap vouchedEnds = new Int2LongOpenHashMap();
   private long serial;
 
   Logs(Self self, RecentNews recent, Registry registry, long memoryMillis, Listener listener) {
@@ -76,10 +78,24 @@ public final class Logs {
     return track == null ? Header.origin(reporter) : track.head.header();
   }
 
-  /** Whether this node still takes pages of the log. */
+  /** Whether this node takes the next page of the log. */
   public boolean isFollowed(int reporter) {
-    Reporter author = self.directory().find(reporter);
-    return author != null && !author.retired() && !registry.hasForked(reporter);
+    return counts(reporter)
+        && (!self.directory().get(reporter).retired()
+            || head(reporter).number() < vouchedEnds.get(reporter));
+  }
+
+  /** Whether the log is a known reporter's, and has not forked. */
+  public boolean counts(int reporter) {
+    return self.directory().find(reporter) != null && !registry.hasForked(reporter);
+  }
+
+  /**
+   * An honest node has followed the log this far. A retired key may be stolen, so its log is taken
+   * no further, yet what some have counted of it must reach all.
+   */
+  public void vouchFor(int reporter, long number) {
+    vouchedEnds.mergeLong(reporter, number, Math::max);
   }
 
   /** The heads whose news is young enough to matter, and changed after {@code serial}. */
@@ -88,7 +104,7 @@ public final class Logs {
     var heads = new ArrayList<Header>();
     for (Track track : tracks.values()) {
       Header head = track.head.header();
-      if (track.serial > serial && head.stampMillis() >= horizon && isFollowed(head.reporter())) {
+      if (track.serial > serial && head.stampMillis() >= horizon && counts(head.reporter())) {
         heads.add(head);
       }
     }

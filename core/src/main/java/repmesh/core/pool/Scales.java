@@ -75,6 +75,9 @@ final class Scales {
     if (!progress.isCurrent(nowMillis)) {
       periods.clear();
       startPeriod(nowMillis);
+      // Others may hold a quorum that a forker helped to make while this node was away.
+      int[] highest = periods.getFirst().highest;
+      forkers.stream().filter(seats::has).forEach(seat -> highest[seat] = Weights.FULL);
       rise++;
     }
     progress.caughtUp(seats, nowMillis);

@@ -49,6 +49,7 @@ public final class CatchUp {
   private final Self self;
   private final Gossip gossip;
   private final Learner learner;
+  private final int lastPart;
   private final Int2ObjectMap<byte[]> answers = new Int2ObjectLinkedOpenHashMap<>();
   private final Every pullAgain = new Every(1_000);
   private final Int2ObjectMap<Target> targets = new Int2ObjectLinkedOpenHashMap<>();
@@ -69,7 +70,8 @@ public final class CatchUp {
 
   private record Claimed(int peer, long number) {}
 
-  CatchUp(Self self, Gossip gossip, Learner learner) {
+  CatchUp(Self self, Gossip gossip, Learner learner, int lastPart) {
+    this.lastPart = lastPart;
     this.self = self;
     this.gossip = gossip;
     this.learner = learner;
@@ -109,23 +111,24 @@ public final class CatchUp {
       targets.clear();
       begin(HEADS);
     }
-    if (hasEnoughAnswers(now)) {
+    if (part <= lastPart && hasEnoughAnswers(now)) {
       if (part == HEADS) {
         setTargets();
       } else {
         learner.adopt(part, List.copyOf(answers.values()), sample.liarsAtMost());
       }
-      if (part == learner.lastPart()) {
-        return true;
-      }
+
       expected = answers.size();
       begin(part + 1);
     }
-    if (hasTheNews(now) && now >= askAtMillis) {
+    if (!hasTheNews(now)) {
+      return false;
+    }
+    if (part <= lastPart && now >= askAtMillis) {
       askAtMillis = now + ASK_AGAIN_MILLIS;
       sample.seats().forEach((int peer) -> ask(peer));
     }
-    return false;
+    return part > lastPart;
   }
 
   private void begin(int next) {
@@ -159,6 +162,7 @@ public final class CatchUp {
     claims.forEach((log, claimed) -> {
       if (claimed.size() > sample.liarsAtMost()) {
         claimed.sort(Comparator.comparingLong(Claimed::number).reversed());
+        gossip.logs().vouchFor(log, claimed.get(sample.liarsAtMost()).number());
         targets.put(
             log.intValue(),
             new Target(
@@ -208,7 +212,7 @@ public final class CatchUp {
 
   /** No decision rests on a guest, and one with a lying sponsor may never be had. */
   private long lacks(int log, long number) {
-    return !Reporter.isGuest(log) && gossip.logs().isFollowed(log)
+    return !Reporter.isGuest(log) && gossip.logs().counts(log)
         ? Math.max(0, number - gossip.logs().head(log).number())
         : 0;
   }

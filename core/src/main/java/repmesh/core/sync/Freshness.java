@@ -23,6 +23,8 @@ public final class Freshness {
   /** Longer than a heartbeat and a round of probes, with room to spare. */
   private static final long IN_TOUCH_MILLIS = 6_000;
 
+  private static final long SPREAD_MILLIS = 1_500;
+
   private final Self self;
   private final Gossip gossip;
   private final Probes probes;
@@ -33,6 +35,8 @@ public final class Freshness {
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
   private long reachedStampMillis;
+  private int retiredKeys;
+  private long recheckAtMillis = Long.MAX_VALUE;
 
   /** Until when a starting node was known to be within reach of the mesh. */
   private long startedMillis;
@@ -78,6 +82,13 @@ public final class Freshness {
   public void tick() {
     long now = self.uptimeMillis();
     boolean fresh = condition() == Condition.FRESH;
+    int retired = self.roster().rows().size() - self.roster().seatCount();
+    if (retired != retiredKeys) {
+      // The last pages of a retired key come only by catching up, once others have them.
+      retiredKeys = retired;
+      recheckAtMillis = now + SPREAD_MILLIS;
+      catchUp = null;
+    }
     if (now - heardMillis > IN_TOUCH_MILLIS) {
       // What was learned before a break says nothing of what happened during it.
       catchUp = null;
@@ -94,14 +105,15 @@ public final class Freshness {
       }
       reachedStampMillis = stamp;
     }
-    if (fresh || now - heardMillis > IN_TOUCH_MILLIS) {
+    if ((fresh && now < recheckAtMillis) || now - heardMillis > IN_TOUCH_MILLIS) {
       return;
     }
     if (catchUp == null) {
-      catchUp = new CatchUp(self, gossip, learner);
+      catchUp = new CatchUp(self, gossip, learner, fresh ? CatchUp.HEADS : learner.lastPart());
     }
     if (catchUp.advance()) {
       catchUp = null;
+      recheckAtMillis = now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE;
       become(Condition.FRESH);
     }
   }

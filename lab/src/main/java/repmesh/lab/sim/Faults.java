@@ -149,7 +149,9 @@ final class Faults {
   /** A lost disk counts against the next until the mesh has been whole and has repaired it. */
   private void awaitRepair() {
     world.timeline().runUntil(() -> active == 0, 10_000);
-    if (active == 0 && world.timeline().runUntil(run.referee()::isSettled, 10_000) && !forgetful.isEmpty()) {
+    if (active == 0
+        && world.timeline().runUntil(run.referee()::isSettled, 10_000)
+        && !forgetful.isEmpty()) {
       world.timeline().runFor(3_000);
       if (run.referee().isRepaired()) {
         forgetful.clear();

@@ -16,7 +16,8 @@ class WorldTest {
   private static final byte[] VALUE = {1};
 
   private final World world =
-      new World(List.of(0, 1, 2), Rules.DEFAULT, Physics.TYPICAL, new SplittableRandom(1), Trace.NONE);
+      new World(
+          List.of(0, 1, 2), Rules.DEFAULT, Physics.TYPICAL, new SplittableRandom(1), Trace.NONE);
   private final Machine one = world.machine(0);
   private final Machine other = world.machine(1);
 
