@@ -67,8 +67,7 @@ public final class FileDisk implements Disk, AutoCloseable {
             Sizes.REAL,
             new Drive(),
             () -> NANOSECONDS.toMillis(System.nanoTime()));
-    disk.every(FLUSH_MILLIS, disk.recent::flush);
-    disk.every(UPKEEP_MILLIS, () -> disk.doChores(SCRUB_BYTES_PER_UPKEEP));
+    disk.startChores();
     return disk;
   }
 
@@ -170,6 +169,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     recent.close();
     files.close();
     attempt(lock::close);
+  }
+
+  void startChores() {
+    every(FLUSH_MILLIS, recent::flush);
+    every(UPKEEP_MILLIS, () -> doChores(SCRUB_BYTES_PER_UPKEEP));
   }
 
   void doChores(long scrubBytes) throws IOException {
