@@ -1,37 +1,37 @@
 package repmesh.core.trust;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import java.util.BitSet;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 import repmesh.core.log.Prefix;
 
 /**
- * For each prefix, the seats whose error on it some confirmer has already found. A confirmer makes
- * only a few finds against each seat, which bounds this.
+ * For each prefix, how many confirmers have found each seat's error on it. A confirmer makes only a
+ * few finds against each seat, which bounds this.
  */
 final class Finds {
-  private record Found(char[] seats, int minute) {}
+  /** Each count has its seat in the upper half. */
+  private record Found(int[] counts, int minute) {}
 
   private final Long2ObjectLinkedOpenHashMap<Found> byAge = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** A copy. */
-  BitSet on(Prefix prefix) {
-    var seats = new BitSet();
+  void load(Prefix prefix, char[] bySeat) {
+    Arrays.fill(bySeat, (char) 0);
     Found found = byAge.get(Docket.key(prefix));
     if (found != null) {
-      for (char seat : found.seats()) {
-        seats.set(seat);
+      for (int count : found.counts()) {
+        bySeat[count >>> Character.SIZE] = (char) count;
       }
     }
-    return seats;
   }
 
-  void put(Prefix prefix, BitSet seats, int minute) {
-    char[] packed = new char[seats.cardinality()];
-    for (int i = 0, seat = -1; i < packed.length; i++) {
-      seat = seats.nextSetBit(seat + 1);
-      packed[i] = (char) seat;
-    }
-    byAge.putAndMoveToLast(Docket.key(prefix), new Found(packed, minute));
+  void store(Prefix prefix, char[] bySeat, int minute) {
+    int[] counts =
+        IntStream.range(0, bySeat.length)
+            .filter(seat -> bySeat[seat] > 0)
+            .map(seat -> seat << Character.SIZE | bySeat[seat])
+            .toArray();
+    byAge.putAndMoveToLast(Docket.key(prefix), new Found(counts, minute));
   }
 
   /** Forgets finds whose verdicts are gone. */

@@ -18,7 +18,7 @@ final class Graph {
   private int[] steps = {};
   private int[] sums = {};
 
-  /** For each seat, the say of the confirmers that hold so many errors against it, rounded up. */
+  /** For each seat, the say of the confirmers that hold so many finds against it, rounded up. */
   private int[] sayByLevel = {};
 
   void resize(int rows) {
@@ -34,21 +34,22 @@ final class Graph {
     return byConfirmer.length;
   }
 
-  char get(int confirmer, int seat) {
-    char[] opinions = byConfirmer[confirmer];
-    return seat < opinions.length ? opinions[seat] : 0;
-  }
-
-  void set(int confirmer, int seat, char opinion) {
-    if (seat >= byConfirmer[confirmer].length) {
+  /** By seat, to read. Only a seat that confirms something is given room for opinions. */
+  char[] opinionsOf(int confirmer) {
+    if (byConfirmer[confirmer].length < rows()) {
       byConfirmer[confirmer] = Arrays.copyOf(byConfirmer[confirmer], rows());
     }
+    return byConfirmer[confirmer];
+  }
+
+  /** Changes one of the {@link #opinionsOf} a confirmer. */
+  void set(int confirmer, int seat, char opinion) {
     char[] opinions = byConfirmer[confirmer];
-    if (Opinion.weight(opinions[seat]) != Opinion.weight(opinion)) {
+    if (opinions[seat] != opinion) {
       enter(seat, opinions[seat], -steps[confirmer]);
       enter(seat, opinion, steps[confirmer]);
+      opinions[seat] = opinion;
     }
-    opinions[seat] = opinion;
   }
 
   /** Gives a confirmer's opinions a new say. Returns how many were looked at. */
@@ -82,8 +83,10 @@ final class Graph {
     Arrays.fill(sayByLevel, 0);
   }
 
-  /** The errors held against a seat, in {@link Debt#ERROR}s, whichever confirmers are liars. */
-  long trimmedErrors(int seat, int liarsAtMost) {
+  /**
+   * The finds held against a seat, whichever confirmers are liars. Each is a {@link Debt#ERROR}.
+   */
+  long trimmedFinds(int seat, int liarsAtMost) {
     long sum = sums[seat];
     int toTrim = liarsAtMost * STEPS;
     for (int level = LEVELS - 1; level > 0 && sum > 0; level--) {

@@ -2,8 +2,8 @@ package repmesh.core.trust;
 
 /**
  * What one confirmer thinks of one reporter. There are millions, so each is a {@code char}, and 0
- * is no opinion. It holds a grudge, in right claims owed; how many of the reporter's errors this
- * confirmer was the first to find; and the minute in which it last changed.
+ * is no opinion. It holds a grudge, in right claims owed; how many finds (see {@link Stakes}) this
+ * confirmer made against the reporter; and the minute in which it last changed.
  */
 final class Opinion {
   static final int MOST_FINDS = 15;
@@ -44,6 +44,6 @@ final class Opinion {
   }
 
   private static char pack(int grudge, int finds, int minute) {
-    return (char) (grudge << 8 | finds << 4 | minute % MINUTES);
+    return (char) (grudge << 8 | finds << 4 | (minute & (MINUTES - 1)));
   }
 }

@@ -1,7 +1,6 @@
 package repmesh.core.trust;
 
 import java.util.Arrays;
-import java.util.BitSet;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Backlog.Confirmation;
 
@@ -17,18 +16,14 @@ final class Opinions {
   private static final int WORK_PER_HEARING = 50;
   private static final long SWEEP_MILLIS = 30_000;
 
-  /**
-   * Liars can find errors too, and so keep them from honest confirmers: about this many at most.
-   */
-  private static final int FINDS_OF_ALL_LIARS = 120;
-
   private final Docket docket;
   private final Evidence evidence;
   private final Graph graph = new Graph();
   private final Backlog backlog = new Backlog();
   private final Finds finds = new Finds();
   private boolean[] judged = {};
-  private int mostFinds;
+  private char[] found = {};
+  private Stakes stakes = Stakes.of(0);
   private long sweptMillis;
   private int work;
 
@@ -40,7 +35,8 @@ final class Opinions {
   void resize(int rows, int liarsAtMost) {
     graph.resize(rows);
     judged = new boolean[2 * rows];
-    mostFinds = Math.clamp(FINDS_OF_ALL_LIARS / Math.max(1, liarsAtMost), 1, Opinion.MOST_FINDS);
+    found = new char[rows];
+    stakes = Stakes.of(liarsAtMost);
   }
 
   /** Takes a confirmation that is no repeat. */
@@ -64,7 +60,7 @@ final class Opinions {
 
   /** In {@link Debt#ERROR}s. */
   long errors(int seat, Say say) {
-    return graph.trimmedErrors(seat, say.liarsAtMost());
+    return graph.trimmedFinds(seat, say.liarsAtMost()) / stakes.findsPerError();
   }
 
   private void hear(Confirmation confirmation, Say say, long nowMillis) {
@@ -74,7 +70,7 @@ final class Opinions {
       var hearing = new Hearing(confirmation, say, minute);
       evidence.forEachVerdict(confirmation.prefix(), hearing);
       if (hearing.hasFinds) {
-        finds.put(confirmation.prefix(), hearing.found, Minutes.of(nowMillis));
+        finds.store(confirmation.prefix(), found, Minutes.of(nowMillis));
       }
     }
   }
@@ -83,7 +79,7 @@ final class Opinions {
   private final class Hearing implements Evidence.Visitor {
     private final Confirmation by;
     private final int minute;
-    private final BitSet found;
+    private final char[] opinions;
 
     /** Verdicts that a quorum bore out were not wrong: the prefix has changed since. */
     private final long borneOutMillis;
@@ -93,7 +89,8 @@ final class Opinions {
     Hearing(Confirmation by, Say say, int minute) {
       this.by = by;
       this.minute = minute;
-      found = finds.on(by.prefix());
+      opinions = graph.opinionsOf(by.seat());
+      finds.load(by.prefix(), found);
       borneOutMillis = Confirmers.quorumMillis(docket.confirmers(by.prefix()), !by.attack(), say);
       Arrays.fill(judged, false);
     }
@@ -101,13 +98,13 @@ final class Opinions {
     @Override
     public void verdict(int seat, boolean attack, int confidence, long stampMillis) {
       work++;
-      if (seat >= graph.rows() || seat == by.seat() || confidence == 0) {
+      if (seat >= opinions.length || seat == by.seat() || confidence == 0) {
         return;
       }
       if (attack == by.attack()) {
         if (stampMillis <= by.stampMillis() && isFirstTime(2 * seat)) {
           graph.set(
-              by.seat(), seat, Opinion.afterRight(graph.get(by.seat(), seat), mostFinds, minute));
+              by.seat(), seat, Opinion.afterRight(opinions[seat], stakes.mostFinds(), minute));
         }
       } else if (stampMillis > borneOutMillis
           && stampMillis <= by.stampMillis() + Outcomes.SLACK_MILLIS
@@ -117,13 +114,14 @@ final class Opinions {
     }
 
     private void blame(int seat) {
-      char opinion = graph.get(by.seat(), seat);
-      boolean isFind = !found.get(seat) && Opinion.finds(opinion) < mostFinds;
+      char opinion = opinions[seat];
+      boolean isFind =
+          found[seat] < stakes.findsPerError() && Opinion.finds(opinion) < stakes.mostFinds();
       if (isFind) {
-        found.set(seat);
+        found[seat]++;
         hasFinds = true;
       }
-      graph.set(by.seat(), seat, Opinion.afterWrong(opinion, isFind, mostFinds, minute));
+      graph.set(by.seat(), seat, Opinion.afterWrong(opinion, isFind, stakes.mostFinds(), minute));
     }
 
     private boolean isFirstTime(int claim) {

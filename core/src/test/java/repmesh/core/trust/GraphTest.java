@@ -30,16 +30,16 @@ class GraphTest {
       graph.reweigh(by, hasSay[by] ? Weights.FULL : 0);
       if (random.nextInt(CONFIRMERS * 2) < by) {
         boolean isFind = finds[by] < mostFinds && random.nextBoolean();
-        graph.set(by, 0, Opinion.afterWrong(graph.get(by, 0), isFind, mostFinds, step));
+        graph.set(by, 0, Opinion.afterWrong(graph.opinionsOf(by)[0], isFind, mostFinds, step));
         grudges[by] = Math.min(grudges[by] + PER_ERROR, mostFinds * PER_ERROR);
         finds[by] += isFind ? 1 : 0;
       } else {
-        graph.set(by, 0, Opinion.afterRight(graph.get(by, 0), mostFinds, step));
+        graph.set(by, 0, Opinion.afterRight(graph.opinionsOf(by)[0], mostFinds, step));
         grudges[by] = Math.max(grudges[by] - 1, mostFinds == 1 ? -8 : -15);
       }
       int[] weights = new int[CONFIRMERS];
       Arrays.setAll(weights, i -> hasSay[i] ? Math.min(grudges[i], finds[i] * PER_ERROR) : 0);
-      assertThat(graph.trimmedErrors(0, liars)).isEqualTo(trim(weights, liars));
+      assertThat(graph.trimmedFinds(0, liars)).isEqualTo(trim(weights, liars));
     }
   }
 
@@ -48,11 +48,11 @@ class GraphTest {
     var graph = new Graph();
     graph.resize(CONFIRMERS);
     graph.reweigh(1, Weights.FULL);
-    graph.set(1, 0, Opinion.afterWrong((char) 0, true, 1, 1000));
+    graph.set(1, 0, Opinion.afterWrong(graph.opinionsOf(1)[0], true, 1, 1000));
     graph.sweep(1, 1000 + Minutes.OPEN - 1);
-    assertThat(graph.trimmedErrors(0, 0)).isEqualTo(Debt.ERROR);
+    assertThat(graph.trimmedFinds(0, 0)).isEqualTo(Debt.ERROR);
     graph.sweep(1, 1000 + Minutes.OPEN);
-    assertThat(graph.trimmedErrors(0, 0)).isZero();
+    assertThat(graph.trimmedFinds(0, 0)).isZero();
   }
 
   private static long trim(int[] weights, int liars) {

@@ -34,7 +34,7 @@ class LeverTest {
   /** Honest confirmers each tell the truth about some of the victim's errors. */
   @Property(tries = 100)
   void slanderNeverMakesMoreOfAReportersErrorsThanHonestConfirmersFound(
-      @ForAll @IntRange(min = 6, max = 60) int seats,
+      @ForAll @IntRange(min = 6, max = 160) int seats,
       @ForAll @IntRange(min = 1, max = 40) int errors,
       @ForAll long seed) {
     var random = new Random(seed);

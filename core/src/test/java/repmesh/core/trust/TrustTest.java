@@ -40,6 +40,19 @@ class TrustTest {
     assertThat(node.credibility(0)).isLessThan(0.1);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 16, 21, 30, 50, 100, 150, 400, 3000})
+  void orWhenConfirmersComeOneByOneAndEachOutcomeHasTooFewForAQuorum(int seats) {
+    var mesh = new Observer(seats);
+    mesh.tell(0, ATTACK, 0, 100);
+    for (int confirmer = 0; confirmer < Math.ceilDiv(2 * seats, 5); confirmer++) {
+      mesh.tell(1 + confirmer, CONFIRM_BENIGN, 25 * (confirmer % 4), 25);
+      mesh.passSeconds(seats <= 50 ? 1 : 0);
+    }
+    mesh.passSeconds(2);
+    assertThat(mesh.credibility(0)).isLessThan(0.1);
+  }
+
   @Test
   void liarsCannotHideAFriendByConfirmingItsLiesFirst() {
     node.tell(0, ATTACK, 0, 170);

@@ -165,7 +165,7 @@ final class Cost {
 
   /** Each lie has one confirmer, so the news must take the slower way, through opinions. */
   private List<Told> catchOut(int canary) {
-    List<Integer> confirmers = seats.take(cast.seats() / 4);
+    List<Integer> confirmers = seats.take(cast.seats() * 3 / 10);
     List<Prefix> lies = prefixes.take(confirmers.size());
     var pages = new ArrayList<>(List.of(Told.of(canary, nowMillis, Kind.ATTACK, lies)));
     for (int i = 0; i < lies.size(); i++) {

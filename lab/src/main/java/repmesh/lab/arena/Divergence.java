@@ -70,7 +70,7 @@ final class Divergence {
     }
     for (Trouble trouble : Trouble.values()) {
       // The opinions gather before, during and after the trouble, and tell soon after it.
-      Tactics tactics = Tactics.NONE.with(Move.SLEEP, 8).with(Move.SMEARS, arena.nodes() / 30.0);
+      Tactics tactics = Tactics.NONE.with(Move.SLEEP, 6).with(Move.SMEARS, arena.nodes() / 30.0);
       settings.add(new Setting("one node", Weather.SPARSE, tactics, trouble));
     }
     var results =

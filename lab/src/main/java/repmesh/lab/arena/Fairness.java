@@ -35,6 +35,9 @@ final class Fairness {
   private static final Sky ERRORS_ONLY =
       new Sky("one node, errors only", Weather.SPARSE.withOnlyErrorsConfirmed());
 
+  private static final Sky MANY_ERRORS_ONLY =
+      new Sky("the same, 3 times the traffic", new Weather(540, 0.03, 0, false));
+
   private Fairness() {}
 
   static Table errors(Arena arena) {
@@ -71,7 +74,7 @@ final class Fairness {
     record Setting(Sky sky, int liars, boolean heedsOpinions) {}
     record Shift(double most, double meanAfter) {}
     var settings = new ArrayList<Setting>();
-    for (Sky sky : List.of(DENSE, SPARSE, ERRORS_ONLY)) {
+    for (Sky sky : List.of(DENSE, SPARSE, ERRORS_ONLY, MANY_ERRORS_ONLY)) {
       for (int liars : List.of(arena.colluders(), arena.mostLiars())) {
         settings.add(new Setting(sky, liars, false));
         settings.add(new Setting(sky, liars, true));

@@ -41,7 +41,8 @@ final class Learning {
             new Catch("10%, who confirm their own lies", arena.colluders(), false, 1),
             new Catch("under 20%, likewise, after a good record", arena.mostLiars(), true, 1),
             new Catch("one liar; each confirmer sees 3 outcomes in 5", 1, false, 0.6),
-            new Catch("one liar; each confirmer sees 1 outcome in 5", 1, false, 0.2));
+            new Catch("one liar; each confirmer sees 1 outcome in 5", 1, false, 0.2),
+            new Catch("one liar; each confirmer sees 1 outcome in 100", 1, false, 0.01));
     var results = arena.trials(catches, (each, seed) -> fall(arena, each, seed));
     var table =
         new Table(
@@ -52,7 +53,7 @@ final class Learning {
       double seconds = most(results.get(i), Fall::seconds);
       table.add(catches.get(i).name(), seconds, most(results.get(i), Fall::weightAtTwoSeconds));
       table.require(
-          catches.get(i).shareOfOutcomes() < 1 || seconds <= 2,
+          seconds <= 2 || catches.get(i).shareOfOutcomes() < 1,
           "a caught liar kept its weight for over 2 s: " + catches.get(i).name());
     }
     return table;
