@@ -24,6 +24,7 @@ import picocli.CommandLine.Command;
       TraceCommand.class,
       ReplayCommand.class,
       BenchCommand.class,
+      CheckCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {

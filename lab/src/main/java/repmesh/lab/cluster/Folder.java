@@ -102,7 +102,7 @@ public record Folder(Path dir) {
     parts().forEach(Folder::deleteTree);
   }
 
-  static void deleteTree(Path root) {
+  public static void deleteTree(Path root) {
     if (!Files.exists(root, LinkOption.NOFOLLOW_LINKS)) {
       return;
     }

@@ -1,0 +1,22 @@
+package repmesh.lab.check.drive;
+
+import java.util.Locale;
+
+/** The faults of a run. */
+public enum Plan {
+  /** Every kind, at random and overlapping. */
+  MIXED,
+  /**
+   * 20% dead, 20% silent, and sites with 40% cut away, with the return of acknowledgements timed.
+   */
+  OUTAGES,
+  /** A rolling restart, a restart of the whole mesh, and a wipe. */
+  RESTARTS,
+  NONE;
+
+  /** As it is typed. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

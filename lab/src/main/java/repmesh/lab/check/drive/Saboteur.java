@@ -1,0 +1,108 @@
+package repmesh.lab.check.drive;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import repmesh.lab.check.history.Event;
+import repmesh.lab.check.history.Harm;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Cut;
+import repmesh.lab.cluster.Faults;
+import repmesh.lab.cluster.Folder;
+import repmesh.lab.cluster.OldDisk;
+import repmesh.lab.cluster.Wait;
+
+/** Does one harm at a time to real processes, undoes it, and records both. Thread-safe. */
+final class Saboteur {
+  private static final Duration RECOVERY = Duration.ofSeconds(70);
+
+  private final Mesh mesh;
+  private final Cluster cluster;
+  private final Faults faults;
+  private final Consumer<String> progress;
+  private final AtomicInteger numbers = new AtomicInteger();
+  private final Map<Integer, OldDisk> oldDisks = new ConcurrentHashMap<>();
+
+  Saboteur(Mesh mesh, Cluster cluster, Faults faults, Consumer<String> progress) {
+    this.mesh = mesh;
+    this.cluster = cluster;
+    this.faults = faults;
+    this.progress = progress;
+  }
+
+  /** Returns once the nodes are well again, or have had ample time for that. */
+  void strike(Harm harm, List<Integer> nodes, long millis) {
+    during(harm, nodes, () -> Crew.sleep(millis));
+    awaitWell(nodes);
+  }
+
+  void awaitWell(List<Integer> nodes) {
+    List<Integer> trusted = nodes.stream().filter(mesh.setup().trusted()::contains).toList();
+    Wait.until(RECOVERY, () -> trusted.stream().allMatch(mesh::isWell));
+  }
+
+  void during(Harm harm, List<Integer> nodes, Runnable meanwhile) {
+    int number = numbers.getAndIncrement();
+    long from = mesh.nowMillis();
+    progress.accept("%5d s  %s %s".formatted(from / 1_000, harm, String.join(" ", names(nodes))));
+    Runnable undo = inflict(harm, nodes);
+    mesh.history().add(new Event.Harmed(from, mesh.nowMillis(), number, harm, nodes));
+    meanwhile.run();
+    long healing = mesh.nowMillis();
+    undo.run();
+    mesh.history().add(new Event.Healed(healing, mesh.nowMillis(), number));
+  }
+
+  /** Keeps the disk that a later roll-back of this node returns to. Copying pauses the node. */
+  void saveDisk(int node) {
+    during(
+        Harm.PAUSE,
+        List.of(node),
+        () -> oldDisks.put(node, faults.saveDisk(mesh.setup().name(node))));
+  }
+
+  private Runnable inflict(Harm harm, List<Integer> nodes) {
+    List<String> names = names(nodes);
+    List<String> rest =
+        names(
+            IntStream.range(0, mesh.size()).filter(node -> !nodes.contains(node)).boxed().toList());
+    return switch (harm) {
+      case KILL -> restartAfter(names, () -> faults.kill(names));
+      case WIPE -> restartAfter(names, () -> names.forEach(faults::wipe));
+      case ROLL_BACK -> restartAfter(names, () -> nodes.forEach(this::rollBack));
+      case PAUSE -> {
+        faults.pause(names);
+        yield () -> faults.resume(names);
+      }
+      case CUT -> healing(faults.cut(names));
+      case MUTE -> healing(faults.cutOneWay(names, rest));
+      case DEAFEN -> healing(faults.cutOneWay(rest, names));
+    };
+  }
+
+  private void rollBack(int node) {
+    OldDisk disk = oldDisks.remove(node);
+    if (disk == null) {
+      throw new IllegalStateException("no disk of " + mesh.setup().name(node) + " was saved");
+    }
+    faults.restore(disk);
+    Folder.deleteTree(disk.copy());
+  }
+
+  private Runnable restartAfter(List<String> names, Runnable harm) {
+    harm.run();
+    return () -> cluster.start(names);
+  }
+
+  private Runnable healing(Cut cut) {
+    return () -> faults.heal(cut);
+  }
+
+  private List<String> names(List<Integer> nodes) {
+    return nodes.stream().map(mesh.setup()::name).toList();
+  }
+}

@@ -1,0 +1,194 @@
+package repmesh.lab.check.drive;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import repmesh.lab.check.history.Event;
+import repmesh.lab.check.history.Prefixes;
+import repmesh.lab.check.history.Setup;
+import repmesh.lab.check.history.Vote;
+import repmesh.lab.cluster.Api;
+import tools.jackson.databind.JsonNode;
+
+/** The client of one node. It posts open loop, and retries under the same key. Thread-safe. */
+final class Sensor {
+  private static final int BATCHES_PER_SECOND = 4;
+  private static final int MOST_UNANSWERED = 24;
+  private static final long RETRY_MILLIS = 1_000;
+  private static final long SIGHTING_MILLIS = 10_000;
+  private static final int HOT_PREFIXES = 100;
+  private static final int COLD_PREFIXES = 8_192;
+  private static final int REMEMBERED = 256;
+  private static final int SAMPLED = 16;
+
+  /** An acknowledged request, and where it is in the log. */
+  private record Receipt(Request request, Stretch stretch) {}
+
+  private final Mesh mesh;
+  private final int node;
+  private final int rate;
+  private final Random random;
+  private final AtomicInteger requests = new AtomicInteger();
+  private final Semaphore unanswered = new Semaphore(MOST_UNANSWERED);
+  private final List<Receipt> recent = new ArrayList<>();
+  private final List<Stretch> sample = new ArrayList<>();
+  private int receipts;
+  private int batches;
+
+  Sensor(Mesh mesh, int node, int rate, long seed) {
+    this.mesh = mesh;
+    this.node = node;
+    this.rate = rate;
+    this.random = new Random(seed);
+  }
+
+  void start(Crew crew) {
+    int periodMillis = 1_000 / BATCHES_PER_SECOND;
+    crew.every(periodMillis, random.nextInt(periodMillis), () -> postBatch(crew));
+    crew.every(2_000, random.nextInt(2_000), this::repeat);
+  }
+
+  /** Posts once: a late vote would tell another story. */
+  void vote(List<Vote> votes) {
+    attempt(announce(votes, votes));
+  }
+
+  /** Is sure of a prefix, and asks the node about it until it agrees. */
+  void sight(String prefix, Crew crew) {
+    if (mesh.read(node, "/v1/prefixes/" + prefix).isEmpty()) {
+      return;
+    }
+    long posted = mesh.nowMillis();
+    crew.start(() -> vote(List.of(new Vote(prefix, Vote.Says.ATTACK, 100))));
+    while (!crew.isEnding()) {
+      Crew.sleep(200);
+      long from = mesh.nowMillis();
+      Optional<JsonNode> decision = mesh.read(node, "/v1/prefixes/" + prefix);
+      if (decision.isEmpty()) {
+        return;
+      }
+      String state = decision.get().path("state").asString();
+      if (List.of("local", "block").contains(state) || from - posted > SIGHTING_MILLIS) {
+        boolean stale = decision.get().path("stale").asBoolean();
+        mesh.history().add(new Event.Sighted(posted, from, mesh.nowMillis(), node, state, stale));
+        return;
+      }
+    }
+  }
+
+  /** A last request, to show that the node writes again. */
+  void signOff(long deadlineMillis) {
+    insist(announce(background(1), List.of()), () -> mesh.nowMillis() > deadlineMillis);
+  }
+
+  /** The first and the last acknowledged request, and an even sample of those between. */
+  synchronized List<Stretch> sample() {
+    var all = new ArrayList<>(sample);
+    if (!recent.isEmpty()) {
+      all.add(recent.getLast().stretch());
+    }
+    return all;
+  }
+
+  private void postBatch(Crew crew) {
+    int count = (rate + batches++ % BATCHES_PER_SECOND) / BATCHES_PER_SECOND;
+    if (unanswered.tryAcquire()) {
+      List<Vote> votes = background(Math.max(1, count - 1));
+      // About one request a second in the whole mesh is looked for on every node.
+      boolean traced = random.nextInt(BATCHES_PER_SECOND * mesh.size()) == 0;
+      crew.start(() -> {
+        long sent = mesh.nowMillis();
+        Optional<Stretch> stretch = insist(announce(votes, List.of()), crew::isEnding);
+        unanswered.release();
+        if (traced && stretch.isPresent()) {
+          mesh.history().add(stretch.get().findCopies(mesh, Event.Occasion.ACKNOWLEDGED, sent));
+        }
+      });
+    }
+  }
+
+  /** Posts an acknowledged request again, as a client would that never got the answer. */
+  private void repeat() {
+    Optional<Receipt> receipt;
+    synchronized (this) {
+      int age = (int) Math.pow(recent.size(), random.nextDouble());
+      receipt = recent.reversed().stream().skip(Math.max(0, age - 1)).findFirst();
+    }
+    receipt.ifPresent(old -> attempt(old.request()));
+  }
+
+  private List<Vote> background(int count) {
+    var votes = new ArrayList<Vote>();
+    for (int i = 0; i < count; i++) {
+      boolean hot = random.nextInt(4) == 0;
+      String prefix =
+          hot
+              ? Prefixes.hot((int) Math.pow(HOT_PREFIXES, random.nextDouble()))
+              : Prefixes.cold(node, random.nextInt(COLD_PREFIXES));
+      votes.add(new Vote(prefix, Vote.Says.ATTACK, 1 + random.nextInt(hot ? 100 : 10)));
+    }
+    return votes;
+  }
+
+  private Request announce(List<Vote> votes, List<Vote> listed) {
+    var request = Request.of(mesh.prefixes(), node, requests.getAndIncrement(), votes);
+    record(
+        new Event.Sent(
+            mesh.nowMillis(),
+            node,
+            request.number(),
+            request.confirms(),
+            request.count(),
+            request.digest(),
+            listed));
+    return request;
+  }
+
+  private Optional<Stretch> insist(Request request, BooleanSupplier givesUp) {
+    Optional<Stretch> stretch = attempt(request);
+    while (stretch.isEmpty() && !givesUp.getAsBoolean()) {
+      Crew.sleep(RETRY_MILLIS);
+      stretch = attempt(request);
+    }
+    stretch.ifPresent(place -> remember(new Receipt(request, place)));
+    return stretch;
+  }
+
+  private Optional<Stretch> attempt(Request request) {
+    long from = mesh.nowMillis();
+    String key = mesh.prefixes().run() + "-" + request.number();
+    Api.Reply reply = mesh.post(node, request.path(), request.json(), key);
+    long firstSeq = reply.body().path("first_seq").asLong(0);
+    long lastSeq = reply.body().path("last_seq").asLong(0);
+    record(
+        new Event.Answered(
+            from, mesh.nowMillis(), node, request.number(), reply.status(), firstSeq, lastSeq));
+    return reply.status() == 200
+        ? Optional.of(new Stretch(node, firstSeq, request.count(), request.digest()))
+        : Optional.empty();
+  }
+
+  private synchronized void remember(Receipt receipt) {
+    recent.add(receipt);
+    if (recent.size() > REMEMBERED) {
+      recent.removeFirst();
+    }
+    int place = random.nextInt(++receipts);
+    if (sample.size() < SAMPLED) {
+      sample.add(receipt.stretch());
+    } else if (place > 0 && place < SAMPLED) {
+      sample.set(place, receipt.stretch());
+    }
+  }
+
+  /** The judge takes every liar to have said whatever does most harm. */
+  private void record(Event event) {
+    if (mesh.setup().role(node) != Setup.Role.LIAR) {
+      mesh.history().add(event);
+    }
+  }
+}

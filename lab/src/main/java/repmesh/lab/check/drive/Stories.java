@@ -1,0 +1,188 @@
+package repmesh.lab.check.drive;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.Collectors;
+import repmesh.lab.check.history.Setup;
+import repmesh.lab.check.history.Setup.Role;
+import repmesh.lab.check.history.Vote;
+import repmesh.lab.check.history.Vote.Says;
+
+/** Makes up what sensors say about the prefixes whose fate the judge can work out. */
+final class Stories {
+  private static final int ROUND_MILLIS = 2_000;
+  private static final int ROUNDS_TO_CONFIRM = 3;
+  private static final int ROUNDS_TO_CLEAR = 8;
+
+  /** Careless sensors are wrong for a part of each cycle, and earn their way back in the rest. */
+  private static final int ROUNDS_PER_CYCLE = 60;
+
+  private static final int CARELESS_ROUNDS = 10;
+
+  private record Cast(int node, Vote vote) {}
+
+  private final Mesh mesh;
+  private final List<Sensor> sensors;
+  private final IntToDoubleFunction credibility;
+  private final Random random;
+  private final List<Integer> honest;
+  private final List<Integer> careless;
+  private final List<Integer> liars;
+  private final Map<Integer, List<Cast>> agenda = new HashMap<>();
+  private int round;
+  private int prefixes;
+
+  Stories(Mesh mesh, List<Sensor> sensors, IntToDoubleFunction credibility, long seed) {
+    this.mesh = mesh;
+    this.sensors = sensors;
+    this.credibility = credibility;
+    this.random = new Random(seed);
+    Setup setup = mesh.setup();
+    this.honest = setup.playing(Role.HONEST);
+    this.careless = setup.playing(Role.CARELESS);
+    this.liars = setup.playing(Role.LIAR);
+  }
+
+  void start(Crew crew) {
+    crew.every(ROUND_MILLIS, 0, () -> play(crew));
+  }
+
+  private void play(Crew crew) {
+    switch (round % 4) {
+      case 0 -> attackThatIsConfirmed();
+      case 1 -> attackThatIsNearlyCleared();
+      case 2 -> attackThatIsCleared();
+      default -> bareQuorum();
+    }
+    edge();
+    nearMiss();
+    smear();
+    sightings(crew);
+    List<Cast> due = agenda.getOrDefault(round, List.of());
+    agenda.remove(round++);
+    due.stream()
+        .collect(
+            Collectors.groupingBy(
+                cast -> List.of(cast.node(), cast.vote().says().isConfirmation())))
+        .values()
+        .forEach(casts -> post(casts, crew));
+  }
+
+  private void attackThatIsConfirmed() {
+    String prefix = attack();
+    cast(0, careless, prefix, Says.ATTACK);
+    cast(ROUNDS_TO_CONFIRM, honest, prefix, Says.CONFIRM_ATTACK);
+    cast(ROUNDS_TO_CONFIRM, liars, prefix, Says.CONFIRM_BENIGN);
+  }
+
+  /** The liars clear it, and honest sensors bring them to a hair short of a quorum. */
+  private void attackThatIsNearlyCleared() {
+    String prefix = attack();
+    cast(ROUNDS_TO_CONFIRM, liars, prefix, Says.CLEAR);
+    share(ROUNDS_TO_CONFIRM, prefix, Says.CLEAR, shortOfAQuorumWithLiars());
+  }
+
+  private void attackThatIsCleared() {
+    share(ROUNDS_TO_CLEAR, attack(), Says.CLEAR, percentOfSeats(0.15));
+  }
+
+  private void bareQuorum() {
+    share(0, next(), Says.ATTACK, percentOfSeats(0.01));
+  }
+
+  /** Within a hair of the band in which nodes may differ, and resting on weights that move. */
+  private void edge() {
+    String prefix = next();
+    var shaky = new ArrayList<>(careless);
+    shaky.addAll(some(liars, random.nextInt(liars.size() / 2 + 1)));
+    cast(0, shaky, prefix, Says.ATTACK);
+    double theirs = 100 * shaky.stream().mapToDouble(credibility::applyAsDouble).sum();
+    int wanted = percentOfSeats(random.nextDouble(-0.002, 0.012));
+    share(random.nextInt(3), prefix, Says.ATTACK, (int) (wanted - theirs));
+  }
+
+  /** Everyone says it twice, which must not count twice. */
+  private void nearMiss() {
+    String prefix = next();
+    cast(0, liars, prefix, Says.ATTACK);
+    share(0, prefix, Says.ATTACK, shortOfAQuorumWithLiars());
+    List<Cast> said =
+        casts(0).stream().filter(cast -> cast.vote().prefix().equals(prefix)).toList();
+    casts(1).addAll(said);
+  }
+
+  private void smear() {
+    String prefix = next();
+    cast(0, liars, prefix, Says.ATTACK);
+    cast(1, liars, prefix, Says.CONFIRM_ATTACK);
+    if (round % ROUNDS_PER_CYCLE < CARELESS_ROUNDS) {
+      cast(0, careless, prefix, Says.ATTACK);
+    }
+    cast(ROUNDS_TO_CONFIRM, some(honest, honest.size() * 3 / 4), prefix, Says.CONFIRM_BENIGN);
+  }
+
+  private void sightings(Crew crew) {
+    for (int node : some(honest, 2)) {
+      String prefix = next();
+      crew.start(() -> sensors.get(node).sight(prefix, crew));
+    }
+  }
+
+  private String attack() {
+    String prefix = next();
+    share(0, prefix, Says.ATTACK, percentOfSeats(0.15));
+    return prefix;
+  }
+
+  /** Has honest sensors vote, with confidences that add up to {@code percent}. */
+  private void share(int inRounds, String prefix, Says says, int percent) {
+    int left = percent;
+    for (int node : some(honest, honest.size())) {
+      int confidence = Math.min(left, 100 - random.nextInt(20));
+      if (confidence > 0) {
+        casts(inRounds).add(new Cast(node, new Vote(prefix, says, confidence)));
+        left -= confidence;
+      }
+    }
+  }
+
+  private void cast(int inRounds, List<Integer> nodes, String prefix, Says says) {
+    nodes.forEach(node -> casts(inRounds).add(new Cast(node, new Vote(prefix, says, 100))));
+  }
+
+  private void post(List<Cast> casts, Crew crew) {
+    int delayMillis = random.nextInt(ROUND_MILLIS / 2);
+    crew.start(() -> {
+      Crew.sleep(delayMillis);
+      sensors.get(casts.getFirst().node()).vote(casts.stream().map(Cast::vote).toList());
+    });
+  }
+
+  /** The confidence, in percent, that puts support this far above the threshold. */
+  private int percentOfSeats(double above) {
+    return (int) Math.round(100 * (mesh.setup().threshold() + above) * mesh.setup().seats());
+  }
+
+  private int shortOfAQuorumWithLiars() {
+    return percentOfSeats(0) - 100 * liars.size() - 1;
+  }
+
+  private List<Integer> some(List<Integer> nodes, int count) {
+    var shuffled = new ArrayList<>(nodes);
+    Collections.shuffle(shuffled, random);
+    return shuffled.subList(0, Math.min(count, nodes.size()));
+  }
+
+  private List<Cast> casts(int inRounds) {
+    return agenda.computeIfAbsent(round + inRounds, _ -> new ArrayList<>());
+  }
+
+  private String next() {
+    return mesh.prefixes().story(prefixes++);
+  }
+}
