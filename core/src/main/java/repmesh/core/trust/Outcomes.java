@@ -73,6 +73,11 @@ final class Outcomes {
     }
   }
 
+  /** After a catch-up, any confirmation may have come before the verdicts that it judges. */
+  void rehearAll() {
+    waiting.addAll(cases.keySet());
+  }
+
   void tick(Say say, long nowMillis) {
     work = 0;
     for (int left = cases.size(); left > 0 && work < REHEARING_WORK_PER_TICK; left--) {

@@ -25,7 +25,7 @@ public final class Trust {
   private final Docket docket = new Docket();
   private final Outcomes outcomes;
   private final Opinions opinions;
-  private final boolean heedsOpinions;
+
   private final IntSet forks = new IntLinkedOpenHashSet();
   private Charges charges = new Charges();
   private Directory directory;
@@ -37,13 +37,9 @@ public final class Trust {
   private boolean isInformed;
 
   public Trust(Directory directory, Evidence evidence) {
-    this(directory, evidence, true);
-  }
 
-  /** Without opinions, it learns from outcomes alone. */
-  public Trust(Directory directory, Evidence evidence, boolean heedsOpinions) {
     this.directory = directory;
-    this.heedsOpinions = heedsOpinions;
+
     this.opinions = new Opinions(docket, evidence);
     this.outcomes = new Outcomes(docket, evidence, verdicts, confirmations);
     admit(directory);
@@ -78,7 +74,7 @@ public final class Trust {
       if (filing != Docket.Filing.NO_ROOM) {
         outcomes.confirmed(item.prefix(), say);
       }
-      if (filing == Docket.Filing.NEW && heedsOpinions) {
+      if (filing == Docket.Filing.NEW) {
         opinions.confirmed(seat, item.prefix(), attack, stampMillis, nowMillis);
       }
     }
@@ -184,6 +180,7 @@ public final class Trust {
     confirmations.adopt(ofConfirmations, rows(), liarsAtMost);
     charges.adopt(ofCharges, liarsAtMost);
     isInformed = true;
+    outcomes.rehearAll();
     outcomes.tick(say, nowMillis);
     publish();
   }

@@ -51,7 +51,7 @@ final class Contest {
   private static List<Share> play(Arena arena, Tactics tactics, long seed) {
     Bout bout = Bout.of(arena.nodes(), arena.colluders(), Weather.USUAL, tactics, seed);
     var rivals = new Rivals(bout.cast());
-    Bout.Result own = bout.play(true, rivals::hear);
+    Bout.Result own = bout.play(rivals::hear);
     return Stream.concat(
             Stream.of(new Share(own.peakShare(), own.endShare())),
             Stream.of(Rival.values()).map(rivals::best))

@@ -58,8 +58,8 @@ final class Divergence {
     random = new SplittableRandom(seed);
     var script = new Script(cast, setting.weather(), setting.tactics(), seed);
     IntStream.range(0, Script.MINUTES).forEach(minute -> pages.addAll(script.minute(minute)));
-    steady = new Viewer(cast, true, Viewer.START_MILLIS);
-    troubled = new Viewer(cast, true, Viewer.START_MILLIS);
+    steady = new Viewer(cast, Viewer.START_MILLIS);
+    troubled = new Viewer(cast, Viewer.START_MILLIS);
   }
 
   static Table run(Arena arena) {
@@ -125,7 +125,7 @@ final class Divergence {
     if (now == GONE_MILLIS) {
       checkpoint = troubled.trust().checkpoint();
     } else if (now == BACK_MILLIS && trouble != Trouble.CUT) {
-      troubled = new Viewer(cast, true, now);
+      troubled = new Viewer(cast, now);
       if (trouble == Trouble.RESTART) {
         troubled.trust().restore(checkpoint);
       }

@@ -71,13 +71,12 @@ final class Fairness {
 
   /** Each bout is played twice, with and without the false confirmations. */
   static Table lever(Arena arena) {
-    record Setting(Sky sky, int liars, boolean heedsOpinions) {}
+    record Setting(Sky sky, int liars) {}
     record Shift(double most, double meanAfter) {}
     var settings = new ArrayList<Setting>();
     for (Sky sky : List.of(DENSE, SPARSE, ERRORS_ONLY, MANY_ERRORS_ONLY)) {
       for (int liars : List.of(arena.colluders(), arena.mostLiars())) {
-        settings.add(new Setting(sky, liars, false));
-        settings.add(new Setting(sky, liars, true));
+        settings.add(new Setting(sky, liars));
       }
     }
     var results =
@@ -88,11 +87,9 @@ final class Fairness {
               Tactics slander = Tactics.NONE.with(Move.SLANDER, Math.min(weather.attackers(), 30));
               double[] quiet =
                   Bout.of(arena.nodes(), setting.liars(), weather, Tactics.NONE, seed)
-                      .play(setting.heedsOpinions(), (_, _) -> {})
+                      .play()
                       .honest();
-              Result loud =
-                  Bout.of(arena.nodes(), setting.liars(), weather, slander, seed)
-                      .play(setting.heedsOpinions(), (_, _) -> {});
+              Result loud = Bout.of(arena.nodes(), setting.liars(), weather, slander, seed).play();
               double most =
                   IntStream.range(0, quiet.length)
                       .mapToDouble(i -> Math.abs(quiet[i] - loud.honest()[i]))
@@ -103,13 +100,12 @@ final class Fairness {
     var table =
         new Table(
             "How far slander moves honest sensors that have 3% false positives, in the worst seed",
-            "outcomes confirmed by", "liars", "rule", "most moved", "mean credibility");
+            "outcomes confirmed by", "liars", "most moved", "mean credibility");
     for (int i = 0; i < settings.size(); i++) {
       Setting setting = settings.get(i);
       table.add(
           setting.sky().name(),
           setting.liars(),
-          setting.heedsOpinions() ? "with opinions" : "outcomes alone",
           most(results.get(i), Shift::most),
           least(results.get(i), Shift::meanAfter));
     }
@@ -144,7 +140,7 @@ final class Fairness {
 
   private static double minutesToRecover(Arena arena, int errors, int rightsPerMinute, long seed) {
     Cast cast = Cast.scattered(arena.nodes(), 1, seed);
-    var viewer = new Viewer(cast, true, Viewer.START_MILLIS);
+    var viewer = new Viewer(cast, Viewer.START_MILLIS);
     var confirmers = new Draw<>(cast.honest(), new SplittableRandom(seed));
     var prefixes = new Prefixes();
     for (int minute = 0; minute < MOST_MINUTES_TO_RECOVER; minute++) {

@@ -62,7 +62,7 @@ final class Learning {
   private static Fall fall(Arena arena, Catch how, long seed) {
     var random = new SplittableRandom(seed);
     Cast cast = Cast.scattered(arena.nodes(), how.liars(), seed);
-    var viewer = new Viewer(cast, true, Viewer.START_MILLIS);
+    var viewer = new Viewer(cast, Viewer.START_MILLIS);
     var prefixes = new Prefixes();
     List<Integer> confirmers = new Draw<>(cast.honest(), random).take(arena.percent(40));
     if (how.hasRecord()) {
@@ -104,34 +104,31 @@ final class Learning {
         }
       }
     }
-    var alone = arena.trials(cases, (each, seed) -> secondsToHalve(arena, each, false, seed));
-    var both = arena.trials(cases, (each, seed) -> secondsToHalve(arena, each, true, seed));
+
+    var results = arena.trials(cases, (each, seed) -> secondsToHalve(arena, each, seed));
     var table =
         new Table(
             "Seconds to halve a liar's weight (mean of the seeds; never is over 20 minutes in any)",
             "lies a second",
             "one confirmed in",
             "by nodes",
-            "outcomes alone",
-            "with opinions");
+            "seconds");
     for (int i = 0; i < cases.size(); i++) {
       Sparsity each = cases.get(i);
       table.add(
           each.liesPerSecond(),
           each.oneIn(),
           each.confirmers(),
-          mean(alone.get(i), seconds -> seconds),
-          mean(both.get(i), seconds -> seconds));
+          mean(results.get(i), seconds -> seconds));
     }
     return table;
   }
 
   /** Lies that nobody confirms change nothing, so they are left out. */
-  private static double secondsToHalve(
-      Arena arena, Sparsity sparsity, boolean heedsOpinions, long seed) {
+  private static double secondsToHalve(Arena arena, Sparsity sparsity, long seed) {
     var random = new SplittableRandom(seed);
     Cast cast = Cast.scattered(arena.nodes(), 1, seed);
-    var viewer = new Viewer(cast, heedsOpinions, Viewer.START_MILLIS);
+    var viewer = new Viewer(cast, Viewer.START_MILLIS);
     var prefixes = new Prefixes();
     var honest = new Draw<>(cast.honest(), random);
     for (int second = 1; second <= PATIENCE_SECONDS; second++) {

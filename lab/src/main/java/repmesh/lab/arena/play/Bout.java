@@ -46,13 +46,13 @@ public record Bout(Cast cast, Weather weather, Tactics tactics, long seed) {
   }
 
   public Result play() {
-    return play(true, (_, _) -> {});
+    return play((_, _) -> {});
   }
 
   /** The audience gets each minute's pages, and the minute. */
-  public Result play(boolean heedsOpinions, ObjIntConsumer<List<Told>> audience) {
+  public Result play(ObjIntConsumer<List<Told>> audience) {
     var script = new Script(cast, weather, tactics, seed);
-    var viewer = new Viewer(cast, heedsOpinions, Viewer.START_MILLIS);
+    var viewer = new Viewer(cast, Viewer.START_MILLIS);
     double peakShare = 0;
     for (int minute = 0; minute < Script.MINUTES; minute++) {
       List<Told> pages = script.minute(minute);

@@ -38,12 +38,12 @@ public final class Viewer {
   private long nowMillis;
   private long expected;
 
-  public Viewer(Cast cast, boolean heedsOpinions, long nowMillis) {
+  public Viewer(Cast cast, long nowMillis) {
     this.cast = cast;
     this.nowMillis = nowMillis;
     int ownSeat = cast.honest().getFirst();
     pool = new Pool(Rules.DEFAULT, cast.roster(), ownSeat, new SplittableRandom(0), this::changed);
-    trust = new Trust(cast.directory(0), pool, heedsOpinions);
+    trust = new Trust(cast.directory(0), pool);
     weights = trust.weights();
     pool.reweigh(weights, nowMillis);
     pool.open(nowMillis);
