@@ -31,6 +31,9 @@ final class Dossier {
   /** Whether such accusations have come since the last review. */
   boolean renewed;
 
+  /** Whether its case has been told of every verdict since the last review. */
+  boolean tracked;
+
   private long[] marks = new long[1];
   private int size;
   private int attackBound;

@@ -72,6 +72,7 @@ final class Judge {
     rule(open, dossier, nowMillis);
     dossier.settled = open.leads(ATTACK) && open.liftMillis == NOT_DUE;
     dossier.renewed = false;
+    dossier.tracked = true;
     if (!open.hasQuorum() && !deservesCase(dossier) && agreementMillis == NOT_DUE) {
       docket.close(open);
       return;

@@ -253,9 +253,13 @@ public final class Pool implements Evidence {
     boolean adds = repeatsMillis == NEVER || repeatsMillis + lifeMillis <= nowMillis + AHEAD_MILLIS;
     if (stance == ATTACK && dossier.settled) {
       dossier.renewed = true;
-    } else if (judge.deservesCase(dossier)) {
+    } else if (!judge.deservesCase(dossier)) {
+      dossier.tracked = false;
+    } else {
       Case open = docket.open(prefix);
-      if (adds || open.hasQuorum()) {
+      if (!dossier.tracked) {
+        open.dueRise = 0;
+      } else if (adds || open.hasQuorum()) {
         open.dueRise -= (long) scales.current().of(seat) * item.confidence();
       }
       boolean mayCross = scales.rise() >= open.dueRise;

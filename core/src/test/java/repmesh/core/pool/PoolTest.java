@@ -220,6 +220,23 @@ class PoolTest {
   }
 
   @Test
+  void anAttackLongAfterALiftBlocksAtTheThreshold() {
+    node.tell(CLEAR, 30, 60);
+    node.pass(2 * LIFE);
+    node.tell(ATTACK, 0, 21);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void clearsLiftABlockWhoseEvidenceIsGone() {
+    node.tell(ATTACK, 0, 21);
+    node.pass(2 * LIFE);
+    node.tell(CLEAR, 30, 51);
+    node.pass(4_000);
+    assertThat(node.heard()).isEqualTo(NONE);
+  }
+
+  @Test
   void aTieBlocks() {
     node.tell(CLEAR, 30, 60);
     node.tell(ATTACK, 0, 21);
