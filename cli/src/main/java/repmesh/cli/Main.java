@@ -42,6 +42,9 @@ public final class Main {
 
   /** A user gets one line. REPMESH_DEBUG brings back the stack trace. */
   private static int report(Exception failure, CommandLine command) {
+    if (isExiting()) {
+      return 1;
+    }
     command
         .getErr()
         .println(
@@ -50,5 +53,15 @@ public final class Main {
       failure.printStackTrace(command.getErr());
     }
     return 1;
+  }
+
+  /** After Ctrl-C a command fails because it is being tidied up after, which is no news. */
+  private static boolean isExiting() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(new Thread(() -> {}));
+      return false;
+    } catch (IllegalStateException _) {
+      return true;
+    }
   }
 }

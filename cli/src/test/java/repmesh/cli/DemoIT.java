@@ -25,7 +25,9 @@ class DemoIT {
   void aDemoThatIsToldToStopLeavesNothing() {
     Process demo = startDemoAndItsNodes();
     demo.toHandle().destroy();
-    assertThat(Run.finish(demo).status()).isNotZero();
+    Run run = Run.finish(demo);
+    assertThat(run.status()).isNotZero();
+    assertThat(run.err()).doesNotContain("repmesh:", "Exception");
     assertNothingIsLeft();
   }
 
