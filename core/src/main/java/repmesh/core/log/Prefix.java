@@ -74,6 +74,8 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
     }
     var prefix = new Prefix(v6, high, low, length);
     ByteReader.require(prefix.isReportable(), "the prefix is too wide");
+    // No client can post or ask for one, and a firewall might take it for the IPv4 prefix.
+    ByteReader.require(high != 0 || low >>> 32 != 0xffff, "the prefix is IPv4-mapped");
     return prefix;
   }
 
