@@ -60,7 +60,7 @@ final class FaultyDrive extends Drive {
     requirePower();
     Object inode = inodeOf(path);
     Set<Long> dirty = dirtySectors.remove(inode);
-    if (syncsFail) {
+    if (syncsFail && dirty != null) {
       throw new IOException("Input/output error");
     }
     syncs.incrementAndGet();
