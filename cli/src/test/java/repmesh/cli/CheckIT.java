@@ -19,12 +19,19 @@ class CheckIT {
     assumeTrue(Faults.canCut(), "cutting the network needs nftables");
     Run run =
         Run.repmesh(
-                "check", "--nodes=8", "--liars=1", "--seconds=48", "--rate=50", "--gap=5",
-                "--out=" + temp, "--json")
+                "check",
+                "--nodes=8",
+                "--liars=1",
+                "--seconds=48",
+                "--rate=50",
+                "--gap=5",
+                "--out=" + temp,
+                "--json")
             .succeeds();
 
     JsonNode result = JsonMapper.shared().readTree(run.out());
-    for (String promise : List.of("nothing_lost", "once", "block_arrives", "no_false_block", "goes_stale")) {
+    for (String promise :
+        List.of("nothing_lost", "once", "block_arrives", "no_false_block", "goes_stale")) {
       assertThat(result.at("/promises/" + promise + "/tests").asLong()).as(promise).isPositive();
     }
     assertThat(result.path("faults_wipe").asInt()).isPositive();

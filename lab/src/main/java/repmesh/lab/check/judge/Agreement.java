@@ -42,6 +42,7 @@ final class Agreement {
     look.added().forEach(prefix -> change(prefix, look, true));
     look.removed().forEach(prefix -> change(prefix, look, false));
     if (look.from() - connectedSince[node] > setup.patienceMillis()) {
+      findings.tested(Promise.AGREEMENT);
       disputed.forEach((prefix, holders) -> compare(node, prefix, holders));
     }
   }
@@ -54,7 +55,6 @@ final class Agreement {
     int count = holders.nodes().cardinality();
     if (count == 0 || count == trusted.size()) {
       disputed.remove(prefix);
-      findings.expect(Promise.AGREEMENT, true, prefix, look.to(), () -> "");
     } else {
       disputed.put(prefix, holders);
     }

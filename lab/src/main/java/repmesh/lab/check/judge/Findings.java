@@ -84,6 +84,10 @@ public final class Findings {
     }
   }
 
+  void tested(Promise promise) {
+    score(promise).tests++;
+  }
+
   void time(String name, long millis) {
     times.computeIfAbsent(name, _ -> new Histogram(3)).recordValue(Math.max(0, millis));
   }

@@ -48,7 +48,8 @@ class JudgeTest {
   }
 
   @Test
-  void aHistoryIsJudgedAlikeFromItsFileEvenWithALineHalfWritten(@TempDir Path temp) throws IOException {
+  void aHistoryIsJudgedAlikeFromItsFileEvenWithALineHalfWritten(@TempDir Path temp)
+      throws IOException {
     tale.blocks(0, INNOCENT, 40, 42, true);
     Path file = temp.resolve("history.jsonl");
     try (var recorder = new Recorder(file)) {
@@ -212,7 +213,8 @@ class JudgeTest {
 
   @Test
   void atTheEdgeAllMayBlockAndACutOffNodeMayLag() {
-    everyone().forEach(node -> tale.blocks(node, EDGE, node == CUT_OFF ? 79 : 33 + node, END, true));
+    everyone()
+        .forEach(node -> tale.blocks(node, EDGE, node == CUT_OFF ? 79 : 33 + node, END, true));
     breaks();
   }
 
@@ -293,7 +295,10 @@ class JudgeTest {
   void anOutageThatStallsAnotherNode() {
     tale.change(
         Answered.class,
-        a -> a.node() == 2 && a.from() == 11_000 ? new Answered(11_000, 13_100, 2, a.request(), 200, a.firstSeq(), a.lastSeq()) : a);
+        a ->
+            a.node() == 2 && a.from() == 11_000
+                ? new Answered(11_000, 13_100, 2, a.request(), 200, a.firstSeq(), a.lastSeq())
+                : a);
     breaks(Promise.AVAILABLE);
   }
 
@@ -307,7 +312,8 @@ class JudgeTest {
     breaks(Promise.NOTHING_LOST, Promise.BLOCK_ARRIVES, Promise.AGREEMENT);
   }
 
-  private static Copies copies(Occasion occasion, List<Integer> same, List<Integer> different, List<Integer> silent) {
+  private static Copies copies(
+      Occasion occasion, List<Integer> same, List<Integer> different, List<Integer> silent) {
     return new Copies(20_000, 20_100, occasion, 0, 3, same, different, silent);
   }
 

@@ -58,7 +58,8 @@ final class Tale {
   Tale(Setup.Mode mode, long patienceMillis) {
     List<Setup.Node> nodes =
         IntStream.rangeClosed(0, LIAR)
-            .mapToObj(i -> new Setup.Node("n" + i, "s" + i % 3, i == LIAR ? Role.LIAR : Role.HONEST))
+            .mapToObj(
+                i -> new Setup.Node("n" + i, "s" + i % 3, i == LIAR ? Role.LIAR : Role.HONEST))
             .toList();
     setup = new Setup(mode, nodes, 10, 0.2, 600_000, 3_600_000, patienceMillis, 0, true);
     everyone().forEach(node -> says(node, 0, END, FRESH));
@@ -125,7 +126,8 @@ final class Tale {
   }
 
   void unlog(int node, int request) {
-    audit.removeIf(e -> e instanceof Event.Logged run && run.log() == node && run.request() == request);
+    audit.removeIf(
+        e -> e instanceof Event.Logged run && run.log() == node && run.request() == request);
   }
 
   void forgetFaults() {
@@ -152,7 +154,9 @@ final class Tale {
     List<String> before = held.get(node);
     List<String> now =
         condition == FRESH || condition == STALE
-            ? blocked.keySet().stream().filter(p -> blocked.getOrDefault(p, new boolean[0][])[node][second]).toList()
+            ? blocked.keySet().stream()
+                .filter(p -> blocked.getOrDefault(p, new boolean[0][])[node][second])
+                .toList()
             : before;
     held.set(node, now);
     return new Event.Look(
