@@ -28,8 +28,11 @@ final class Agreement {
   /** How long a lottery may last. */
   private static final long LOTTERY_MILLIS = 2_000;
 
-  /** Each step of a lottery lets in this many times as many nodes as the one before. */
-  private static final double LOTTERY_GROWTH = 4;
+  /** In a slow mesh it lasts as long as this many pages take to arrive, or everyone would win. */
+  private static final int LOTTERY_DELAYS = 4;
+
+  /** The odds against the first turn, as a multiple of the seats. */
+  private static final double LOTTERY_ODDS = 4;
 
   /** How long a node gives the evidence for a called quorum to take it over the threshold. */
   private static final long GRACE_MILLIS = 1_000;
@@ -91,6 +94,20 @@ final class Agreement {
     return scales.highestSince((open.hasQuorum() ? heldMillis : nowMillis) - LAG_MILLIS);
   }
 
+  /**
+   * Whether a call of an uncontested block only says what this node holds and has heard called, so
+   * that it can be dropped. Should the earlier caller fork, this node will call for itself.
+   */
+  boolean isEcho(Case open, Dossier dossier, long quorumMillis, long nowMillis) {
+    Dossier.Range calls = dossier.notices(ATTACK);
+    long nearMillis = quorumMillis - TOLERANCE_MILLIS;
+    return !calls.isEmpty()
+        && !scales.hasForked(dossier.seat(calls.from()))
+        && dossier.millis(calls.from(), nowMillis) >= nearMillis
+        && open.quorumMillis(ATTACK) >= nearMillis
+        && open.quorumMillis(CLEAR) == NEVER;
+  }
+
   private Side hear(Case open, Dossier dossier, Stance stance, long nowMillis) {
     Hearing heard = Hearing.of(dossier, stance, scales, ownSeat, nowMillis);
     open.raise(stance, heard.carried());
@@ -136,7 +153,8 @@ final class Agreement {
             ? mattersFrom(side.stance, side.plausible, side.held, rival, nowMillis)
             : NOT_DUE;
     if (askMillis <= nowMillis) {
-      return outbox.want(topic, side.plausible, GRACE_MILLIS, nowMillis);
+      return outbox.want(
+          topic, side.plausible, Math.max(GRACE_MILLIS, 2 * scales.delayMillis()), nowMillis);
     }
     outbox.withdraw(topic);
     return Math.min(answerMillis, askMillis);
@@ -165,8 +183,8 @@ final class Agreement {
    * whether one node holds the quorum or every node does.
    */
   private long drawLotMillis() {
-    double odds = LOTTERY_GROWTH * scales.seats().count();
+    double odds = LOTTERY_ODDS * scales.seats().count();
     double turn = StrictMath.log(1 + random.nextDouble() * (odds - 1)) / StrictMath.log(odds);
-    return 1 + (long) (turn * LOTTERY_MILLIS);
+    return 1 + (long) (turn * Math.max(LOTTERY_MILLIS, LOTTERY_DELAYS * scales.delayMillis()));
   }
 }

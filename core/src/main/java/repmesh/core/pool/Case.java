@@ -20,8 +20,13 @@ final class Case {
   /** Whether an attack quorum has overtaken a clear quorum. */
   boolean contested;
 
-  /** When it is next reviewed. Only the {@link Docket} sets it. */
+  /**
+   * When it is next reviewed. Only the {@link Agenda} sets this, and the ring of cases due with it.
+   */
   long dueMillis = NOT_DUE;
+
+  Case previous = this;
+  Case next = this;
 
   /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
   long dueRise;

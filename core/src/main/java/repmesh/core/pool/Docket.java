@@ -1,55 +1,96 @@
 package repmesh.core.pool;
 
-import java.util.Collection;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 
-/** The open cases, by prefix and by when they are due. Trees never stop to grow. */
+/**
+ * The open cases, in short sorted rows: no table ever stops to grow, and a snapshot needs no
+ * sorting.
+ */
 final class Docket {
-  private static final Prefix BEFORE_ALL = Prefix.v4(0, 0);
-
-  private final List<TreeMap<Prefix, Case>> parts =
-      Stream.generate(TreeMap<Prefix, Case>::new).limit(Pool.SNAPSHOT_PARTS).toList();
-  private final TreeSet<Case> agenda =
-      new TreeSet<>(Comparator.<Case>comparingLong(c -> c.dueMillis).thenComparing(c -> c.prefix));
-  private int patrolPart;
-  private Prefix patrolled = BEFORE_ALL;
-
   /** The same on every node. */
+  static final Comparator<Prefix> ORDER =
+      Comparator.comparingLong(Docket::rank).thenComparing(Comparator.naturalOrder());
+
+  private static final int ROW_BITS = 11;
+  private static final int ROWS_PER_PART = (1 << ROW_BITS) / Pool.SNAPSHOT_PARTS;
+
+  private final @Nullable Row[] rows = new Row[1 << ROW_BITS];
+  private final Agenda agenda = new Agenda();
+  private int patrolledRows;
+
+  private record Row(LongArrayList ranks, List<Case> cases) {
+    /** Where the prefix is or belongs. */
+    int indexOf(Prefix prefix, long rank) {
+      int low = 0;
+      for (int high = ranks.size(); low < high; ) {
+        int middle = (low + high) >>> 1;
+        long found = ranks.getLong(middle);
+        if (found < rank || (found == rank && cases.get(middle).prefix.compareTo(prefix) < 0)) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return low;
+    }
+
+    boolean holds(int index, Prefix prefix, long rank) {
+      return index < ranks.size()
+          && ranks.getLong(index) == rank
+          && cases.get(index).prefix.equals(prefix);
+    }
+  }
+
   static int partOf(Prefix prefix) {
-    return Long.bitCount(prefix.high() ^ prefix.low()) % Pool.SNAPSHOT_PARTS;
+    return rowOf(rank(prefix)) / ROWS_PER_PART;
   }
 
   @Nullable Case find(Prefix prefix) {
-    return parts.get(partOf(prefix)).get(prefix);
+    long rank = rank(prefix);
+    Row row = rows[rowOf(rank)];
+    if (row == null) {
+      return null;
+    }
+    int index = row.indexOf(prefix, rank);
+    return row.holds(index, prefix, rank) ? row.cases.get(index) : null;
   }
 
   Case open(Prefix prefix) {
-    return parts.get(partOf(prefix)).computeIfAbsent(prefix, Case::new);
+    long rank = rank(prefix);
+    Row row = rows[rowOf(rank)];
+    if (row == null) {
+      row = new Row(new LongArrayList(1), new ArrayList<>(1));
+      rows[rowOf(rank)] = row;
+    }
+    int index = row.indexOf(prefix, rank);
+    if (!row.holds(index, prefix, rank)) {
+      row.ranks.add(index, rank);
+      row.cases.add(index, new Case(prefix));
+    }
+    return row.cases.get(index);
   }
 
   void close(Case done) {
     schedule(done, Case.NOT_DUE);
-    parts.get(partOf(done.prefix)).remove(done.prefix);
+    long rank = rank(done.prefix);
+    Row row = Objects.requireNonNull(rows[rowOf(rank)]);
+    int index = row.indexOf(done.prefix, rank);
+    row.ranks.removeLong(index);
+    row.cases.remove(index);
   }
 
   void schedule(Case open, long dueMillis) {
-    if (dueMillis == open.dueMillis) {
-      return;
-    }
-    if (open.dueMillis != Case.NOT_DUE) {
-      agenda.remove(open);
-    }
-    open.dueMillis = dueMillis;
-    if (dueMillis != Case.NOT_DUE) {
-      agenda.add(open);
-    }
+    agenda.schedule(open, dueMillis);
   }
 
   /** Has the case reviewed by then at the latest. */
@@ -57,34 +98,43 @@ final class Docket {
     schedule(open, Math.min(open.dueMillis, dueMillis));
   }
 
-  /** The case that has been due for longest. It stays so until it is scheduled again. */
   @Nullable Case due(long nowMillis) {
-    return agenda.isEmpty() || agenda.first().dueMillis > nowMillis ? null : agenda.first();
+    return agenda.due(nowMillis);
   }
 
-  /** In the order of their prefixes. */
-  Collection<Case> part(int part) {
-    return parts.get(part).values();
+  /** In the {@link #ORDER} of their prefixes. */
+  Stream<Case> part(int part) {
+    return casesIn(part * ROWS_PER_PART, (part + 1) * ROWS_PER_PART);
   }
 
   Stream<Case> all() {
-    return parts.stream().flatMap(part -> part.values().stream());
+    return casesIn(0, rows.length);
   }
 
-  /** Visits the next few cases of a round, and tells whether the round is over. */
+  /** Visits about so many more cases of a round, and tells whether the round is over. */
   boolean patrol(int most, Consumer<Case> visitor) {
-    int left = most;
-    for (; patrolPart < parts.size(); patrolPart++) {
-      for (Case next : parts.get(patrolPart).tailMap(patrolled, false).values()) {
-        if (left-- == 0) {
-          return false;
-        }
-        visitor.accept(next);
-        patrolled = next.prefix;
+    for (int left = most; left > 0 && patrolledRows < rows.length; patrolledRows++) {
+      Row row = rows[patrolledRows];
+      if (row != null) {
+        row.cases.forEach(visitor);
+        left -= row.cases.size();
       }
-      patrolled = BEFORE_ALL;
     }
-    patrolPart = 0;
-    return true;
+    patrolledRows %= rows.length;
+    return patrolledRows == 0;
+  }
+
+  private Stream<Case> casesIn(int fromRow, int toRow) {
+    return Arrays.stream(rows, fromRow, toRow)
+        .flatMap(row -> row == null ? Stream.empty() : row.cases.stream());
+  }
+
+  /** Never negative. */
+  private static long rank(Prefix prefix) {
+    return HashCommon.murmurHash3(prefix.high() + HashCommon.murmurHash3(prefix.low())) >>> 1;
+  }
+
+  private static int rowOf(long rank) {
+    return (int) (rank >>> (Long.SIZE - 1 - ROW_BITS));
   }
 }

@@ -40,6 +40,7 @@ public final class Pool implements Evidence {
   private final Outbox outbox = new Outbox();
   private final Scales scales;
   private final Tally tally;
+  private final Agreement agreement;
   private final Judge judge;
   private final States states;
   private final Rounds rounds;
@@ -58,7 +59,7 @@ public final class Pool implements Evidence {
     dossiers = new Dossiers(random.nextLong());
     scales = new Scales(rules, roster);
     tally = new Tally(rules, scales);
-    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, random);
+    agreement = new Agreement(rules, ownSeat, scales, tally, outbox, random);
     judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(dossiers, docket, listener);
     rounds = new Rounds(rules, dossiers, docket, scales, tally, judge, states);
@@ -78,7 +79,7 @@ public final class Pool implements Evidence {
   /** Counts one page, an empty one and this node's own too. Logs come interleaved in any order. */
   public void count(int seat, long stampMillis, News news, long nowMillis) {
     lastMillis = nowMillis;
-    scales.heard(seat, stampMillis);
+    scales.heard(seat, stampMillis, nowMillis);
     if (stampMillis < nowMillis - rules.memoryMillis()) {
       return;
     }
@@ -284,6 +285,12 @@ public final class Pool implements Evidence {
       return;
     }
     Dossier dossier = dossiers.open(notice.prefix());
+    if (dossier.settled && notice.attack() && !notice.second()) {
+      Case held = docket.find(notice.prefix());
+      if (held != null && agreement.isEcho(held, dossier, quorumMillis, nowMillis)) {
+        return;
+      }
+    }
     int rank = notice.second() ? Dossier.SECOND : Dossier.CALL;
     if (dossier.addNotice(Stance.of(notice.attack()), seat, rank, quorumMillis, nowMillis)) {
       Case open =

@@ -1,6 +1,7 @@
 package repmesh.core.pool;
 
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Tells whether this node's weights are of the present. They are learned from the news, so after a
@@ -17,12 +18,20 @@ final class Progress {
   /** How long weights take to reflect the news. */
   private static final long LEARNING_MILLIS = 1_500;
 
+  private static final long SURVEY_MILLIS = 500;
+
   private long[] stampBySeat = new long[0];
+  private long[] ageBySeat = new long[0];
+  private long delayMillis;
+  private long surveyedMillis;
   private long fromMillis;
   private long untilMillis;
   private boolean stale = true;
 
-  void heard(int seat, long stampMillis) {
+  void heard(int seat, long stampMillis, long nowMillis) {
+    if (seat < ageBySeat.length) {
+      ageBySeat[seat] = nowMillis - stampMillis;
+    }
     if (seat < stampBySeat.length) {
       stampBySeat[seat] = Math.max(stampBySeat[seat], stampMillis);
     }
@@ -46,6 +55,17 @@ final class Progress {
     if (stampBySeat.length < seats.limit()) {
       stampBySeat = Arrays.copyOf(stampBySeat, seats.limit());
     }
+    if (Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS) {
+      surveyedMillis = nowMillis;
+      ageBySeat = Arrays.copyOf(ageBySeat, seats.limit());
+      long[] ages =
+          IntStream.range(0, seats.limit())
+              .filter(seats::has)
+              .mapToLong(seat -> ageBySeat[seat])
+              .sorted()
+              .toArray();
+      delayMillis = Math.clamp(ages[ages.length / 2], 0, RECENT_MILLIS);
+    }
     int followed = 0;
     for (int seat = 0; seat < stampBySeat.length; seat++) {
       followed += seats.has(seat) && stampBySeat[seat] > nowMillis - RECENT_MILLIS ? 1 : 0;
@@ -54,6 +74,11 @@ final class Progress {
       fromMillis = nowMillis < untilMillis ? fromMillis : nowMillis + LEARNING_MILLIS;
       untilMillis = nowMillis + LEASE_MILLIS;
     }
+  }
+
+  /** How old pages are when they arrive: the median over the seats, so not the liars' choice. */
+  long delayMillis() {
+    return delayMillis;
   }
 
   boolean isCurrent(long nowMillis) {

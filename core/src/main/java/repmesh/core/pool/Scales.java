@@ -62,8 +62,12 @@ final class Scales {
     update();
   }
 
-  void heard(int seat, long stampMillis) {
-    progress.heard(seat, stampMillis);
+  void heard(int seat, long stampMillis, long nowMillis) {
+    progress.heard(seat, stampMillis, nowMillis);
+  }
+
+  long delayMillis() {
+    return progress.delayMillis();
   }
 
   void turnedStale() {

@@ -10,13 +10,14 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 
-/** The quorums that a node holds, as rows in the order of their prefixes. */
+/** The quorums that a node holds, as rows in the docket's order. */
 final class Snapshot {
   private static final int MAX_BYTES = (4 << 20) - 1024;
 
@@ -40,15 +41,15 @@ final class Snapshot {
   private Snapshot() {}
 
   /** Rows that do not fit are left out. */
-  static byte[] write(Collection<Case> cases) {
+  static byte[] write(Stream<Case> cases) {
     var out = new ByteWriter();
-    for (Case next : cases) {
+    cases.forEach(next -> {
       if (next.hasQuorum() && out.size() < MAX_BYTES) {
         long attackMillis = next.quorumMillis(Stance.ATTACK);
         long clearMillis = next.quorumMillis(Stance.CLEAR);
         new Row(next.prefix, attackMillis, clearMillis, next.sinceMillis).write(out);
       }
-    }
+    });
     return out.toBytes();
   }
 
@@ -57,7 +58,8 @@ final class Snapshot {
    * rows let it hold one row of each at a time, and count nobody twice.
    */
   static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Row> attested) {
-    var cursors = new PriorityQueue<Cursor>(Comparator.comparing(cursor -> cursor.row.prefix));
+    var cursors =
+        new PriorityQueue<Cursor>(Comparator.comparing(cursor -> cursor.row.prefix, Docket.ORDER));
     snapshots.forEach(snapshot -> advance(new ByteReader(snapshot), null, cursors));
     var rows = new ArrayList<Row>();
     while (cursors.size() > liarsAtMost) {
@@ -88,7 +90,7 @@ final class Snapshot {
     } catch (MalformedException _) {
       return;
     }
-    if (last == null || last.compareTo(row.prefix) < 0) {
+    if (last == null || Docket.ORDER.compare(last, row.prefix) < 0) {
       cursors.add(new Cursor(row, in));
     }
   }

@@ -61,6 +61,16 @@ class AgreementTest {
   }
 
   @Test
+  void aMeshWhosePagesAreSlowStillMakesFewCalls() {
+    mesh.nodes.forEach(node -> node.delayMillis = 2_500);
+    mesh.pass(2_000);
+    mesh.tell(ATTACK, 0, 21);
+    mesh.pass(20_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+    assertThat(mesh.published).hasSizeBetween(1, 20);
+  }
+
+  @Test
   void aLoneCallAtTheFloorMovesEveryoneOrNobody() {
     weighSeat(19, node -> node < 10 ? Weights.FULL : Weights.FULL - 1);
     mesh.tell(ATTACK, 0, 20);

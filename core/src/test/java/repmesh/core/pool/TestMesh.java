@@ -64,7 +64,7 @@ final class TestMesh {
   void send(int seat, News news, IntPredicate to) {
     for (int node = 0; node < nodes.size(); node++) {
       if (to.test(node)) {
-        long atMillis = nowMillis + random.nextInt(300);
+        long atMillis = nowMillis + nodes.get(node).delayMillis + random.nextInt(300);
         underWay.add(new Delivery(atMillis, nodes.get(node), seat, nowMillis, news));
       }
     }

@@ -24,6 +24,7 @@ final class TestNode {
   final List<Change> changes = new ArrayList<>();
   long nowMillis = START_MILLIS;
   boolean cutOff;
+  long delayMillis;
   private final int seats;
   private long heartbeatMillis;
 
@@ -95,7 +96,7 @@ final class TestNode {
     if (!cutOff && nowMillis >= heartbeatMillis) {
       heartbeatMillis = nowMillis + 1_000;
       for (int seat = 0; seat < seats; seat++) {
-        pool.count(seat, nowMillis, News.NONE, nowMillis);
+        pool.count(seat, nowMillis - delayMillis, News.NONE, nowMillis);
       }
     }
     pool.tick(nowMillis);
