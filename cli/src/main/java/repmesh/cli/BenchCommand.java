@@ -3,8 +3,8 @@ package repmesh.cli;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -13,6 +13,7 @@ import repmesh.lab.bench.Bench;
 import repmesh.lab.bench.HostRun;
 import repmesh.lab.bench.Merge;
 import repmesh.lab.cluster.Cluster;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.traffic.Scenario;
 
 /** {@code repmesh bench}: the time to block everywhere, with every answer checked. */
@@ -25,11 +26,18 @@ final class BenchCommand {
     @Mixin private ReportOptions report;
 
     @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For each node's JVM.")
-    private @Nullable List<String> jvmFlags;
+    private List<String> jvmFlags = new ArrayList<>();
+
+    @Option(
+        names = "--tricks",
+        split = ",",
+        paramLabel = "TRICK",
+        description = "Make the liars' nodes hostile: any of ${COMPLETION-CANDIDATES}.")
+    private List<Trick> tricks = new ArrayList<>();
 
     int of(Scenario scenario) throws IOException, InterruptedException {
-      List<String> flags = jvmFlags != null ? jvmFlags : List.of();
-      return report.show(Bench.run(traffic.workload(scenario), flags, System.err::println));
+      return report.show(
+          Bench.run(traffic.workload(scenario), tricks, jvmFlags, System.err::println));
     }
   }
 

@@ -36,8 +36,11 @@ final class WorkloadOptions {
   @Option(names = "--seconds", paramLabel = "S", description = "How long is timed.")
   private int seconds = 60;
 
-  @Option(names = "--warmup", paramLabel = "S", description = "Seconds of load before that.")
-  private int warmupSeconds = Workload.DEFAULT_WARMUP_SECONDS;
+  @Option(
+      names = "--warmup",
+      paramLabel = "S",
+      description = "Seconds of load before that. Default: N, from 20 to 100.")
+  private @Nullable Integer warmupSeconds;
 
   @Option(names = "--seed", paramLabel = "X", description = "The same seed, the same traffic.")
   private long seed = 1;
@@ -68,7 +71,7 @@ final class WorkloadOptions {
       return new Workload(
           scenario,
           nodes,
-          warmupSeconds,
+          warmupSeconds != null ? warmupSeconds : Workload.defaultWarmupSeconds(nodes),
           seconds,
           seed,
           rate,

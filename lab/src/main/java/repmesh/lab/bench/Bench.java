@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Layout;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.traffic.Generator;
+import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
 import repmesh.lab.traffic.Workload;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -15,7 +17,13 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Bench {
   private Bench() {}
 
-  public static Report run(Workload workload, List<String> jvmFlags, Consumer<String> progress)
+  /**
+   * Leaves nothing running.
+   *
+   * @param tricks what the liars' nodes do, beyond posting lies
+   */
+  public static Report run(
+      Workload workload, List<Trick> tricks, List<String> jvmFlags, Consumer<String> progress)
       throws IOException, InterruptedException {
     var trace = new Generator(workload);
     Terms terms = Terms.of(workload);
@@ -24,10 +32,17 @@ public final class Bench {
     Recording recording;
     try (Cluster cluster = Cluster.temporary(Layout.of(trace.sensors()).withJvmFlags(jvmFlags));
         var driver = new Driver(trace, terms, cluster, trace.sensors(), progress)) {
+      if (!tricks.isEmpty()) {
+        List<String> liars = trace.liars().stream().map(Sensor::name).toList();
+        cluster.corrupt(liars, tricks);
+      }
       recording = driver.drive(() -> 0);
     }
     progress.accept("judging");
-    return judge(heading(workload), trace, terms, List.of(recording), 0);
+    ObjectNode heading = heading(workload);
+    tricks.stream().map(Trick::toString).forEach(heading.putArray("tricks")::add);
+    jvmFlags.forEach(heading.putArray("jvm_flags")::add);
+    return judge(heading, trace, terms, List.of(recording), 0);
   }
 
   static Report judge(

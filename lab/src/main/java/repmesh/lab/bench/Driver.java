@@ -115,6 +115,10 @@ final class Driver implements AutoCloseable {
       int sybilsJoined = sybils.finish();
       clock.sleepUntil(trace.lengthMillis());
       load.drain(DRAIN_MILLIS);
+      if (!drivesAll()) {
+        // Another host may still be draining, and its verdicts may yet decide blocks here.
+        clock.sleepUntil(trace.lengthMillis() + DRAIN_MILLIS);
+      }
       clock.sleep(SETTLE_MILLIS);
       await(metering);
       long endMillis = clock.millis();
@@ -218,9 +222,13 @@ final class Driver implements AutoCloseable {
         problems.add("the entry numbers of " + seat.name() + " show entries lost or logged twice");
       }
     }
-    List<Sensor> disks = localSeats().size() == seats.size() ? localSeats() : List.of();
+    List<Sensor> disks = drivesAll() ? localSeats() : List.of();
     return new Audit(apis(honestSeats()), apis(disks), problems)
         .check(honestSeats().stream().flatMap(s -> load.receiptsOf(s).samples().stream()).toList());
+  }
+
+  private boolean drivesAll() {
+    return localSeats().size() == seats.size();
   }
 
   private List<Sensor> localSeats() {

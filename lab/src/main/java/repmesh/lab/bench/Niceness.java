@@ -14,7 +14,7 @@ import repmesh.lab.cluster.Member;
  * node is one, so a driver that serves a hundred nodes would get the time of one and fall behind.
  */
 final class Niceness {
-  private static final String NODES = "10";
+  private static final String NODES = "5";
   private static final long ROUND_MILLIS = 2_000;
 
   private Niceness() {}

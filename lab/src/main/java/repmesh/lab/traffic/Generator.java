@@ -89,8 +89,10 @@ public final class Generator implements Trace {
 
     /** The stories come first, and everyday traffic makes up the rate. */
     private List<Event> nextSlice() {
-      script.planUntil((slice + 1L) * Agenda.SLICE_MILLIS);
-      double wanted = workload.rate() * population.seats() * Agenda.SLICE_MILLIS / 1000;
+      long untilMillis = (slice + 1L) * Agenda.SLICE_MILLIS;
+      script.planUntil(untilMillis);
+      double wanted =
+          workload.rateAt(untilMillis) * population.seats() * Agenda.SLICE_MILLIS / 1000;
       double left = Math.max(LEAST_BACKGROUND * wanted, wanted - agenda.verdictsIn(slice));
       for (int seat : seats) {
         background.fill(slice, seat, left);

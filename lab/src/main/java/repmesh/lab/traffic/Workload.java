@@ -19,11 +19,11 @@ public record Workload(
     double liarShare,
     int sybils,
     int burstPrefixes) {
-  public static final int DEFAULT_WARMUP_SECONDS = 20;
   public static final double DEFAULT_RATE = 150;
   public static final double DEFAULT_ZIPF = 1.0;
   public static final double DEFAULT_LIAR_SHARE = 0.1;
 
+  private static final double CLIMBING_SHARE = 0.8;
   private static final long TAIL_MILLIS = 2_000;
   private static final long BURST_MILLIS = 60_000;
 
@@ -46,7 +46,7 @@ public record Workload(
     return new Workload(
         scenario,
         nodes,
-        DEFAULT_WARMUP_SECONDS,
+        defaultWarmupSeconds(nodes),
         seconds,
         seed,
         DEFAULT_RATE,
@@ -54,6 +54,11 @@ public record Workload(
         DEFAULT_LIAR_SHARE,
         defaultSybils(nodes, DEFAULT_LIAR_SHARE),
         0);
+  }
+
+  /** JVMs that share cores take longer to compile. */
+  public static int defaultWarmupSeconds(int nodes) {
+    return Math.clamp(nodes, 20, 100);
   }
 
   /** One for every five liars. */
@@ -79,6 +84,11 @@ public record Workload(
 
   public long lengthMillis() {
     return timedUntilMillis() + TAIL_MILLIS;
+  }
+
+  /** The load climbs for most of the warm-up, so that cold JVMs do not start with a backlog. */
+  double rateAt(long atMillis) {
+    return rate * Math.min(1, atMillis / (CLIMBING_SHARE * timedFromMillis()));
   }
 
   /** Late in a long run, when the pool is full. */
