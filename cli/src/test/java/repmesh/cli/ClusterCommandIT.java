@@ -19,6 +19,8 @@ import repmesh.lab.cluster.Faults;
 
 /** The cluster command, on the smallest mesh there is. */
 class ClusterCommandIT {
+  private static final String LIGHT = "--jvm=" + Run.QUICK_START;
+
   @TempDir Path temp;
 
   @AfterEach
@@ -32,7 +34,8 @@ class ClusterCommandIT {
   void aMeshOfThreeGoesUpTakesAGuestRestartsANodeAndGoesDown() throws IOException {
     Path sensors = temp.resolve("sensors.csv");
     Files.writeString(sensors, "sensor,site,role\n0,0,honest\n1,0,sybil\n2,1,smear\n3,1,honest\n");
-    repmesh("cluster", "up", dir(), "--sensors", sensors, "--set", "threshold=0.25").succeeds();
+    repmesh("cluster", "up", dir(), "--sensors", sensors, "--set", "threshold=0.25", LIGHT)
+        .succeeds();
     Cluster cluster = Cluster.open(dir());
     assertThat(cluster.names()).containsExactly("sensor-0", "sensor-2", "sensor-3");
     assertThat(cluster.conditions(cluster.members())).containsOnly("fresh");
@@ -65,7 +68,8 @@ class ClusterCommandIT {
   void aPlannedMeshStartsHostByHostFromAMovedFolder() throws IOException {
     String net = "127.255." + ThreadLocalRandom.current().nextInt(255) + ".";
     Path planned = temp.resolve("planned");
-    repmesh("cluster", "plan", planned, "--nodes", 4, "--hosts", net + "1," + net + "2").succeeds();
+    repmesh("cluster", "plan", planned, "--nodes", 4, "--hosts", net + "1," + net + "2", LIGHT)
+        .succeeds();
     Files.move(planned, dir());
 
     repmesh("cluster", "start", dir(), "--host", net + "1").succeeds();

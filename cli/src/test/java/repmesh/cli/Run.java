@@ -14,6 +14,9 @@ import java.util.concurrent.TimeUnit;
 
 /** One run of the command, as a process. */
 record Run(int status, String out, String err) {
+  /** A short-lived JVM never earns back the cost of optimising. */
+  static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+
   /** Reads both pipes to their end, so it hangs if a node has inherited one. */
   static Run repmesh(Object... arguments) {
     return finish(start(List.of(), arguments));
@@ -22,6 +25,7 @@ record Run(int status, String out, String err) {
   static Process start(List<String> jvmFlags, Object... arguments) {
     var command = new ArrayList<String>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(QUICK_START);
     command.addAll(jvmFlags);
     command.addAll(List.of("--enable-native-access=ALL-UNNAMED", "-cp"));
     command.addAll(List.of(System.getProperty("java.class.path"), Main.class.getName()));
