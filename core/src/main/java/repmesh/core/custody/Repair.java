@@ -103,6 +103,9 @@ public final class Repair {
                   cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
               == self.number()) {
         Duty duty = duties.computeIfAbsent(log, Duty::new);
+        if (duty.floor > 1 && !hasGap(duty)) {
+          startOver(duty);
+        }
         if (!duty.fetching && now >= duty.restUntilMillis && hasGap(duty)) {
           queue.add(duty);
         }
@@ -184,11 +187,15 @@ public final class Repair {
     if (next == 0 && 2 * duty.denials > self.directory().cells().count()) {
       duty.checkedEnd = heads.apply(duty.log).number();
     }
-    if (next == 0 || !hasGap(duty)) {
+    if (next == 0) {
+      startOver(duty);
+    }
+  }
+
+  private void startOver(Duty duty) {
       duty.floor = 1;
       duty.restUntilMillis = hasGap(duty) ? self.uptimeMillis() + duty.restMillis : 0;
       duty.restMillis =
           hasGap(duty) ? Math.min(2 * duty.restMillis, MAX_REST_MILLIS) : FIRST_REST_MILLIS;
-    }
-  }
+}
 }

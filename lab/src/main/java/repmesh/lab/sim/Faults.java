@@ -25,6 +25,7 @@ final class Faults {
   private final Run run;
   private final World world;
   private final RandomGenerator random;
+private final Operator operator;
   private final List<Fault> deck = new ArrayList<>();
   private final Map<Machine, Runnable> backups = new HashMap<>();
   private final Set<Machine> forgetful = new HashSet<>();
@@ -36,7 +37,8 @@ final class Faults {
     this.run = run;
     world = run.world();
     random = run.random().split();
-    deck.add(Fault.KILL);
+    operator = new Operator(world, random);
+deck.add(Fault.KILL);
     for (Fault fault : Fault.values()) {
       for (int copies = random.nextInt(-2, 4); copies > 0; copies--) {
         deck.add(fault);
@@ -102,18 +104,15 @@ final class Faults {
         healLater("speeds up " + target, () -> target.disk().setSlower(0));
       }
       case WRONG_CLOCK -> setClockWrong(target);
-      case NEW_GUEST -> world.addGuest(target).start();
-      case NEW_SEAT -> enrolAndStart(world.addSeat(target.site()));
+      case NEW_GUEST -> operator.addGuest(target);
+      case NEW_SEAT -> operator.addSeat(target.site());
       case NEW_KEY -> {
         forgetful.add(target);
-        target.kill();
-        enrolAndStart(world.rotateKey(target));
+        operator.rotateKey(target);
       }
       case RETIRED_SEAT -> {
         forgetful.add(target);
-        target.kill();
-        world.retire(target);
-        enrol();
+        operator.retire(target);
       }
     }
     if (deck.contains(Fault.OLD_DISK)) {
@@ -191,25 +190,6 @@ final class Faults {
           wrongClocks.remove(target);
           target.setClockError(0);
         });
-  }
-
-  private void enrolAndStart(Machine newcomer) {
-    enrol();
-    newcomer.start();
-  }
-
-  /** The operator hands the roster to one node, and again to another until it has spread. */
-  private void enrol() {
-    SignedRoster roster = world.roster();
-    Machine behind =
-        pick(machine ->
-            machine.isRunning()
-                && machine.isHonest()
-                && machine.node().roster().roster().version() < roster.roster().version());
-    if (behind != null) {
-      behind.call(node -> node.enrol(roster));
-      world.timeline().after(15_000, this::enrol);
-    }
   }
 
   private void healLater(String what, Runnable cure) {

@@ -13,7 +13,7 @@ import repmesh.lab.sim.world.World;
 final class Reach {
   private final World world;
   private final Map<Machine, Long> connectedSince = new HashMap<>();
-  private final Map<Machine, Long> cutOffSince = new HashMap<>();
+  private final Map<Machine, Map<Machine, Long>> silentSince = new HashMap<>();
 
   Reach(World world) {
     this.world = world;
@@ -24,18 +24,34 @@ final class Reach {
     return world.nowMillis() - connectedSince.getOrDefault(machine, world.nowMillis());
   }
 
+  /** The longest time up to now in which the node has reached no more than half the seats. */
   long cutOffMillis(Machine machine) {
-    return world.nowMillis() - cutOffSince.getOrDefault(machine, world.nowMillis());
+    Map<Machine, Long> since = silentSince.getOrDefault(machine, Map.of());
+    long[] silences = world.seats().stream()
+        .mapToLong(seat -> world.nowMillis() - since.getOrDefault(seat, world.nowMillis()))
+        .sorted()
+        .toArray();
+    return silences[silences.length / 2];
   }
 
   void measure() {
     List<Machine> seats = world.seats();
     List<Machine> writers = seats.stream().filter(Reach::writes).toList();
     for (Machine machine : world.honestMembers()) {
-      boolean runs = machine.isRunning();
-      int half = seats.size() / 2;
-      mark(connectedSince, machine, runs && reached(machine, writers) > half);
-      mark(cutOffSince, machine, machine.isUp() && (!runs || reached(machine, seats) <= half));
+      if (writers.stream().filter(seat -> reaches(machine, seat)).count() * 2 > seats.size()) {
+        connectedSince.putIfAbsent(machine, world.nowMillis());
+      } else {
+        connectedSince.remove(machine);
+      }
+      // Each silence is timed from the first look that found it, so none is overstated.
+      Map<Machine, Long> since = silentSince.computeIfAbsent(machine, _ -> new HashMap<>());
+      for (Machine seat : seats) {
+        if (!machine.isUp() || reaches(machine, seat)) {
+          since.remove(seat);
+        } else {
+          since.putIfAbsent(seat, world.nowMillis());
+        }
+      }
     }
   }
 
@@ -46,19 +62,7 @@ final class Reach {
         && seat.node().status().writable();
   }
 
-  private int reached(Machine from, List<Machine> others) {
-    int reached = 0;
-    for (Machine other : others) {
-      reached += other.isRunning() && world.network().joins(from, other) ? 1 : 0;
-    }
-    return reached;
-  }
-
-  private void mark(Map<Machine, Long> since, Machine machine, boolean holds) {
-    if (holds) {
-      since.putIfAbsent(machine, world.nowMillis());
-    } else {
-      since.remove(machine);
-    }
+  private boolean reaches(Machine from, Machine to) {
+    return from.isRunning() && to.isRunning() && world.network().joins(from, to);
   }
 }

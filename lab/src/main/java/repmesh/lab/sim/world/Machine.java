@@ -160,7 +160,7 @@ public final class Machine {
     return "node " + number();
   }
 
-  Key key() {
+  public Key key() {
     return config.signer.key();
   }
 

@@ -31,7 +31,9 @@ public final class World {
   /** The true time at which every run begins. */
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
-  private final Timeline timeline = new Timeline();
+  public static final String GUEST_NAME = "guest";
+
+private final Timeline timeline = new Timeline();
   private final Map<Integer, Machine> machines = new LinkedHashMap<>();
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
@@ -151,7 +153,7 @@ public final class World {
   /** Has a running seat sponsor a guest, and returns the guest's machine. */
   public Machine addGuest(Machine sponsor) {
     Signer signer = keys.create(this::signed);
-    Invitation invitation = sponsor.node().invite(signer.key(), "guest-" + machines.size());
+    Invitation invitation = sponsor.node().invite(signer.key(), GUEST_NAME);
     return build(invitation.number(), sponsor.site(), signer, invitation);
   }
 

@@ -1,0 +1,83 @@
+package repmesh.lab.sim;
+
+import java.util.function.Predicate;
+import repmesh.core.MeshNode;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.sync.Condition;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/**
+ * Changes who is in the mesh. The one node that is handed a roster or makes an invitation may die
+ * with it, so the operator looks again after a while, and repeats what has not taken effect.
+ */
+final class Operator {
+  private static final int LOOK_AGAIN_MILLIS = 10_000;
+
+  private final World world;
+  private final RandomGenerator random;
+
+  Operator(World world, RandomGenerator random) {
+    this.world = world;
+    this.random = random;
+  }
+
+  void addSeat(int site) {
+    world.addSeat(site).start();
+    enrol(world.roster());
+  }
+
+  void rotateKey(Machine seat) {
+    seat.kill();
+    world.rotateKey(seat).start();
+    enrol(world.roster());
+  }
+
+  void retire(Machine seat) {
+    seat.kill();
+    world.retire(seat);
+    enrol(world.roster());
+  }
+
+  void addGuest(Machine sponsor) {
+    Machine guest = world.addGuest(sponsor);
+    guest.start();
+    invite(guest, sponsor);
+  }
+
+  private void invite(Machine guest, Machine sponsor) {
+    if (hasSpread(node -> node.directory().find(guest.key()) != null)) {
+      return;
+    }
+    if (sponsor.isRunning() && sponsor.node().condition() == Condition.FRESH) {
+      sponsor.call(node -> node.invite(guest.key(), World.GUEST_NAME));
+    }
+    world.timeline().after(LOOK_AGAIN_MILLIS, () -> invite(guest, sponsor));
+  }
+
+  private void enrol(SignedRoster roster) {
+    Predicate<MeshNode> hasIt = node -> node.roster().roster().version() >= roster.roster().version();
+    if (hasSpread(hasIt)) {
+      return;
+    }
+    List<Machine> behind =
+        honestSeats().stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.node())).toList();
+    if (!behind.isEmpty()) {
+      behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster));
+    }
+    world.timeline().after(LOOK_AGAIN_MILLIS, () -> enrol(roster));
+  }
+
+  /** Once most seats have a paper, the mesh must bring it to the rest by itself. */
+  private boolean hasSpread(Predicate<MeshNode> hasIt) {
+    List<Machine> seats = honestSeats();
+    long have = seats.stream().filter(seat -> seat.isRunning() && hasIt.test(seat.node())).count();
+    return 2 * have > seats.size();
+  }
+
+  private List<Machine> honestSeats() {
+    return world.seats().stream().filter(Machine::isHonest).toList();
+  }
+}
