@@ -39,6 +39,7 @@ public final class Repair {
   private final Int2LongMap linkedAtMillis = new Int2LongOpenHashMap();
   private final Set<Duty> queue = new LinkedHashSet<>();
   private int fetches;
+private long rosterVersion;
 
   /** The repair of one log. */
   private static final class Duty {
@@ -88,6 +89,11 @@ public final class Repair {
 
   private void review() {
     long now = self.uptimeMillis();
+    if (rosterVersion != self.roster().version()) {
+      // A key that has been retired may have sealed pages whose news never came.
+      rosterVersion = self.roster().version();
+      duties.values().forEach(duty -> duty.checkedEnd = -1);
+    }
     int cell = self.cell();
     Cells cells = self.directory().cells();
     cells

@@ -97,11 +97,11 @@ public final class Probes {
     }
   }
 
-  /** The uptime since which more than half the sample, with this node, have answered. */
+  /** The uptime since which more than half the sample, with this node if it has a seat, have answered. */
   long majorityAnsweredMillis() {
     long[] answered =
         LongStream.concat(
-                LongStream.of(self.uptimeMillis()),
+                self.reporter().isGuest() ? LongStream.empty() : LongStream.of(self.uptimeMillis()),
                 contacts.values().stream().mapToLong(contact -> contact.answeredMillis))
             .sorted()
             .toArray();

@@ -50,7 +50,9 @@ deck.add(Fault.KILL);
   /** Returns when the last fault has been healed. */
   void injectAll() {
     int wanted = FEWEST + random.nextInt(8);
-    int gapMillis = random.nextInt(500, 8_000);
+    // Some runs last until news has grown too old to be passed on.
+    boolean outlastsNews = world.rules().memoryMillis() < 120_000 && random.nextInt(4) == 0;
+    int gapMillis = outlastsNews ? 22_000 : random.nextInt(500, 8_000);
     while (run.faults().size() < wanted) {
       world.timeline().runFor(random.nextInt(gapMillis));
       Machine target = pick(Machine::isRunning);

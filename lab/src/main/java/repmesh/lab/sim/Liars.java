@@ -42,9 +42,7 @@ final class Liars {
 
   /** Liars are any nodes that the attacker likes, and it likes those who hold the victim's log. */
   private static void moveWitnessesFirst(List<Machine> seats, Machine victim, World world) {
-    Cells cells = new Directory(world.roster().roster()).cells();
-    for (int cell = 0; cell < cells.count(); cell++) {
-      Machine witness = world.machine(cells.witness(cell, victim.number()));
+    for (Machine witness : world.witnessesOf(victim)) {
       if (seats.remove(witness)) {
         seats.addFirst(witness);
       }

@@ -36,14 +36,12 @@ final class Script {
   void loseAFifth(Consumer<Machine> stop, Consumer<Machine> revive) {
     List<Machine> seats = shuffledSeats();
     Machine aim = seats.getLast();
-    var cells = aim.node().directory().cells();
+    
     var first = new ArrayList<Machine>();
     if (run.random().nextBoolean()) {
       first.addAll(siteOf(aim));
     } else {
-      for (int cell = 0; cell < cells.count(); cell++) {
-        first.add(world.machine(cells.witness(cell, aim.number())));
-      }
+      first.addAll(world.witnessesOf(aim));
     }
     first.addAll(seats);
     List<Machine> lost = first.stream().distinct().limit(seats.size() / 5).toList();

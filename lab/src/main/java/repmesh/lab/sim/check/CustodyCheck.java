@@ -32,6 +32,7 @@ import repmesh.lab.sim.world.World;
 /** Promise 1. Keeps the one true copy of each honest log, from the seals that its key signed. */
 final class CustodyCheck implements Watcher, Clients.Listener {
   private static final int COPIES = 3;
+private static final int KEEPERS = 5;
 
   /** A sealed page, and every disk that it has ever been durable on. */
   private static final class Sealed {
@@ -137,12 +138,12 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         .toList();
   }
 
-  /** Describes a page with entries that fewer honest disks keep than {@code wanted}. */
-  Optional<String> shortOfCopies(int wanted) {
+  /** Describes a page with entries that is on fewer than five honest disks, if it can have five. */
+  Optional<String> shortOfCopies() {
     List<Machine> keepers = world.honestMembers();
     for (Machine author : logs.keySet()) {
-      List<Sealed> log = log(author);
-      for (Sealed page : log) {
+      long wanted = world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
+      for (Sealed page : log(author)) {
         // The last pages of a retired key may have been sealed as it left, and never spread.
         if (page.entries.isEmpty() || (world.isRetired(author) && page.holders.size() < COPIES)) {
           continue;

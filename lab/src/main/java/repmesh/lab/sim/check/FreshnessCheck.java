@@ -1,5 +1,11 @@
 package repmesh.lab.sim.check;
 
+import java.util.Set;
+import java.util.HashSet;
+import repmesh.core.log.Page;
+import repmesh.core.log.Header;
+import repmesh.lab.sim.world.World;
+import repmesh.lab.sim.world.Watcher;
 import static repmesh.lab.sim.check.Invariant.A_CUT_OFF_NODE_IS_STALE;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_FRESH_NODE_CONFIRMS;
 
@@ -10,11 +16,14 @@ import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
 
 /** Promise 4. */
-final class FreshnessCheck implements Clients.Listener {
+final class FreshnessCheck implements Watcher, Clients.Listener {
   /** Thirty seconds, and the time that the last answers were still on their way. */
   private static final int STALE_MILLIS = 30_500;
 
+private static final int SKEW_MILLIS = 1_000;
+
   private final Reach reach;
+private final Set<Header> sealedWhileStale = new HashSet<>();
 
   FreshnessCheck(Reach reach) {
     this.reach = reach;
@@ -39,6 +48,20 @@ final class FreshnessCheck implements Clients.Listener {
         throw ONLY_A_FRESH_NODE_CONFIRMS.broken(request + " was answered " + outcome);
       }
     };
+  }
+
+  /** A draft from before a restart must be sealed whatever it holds, or the log could fork. */
+  @Override
+  public void sealed(Machine author, Header header) {
+    if (author.isHonest() && author.isStale() && header.stampMillis() > World.EPOCH_MILLIS + author.startedMillis() + SKEW_MILLIS) {
+      sealedWhileStale.add(header);
+    }
+  }
+
+  void published(Page page) {
+    if (sealedWhileStale.remove(page.header()) && page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())) {
+      throw ONLY_A_FRESH_NODE_CONFIRMS.broken("node %d sealed a confirmation in page %d while stale".formatted(page.header().reporter(), page.header().number()));
+    }
   }
 
   private boolean isLongCutOff(Machine machine) {

@@ -1,5 +1,9 @@
 package repmesh.lab.sim.check;
 
+import static repmesh.lab.sim.check.Invariant.LIARS_SINK_NOBODY;
+import repmesh.core.trust.Standing;
+import repmesh.core.roster.Reporter;
+import repmesh.core.log.Page;
 import static repmesh.lab.sim.check.Invariant.ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED;
 import static repmesh.lab.sim.check.Invariant.A_HEALED_MESH_CONVERGES;
 import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
@@ -17,12 +21,14 @@ import repmesh.lab.sim.world.World;
 /** Holds a world to every invariant as it runs, and throws a {@link Violation} when one breaks. */
 public final class Referee {
   private static final int ROUND_MILLIS = 500;
-  private static final int KEEPERS = 5;
+  
   private static final int READERS = 3;
   private static final int REPAIR_MILLIS = 60_000;
   private static final int READ_MILLIS = 30_000;
 
-  private final World world;
+  private static final double SPOTLESS = 0.99;
+
+private final World world;
   private final Reach reach;
   private final Reference reference;
   private final CustodyCheck custody;
@@ -34,10 +40,10 @@ public final class Referee {
     this.world = world;
     reach = new Reach(world);
     reference = new Reference(world);
-    custody = new CustodyCheck(world, reference::told);
+    custody = new CustodyCheck(world, this::published);
     blocks = new BlockCheck(world, reference, reach);
     freshness = new FreshnessCheck(reach);
-    List.of(custody, blocks).forEach(world::watch);
+    List.of(custody, blocks, freshness).forEach(world::watch);
     List.of(reference, custody, freshness).forEach(clients::listen);
     world.timeline().every(ROUND_MILLIS, this::check);
   }
@@ -55,7 +61,7 @@ public final class Referee {
 
   /** Whether each page of entries is on as many honest disks as are meant to keep it. */
   public boolean isRepaired() {
-    return shortOfCopies().isEmpty();
+    return custody.shortOfCopies().isEmpty();
   }
 
   public void demandSettled(long withinMillis) {
@@ -68,7 +74,7 @@ public final class Referee {
   /** Demands the copies back, and then reads every honest log at several nodes. */
   public void demandLogs() {
     if (!world.timeline().runUntil(this::isRepaired, REPAIR_MILLIS)) {
-      throw LOST_COPIES_ARE_REPAIRED.broken(shortOfCopies().orElseThrow());
+      throw LOST_COPIES_ARE_REPAIRED.broken(custody.shortOfCopies().orElseThrow());
     }
     List<Machine> readers = world.honestMembers();
     int turn = 0;
@@ -108,22 +114,34 @@ public final class Referee {
             }));
   }
 
+  private void published(Page page) {
+    reference.told(page);
+    freshness.published(page);
+  }
+
   private void check() {
     worldChanged();
     for (Machine machine : world.honestMembers()) {
       if (machine.isRunning()) {
         custody.checkNobodyIsBranded(machine);
         freshness.check(machine);
-        reference.weighed(machine.node().standings());
+        List<Standing> standings = machine.node().standings();
+        standings.forEach(standing -> checkNotSunk(machine, standing));
+        reference.weighed(standings);
       }
     }
     blocks.check();
   }
 
-  private Optional<String> shortOfCopies() {
-    long honestSeats = world.seats().stream().filter(Machine::isHonest).count();
-    return custody.shortOfCopies((int) Math.min(KEEPERS, honestSeats));
+  /** The reference goes by the weights that nodes show, so it would not see this. */
+  private void checkNotSunk(Machine judge, Standing standing) {
+    Reporter reporter = standing.reporter();
+    if (standing.credibility() < SPOTLESS && reporter.isFounder() && world.isHonest(reporter.number()) && !reference.hasBlundered(reporter.seat())) {
+      throw LIARS_SINK_NOBODY.broken("%s gives node %d, which was never wrong, a credibility of %.3f".formatted(judge, reporter.number(), standing.credibility()));
+    }
   }
+
+  
 
   private Optional<String> unsettled() {
     for (Machine machine : world.honestMembers()) {

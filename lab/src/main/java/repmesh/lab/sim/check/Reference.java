@@ -1,5 +1,6 @@
 package repmesh.lab.sim.check;
 
+import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +36,8 @@ final class Reference implements Clients.Listener {
   private final Set<Prefix> watched = new LinkedHashSet<>();
   private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
   private final Map<Integer, Double> lowestWeights = new HashMap<>();
-  private int fewestSeats = Integer.MAX_VALUE;
+  private final Set<Integer> blunderers = new HashSet<>();
+private int fewestSeats = Integer.MAX_VALUE;
   private int mostSeats;
 
   Reference(World world) {
@@ -55,6 +57,9 @@ final class Reference implements Clients.Listener {
   }
 
   private void count(Request request, Entry entry) {
+    if (entry.kind() == Kind.CONFIRM_BENIGN) {
+      votesOn(entry.prefix()).stream().filter(Vote::attack).forEach(vote -> blunderers.add(vote.seat));
+    }
     if (entry.kind() != Kind.CONFIRM_ATTACK) {
       int seat = world.roster().roster().rows().get(request.machine().number()).seat();
       votes
@@ -77,6 +82,11 @@ final class Reference implements Clients.Listener {
       double weight = standing.probation() ? 0 : standing.credibility();
       lowestWeights.merge(standing.reporter().seat(), weight, Math::min);
     }
+  }
+
+  /** Whether an honest node has confirmed benign what the seat had accused. */
+  boolean hasBlundered(int seat) {
+    return blunderers.contains(seat);
   }
 
   void countSeats() {

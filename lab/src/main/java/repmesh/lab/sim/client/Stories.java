@@ -67,10 +67,12 @@ public final class Stories {
     }
     switch (random.nextInt(10)) {
       case 0, 1 -> wideAttack();
-      case 2, 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
+      case 2 -> edgeAsAWeightFalls();
+case 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
       case 5 -> nearMissToldTwice();
       case 6 -> contest();
-      case 7, 8 -> blunder(shuffledSensors().subList(0, 1));
+      case 7 -> blunder(shuffledSensors().subList(0, 1));
+case 8 -> clients.post(shuffledSensors().getFirst(), List.of());
       default -> bulk();
     }
   }
@@ -79,6 +81,15 @@ public final class Stories {
     Prefix prefix = newPrefix();
     tell(Kind.ATTACK, prefix, random.nextDouble(0.25, 0.6), 0);
     tell(Kind.CONFIRM_ATTACK, prefix, random.nextDouble(0.6), 4_000);
+  }
+
+  /** The deciding verdict comes just as nodes learn that one of the accusers has blundered. */
+  private void edgeAsAWeightFalls() {
+    List<Machine> sensors = shuffledSensors();
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      blunder(sensors.subList(0, 1));
+    }
+    tell(sensors, Kind.ATTACK, newPrefix(), random.nextDouble(0.209, 0.216), 1_000);
   }
 
   /** Only a node that counted a reporter twice would block this. */
@@ -110,12 +121,16 @@ public final class Stories {
     clients.post(shuffledSensors().getFirst(), entries);
   }
 
-  /** Has sensors post until their confidence adds up to a share of the seats. */
   private void tell(Kind kind, Prefix prefix, double share, int delayMillis) {
+    tell(shuffledSensors(), kind, prefix, share, delayMillis);
+  }
+
+  /** Has sensors post until their confidence adds up to a share of the seats. */
+  private void tell(List<Machine> sensors, Kind kind, Prefix prefix, double share, int delayMillis) {
     int left = (int) (share * world.seats().size() * Entry.CERTAIN);
     int spreadMillis = random.nextInt(1, 5_000);
-    for (Machine sensor : shuffledSensors()) {
-      int drawn = kind.isVerdict() ? random.nextInt(40, Entry.CERTAIN + 1) : Entry.CERTAIN;
+    for (Machine sensor : sensors) {
+int drawn = kind.isVerdict() ? random.nextInt(40, Entry.CERTAIN + 1) : Entry.CERTAIN;
       int confidence = Math.min(left, drawn);
       left -= confidence;
       if (confidence > 0) {

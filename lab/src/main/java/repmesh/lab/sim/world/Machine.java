@@ -44,6 +44,8 @@ public final class Machine {
   private @Nullable HostilePeer hostile;
   private int life;
   private boolean paused;
+private boolean stale;
+private long startedMillis;
   private long bootedMillis;
   private long pollMillis;
   private long clockErrorMillis;
@@ -88,6 +90,15 @@ public final class Machine {
     return isUp() && !paused;
   }
 
+  /** As the node last announced. Unlike its own answer, this may be asked in the middle of a call. */
+  public boolean isStale() {
+    return stale;
+  }
+
+  public long startedMillis() {
+    return startedMillis;
+  }
+
   public SimulatedDisk disk() {
     return disk;
   }
@@ -99,7 +110,9 @@ public final class Machine {
 
   public void start() {
     world.note(this + " starts");
-    bootedMillis = world.nowMillis() - random.nextInt(1_000);
+    stale = false;
+startedMillis = world.nowMillis();
+bootedMillis = startedMillis - random.nextInt(1_000);
     links = new SimulatedLinks(world, this);
     var host = new Host(new Clocks(), links, disk, config.signer, world.keys(), random.split());
     hostile = turncoat == null ? null : turncoat.apply(host);
@@ -264,6 +277,7 @@ public final class Machine {
     @Override
     public void conditionChanged(Condition condition) {
       world.note(Machine.this + " is " + condition);
+stale = condition == Condition.STALE;
       world.tell(watcher -> watcher.conditionChanged(Machine.this, condition));
     }
 

@@ -1,5 +1,7 @@
 package repmesh.lab.sim.world;
 
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -106,6 +108,12 @@ private final Timeline timeline = new Timeline();
 
   public List<Machine> seats() {
     return members().stream().filter(machine -> !machine.isGuest()).toList();
+  }
+
+  /** One for each cell, by the newest roster. */
+  public List<Machine> witnessesOf(Machine author) {
+    Cells cells = new Directory(roster.roster()).cells();
+    return IntStream.range(0, cells.count()).mapToObj(cell -> machine(cells.witness(cell, author.number()))).toList();
   }
 
   /** False too for a guest that a liar has made up. */
