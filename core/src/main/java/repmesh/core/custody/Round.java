@@ -23,6 +23,7 @@ final class Round {
   private final IntSet receipts = new IntOpenHashSet();
   private final List<Ask> asks = new ArrayList<>();
   private long judgeAtMillis;
+private boolean judged;
 
   private record Ask(Holders.Line line, int standIn) {}
 
@@ -52,8 +53,15 @@ final class Round {
     return receipts.contains(self.number()) && seats * 2 > self.roster().seatCount();
   }
 
+  /**
+   * In a large mesh liars can be most of one log's witnesses, and a receipt for nothing comes
+   * first. So unless the receipts are too many to be theirs, every witness gets its time to answer.
+   */
   boolean isDurable() {
-    return seatedHolders().count() >= COPIES && hasMajority();
+    long count = seatedHolders().count();
+    return count >= COPIES
+        && hasMajority()
+        && (count >= COPIES + self.roster().liarsAtMost() || judged || allHaveAnswered());
   }
 
   boolean isOverdue() {
@@ -62,6 +70,7 @@ final class Round {
 
   /** Passes over those who have not answered. That a majority did is no reason to keep them. */
   void judge() {
+judged = true;
     for (Ask ask : asks) {
       if (!receipts.contains(ask.line().witness())) {
         ask.line().witnessFailed();
@@ -91,6 +100,10 @@ final class Round {
     if (peer >= 0 && !receipts.contains(peer)) {
       self.send(peer, message);
     }
+  }
+
+  private boolean allHaveAnswered() {
+    return asks.stream().mapToInt(ask -> ask.line().witness()).allMatch(witness -> receipts.contains(witness) || !self.isLinked(witness));
   }
 
   private Stream<Reporter> seatedHolders() {
