@@ -1,0 +1,40 @@
+# Bugs found
+
+## By the simulator
+
+All are simulated. A seed belongs to the commit on which it failed: any change to the core or the
+simulator reshuffles a run. The first 100 seeds with hostile peers passed 75; 19 of the 25 failures
+were the simulator's own (see the end).
+
+| bug | found by | fix |
+|---|---|---|
+| A lying sponsor gave one guest's place to two keys. Each half of the mesh took the other half's relays for forgeries and stopped listening to it, and a restarted node waited for ever for pages it could not verify. | `twin-guests`; `A_HEALED_MESH_CONVERGES` and missed blocks, in about 4% of seeds | A bad seal on a guest's page costs a signature check, not the ration. Catch-up does not wait for guests. |
+| A node that was catching up counted news against an old roster, crossed a prefix at 86/300 that the mesh saw at 86/500, and kept the block alone. | wipe after a new seat; `CONNECTED_NODES_AGREE` | The pool finds no quorum by itself unless it is current. |
+| The log of a rotated key was dropped at once. Nodes that had counted its last verdicts could reach a quorum that the others never could. | `CONNECTED_NODES_AGREE`, in about 0.7% of seeds | A retired key's log is followed as far as more than *f* peers have it, and every node asks after a retirement. |
+| A wiped node with a roster so old that most of its seats were gone never learned the time, and papers were swapped only by nodes that knew the time. | `A_HEALED_MESH_CONVERGES` | Swaps start at once. |
+| A liar's vote completed a quorum, the mesh lost power before most nodes had saved it, and the liar forked. One node kept the block or the lift, and the others had no way to check it. | power loss everywhere with `show-to-one`; `CONNECTED_NODES_AGREE` | After catching up, a node judges notices for a while as if each known forker had voted. |
+| Repair took silence for "the log ends here", so a node that asked during a cut never fetched a retired seat's last page. | `LOST_COPIES_ARE_REPAIRED` | Only answers count, and a new roster asks again. |
+| Repair skipped a gap that nobody in reach could fill, filled the next one, and never went back. | `LOST_COPIES_ARE_REPAIRED` | It starts over after every pass. |
+| At 60 seats, liars who were most of one log's witnesses sent receipts for nothing, and sent them first. A page was acknowledged on 2 disks. | `store-nothing`; `ACKNOWLEDGED_MEANS_ON_THREE_DISKS`, in 1 of 6 seeds with that trick forced | Short of *f* + 3 receipts, the author waits for every linked witness, or 400 ms. This narrows the hole and does not close it. |
+
+Seen by reading, while writing the tricks or following a failure. No seed had shown them yet:
+
+| bug | fix |
+|---|---|
+| A liar could show a wiped node a page far past the end of its log. Only that node counted it, and no fork could be proved (`skip-pages`). | Stamps never fall along a log, so such a page and any recent one are a proof. |
+| Votes shown to one node just before they grew too old to pass on could make a block there alone (`last-moment`). | A node finds only such quorums by itself as the others have time to check. |
+| A guest counted itself toward the majority that keeps it fresh. | It does not. |
+
+Left as it is: an invitation is returned before it is on disk, so a sponsor that loses power within
+milliseconds forgets it. The guest stays `syncing`, and the request must be repeated.
+
+### Where the simulator was wrong
+
+- It blamed an honest node for a seal that a forger had signed in its name (10 of the first 25
+  failures), and let a liar claim an incarnation that its own disk could not read back (9).
+- It called a node cut off if it reached no majority *at once*. A node that reaches one minority and
+  then another has had answers from a majority, and may be fresh. It now counts every seat reached in
+  the last 30 s.
+- It demanded five honest copies of a log whose witnesses were nearly all liars who did store it.
+  Nobody could tell that anything was amiss. It now demands as many as there are honest witnesses, up
+  to five.
