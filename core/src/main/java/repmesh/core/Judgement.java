@@ -11,6 +11,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.pool.Pool;
 import repmesh.core.pool.Rules;
+import repmesh.core.pool.State;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.CatchUp;
 import repmesh.core.trust.Trust;
@@ -25,6 +26,7 @@ final class Judgement implements CatchUp.Learner {
   private static final int FIRST_POOL_PART = TRUST_PART + 1;
   private static final int LAST_PART = TRUST_PART + Pool.SNAPSHOT_PARTS;
   private static final long CHECKPOINT_MILLIS = 5_000;
+  private static final int PROMPT_BYTES_PER_MILLI = 20;
 
   private final Self self;
   private final LongSupplier papersDigest;
@@ -35,11 +37,22 @@ final class Judgement implements CatchUp.Learner {
   private Weights weights;
   private int checkpoints;
   private boolean restored;
+  private boolean blocksChanged;
+  private long saveBlocksAtMillis;
 
   Judgement(Self self, Rules rules, LongSupplier papersDigest, Pool.Listener listener) {
     this.self = self;
     this.papersDigest = papersDigest;
-    this.pool = new Pool(rules, self.roster(), self.reporter().seat(), self.random(), listener);
+    this.pool =
+        new Pool(
+            rules,
+            self.roster(),
+            self.reporter().seat(),
+            self.random(),
+            (prefix, from, to) -> {
+              blocksChanged |= from == State.BLOCK || to == State.BLOCK;
+              listener.changed(prefix, from, to);
+            });
     this.trust = new Trust(self.directory(), pool);
     byte[] learned = self.disk().load(name(TRUST_PART));
     if (learned != null) {
@@ -86,6 +99,7 @@ final class Judgement implements CatchUp.Learner {
       if (checkpoint.isDue(self.uptimeMillis())) {
         save(TRUST_PART + checkpoints++ % LAST_PART);
       }
+      saveChangedBlocks();
     }
     pool.tick(self.nowMillis());
   }
@@ -136,9 +150,22 @@ final class Judgement implements CatchUp.Learner {
     restored = true;
   }
 
-  private void save(int part) {
+  /**
+   * Replayed news may not make the same block again, if weights or seats have changed meanwhile. So
+   * blocks are saved at once, for as long as that is cheap.
+   */
+  private void saveChangedBlocks() {
+    if (blocksChanged && self.uptimeMillis() >= saveBlocksAtMillis) {
+      blocksChanged = false;
+      int bytes = IntStream.rangeClosed(FIRST_POOL_PART, LAST_PART).map(this::save).sum();
+      saveBlocksAtMillis = self.uptimeMillis() + bytes / PROMPT_BYTES_PER_MILLI;
+    }
+  }
+
+  /** Returns the size of the part. */
+  private int save(int part) {
     if (!restored) {
-      return;
+      return 0;
     }
     byte[] bytes = part == TRUST_PART ? trust.checkpoint() : snapshot(part);
     Hash hash = Hash.of(bytes);
@@ -147,6 +174,7 @@ final class Judgement implements CatchUp.Learner {
       self.disk().save(name(part), bytes);
       self.disk().syncSoon(() -> {});
     }
+    return bytes.length;
   }
 
   private static String name(int part) {

@@ -51,7 +51,7 @@ final class Acknowledgements {
           .removeIf(post -> post.expire(self.uptimeMillis(), "too few nodes have stored the page"));
       if (waiting.round().isOverdue()) {
         waiting.round().judge();
-answerIfDurable(waiting);
+        answerIfDurable(waiting);
         if (waiting.posts().isEmpty()) {
           byPage.remove(number);
         } else {

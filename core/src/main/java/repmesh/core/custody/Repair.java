@@ -39,7 +39,7 @@ public final class Repair {
   private final Int2LongMap linkedAtMillis = new Int2LongOpenHashMap();
   private final Set<Duty> queue = new LinkedHashSet<>();
   private int fetches;
-private long rosterVersion;
+  private long rosterVersion;
 
   /** The repair of one log. */
   private static final class Duty {
@@ -199,9 +199,9 @@ private long rosterVersion;
   }
 
   private void startOver(Duty duty) {
-      duty.floor = 1;
-      duty.restUntilMillis = hasGap(duty) ? self.uptimeMillis() + duty.restMillis : 0;
-      duty.restMillis =
-          hasGap(duty) ? Math.min(2 * duty.restMillis, MAX_REST_MILLIS) : FIRST_REST_MILLIS;
-}
+    duty.floor = 1;
+    duty.restUntilMillis = hasGap(duty) ? self.uptimeMillis() + duty.restMillis : 0;
+    duty.restMillis =
+        hasGap(duty) ? Math.min(2 * duty.restMillis, MAX_REST_MILLIS) : FIRST_REST_MILLIS;
+  }
 }

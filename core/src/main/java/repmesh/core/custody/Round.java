@@ -23,7 +23,7 @@ final class Round {
   private final IntSet receipts = new IntOpenHashSet();
   private final List<Ask> asks = new ArrayList<>();
   private long judgeAtMillis;
-private boolean judged;
+  private boolean judged;
 
   private record Ask(Holders.Line line, int standIn) {}
 
@@ -70,7 +70,7 @@ private boolean judged;
 
   /** Passes over those who have not answered. That a majority did is no reason to keep them. */
   void judge() {
-judged = true;
+    judged = true;
     for (Ask ask : asks) {
       if (!receipts.contains(ask.line().witness())) {
         ask.line().witnessFailed();
@@ -103,7 +103,9 @@ judged = true;
   }
 
   private boolean allHaveAnswered() {
-    return asks.stream().mapToInt(ask -> ask.line().witness()).allMatch(witness -> receipts.contains(witness) || !self.isLinked(witness));
+    return asks.stream()
+        .mapToInt(ask -> ask.line().witness())
+        .allMatch(witness -> receipts.contains(witness) || !self.isLinked(witness));
   }
 
   private Stream<Reporter> seatedHolders() {

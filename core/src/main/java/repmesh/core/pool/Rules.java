@@ -1,5 +1,7 @@
 package repmesh.core.pool;
 
+import repmesh.core.trust.Trust;
+
 /**
  * The settings that must be the same on every node.
  *
@@ -10,8 +12,12 @@ package repmesh.core.pool;
 public record Rules(double threshold, long lifeMillis, long holdMillis) {
   public static final Rules DEFAULT = new Rules(0.21, 600_000, 3_600_000);
 
-  /** How far back news matters: the life, and a while longer for judging what came late. */
+  /**
+   * How far back news matters: the life, and a while longer for judging what came late. A short
+   * life does not shorten it, since a starting node must replay all that credibility has not yet
+   * settled.
+   */
   public long memoryMillis() {
-    return lifeMillis + 60_000;
+    return Math.max(lifeMillis + 60_000, Trust.REPLAY_MILLIS);
   }
 }

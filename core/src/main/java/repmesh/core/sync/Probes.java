@@ -97,7 +97,10 @@ public final class Probes {
     }
   }
 
-  /** The uptime since which more than half the sample, with this node if it has a seat, have answered. */
+  /**
+   * The uptime since which more than half the sample, with this node if it has a seat, have
+   * answered.
+   */
   long majorityAnsweredMillis() {
     long[] answered =
         LongStream.concat(

@@ -18,6 +18,9 @@ import repmesh.core.roster.Reporter;
  * time.
  */
 public final class Trust {
+  /** A snapshot leaves out what the news of this last while can tell. */
+  public static final long REPLAY_MILLIS = Minutes.OPEN * Minutes.MILLIS;
+
   private static final long PUBLISH_EVERY_MILLIS = 500;
 
   private final Ledger verdicts = new Ledger();

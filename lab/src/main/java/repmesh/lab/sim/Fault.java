@@ -19,5 +19,9 @@ enum Fault {
   NEW_GUEST,
   NEW_SEAT,
   RETIRED_SEAT,
-  NEW_KEY
+  NEW_KEY;
+
+  boolean isOperators() {
+    return compareTo(NEW_GUEST) >= 0;
+  }
 }

@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.roster.SignedRoster;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;
@@ -25,7 +24,7 @@ final class Faults {
   private final Run run;
   private final World world;
   private final RandomGenerator random;
-private final Operator operator;
+  private final Operator operator;
   private final List<Fault> deck = new ArrayList<>();
   private final Map<Machine, Runnable> backups = new HashMap<>();
   private final Set<Machine> forgetful = new HashSet<>();
@@ -38,7 +37,7 @@ private final Operator operator;
     world = run.world();
     random = run.random().split();
     operator = new Operator(world, random);
-deck.add(Fault.KILL);
+    deck.add(Fault.KILL);
     for (Fault fault : Fault.values()) {
       for (int copies = random.nextInt(-2, 4); copies > 0; copies--) {
         deck.add(fault);
@@ -50,18 +49,36 @@ deck.add(Fault.KILL);
   /** Returns when the last fault has been healed. */
   void injectAll() {
     int wanted = FEWEST + random.nextInt(8);
-    // Some runs last until news has grown too old to be passed on.
-    boolean outlastsNews = world.rules().memoryMillis() < 120_000 && random.nextInt(4) == 0;
-    int gapMillis = outlastsNews ? 22_000 : random.nextInt(500, 8_000);
+    int gapMillis = drawGapMillis();
     while (run.faults().size() < wanted) {
       world.timeline().runFor(random.nextInt(gapMillis));
       Machine target = pick(Machine::isRunning);
       if (target != null) {
         Fault fault = drawFair(target);
+        if (!fault.isOperators() && random.nextBoolean()) {
+          awaitSeal(target);
+        }
         run.inject(fault + " at " + target, () -> inject(fault, target));
       }
     }
     world.timeline().runUntil(() -> active == 0, Integer.MAX_VALUE);
+  }
+
+  /** Some runs outlast their blocks, and a few in small meshes outlast all their early news. */
+  private int drawGapMillis() {
+    int luck = random.nextInt(60);
+    if (luck == 0 && world.seats().size() <= 7) {
+      return 130_000;
+    }
+    return luck < 6 && world.seats().size() <= 16 ? 20_000 : random.nextInt(500, 8_000);
+  }
+
+  /** The worst moment for a fault: the key has signed, and no disk or peer knows it yet. */
+  private void awaitSeal(Machine author) {
+    long seals = author.seals();
+    for (int waited = 0; waited < 1_000 && author.seals() == seals; waited++) {
+      world.timeline().runFor(1);
+    }
   }
 
   private Fault drawFair(Machine target) {

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
-import repmesh.core.roster.Cells;
-import repmesh.core.roster.Directory;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;

@@ -1,9 +1,9 @@
 package repmesh.lab.sim;
 
-import java.util.function.Predicate;
-import repmesh.core.MeshNode;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import repmesh.core.MeshNode;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
@@ -58,12 +58,15 @@ final class Operator {
   }
 
   private void enrol(SignedRoster roster) {
-    Predicate<MeshNode> hasIt = node -> node.roster().roster().version() >= roster.roster().version();
+    Predicate<MeshNode> hasIt =
+        node -> node.roster().roster().version() >= roster.roster().version();
     if (hasSpread(hasIt)) {
       return;
     }
     List<Machine> behind =
-        honestSeats().stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.node())).toList();
+        honestSeats().stream()
+            .filter(seat -> seat.isRunning() && !hasIt.test(seat.node()))
+            .toList();
     if (!behind.isEmpty()) {
       behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster));
     }

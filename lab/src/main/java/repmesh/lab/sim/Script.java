@@ -36,7 +36,7 @@ final class Script {
   void loseAFifth(Consumer<Machine> stop, Consumer<Machine> revive) {
     List<Machine> seats = shuffledSeats();
     Machine aim = seats.getLast();
-    
+
     var first = new ArrayList<Machine>();
     if (run.random().nextBoolean()) {
       first.addAll(siteOf(aim));

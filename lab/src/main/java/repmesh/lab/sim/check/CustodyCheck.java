@@ -32,7 +32,7 @@ import repmesh.lab.sim.world.World;
 /** Promise 1. Keeps the one true copy of each honest log, from the seals that its key signed. */
 final class CustodyCheck implements Watcher, Clients.Listener {
   private static final int COPIES = 3;
-private static final int KEEPERS = 5;
+  private static final int KEEPERS = 5;
 
   /** A sealed page, and every disk that it has ever been durable on. */
   private static final class Sealed {
@@ -126,6 +126,12 @@ private static final int KEEPERS = 5;
     }
   }
 
+  /** After a lost disk, a node can write again only once it has fetched its own last page. */
+  boolean holdsItsTail(Machine author) {
+    return author.disk().vault().highest(author.number())
+        >= logs.getOrDefault(author, List.of()).size();
+  }
+
   List<Machine> authors() {
     return List.copyOf(logs.keySet());
   }
@@ -142,7 +148,8 @@ private static final int KEEPERS = 5;
   Optional<String> shortOfCopies() {
     List<Machine> keepers = world.honestMembers();
     for (Machine author : logs.keySet()) {
-      long wanted = world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
+      long wanted =
+          world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
       for (Sealed page : log(author)) {
         // The last pages of a retired key may have been sealed as it left, and never spread.
         if (page.entries.isEmpty() || (world.isRetired(author) && page.holders.size() < COPIES)) {

@@ -1,29 +1,29 @@
 package repmesh.lab.sim.check;
 
-import java.util.Set;
-import java.util.HashSet;
-import repmesh.core.log.Page;
-import repmesh.core.log.Header;
-import repmesh.lab.sim.world.World;
-import repmesh.lab.sim.world.Watcher;
 import static repmesh.lab.sim.check.Invariant.A_CUT_OFF_NODE_IS_STALE;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_FRESH_NODE_CONFIRMS;
 
+import java.util.HashSet;
+import java.util.Set;
 import repmesh.core.custody.Outcome;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Watcher;
+import repmesh.lab.sim.world.World;
 
 /** Promise 4. */
 final class FreshnessCheck implements Watcher, Clients.Listener {
   /** Thirty seconds, and the time that the last answers were still on their way. */
   private static final int STALE_MILLIS = 30_500;
 
-private static final int SKEW_MILLIS = 1_000;
+  private static final int SKEW_MILLIS = 1_000;
 
   private final Reach reach;
-private final Set<Header> sealedWhileStale = new HashSet<>();
+  private final Set<Header> sealedWhileStale = new HashSet<>();
 
   FreshnessCheck(Reach reach) {
     this.reach = reach;
@@ -53,14 +53,19 @@ private final Set<Header> sealedWhileStale = new HashSet<>();
   /** A draft from before a restart must be sealed whatever it holds, or the log could fork. */
   @Override
   public void sealed(Machine author, Header header) {
-    if (author.isHonest() && author.isStale() && header.stampMillis() > World.EPOCH_MILLIS + author.startedMillis() + SKEW_MILLIS) {
+    if (author.isHonest()
+        && author.isStale()
+        && header.stampMillis() > World.EPOCH_MILLIS + author.startedMillis() + SKEW_MILLIS) {
       sealedWhileStale.add(header);
     }
   }
 
   void published(Page page) {
-    if (sealedWhileStale.remove(page.header()) && page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())) {
-      throw ONLY_A_FRESH_NODE_CONFIRMS.broken("node %d sealed a confirmation in page %d while stale".formatted(page.header().reporter(), page.header().number()));
+    if (sealedWhileStale.remove(page.header())
+        && page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())) {
+      throw ONLY_A_FRESH_NODE_CONFIRMS.broken(
+          "node %d sealed a confirmation in page %d while stale"
+              .formatted(page.header().reporter(), page.header().number()));
     }
   }
 

@@ -12,11 +12,13 @@ import repmesh.lab.sim.world.World;
  */
 final class Reach {
   private final World world;
+  private final CustodyCheck custody;
   private final Map<Machine, Long> connectedSince = new HashMap<>();
   private final Map<Machine, Map<Machine, Long>> silentSince = new HashMap<>();
 
-  Reach(World world) {
+  Reach(World world, CustodyCheck custody) {
     this.world = world;
+    this.custody = custody;
   }
 
   /** For how long the node has run, and reached a majority of honest seats that can write. */
@@ -27,16 +29,17 @@ final class Reach {
   /** The longest time up to now in which the node has reached no more than half the seats. */
   long cutOffMillis(Machine machine) {
     Map<Machine, Long> since = silentSince.getOrDefault(machine, Map.of());
-    long[] silences = world.seats().stream()
-        .mapToLong(seat -> world.nowMillis() - since.getOrDefault(seat, world.nowMillis()))
-        .sorted()
-        .toArray();
+    long[] silences =
+        world.seats().stream()
+            .mapToLong(seat -> world.nowMillis() - since.getOrDefault(seat, world.nowMillis()))
+            .sorted()
+            .toArray();
     return silences[silences.length / 2];
   }
 
   void measure() {
     List<Machine> seats = world.seats();
-    List<Machine> writers = seats.stream().filter(Reach::writes).toList();
+    List<Machine> writers = seats.stream().filter(this::writes).toList();
     for (Machine machine : world.honestMembers()) {
       if (writers.stream().filter(seat -> reaches(machine, seat)).count() * 2 > seats.size()) {
         connectedSince.putIfAbsent(machine, world.nowMillis());
@@ -55,11 +58,12 @@ final class Reach {
     }
   }
 
-  private static boolean writes(Machine seat) {
+  private boolean writes(Machine seat) {
     return seat.isHonest()
         && seat.isRunning()
         && seat.disk().failure() == null
-        && seat.node().status().writable();
+        && seat.node().status().writable()
+        && custody.holdsItsTail(seat);
   }
 
   private boolean reaches(Machine from, Machine to) {

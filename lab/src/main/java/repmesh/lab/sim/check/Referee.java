@@ -1,11 +1,8 @@
 package repmesh.lab.sim.check;
 
-import static repmesh.lab.sim.check.Invariant.LIARS_SINK_NOBODY;
-import repmesh.core.trust.Standing;
-import repmesh.core.roster.Reporter;
-import repmesh.core.log.Page;
 import static repmesh.lab.sim.check.Invariant.ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED;
 import static repmesh.lab.sim.check.Invariant.A_HEALED_MESH_CONVERGES;
+import static repmesh.lab.sim.check.Invariant.LIARS_SINK_NOBODY;
 import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
 
 import java.util.ArrayList;
@@ -13,7 +10,10 @@ import java.util.List;
 import java.util.Optional;
 import repmesh.core.custody.Reading;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Page;
+import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
+import repmesh.core.trust.Standing;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
@@ -21,14 +21,14 @@ import repmesh.lab.sim.world.World;
 /** Holds a world to every invariant as it runs, and throws a {@link Violation} when one breaks. */
 public final class Referee {
   private static final int ROUND_MILLIS = 500;
-  
+
   private static final int READERS = 3;
   private static final int REPAIR_MILLIS = 60_000;
   private static final int READ_MILLIS = 30_000;
 
   private static final double SPOTLESS = 0.99;
 
-private final World world;
+  private final World world;
   private final Reach reach;
   private final Reference reference;
   private final CustodyCheck custody;
@@ -38,9 +38,10 @@ private final World world;
 
   public Referee(World world, Clients clients) {
     this.world = world;
-    reach = new Reach(world);
+
     reference = new Reference(world);
     custody = new CustodyCheck(world, this::published);
+    reach = new Reach(world, custody);
     blocks = new BlockCheck(world, reference, reach);
     freshness = new FreshnessCheck(reach);
     List.of(custody, blocks, freshness).forEach(world::watch);
@@ -136,12 +137,15 @@ private final World world;
   /** The reference goes by the weights that nodes show, so it would not see this. */
   private void checkNotSunk(Machine judge, Standing standing) {
     Reporter reporter = standing.reporter();
-    if (standing.credibility() < SPOTLESS && reporter.isFounder() && world.isHonest(reporter.number()) && !reference.hasBlundered(reporter.seat())) {
-      throw LIARS_SINK_NOBODY.broken("%s gives node %d, which was never wrong, a credibility of %.3f".formatted(judge, reporter.number(), standing.credibility()));
+    if (standing.credibility() < SPOTLESS
+        && reporter.isFounder()
+        && world.isHonest(reporter.number())
+        && !reference.hasBlundered(reporter.seat())) {
+      throw LIARS_SINK_NOBODY.broken(
+          "%s gives node %d, which was never wrong, a credibility of %.3f"
+              .formatted(judge, reporter.number(), standing.credibility()));
     }
   }
-
-  
 
   private Optional<String> unsettled() {
     for (Machine machine : world.honestMembers()) {

@@ -1,8 +1,8 @@
 package repmesh.lab.sim.check;
 
-import java.util.HashSet;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,7 @@ final class Reference implements Clients.Listener {
   private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
   private final Map<Integer, Double> lowestWeights = new HashMap<>();
   private final Set<Integer> blunderers = new HashSet<>();
-private int fewestSeats = Integer.MAX_VALUE;
+  private int fewestSeats = Integer.MAX_VALUE;
   private int mostSeats;
 
   Reference(World world) {
@@ -58,7 +58,9 @@ private int fewestSeats = Integer.MAX_VALUE;
 
   private void count(Request request, Entry entry) {
     if (entry.kind() == Kind.CONFIRM_BENIGN) {
-      votesOn(entry.prefix()).stream().filter(Vote::attack).forEach(vote -> blunderers.add(vote.seat));
+      votesOn(entry.prefix()).stream()
+          .filter(Vote::attack)
+          .forEach(vote -> blunderers.add(vote.seat));
     }
     if (entry.kind() != Kind.CONFIRM_ATTACK) {
       int seat = world.roster().roster().rows().get(request.machine().number()).seat();

@@ -68,11 +68,11 @@ public final class Stories {
     switch (random.nextInt(10)) {
       case 0, 1 -> wideAttack();
       case 2 -> edgeAsAWeightFalls();
-case 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
+      case 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
       case 5 -> nearMissToldTwice();
       case 6 -> contest();
       case 7 -> blunder(shuffledSensors().subList(0, 1));
-case 8 -> clients.post(shuffledSensors().getFirst(), List.of());
+      case 8 -> clients.post(shuffledSensors().getFirst(), List.of());
       default -> bulk();
     }
   }
@@ -126,11 +126,12 @@ case 8 -> clients.post(shuffledSensors().getFirst(), List.of());
   }
 
   /** Has sensors post until their confidence adds up to a share of the seats. */
-  private void tell(List<Machine> sensors, Kind kind, Prefix prefix, double share, int delayMillis) {
+  private void tell(
+      List<Machine> sensors, Kind kind, Prefix prefix, double share, int delayMillis) {
     int left = (int) (share * world.seats().size() * Entry.CERTAIN);
     int spreadMillis = random.nextInt(1, 5_000);
     for (Machine sensor : sensors) {
-int drawn = kind.isVerdict() ? random.nextInt(40, Entry.CERTAIN + 1) : Entry.CERTAIN;
+      int drawn = kind.isVerdict() ? random.nextInt(40, Entry.CERTAIN + 1) : Entry.CERTAIN;
       int confidence = Math.min(left, drawn);
       left -= confidence;
       if (confidence > 0) {

@@ -44,8 +44,9 @@ public final class Machine {
   private @Nullable HostilePeer hostile;
   private int life;
   private boolean paused;
-private boolean stale;
-private long startedMillis;
+  private boolean stale;
+  private long seals;
+  private long startedMillis;
   private long bootedMillis;
   private long pollMillis;
   private long clockErrorMillis;
@@ -90,9 +91,16 @@ private long startedMillis;
     return isUp() && !paused;
   }
 
-  /** As the node last announced. Unlike its own answer, this may be asked in the middle of a call. */
+  /**
+   * As the node last announced. Unlike its own answer, this may be asked in the middle of a call.
+   */
   public boolean isStale() {
     return stale;
+  }
+
+  /** How many seals its key has signed. */
+  public long seals() {
+    return seals;
   }
 
   public long startedMillis() {
@@ -111,8 +119,8 @@ private long startedMillis;
   public void start() {
     world.note(this + " starts");
     stale = false;
-startedMillis = world.nowMillis();
-bootedMillis = startedMillis - random.nextInt(1_000);
+    startedMillis = world.nowMillis();
+    bootedMillis = startedMillis - random.nextInt(1_000);
     links = new SimulatedLinks(world, this);
     var host = new Host(new Clocks(), links, disk, config.signer, world.keys(), random.split());
     hostile = turncoat == null ? null : turncoat.apply(host);
@@ -120,7 +128,7 @@ bootedMillis = startedMillis - random.nextInt(1_000);
         new MeshNode(
             hostile == null ? host : hostile.host(),
             world.rules(),
-            config.roster,
+            world.rosterFile(this, config.roster),
             config.invitation,
             new Onlooker());
     if (hostile != null) {
@@ -177,6 +185,10 @@ bootedMillis = startedMillis - random.nextInt(1_000);
     return config.signer.key();
   }
 
+  void countSeal() {
+    seals++;
+  }
+
   SimulatedLinks links() {
     return links;
   }
@@ -211,7 +223,7 @@ bootedMillis = startedMillis - random.nextInt(1_000);
     life++;
     paused = false;
     backlog.clear();
-    links.abandon(powerLost);
+    links.abandon(powerLost, random.nextBoolean() ? 1 : random.nextDouble());
     disk.crash(powerLost);
   }
 
@@ -277,7 +289,7 @@ bootedMillis = startedMillis - random.nextInt(1_000);
     @Override
     public void conditionChanged(Condition condition) {
       world.note(Machine.this + " is " + condition);
-stale = condition == Condition.STALE;
+      stale = condition == Condition.STALE;
       world.tell(watcher -> watcher.conditionChanged(Machine.this, condition));
     }
 

@@ -58,6 +58,10 @@ public final class Network {
     return true;
   }
 
+  boolean chance(double odds) {
+    return random.nextDouble() < odds;
+  }
+
   int delayMillis(Machine from, Machine to) {
     return siteMillis[from.site()][to.site()] + 1 + random.nextInt(physics.jitterMillis());
   }

@@ -149,10 +149,16 @@ final class SimulatedLinks implements Links {
     }
   }
 
-  /** The process is gone. Its peers are told only if the machine still has power. */
-  void abandon(boolean powerLost) {
+  /**
+   * The process is gone, and on each link, with the given odds, what it had not got out yet. Its
+   * peers are told only if the machine still has power.
+   */
+  void abandon(boolean powerLost, double odds) {
     for (End end : ends.values()) {
       end.open = false;
+      if (world.network().chance(odds)) {
+        end.other.inbound.removeIf(frame -> frame.dueMillis > world.nowMillis());
+      }
       if (!powerLost) {
         end.other.carry(null);
       }

@@ -1,7 +1,5 @@
 package repmesh.lab.sim.world;
 
-import repmesh.core.roster.Cells;
-import repmesh.core.roster.Directory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +15,9 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.Header;
 import repmesh.core.pool.Rules;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Charter;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
@@ -35,7 +35,7 @@ public final class World {
 
   public static final String GUEST_NAME = "guest";
 
-private final Timeline timeline = new Timeline();
+  private final Timeline timeline = new Timeline();
   private final Map<Integer, Machine> machines = new LinkedHashMap<>();
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
@@ -113,7 +113,9 @@ private final Timeline timeline = new Timeline();
   /** One for each cell, by the newest roster. */
   public List<Machine> witnessesOf(Machine author) {
     Cells cells = new Directory(roster.roster()).cells();
-    return IntStream.range(0, cells.count()).mapToObj(cell -> machine(cells.witness(cell, author.number()))).toList();
+    return IntStream.range(0, cells.count())
+        .mapToObj(cell -> machine(cells.witness(cell, author.number())))
+        .toList();
   }
 
   /** False too for a guest that a liar has made up. */
@@ -165,6 +167,15 @@ private final Timeline timeline = new Timeline();
     return build(invitation.number(), sponsor.site(), signer, invitation);
   }
 
+  /** Operators leave an old roster file in place until it names no honest peer that is left. */
+  SignedRoster rosterFile(Machine machine, SignedRoster installed) {
+    int rows = installed.roster().rows().size();
+    boolean isOfUse =
+        seats().stream()
+            .anyMatch(seat -> seat.number() < rows && seat.isHonest() && !seat.equals(machine));
+    return isOfUse ? installed : roster;
+  }
+
   long wallMillis() {
     return EPOCH_MILLIS + nowMillis();
   }
@@ -208,6 +219,7 @@ private final Timeline timeline = new Timeline();
           Header.read(new ByteReader(Arrays.copyOfRange(message, start, message.length)));
       Machine author = machines.get(header.reporter());
       if (author != null && author.key().equals(key)) {
+        author.countSeal();
         tell(watcher -> watcher.sealed(author, header));
       }
     }
