@@ -17,10 +17,10 @@ final class FixedPace implements Telling {
     this.pool = pool;
   }
 
-  /** A millisecond a seat keeps each node's signature checks near a thousand a second. */
+  /** Two milliseconds a seat keep each node's signature checks near 500 a second. */
   @Override
   public long gapMillis() {
-    return Math.clamp(self.roster().seatCount(), 50, 750);
+    return Math.clamp(2L * self.roster().seatCount(), 50, 750);
   }
 
   @Override
