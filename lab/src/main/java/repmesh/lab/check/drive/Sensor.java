@@ -35,7 +35,7 @@ final class Sensor {
   private final AtomicInteger requests = new AtomicInteger();
   private final Semaphore unanswered = new Semaphore(MOST_UNANSWERED);
   private final List<Receipt> recent = new ArrayList<>();
-  private final List<Stretch> sample = new ArrayList<>();
+  private final List<Receipt> sample = new ArrayList<>();
   private int receipts;
   private int batches;
 
@@ -89,9 +89,9 @@ final class Sensor {
   synchronized List<Stretch> sample() {
     var all = new ArrayList<>(sample);
     if (!recent.isEmpty()) {
-      all.add(recent.getLast().stretch());
+      all.add(recent.getLast());
     }
-    return all;
+    return all.stream().map(Receipt::stretch).toList();
   }
 
   private void postBatch(Crew crew) {
@@ -111,12 +111,13 @@ final class Sensor {
     }
   }
 
-  /** Posts an acknowledged request again, as a client would that never got the answer. */
+  /** Posts an acknowledged request again, as a client would that never got the answer: mostly a recent one, but of any age. */
   private void repeat() {
     Optional<Receipt> receipt;
     synchronized (this) {
-      int age = (int) Math.pow(recent.size(), random.nextDouble());
-      receipt = recent.reversed().stream().skip(Math.max(0, age - 1)).findFirst();
+      List<Receipt> from = random.nextInt(8) == 0 ? sample : recent;
+      int age = (int) Math.pow(from.size() + 1, random.nextDouble());
+      receipt = from.reversed().stream().skip(age - 1L).findFirst();
     }
     receipt.ifPresent(old -> attempt(old.request()));
   }
@@ -179,9 +180,9 @@ final class Sensor {
     }
     int place = random.nextInt(++receipts);
     if (sample.size() < SAMPLED) {
-      sample.add(receipt.stretch());
+      sample.add(receipt);
     } else if (place > 0 && place < SAMPLED) {
-      sample.set(place, receipt.stretch());
+      sample.set(place, receipt);
     }
   }
 
