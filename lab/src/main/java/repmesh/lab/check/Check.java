@@ -100,7 +100,7 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
     var random = new Random(seed);
     var roles = new ArrayList<>(Collections.nCopies(trial.liars(), Role.LIAR));
     roles.addAll(
-        Collections.nCopies(trial.nodes() < 6 ? 0 : 1 + trial.nodes() / 25, Role.CARELESS));
+        Collections.nCopies(trial.nodes() < 6 ? 0 : 1 + trial.nodes() / 15, Role.CARELESS));
     roles.addAll(Collections.nCopies(trial.nodes() - roles.size() - 1, Role.HONEST));
     Collections.shuffle(roles, random);
     roles.addFirst(Role.HONEST);

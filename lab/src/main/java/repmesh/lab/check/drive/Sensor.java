@@ -111,7 +111,10 @@ final class Sensor {
     }
   }
 
-  /** Posts an acknowledged request again, as a client would that never got the answer: mostly a recent one, but of any age. */
+  /**
+   * Posts an acknowledged request again, as a client would that never got the answer: mostly a
+   * recent one, but of any age.
+   */
   private void repeat() {
     Optional<Receipt> receipt;
     synchronized (this) {

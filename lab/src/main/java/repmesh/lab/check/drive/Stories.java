@@ -19,10 +19,10 @@ final class Stories {
   private static final int ROUNDS_TO_CONFIRM = 3;
   private static final int ROUNDS_TO_CLEAR = 8;
 
-  /** Careless sensors are wrong for a part of each cycle, and earn their way back in the rest. */
-  private static final int ROUNDS_PER_CYCLE = 60;
+  /** A careless sensor errs only above this credibility, so that its weight never stops moving. */
+  private static final double CARELESS_ABOVE = 0.5;
 
-  private static final int CARELESS_ROUNDS = 10;
+  private static final int ROUNDS_PER_ERROR = 4;
 
   private record Cast(int node, Vote vote) {}
 
@@ -120,8 +120,12 @@ final class Stories {
     String prefix = next();
     cast(0, liars, prefix, Says.ATTACK);
     cast(1, liars, prefix, Says.CONFIRM_ATTACK);
-    if (round % ROUNDS_PER_CYCLE < CARELESS_ROUNDS) {
-      cast(0, careless, prefix, Says.ATTACK);
+    if (round % ROUNDS_PER_ERROR == 0) {
+      List<Integer> believed =
+          careless.stream()
+              .filter(node -> credibility.applyAsDouble(node) > CARELESS_ABOVE)
+              .toList();
+      cast(0, some(believed, 1), prefix, Says.ATTACK);
     }
     cast(ROUNDS_TO_CONFIRM, some(honest, honest.size() * 3 / 4), prefix, Says.CONFIRM_BENIGN);
   }

@@ -5,6 +5,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import repmesh.lab.check.history.Event;
 import repmesh.lab.check.history.Event.Occasion;
+import repmesh.lab.check.history.Setup;
 import repmesh.lab.cluster.Api;
 import tools.jackson.databind.JsonNode;
 
@@ -21,11 +22,10 @@ record Stretch(int log, long firstSeq, int count, long digest) {
 
   /** Asks every node for the entries. {@code since} is when they may first have been there. */
   Event.Copies findCopies(Mesh mesh, Occasion occasion, long since) {
-    boolean local = occasion != Occasion.FETCHED;
     List<Shown> shown =
         IntStream.range(0, mesh.size())
             .boxed()
-            .gather(Gatherers.mapConcurrent(READERS_AT_ONCE, node -> ask(mesh, node, local)))
+            .gather(Gatherers.mapConcurrent(READERS_AT_ONCE, node -> ask(mesh, node, occasion)))
             .toList();
     return new Event.Copies(
         since,
@@ -38,7 +38,11 @@ record Stretch(int log, long firstSeq, int count, long digest) {
         nodesThat(shown, Shown.SILENT));
   }
 
-  private Shown ask(Mesh mesh, int node, boolean local) {
+  private Shown ask(Mesh mesh, int node, Occasion occasion) {
+    if (occasion != Occasion.ACKNOWLEDGED && mesh.setup().role(node) == Setup.Role.LIAR) {
+      return Shown.SILENT;
+    }
+    boolean local = occasion != Occasion.FETCHED;
     var seen = new Digest();
     while (seen.count() < count) {
       long next = firstSeq + seen.count();
