@@ -68,11 +68,7 @@ class DiskBench {
   void startWithTwelveMinutesOfNews() throws IOException {
     int logs = 3_000;
     int pages = 12 * 60 * 2;
-    try (var disk = FileDisk.open(folder, Long.MAX_VALUE, Runnable::run)) {
-      for (int i = 0; i < logs * pages; i++) {
-        disk.recent().put(i % logs, 1 + i / logs, new byte[200]);
-      }
-    }
+    writeNews(logs, pages);
     long heapBefore = liveHeapBytes();
     long start = System.nanoTime();
     try (var disk = FileDisk.open(folder, Long.MAX_VALUE, Runnable::run)) {
@@ -86,6 +82,14 @@ class DiskBench {
           (opened - start) / 1e9,
           (System.nanoTime() - opened) / 1e9,
           (liveHeapBytes() - heapBefore) >> 20);
+    }
+  }
+
+  private void writeNews(int logs, int pages) throws IOException {
+    try (var disk = FileDisk.open(folder, Long.MAX_VALUE, Runnable::run)) {
+      for (int i = 0; i < logs * pages; i++) {
+        disk.recent().put(i % logs, 1 + i / logs, new byte[200]);
+      }
     }
   }
 
