@@ -28,7 +28,6 @@ public final class Trust {
   private final Docket docket = new Docket();
   private final Outcomes outcomes;
   private final Opinions opinions;
-
   private final IntSet forks = new IntLinkedOpenHashSet();
   private Charges charges = new Charges();
   private Directory directory;
@@ -40,9 +39,7 @@ public final class Trust {
   private boolean isInformed;
 
   public Trust(Directory directory, Evidence evidence) {
-
     this.directory = directory;
-
     this.opinions = new Opinions(docket, evidence);
     this.outcomes = new Outcomes(docket, evidence, verdicts, confirmations);
     admit(directory);
