@@ -6,13 +6,17 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import repmesh.lab.arena.play.Attack;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.Draw;
 import repmesh.lab.arena.play.Tactics;
 import repmesh.lab.arena.play.Tactics.Move;
 import repmesh.lab.arena.play.Weather;
 
-/** Looks for the worst mix of moves: first at random, then by changing the worst so far. */
+/**
+ * Looks for the worst mix of moves: first at random and among the named attacks, then by changing
+ * the worst so far.
+ */
 final class Search {
   private static final int GENERATIONS = 3;
   private static final int MIXES_PER_SEED = 2;
@@ -49,7 +53,7 @@ final class Search {
       for (boolean mayFool : List.of(false, true)) {
         List<Move> moves =
             Stream.of(Move.values()).filter(move -> mayFool || !move.foolsHonestSensors()).toList();
-        List<Mix> tried = search(arena, liars, moves);
+        List<Mix> tried = search(arena, liars, moves, mayFool ? Attack.BAIT : Attack.COPYING);
         Mix worst = tried.stream().max(HARM).orElseThrow();
         table.add(
             liars,
@@ -65,11 +69,14 @@ final class Search {
     return table;
   }
 
-  private static List<Mix> search(Arena arena, int liars, List<Move> moves) {
+  private static List<Mix> search(Arena arena, int liars, List<Move> moves, Attack known) {
     var random = new SplittableRandom(liars + moves.size());
     var tried = new ArrayList<Mix>();
     for (int generation = 0; generation < GENERATIONS; generation++) {
       var bouts = new ArrayList<Bout>();
+      if (generation == 0) {
+        bouts.add(Bout.of(arena.nodes(), liars, Weather.USUAL, known.tactics(), 1));
+      }
       for (int i = 0; i < MIXES_PER_SEED * arena.seeds(); i++) {
         Tactics tactics =
             tried.stream()

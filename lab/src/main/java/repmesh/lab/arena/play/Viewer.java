@@ -7,6 +7,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
 import repmesh.core.pool.Rules;
@@ -23,6 +24,8 @@ public final class Viewer {
   /** As often as a node ticks. */
   public static final long TICK_MILLIS = 50;
 
+  private static final long HEARTBEAT_MILLIS = 2_000;
+
   private record Due(Told page, long order) {}
 
   private final Cast cast;
@@ -36,6 +39,7 @@ public final class Viewer {
               .thenComparingLong(Due::order));
   private Weights weights;
   private long nowMillis;
+  private long beatMillis;
   private long expected;
 
   public Viewer(Cast cast, long nowMillis) {
@@ -71,6 +75,7 @@ public final class Viewer {
         pool.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
         trust.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
       }
+      beat();
       trust.tick(nowMillis);
       if (!trust.weights().equals(weights)) {
         weights = trust.weights();
@@ -101,6 +106,16 @@ public final class Viewer {
 
   long countLifted(Set<Prefix> prefixes) {
     return prefixes.stream().filter(everLifted::contains).count();
+  }
+
+  /** Idle reporters seal empty pages. Without them the pool would take itself to be cut off. */
+  private void beat() {
+    if (nowMillis - beatMillis >= HEARTBEAT_MILLIS) {
+      beatMillis = nowMillis;
+      for (int seat = 0; seat < cast.seats(); seat++) {
+        pool.count(seat, nowMillis, News.NONE, nowMillis);
+      }
+    }
   }
 
   private void changed(Prefix prefix, State from, State to) {
