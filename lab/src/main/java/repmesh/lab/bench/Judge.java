@@ -56,23 +56,27 @@ final class Judge {
     var deliveries = new Deliveries(trace, terms, outages, reference);
     deliveries.play(gather(Recording::setbacks));
     long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
-    var court = new Court(terms, outages, endMillis, clockErrorMillis);
-    Map<Prefix, Ruling> rulings = reference.rulings();
+    hear(new Court(terms, outages, endMillis, clockErrorMillis), reference.rulings());
+    return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
+  }
+
+  private void hear(Court court, Map<Prefix, Ruling> rulings) {
     var shown = new HashSet<String>();
     views.forEach(view -> shown.addAll(view.changes().keySet()));
-    List<Witnessed> unshown = witnessed("");
+    // Nearly all prefixes are never allowed and never shown, and then every view tells the same.
+    List<Witnessed> anyView = witnessed("").subList(0, 1);
     rulings.forEach((prefix, ruling) -> {
       String name = prefix.toString();
-      List<Witnessed> seen = shown.remove(name) ? witnessed(name) : unshown;
+      boolean matters = shown.remove(name) || ruling.phases(court.endMillis()).size() > 1;
       if (terms.judged().test(prefix)) {
         Findings ofTag = byTag.computeIfAbsent(ruling.label().tag(), _ -> new Findings());
+        List<Witnessed> seen = matters ? witnessed(name) : anyView;
         new Hearing(court, name, ruling, seen, List.of(all, ofTag)).hold();
       }
     });
     shown.stream()
         .filter(name -> terms.judged().test(Prefix.parse(name)))
         .forEach(name -> all.add(Breach.FALSE_BLOCKS, name + ", which no seat accused"));
-    return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
   }
 
   /** A verdict near the end of its life, or a block near the end of its hold, may go either way. */

@@ -5,15 +5,15 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.DataFormatException;
-import org.HdrHistogram.ConcurrentHistogram;
 import org.HdrHistogram.Histogram;
+import org.HdrHistogram.PackedConcurrentHistogram;
 
 /** Waits in milliseconds, some of which may never end. Any thread may add to it. */
 public final class Latencies {
   static final long FOREVER = Integer.MAX_VALUE;
 
   /** Exact up to 32 s, and rounded up beyond. */
-  private final Histogram histogram = new ConcurrentHistogram(FOREVER, 4);
+  private final Histogram histogram = new PackedConcurrentHistogram(FOREVER, 4);
 
   void add(long millis) {
     histogram.recordValue(Math.clamp(millis, 0, FOREVER));
