@@ -1,5 +1,6 @@
 package repmesh.core.trust;
 
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -9,12 +10,18 @@ import repmesh.core.bytes.ByteWriter;
  * minute were wrong and right. Open minutes are counted from the first, which is 0.
  */
 final class Account {
-  private static final int COUNTS = 2 * Minutes.OPEN;
+  static final int COUNTS = 2 * Minutes.OPEN;
 
   private final int[] counted = new int[COUNTS];
 
-  /** Counts from before a restart. Replayed news counts the same claims, so the larger stands. */
+  /**
+   * Counts from before a restart, or from peers. Replayed news counts the same claims, so the
+   * larger stands.
+   */
   private final int[] restored = new int[COUNTS];
+
+  /** For so many of the counts, the restored one stands even if the replay finds more. */
+  private int adopted;
 
   private Debt closed;
   private @Nullable Debt current;
@@ -49,12 +56,27 @@ final class Account {
     owe(debtAfter(minutes));
     shift(counted, minutes);
     shift(restored, minutes);
+    adopted = Math.clamp(adopted - 2L * minutes, 0, adopted);
   }
 
   /** Replaces what closed minutes left. */
   void owe(Debt debt) {
     closed = debt;
     current = null;
+  }
+
+  /** Takes the peers' counts. Only in the minute under way may this node know better than they. */
+  void adopt(int[] counts) {
+    System.arraycopy(counts, 0, restored, 0, COUNTS);
+    adopted = COUNTS - 2;
+    current = null;
+  }
+
+  /** The replay is over, so whatever is counted from now on is new. */
+  void endReplay() {
+    Arrays.setAll(counted, this::count);
+    Arrays.fill(restored, 0);
+    adopted = 0;
   }
 
   static Account read(ByteReader in) {
@@ -72,8 +94,8 @@ final class Account {
     }
   }
 
-  private int count(int index) {
-    return Math.max(counted[index], restored[index]);
+  int count(int index) {
+    return index < adopted ? restored[index] : Math.max(counted[index], restored[index]);
   }
 
   private static void shift(int[] counts, int minutes) {

@@ -43,6 +43,10 @@ final class Ledger {
     }
   }
 
+  void endReplay() {
+    accounts.values().forEach(Account::endReplay);
+  }
+
   void write(ByteWriter out) {
     out.number(firstOpen);
     out.number(accounts.size());
@@ -87,6 +91,46 @@ final class Ledger {
       }
     }
     return debts;
+  }
+
+  /** The counts of the open minutes, for the first so many seats. */
+  byte[] openCounts(int seats) {
+    var out = new ByteWriter();
+    out.number(firstOpen);
+    for (int seat = 0; seat < seats; seat++) {
+      Account account = accounts.get(seat);
+      for (int i = 0; i < Account.COUNTS; i++) {
+        out.number(account == null ? 0 : account.count(i));
+      }
+    }
+    return out.toBytes();
+  }
+
+  /**
+   * Takes the peers' {@link #openCounts}. A replay alone would find other claims than they did: it
+   * weighs old confirmations by the say that their authors have now.
+   */
+  void adoptOpen(List<byte[]> peers, int seats, int liarsAtMost) {
+    if (peers.size() <= liarsAtMost) {
+      return;
+    }
+    List<OpenCounts> answers =
+        peers.stream().map(bytes -> new OpenCounts(bytes, firstOpen)).toList();
+    var poll = new Poll(peers.size(), liarsAtMost);
+    for (int seat = 0; seat < seats; seat++) {
+      answers.forEach(OpenCounts::nextSeat);
+      Account account = accounts.get(seat);
+      if (account != null) {
+        int[] counts = new int[Account.COUNTS];
+        for (int i = 0; i < counts.length; i++) {
+          for (OpenCounts answer : answers) {
+            poll.add(answer.count(i));
+          }
+          counts[i] = poll.close(account.count(i));
+        }
+        account.adopt(counts);
+      }
+    }
   }
 
   /** Takes the peers' word for the closed minutes, as far as liars cannot have shaped it. */

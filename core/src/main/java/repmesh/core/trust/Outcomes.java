@@ -78,6 +78,10 @@ final class Outcomes {
     waiting.addAll(cases.keySet());
   }
 
+  boolean hasHeardAll() {
+    return waiting.isEmpty();
+  }
+
   void tick(Say say, long nowMillis) {
     work = 0;
     for (int left = cases.size(); left > 0 && work < REHEARING_WORK_PER_TICK; left--) {

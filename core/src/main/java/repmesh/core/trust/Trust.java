@@ -18,7 +18,7 @@ import repmesh.core.roster.Reporter;
  * time.
  */
 public final class Trust {
-  /** A snapshot leaves out what the news of this last while can tell. */
+  /** For so long, claims are still being scored. */
   public static final long REPLAY_MILLIS = Minutes.OPEN * Minutes.MILLIS;
 
   private static final long PUBLISH_EVERY_MILLIS = 500;
@@ -37,6 +37,9 @@ public final class Trust {
 
   /** False from an empty disk until the node has caught up: its clean slate is no testimony. */
   private boolean isInformed;
+
+  /** From a catch-up until all that it brought has been heard. */
+  private boolean isEndingReplay;
 
   public Trust(Directory directory, Evidence evidence) {
     this.directory = directory;
@@ -91,7 +94,7 @@ public final class Trust {
   public void tick(long nowMillis) {
     advance(nowMillis);
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
-    outcomes.tick(say, nowMillis);
+    hearOutcomes(nowMillis);
     opinions.tick(say, nowMillis);
     if (nowMillis / PUBLISH_EVERY_MILLIS != publishedMillis / PUBLISH_EVERY_MILLIS) {
       publishedMillis = nowMillis;
@@ -149,13 +152,15 @@ public final class Trust {
     publish();
   }
 
-  /** For a peer that is catching up. It holds only what the peer cannot work out from news. */
+  /** For a peer that is catching up. */
   public byte[] snapshot() {
     var out = new ByteWriter();
     if (isInformed) {
       verdicts.writeClosed(out, rows());
       confirmations.writeClosed(out, rows());
       charges.write(out);
+      out.bytes(verdicts.openCounts(rows()));
+      out.bytes(confirmations.openCounts(rows()));
     }
     return out.toBytes();
   }
@@ -166,12 +171,16 @@ public final class Trust {
     var ofVerdicts = new ArrayList<Debt[]>();
     var ofConfirmations = new ArrayList<Debt[]>();
     var ofCharges = new ArrayList<Charges>();
+    var openVerdicts = new ArrayList<byte[]>();
+    var openConfirmations = new ArrayList<byte[]>();
     for (byte[] snapshot : snapshots) {
       try {
         var in = new ByteReader(snapshot);
         ofVerdicts.add(verdicts.readClosed(in));
         ofConfirmations.add(confirmations.readClosed(in));
         ofCharges.add(Charges.read(in));
+        openVerdicts.add(in.bytes());
+        openConfirmations.add(in.bytes());
       } catch (MalformedException _) {
         // The peer knows nothing or is lying. Either way the others decide.
       }
@@ -179,10 +188,22 @@ public final class Trust {
     verdicts.adopt(ofVerdicts, rows(), liarsAtMost);
     confirmations.adopt(ofConfirmations, rows(), liarsAtMost);
     charges.adopt(ofCharges, liarsAtMost);
+    verdicts.adoptOpen(openVerdicts, rows(), liarsAtMost);
+    confirmations.adoptOpen(openConfirmations, rows(), liarsAtMost);
     isInformed = true;
+    isEndingReplay = true;
     outcomes.rehearAll();
-    outcomes.tick(say, nowMillis);
+    hearOutcomes(nowMillis);
     publish();
+  }
+
+  private void hearOutcomes(long nowMillis) {
+    outcomes.tick(say, nowMillis);
+    if (isEndingReplay && outcomes.hasHeardAll()) {
+      isEndingReplay = false;
+      verdicts.endReplay();
+      confirmations.endReplay();
+    }
   }
 
   private void advance(long nowMillis) {
