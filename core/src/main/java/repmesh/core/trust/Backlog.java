@@ -2,14 +2,25 @@ package repmesh.core.trust;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
 import repmesh.core.log.Prefix;
 
-/** Confirmations that wait to be heard. Seats take turns, so a flood delays only itself. */
+/**
+ * Confirmations that wait to be heard. Seats take turns, so a flood delays only itself. The first
+ * to be heard on a prefix makes the find, so those that are due go by their stamps: then every node
+ * comes to the same opinions, whether it heard them live or in a replay.
+ */
 final class Backlog {
   private static final long LEAST_WAIT_MILLIS = 300;
   private static final long MOST_WAIT_MILLIS = 30_000;
+
+  /** Long enough for those with earlier stamps to arrive. */
+  private static final long SORTING_MILLIS = 1_000;
+
+  private static final int MOST_IN_HAND = 1 << 13;
   private static final int MOST_PER_SEAT = 1 << 14;
 
   record Confirmation(int seat, Prefix prefix, boolean attack, long stampMillis, long dueMillis) {}
@@ -17,34 +28,69 @@ final class Backlog {
   private final Int2ObjectLinkedOpenHashMap<Queue<Confirmation>> bySeat =
       new Int2ObjectLinkedOpenHashMap<>();
 
+  private final Queue<Confirmation> inHand =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Confirmation::stampMillis)
+              .thenComparingInt(Confirmation::seat)
+              .thenComparing(Confirmation::prefix)
+              .thenComparing(Confirmation::attack));
+
+  /** Those stamped up to this time need not wait for verdicts. */
+  private long caughtUpMillis;
+
   /** One that comes late waits longer: the verdicts that it judges are probably late too. */
   void add(int seat, Prefix prefix, boolean attack, long stampMillis, long nowMillis) {
     long waitMillis =
         Math.clamp((nowMillis - stampMillis) / 2, LEAST_WAIT_MILLIS, MOST_WAIT_MILLIS);
     Queue<Confirmation> queue = bySeat.computeIfAbsent(seat, _ -> new ArrayDeque<>());
     if (queue.size() < MOST_PER_SEAT) {
-      queue.add(new Confirmation(seat, prefix, attack, stampMillis, nowMillis + waitMillis));
+      queue.add(
+          new Confirmation(
+              seat,
+              prefix,
+              attack,
+              stampMillis,
+              Math.max(nowMillis + waitMillis, Math.min(stampMillis, nowMillis) + SORTING_MILLIS)));
     }
   }
 
-  /** Hands over those that are due, each seat's in order, until {@code hear} returns false. */
+  /** The node holds all the news up to now, so old confirmations have no verdicts to wait for. */
+  void caughtUp(long nowMillis) {
+    caughtUpMillis = nowMillis;
+  }
+
+  /** Hands over those that are due, until {@code hear} returns false. */
   void drain(long nowMillis, Predicate<Confirmation> hear) {
-    for (int passedOver = 0; passedOver < bySeat.size(); ) {
+    takeDue(nowMillis);
+    while (!inHand.isEmpty() && hear.test(inHand.remove())) {
+      if (inHand.isEmpty()) {
+        takeDue(nowMillis);
+      }
+    }
+  }
+
+  private void takeDue(long nowMillis) {
+    if (!inHand.isEmpty()) {
+      return;
+    }
+    for (int passedOver = 0; passedOver < bySeat.size() && inHand.size() < MOST_IN_HAND; ) {
       int seat = bySeat.firstIntKey();
       Queue<Confirmation> queue = bySeat.getAndMoveToLast(seat);
-      long waitMillis = queue.element().dueMillis() - nowMillis;
+      Confirmation first = queue.element();
+      long dueMillis =
+          first.stampMillis() <= caughtUpMillis
+              ? first.stampMillis() + SORTING_MILLIS
+              : first.dueMillis();
+      long waitMillis = dueMillis - nowMillis;
       boolean isClockSetBack = waitMillis > MOST_WAIT_MILLIS;
       if (waitMillis > 0 && !isClockSetBack) {
         passedOver++;
         continue;
       }
       passedOver = 0;
-      Confirmation next = queue.remove();
+      inHand.add(queue.remove());
       if (queue.isEmpty()) {
         bySeat.remove(seat);
-      }
-      if (!hear.test(next)) {
-        return;
       }
     }
   }

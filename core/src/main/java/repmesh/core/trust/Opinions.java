@@ -44,6 +44,10 @@ final class Opinions {
     backlog.add(seat, prefix, attack, stampMillis, nowMillis);
   }
 
+  void caughtUp(long nowMillis) {
+    backlog.caughtUp(nowMillis);
+  }
+
   void tick(Say say, long nowMillis) {
     sweep(nowMillis);
     work = 0;

@@ -192,6 +192,7 @@ public final class Trust {
     confirmations.adoptOpen(openConfirmations, rows(), liarsAtMost);
     isInformed = true;
     isEndingReplay = true;
+    opinions.caughtUp(nowMillis);
     outcomes.rehearAll();
     hearOutcomes(nowMillis);
     publish();
