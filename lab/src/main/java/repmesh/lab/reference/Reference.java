@@ -1,7 +1,7 @@
 package repmesh.lab.reference;
 
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
@@ -15,7 +15,9 @@ public final class Reference {
   private final Bar certain;
   private final Bar possible;
   private final long holdMillis;
-  private final Map<Prefix, Ruling> rulings = new LinkedHashMap<>();
+
+  /** This map mixes hash codes. The JDK's puts all /24s into 65,536 buckets. */
+  private final Map<Prefix, Ruling> rulings = new Object2ObjectLinkedOpenHashMap<>();
 
   /**
    * @param certain a block is owed when what certainly counts reaches this
