@@ -37,6 +37,7 @@ import repmesh.core.sync.CatchUp;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
+import repmesh.core.telling.Teller;
 import repmesh.core.trust.Standing;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskSnapshot;
@@ -70,6 +71,7 @@ public final class MeshNode {
   private final Freshness freshness;
   private final Fetcher fetcher;
   private final Witness witness;
+  private final Teller teller;
   private final Author author;
   private final Repair repair;
   private final Every tick = new Every(50);
@@ -100,13 +102,9 @@ public final class MeshNode {
     this.freshness = new Freshness(self, gossip, probes, judgement, this::conditionChanged);
     this.fetcher = new Fetcher(self, vault);
     this.witness = new Witness(self, vault, recent, gossip::witnessed);
-    this.author =
-        new Author(
-            self,
-            vault,
-            fetcher,
-            new FixedPace(self, judgement.pool()),
-            () -> condition() == Condition.FRESH);
+    this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
+    judgement.pool().onWanted(teller::wanted);
+    this.author = new Author(self, vault, fetcher, teller, () -> condition() == Condition.FRESH);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
@@ -121,9 +119,8 @@ public final class MeshNode {
     if (tick.isDue(self.uptimeMillis())) {
       tick();
     }
-    long nextPage = author.poll();
-    boolean busy = gossip.poll() || self.hasMailForItself();
-    return busy ? self.uptimeMillis() : Math.min(nextPage, tick.dueMillis());
+    long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
+    return self.hasMailForItself() ? self.uptimeMillis() : due;
   }
 
   /** A link came up. If it replaces another, {@link #linkDown} comes first. */
@@ -319,6 +316,7 @@ public final class MeshNode {
     public void directoryChanged() {
       judgement.directoryChanged();
       gossip.directoryChanged();
+      teller.resize(self.roster().seatCount());
       if (self.reporter().retired()) {
         self.warn("this node's key has been retired, so the mesh no longer listens to it");
       }

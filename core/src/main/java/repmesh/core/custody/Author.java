@@ -55,7 +55,9 @@ public final class Author {
   private Header last;
   private long incarnation;
   private int attempt;
-  private long draftedAtMillis = Long.MIN_VALUE / 2;
+
+  /** Pages alone never use more than half of the allowance. */
+  private long allowedAtMillis;
 
   private record Drafting(Draft draft, Round round, List<Post> posts) {}
 
@@ -70,7 +72,7 @@ public final class Author {
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
     this.recovery = new Recovery(self, 0);
     this.last = Header.origin(self.number());
-    this.keys = new RequestKeys(self, vault, fetcher, last);
+    this.keys = new RequestKeys(self, vault, fetcher, telling, last);
   }
 
   public boolean isWritable() {
@@ -99,6 +101,7 @@ public final class Author {
       return false;
     } else {
       outbox.add(post);
+      telling.posted(entries, self.uptimeMillis());
     }
     return true;
   }
@@ -108,19 +111,18 @@ public final class Author {
     if (drafting != null || !isWritable()) {
       return Long.MAX_VALUE;
     }
-    boolean hasWork = outbox.entries() > 0 || telling.hasNews();
+    boolean hasEntries = outbox.entries() > 0;
     // A guest's silence tells nobody anything, so it has no heartbeat.
-    if (!hasWork && self.reporter().isGuest()) {
+    if (!hasEntries && !telling.hasNews() && self.reporter().isGuest()) {
       return Long.MAX_VALUE;
     }
-    long gap =
-        Math.max(
-            hasWork ? telling.gapMillis() : telling.heartbeatMillis(),
-            (long) (2 * allowance().pageMillis()));
-    if (self.uptimeMillis() >= draftedAtMillis + gap) {
-      draftNext();
+    long now = self.uptimeMillis();
+    long due = Math.max(telling.dueMillis(now, hasEntries), allowedAtMillis);
+    if (now < due) {
+      return due;
     }
-    return draftedAtMillis + gap;
+    draftNext();
+    return allowedAtMillis;
   }
 
   public void tick() {
@@ -206,7 +208,7 @@ public final class Author {
     // What this life has sealed is certain, whatever the answers left out.
     boolean foundAll = found.last().number() >= last.number();
     last = foundAll ? found.last() : last;
-    keys = new RequestKeys(self, vault, fetcher, last);
+    keys = new RequestKeys(self, vault, fetcher, telling, last);
     Page whole = found.lastFromDraft();
     if (whole != null) {
       vault.put(whole);
@@ -215,14 +217,15 @@ public final class Author {
     Page unsettled = found.unsettled();
     if (unsettled != null && foundAll) {
       self.count("drafts_recovered");
+      telling.recall(unsettled);
       propose(unsettled, List.of());
     }
   }
 
   private void draftNext() {
-    draftedAtMillis = self.uptimeMillis();
     long stamp = Math.max(self.nowMillis(), last.stampMillis());
     Allowance allowance = allowance();
+    allowedAtMillis = self.uptimeMillis() + (long) (2 * allowance.pageMillis());
     int room = allowance.room(last.paidUntilMillis(), stamp);
     if (room < 0) {
       return;
@@ -230,7 +233,8 @@ public final class Author {
     var batch = new Batch(last.nextSeq(), room);
     outbox.removeIf(post -> takeInto(batch, post));
     Body body = batch.body();
-    News news = telling.tell(body.entries(), Math.min(room, News.MAX_ITEMS));
+    News news =
+        telling.tell(body.entries(), stamp, self.uptimeMillis(), Math.min(room, News.MAX_ITEMS));
     byte[] bodyBytes = ByteWriter.encode(body::write);
     byte[] newsBytes = ByteWriter.encode(news::write);
     var header =

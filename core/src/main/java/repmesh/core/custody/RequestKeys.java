@@ -9,7 +9,8 @@ import repmesh.core.shelf.Vault;
 
 /**
  * Which page holds the request with an idempotency key. The keys are in the log itself, so after a
- * start they are read back from its end, from other nodes if this disk has lost it.
+ * start they are read back from its end, from other nodes if this disk has lost it. The same pass
+ * finds the entries that were never told.
  */
 final class RequestKeys {
   private static final int MAX_KEYS = 250_000;
@@ -19,6 +20,7 @@ final class RequestKeys {
   private final Self self;
   private final Vault vault;
   private final Fetcher fetcher;
+  private final Telling telling;
   private final Long2LongLinkedOpenHashMap pageByKey = new Long2LongLinkedOpenHashMap();
 
   /** The newest page not yet read back, or 0 when all that matter are. */
@@ -29,7 +31,8 @@ final class RequestKeys {
   private boolean fetching;
 
   /** {@code last} is the end of the log. */
-  RequestKeys(Self self, Vault vault, Fetcher fetcher, Header last) {
+  RequestKeys(Self self, Vault vault, Fetcher fetcher, Telling telling, Header last) {
+    this.telling = telling;
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
@@ -67,6 +70,9 @@ final class RequestKeys {
         page.openBody()
             .requests()
             .forEach(request -> pageByKey.putAndMoveToFirst(request.key().a(), unread));
+        if (unreadStampMillis > self.nowMillis() - telling.recallMillis()) {
+          telling.recall(page);
+        }
         unread = page.header().firstSeq() == 1 ? 0 : unread - 1;
         unreadStampMillis = page.header().previousStampMillis();
       }

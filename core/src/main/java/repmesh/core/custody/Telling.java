@@ -3,21 +3,25 @@ package repmesh.core.custody;
 import java.util.List;
 import repmesh.core.log.Entry;
 import repmesh.core.log.News;
+import repmesh.core.log.Page;
 
-/**
- * What a reporter tells the mesh, and when. This is policy on the sending side: it sets cost and
- * speed, and no reader's safety depends on it.
- */
+/** What an author asks of the policy that decides what it tells the mesh, and when. */
 public interface Telling {
-  /** The least time between two pages. */
-  long gapMillis();
-
-  /** The most time between two pages. */
-  long heartbeatMillis();
+  /** These entries now wait for a page. */
+  void posted(List<Entry> entries, long uptimeMillis);
 
   /** Whether there is something to tell even without new entries. */
   boolean hasNews();
 
+  /** The uptime at which the next page is due, if only as a heartbeat. */
+  long dueMillis(long uptimeMillis, boolean hasEntries);
+
   /** The news for a page with these entries, of at most {@code room} items and notices. */
-  News tell(List<Entry> entries, int room);
+  News tell(List<Entry> entries, long stampMillis, long uptimeMillis, int room);
+
+  /** A page from before this node started, which may hold entries that were never told. */
+  void recall(Page page);
+
+  /** How far back pages are worth recalling. */
+  long recallMillis();
 }

@@ -14,7 +14,8 @@ import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Relay;
 
 /** Who follows which log through this node, and the pages that are about to be sent to them. */
-final class Followers {
+public final class Followers {
+  static final int MAX_BUNDLE_MILLIS = 80;
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
 
   /** Nodes of other cells may together take this many times the whole stream. */
@@ -24,6 +25,8 @@ final class Followers {
   private final Int2ObjectMap<IntSet> byLog = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<IntSet> ofStrangers = new Int2ObjectOpenHashMap<>();
   private final Int2ObjectMap<Bundle> bundles = new Int2ObjectLinkedOpenHashMap<>();
+
+  private long flushAtMillis;
 
   private static final class Bundle {
     final List<Bulletin> bulletins = new ArrayList<>();
@@ -81,11 +84,27 @@ final class Followers {
     }
   }
 
-  void flush() {
-    if (!bundles.isEmpty()) {
-      bundles.forEach(this::send);
-      bundles.clear();
+  /** Sends what has gathered if it is time to, and returns the uptime at which more may be due. */
+  long flush() {
+    if (bundles.isEmpty()) {
+      return Long.MAX_VALUE;
     }
+    if (self.uptimeMillis() < flushAtMillis) {
+      return flushAtMillis;
+    }
+    bundles.forEach(this::send);
+    bundles.clear();
+    flushAtMillis =
+        self.uptimeMillis() + bundleMillis(self.directory().cells().members(self.cell()).size());
+    return Long.MAX_VALUE;
+  }
+
+  /**
+   * The least time between two bundles. A message costs far more than a page in it, and this keeps
+   * a node near a thousand of them a second whatever the size of its cell.
+   */
+  public static long bundleMillis(int cellSize) {
+    return Math.min(cellSize - 1, MAX_BUNDLE_MILLIS);
   }
 
   /** A follower that cannot keep up misses pages, sees the gap, and pulls at its own pace. */

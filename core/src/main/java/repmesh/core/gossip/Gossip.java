@@ -100,7 +100,7 @@ public final class Gossip {
       if (offer(peer, bulletin) == Logs.Result.ACCEPTED) {
         self.count("pages_pulled");
         if (header.reporter() != log && header.stampMillis() > self.nowMillis() - LATE_MILLIS) {
-          sources.detour(header.reporter(), peer);
+          sources.wasLate(header.reporter(), peer);
         }
         log = header.reporter();
       }
@@ -131,19 +131,18 @@ public final class Gossip {
     swaps.linkDown(peer);
   }
 
-  /** Sends what has gathered, and says whether there is more to do at once. */
-  public boolean poll() {
+  /** Sends what is due, and returns the uptime at which more will be. */
+  public long poll() {
+    // Swaps bring the roster too, without which a node may know too few seats to learn the time.
+    long nextSwap = swaps.poll();
     if (!isFollowing()) {
-      return self.knowsTheTime() && replaySome();
+      return self.knowsTheTime() ? replaySome() : nextSwap;
     }
-    followers.flush();
     pulls.flush();
-    return false;
+    return Math.min(nextSwap, followers.flush());
   }
 
-  /** Swaps bring the roster too, without which a node may know too few seats to learn the time. */
   public void tick() {
-    swaps.tick();
     if (isFollowing()) {
       sources.tick();
     }
@@ -171,7 +170,7 @@ public final class Gossip {
     listener.heard(bulletin.header(), news);
   }
 
-  private boolean replaySome() {
+  private long replaySome() {
     int log = unreplayed.getFirst().number();
     long before = logs.head(log).number();
     logs.vouchFor(log, self.disk().recent().highest(log));
@@ -181,6 +180,6 @@ public final class Gossip {
     if (logs.head(log).number() == before) {
       unreplayed.removeFirst();
     }
-    return true;
+    return self.uptimeMillis();
   }
 }

@@ -4,12 +4,14 @@ import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Reporter;
@@ -17,19 +19,41 @@ import repmesh.core.wire.Message.Follow;
 
 /**
  * Through whom this node follows each log: the first linked member in its cell's line, which is
- * whom the author sends to as well, or for a while, a peer that had a page when that one did not.
+ * whom the author sends to as well.
+ *
+ * <p>A member that is late with a log is passed over for that log. The whole cell does the same,
+ * and the next in line follows at the author, so a lying witness costs one more copy between sites
+ * and not one for each member. When this node is first in line and still late, it takes a detour
+ * through whoever had the page.
  */
 final class Sources {
+  private static final long PASS_OVER_MILLIS = 600_000;
   private static final long DETOUR_MILLIS = 60_000;
+
+  /** If so many were late with one log, the fault is the author's or this node's. */
+  private static final int MOST_PASSED_OVER = 4;
+
+  /** Pages that were on their way when the source changed say nothing of the new one. */
+  private static final long SETTLE_MILLIS = 1_000;
 
   private final Self self;
   private final Int2IntMap current = new Int2IntOpenHashMap();
-  private final Int2ObjectMap<Detour> detours = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Grievance> grievances = new Int2ObjectOpenHashMap<>();
+  private final IntSet unsettled = new IntLinkedOpenHashSet();
   private final Every dial = new Every(1_000);
   private final Every renew = new Every(10_000);
   private boolean changed = true;
 
-  private record Detour(int peer, long untilMillis) {}
+  /** What has gone wrong with following one log. */
+  private static final class Grievance {
+    final IntSet passedOver = new IntOpenHashSet();
+    int detour = -1;
+    long sinceMillis = Long.MIN_VALUE / 2;
+
+    boolean isOver(long uptimeMillis) {
+      return uptimeMillis - sinceMillis > (detour >= 0 ? DETOUR_MILLIS : PASS_OVER_MILLIS);
+    }
+  }
 
   Sources(Self self) {
     this.self = self;
@@ -49,12 +73,27 @@ final class Sources {
     changed |= current.values().removeIf((int source) -> source == peer);
   }
 
-  void detour(int log, int peer) {
-    if (current.get(log) != peer && peer != self.number() && !Reporter.isGuest(peer)) {
-      detours.put(log, new Detour(peer, self.uptimeMillis() + DETOUR_MILLIS));
-      self.count("detours");
-      changed = true;
+  /** A new page of the log had to be pulled from {@code peer}. */
+  void wasLate(int log, int peer) {
+    int source = current.get(log);
+    if (source == peer || peer == self.number() || Reporter.isGuest(peer)) {
+      return;
     }
+    Grievance grievance = grievances.computeIfAbsent(log, _ -> new Grievance());
+    if (self.uptimeMillis() - grievance.sinceMillis < SETTLE_MILLIS) {
+      return;
+    }
+    grievance.sinceMillis = self.uptimeMillis();
+    if (source != log
+        && cellmates().contains(source)
+        && grievance.passedOver.size() < MOST_PASSED_OVER) {
+      grievance.passedOver.add(source);
+      self.count("sources_passed_over");
+    } else {
+      grievance.detour = peer;
+      self.count("detours");
+    }
+    unsettled.add(log);
   }
 
   void tick() {
@@ -64,44 +103,56 @@ final class Sources {
           .intStream()
           .filter(member -> !self.isLinked(member))
           .forEach(member -> self.send(member, new Follow(List.of(), true)));
-      changed |= detours.values().removeIf(detour -> now >= detour.untilMillis());
     }
     // A source that did not know a log yet, or had no room, has dropped the request.
-    boolean all = renew.isDue(now);
-    if (changed || all) {
-      changed = false;
-      assign(all);
+    boolean repeat = renew.isDue(now);
+    if (changed || repeat) {
+      grievances.values().removeIf(grievance -> grievance.isOver(now));
+      assign(self.directory().reporters().stream(), repeat);
+    } else if (!unsettled.isEmpty()) {
+      assign(unsettled.intStream().mapToObj(self.directory()::get), false);
     }
+    changed = false;
+    unsettled.clear();
   }
 
-  private void assign(boolean repeatAll) {
+  private void assign(Stream<Reporter> reporters, boolean repeat) {
     var start = new TreeMap<Integer, List<Integer>>();
     var stop = new TreeMap<Integer, List<Integer>>();
     IntSet linked = new IntOpenHashSet(cellmates().intStream().filter(self::isLinked).toArray());
-    int cell = self.cell();
-    for (Reporter reporter : self.directory().reporters()) {
+    reporters.forEach(reporter -> {
       int log = reporter.number();
-      int source = log == self.number() || reporter.retired() ? -1 : choose(log, cell, linked);
+      int source = log == self.number() || reporter.retired() ? -1 : choose(log, linked);
       int before = current.put(log, source);
       if (before != source && before >= 0) {
         stop.computeIfAbsent(before, _ -> new ArrayList<>()).add(log);
       }
-      if ((before != source || repeatAll) && source >= 0) {
+      if ((before != source || repeat) && source >= 0) {
         start.computeIfAbsent(source, _ -> new ArrayList<>()).add(log);
       }
-    }
+    });
     start.forEach((peer, logs) -> self.send(peer, new Follow(logs, true)));
     stop.forEach((peer, logs) -> self.send(peer, new Follow(logs, false)));
   }
 
-  /** The source, or -1 if the pages come straight from the author. */
-  private int choose(int log, int cell, IntSet linked) {
-    Detour detour = detours.get(log);
-    if (detour != null && self.isLinked(detour.peer())) {
-      return detour.peer();
+  /** The source, or -1 if the author sends here unasked. */
+  private int choose(int log, IntSet linked) {
+    Grievance grievance = grievances.get(log);
+    if (grievance != null && grievance.detour >= 0 && self.isLinked(grievance.detour)) {
+      return grievance.detour;
     }
-    int first = self.directory().cells().firstInLine(cell, log, linked::contains);
-    return first == self.number() ? -1 : first;
+    IntSet passedOver = grievance == null ? IntSet.of() : grievance.passedOver;
+    int first =
+        self.directory()
+            .cells()
+            .firstInLine(
+                self.cell(),
+                log,
+                member -> linked.contains(member) && !passedOver.contains(member));
+    if (first != self.number()) {
+      return first;
+    }
+    return passedOver.isEmpty() ? -1 : log;
   }
 
   private IntList cellmates() {

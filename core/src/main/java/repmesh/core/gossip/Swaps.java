@@ -25,8 +25,8 @@ import repmesh.core.wire.Message.Heads;
 final class Swaps {
   private static final int PARTNERS = 3;
 
-  /** A page that a partner has is most often on its way here too. */
-  private static final long GRACE_MILLIS = 100;
+  /** A page that a partner has is most often on its way here too, or waits for a bundle. */
+  private static final long GRACE_MILLIS = 60;
 
   /** Papers that differ for this long are not merely on their way. */
   private static final long PAPERS_GRACE_MILLIS = 1_000;
@@ -37,7 +37,10 @@ final class Swaps {
   private final Logs logs;
   private final Pulls pulls;
   private final Registry registry;
-  private final Every swap = new Every(200);
+
+  /** The partners take turns, so that a withheld page is noticed soonest. */
+  private final Every swap = new Every(210 / PARTNERS);
+
   private final Every rotate = new Every(2_000);
   private final IntList chosen = new IntArrayList();
 
@@ -45,6 +48,8 @@ final class Swaps {
   private final Int2ObjectMap<Partner> partners = new Int2ObjectLinkedOpenHashMap<>();
 
   private final ArrayDeque<Shown> shown = new ArrayDeque<>();
+
+  private int turn;
 
   private static final class Partner {
     long sentSerial;
@@ -66,7 +71,13 @@ final class Swaps {
     Partner partner = partner(peer);
     partner.heardAtMillis = now;
     self.rations().charge(peer, 20L * (heads.heads().size() + self.directory().reporters().size()));
-    shown.add(new Shown(peer, heads, now + GRACE_MILLIS));
+    shown.add(
+        new Shown(
+            peer,
+            heads,
+            now
+                + GRACE_MILLIS
+                + Followers.bundleMillis(self.directory().cells().members(self.cell()).size())));
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
@@ -86,15 +97,21 @@ final class Swaps {
     partners.keySet().forEach((int peer) -> self.send(peer, message));
   }
 
-  void tick() {
+  /** Returns the uptime at which there is more to do. */
+  long poll() {
     long now = self.uptimeMillis();
     while (!shown.isEmpty() && shown.getFirst().dueMillis() <= now) {
       compare(shown.removeFirst());
     }
     if (swap.isDue(now)) {
       choose(now);
-      chosen.forEach((int peer) -> send(peer, true));
+      if (!chosen.isEmpty()) {
+        send(chosen.getInt(Math.floorMod(turn++, chosen.size())), true);
+      }
     }
+    return shown.isEmpty()
+        ? swap.dueMillis()
+        : Math.min(swap.dueMillis(), shown.getFirst().dueMillis());
   }
 
   private void choose(long now) {
@@ -108,6 +125,7 @@ final class Swaps {
       Reporter seat = seats.get(self.random().nextInt(seats.size()));
       if (self.directory().cells().cellOf(seat) != self.cell() && !chosen.contains(seat.number())) {
         chosen.add(seat.number());
+        partner(seat.number());
       }
     }
   }

@@ -11,20 +11,20 @@ public record News(List<Item> items, List<Notice> notices) {
   /** The most items, and the most notices, in one page. */
   public static final int MAX_ITEMS = 10_000;
 
-  /** What the pool needs of an entry. Confidence is in hundredths. */
-  public record Item(Kind kind, Prefix prefix, int confidence) {
+  /**
+   * What the pool needs of an entry. Items have no order.
+   *
+   * @param confidence in hundredths
+   * @param ageMillis how long before this page the entry was logged; 0 but for an accusation that
+   *     was held back
+   */
+  public record Item(Kind kind, Prefix prefix, int confidence, int ageMillis) {
+    public Item(Kind kind, Prefix prefix, int confidence) {
+      this(kind, prefix, confidence, 0);
+    }
+
     public static Item of(Entry entry) {
       return new Item(entry.kind(), entry.prefix(), entry.confidence());
-    }
-
-    static Item read(ByteReader in) {
-      return new Item(in.oneOf(Kind.ALL), Prefix.read(in), in.upTo(Entry.CERTAIN));
-    }
-
-    void write(ByteWriter out) {
-      out.u8(kind.ordinal());
-      prefix.write(out);
-      out.u8(confidence);
     }
   }
 
@@ -33,11 +33,11 @@ public record News(List<Item> items, List<Notice> notices) {
   }
 
   public static News read(ByteReader in) {
-    return new News(in.list(MAX_ITEMS, Item::read), in.list(MAX_ITEMS, Notice::read));
+    return new News(ItemCode.read(in), in.list(MAX_ITEMS, Notice::read));
   }
 
   public void write(ByteWriter out) {
-    out.list(items, Item::write);
+    ItemCode.write(items, out);
     out.list(notices, Notice::write);
   }
 }

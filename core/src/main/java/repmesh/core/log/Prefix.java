@@ -62,25 +62,37 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
 
   /** Reads a prefix that a verdict may name. */
   public static Prefix read(ByteReader in) {
-    int shape = in.u8();
-    boolean v6 = shape > 32;
-    int length = v6 ? shape - 33 : shape;
+    Prefix shape = ofShape(in.u8());
     long high = 0;
     long low = 0;
-    for (int bit = 0; bit < length; bit += 8) {
+    for (int bit = 0; bit < shape.length; bit += 8) {
       long next = (long) in.u8() << (56 - bit % 64);
       high |= bit < 64 ? next : 0;
       low |= bit < 64 ? 0 : next;
     }
-    var prefix = new Prefix(v6, high, low, length);
-    ByteReader.require(prefix.isReportable(), "the prefix is too wide");
-    // No client can post or ask for one, and a firewall might take it for the IPv4 prefix.
+    return shape.at(high, low); }
+
+/** The prefix of this shape at an address that a peer gave. */
+Prefix at(long high, long low) {
+// No client can post or ask for one, and a firewall might take it for the IPv4 prefix.
     ByteReader.require(high != 0 || low >>> 32 != 0xffff, "the prefix is IPv4-mapped");
+return new Prefix(v6, high, low, length); }
+
+  /** The first prefix with that {@link #shape}, if a verdict may name one. */
+  static Prefix ofShape(int shape) {
+    var prefix = new Prefix(shape > 32, 0, 0, shape > 32 ? shape - 33 : shape);
+    ByteReader.require(prefix.isReportable(), "the prefix is too wide");
+    
     return prefix;
   }
 
+  /** The family and the length, in one byte. */
+  int shape() {
+    return v6 ? length + 33 : length;
+  }
+
   public void write(ByteWriter out) {
-    out.u8(v6 ? length + 33 : length);
+    out.u8(shape());
     for (int bit = 0; bit < length; bit += 8) {
       out.u8((int) ((bit < 64 ? high : low) >>> (56 - bit % 64)));
     }

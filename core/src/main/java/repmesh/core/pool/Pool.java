@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -20,7 +21,7 @@ import repmesh.core.trust.Evidence;
 import repmesh.core.trust.Weights;
 
 /** Weighs verdicts and decides. Times are mesh time. */
-public final class Pool implements Evidence {
+public final class Pool implements Evidence, Demand {
   /** A snapshot is split by prefix into this many parts, each under 4 MiB. */
   public static final int SNAPSHOT_PARTS = 4;
 
@@ -33,6 +34,9 @@ public final class Pool implements Evidence {
   /** How long the weights of two nodes may be a whole step apart. */
   private static final long RECHECK_MILLIS = 2_000;
 
+  /** A tally is too dear to make for every verdict on a blocked prefix. */
+  private static final int SATIETY_STEP = 32;
+
   private final Rules rules;
   private final int ownSeat;
   private final Dossiers dossiers;
@@ -44,6 +48,7 @@ public final class Pool implements Evidence {
   private final Judge judge;
   private final States states;
   private final Rounds rounds;
+  private final Satiety satiety;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -63,6 +68,7 @@ public final class Pool implements Evidence {
     judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(dossiers, docket, listener);
     rounds = new Rounds(rules, dossiers, docket, scales, tally, judge, states);
+    satiety = new Satiety(dossiers, scales, tally);
   }
 
   /** The roster changed. */
@@ -84,8 +90,11 @@ public final class Pool implements Evidence {
       return;
     }
     for (News.Item item : news.items()) {
-      if (item.kind() != Kind.CONFIRM_ATTACK && item.confidence() > 0) {
-        countVerdict(seat, stampMillis, item, nowMillis);
+      long loggedMillis = stampMillis - item.ageMillis();
+      if (item.kind() != Kind.CONFIRM_ATTACK
+          && item.confidence() > 0
+          && loggedMillis >= nowMillis - rules.memoryMillis()) {
+        countVerdict(seat, loggedMillis, item, nowMillis);
       }
     }
     for (Notice notice : news.notices()) {
@@ -135,13 +144,35 @@ public final class Pool implements Evidence {
     states.tick(nowMillis);
     outbox.tick(nowMillis);
     rounds.tick(nowMillis);
+    satiety.tick(nowMillis);
   }
 
+  @Override
+  public boolean isSated(Prefix prefix) {
+    return satiety.isSated(prefix);
+  }
+
+  /** Names who hears when a prefix stops being sated. */
+  public void onWanted(Consumer<Prefix> listener) {
+    satiety.onWanted(listener);
+  }
+
+  @Override
+  public int headroom(Prefix prefix) {
+    Dossier dossier = dossiers.find(prefix);
+    int bar = (int) (scales.seats().threshold() / Weights.FULL);
+    if (dossier == null) {
+      return bar;
+    }
+    return dossier.settled ? BLOCKED : bar - dossier.bound(ATTACK);
+  }
+
+  @Override
   public boolean hasNotices() {
     return states.isOpen() && outbox.hasReady();
   }
 
-  /** Notices for this node's next page. */
+  @Override
   public List<Notice> takeNotices(int max) {
     return hasNotices() ? outbox.take(max, lastMillis) : List.of();
   }
@@ -269,6 +300,9 @@ public final class Pool implements Evidence {
       } else if (mayCross || !dossier.notices(stance).isEmpty()) {
         docket.hasten(open, nowMillis + BATCH_MILLIS);
       }
+    }
+    if (dossier.settled && dossier.size() % SATIETY_STEP == 0) {
+      satiety.check(prefix, dossier, nowMillis);
     }
     if (stance == ATTACK && adds && !dossier.watched) {
       rounds.checkWatch(prefix, dossier, nowMillis);

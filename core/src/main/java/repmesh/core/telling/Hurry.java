@@ -1,0 +1,90 @@
+package repmesh.core.telling;
+
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Demand;
+
+/**
+ * Decides when the next page is due. A verdict that may be among the last that its prefix needs
+ * goes out at once, within a budget, so the worst that liars can do is to make the pace a fixed
+ * one.
+ */
+final class Hurry {
+  /** How many hurried pages may follow each other closely. */
+  private static final int BURST_PAGES = 2;
+
+  /** Looking at more verdicts than this would cost more than it could gain. */
+  private static final int MOST_WATCHED = 1_000;
+
+  private static final int LOOKS_PER_IDLE_GAP = 40;
+
+  private final Demand demand;
+  private final List<Waiting> waiting = new ArrayList<>();
+  private Pace pace;
+  private int nearHundredths;
+  private int noiseHundredths;
+  private boolean urgent;
+  private long lookAtMillis;
+  private long toldAtMillis = Long.MIN_VALUE / 2;
+  private long spentUntilMillis;
+
+  /** An accusation that is not told yet, and how its prefix stood when it was posted. */
+  private record Waiting(Prefix prefix, int headroom, long sinceMillis) {}
+
+  Hurry(Demand demand, int seats) {
+    this.demand = demand;
+    this.pace = Pace.of(seats);
+    resize(seats);
+  }
+
+  void resize(int seats) {
+    pace = Pace.of(seats);
+    // In hundredths of a seat, a point of support is the number of seats.
+    nearHundredths = 2 * seats + 2 * Entry.CERTAIN;
+    noiseHundredths = seats / 4 + Entry.CERTAIN;
+  }
+
+  void posted(Prefix prefix, long uptimeMillis) {
+    int headroom = urgent ? Demand.BLOCKED : demand.headroom(prefix);
+    if (headroom <= nearHundredths) {
+      urgent = true;
+    } else if (headroom != Demand.BLOCKED && waiting.size() < MOST_WATCHED) {
+      waiting.add(new Waiting(prefix, headroom, uptimeMillis));
+    }
+  }
+
+  /** The uptime at which a page is due, which may move as the pool hears more. */
+  long dueMillis(long uptimeMillis, boolean hasWork, boolean hasUrgentWork) {
+    long usual = toldAtMillis + (hasWork ? pace.idleMillis() : pace.heartbeatMillis());
+    long hurried =
+        Math.max(
+            toldAtMillis + pace.hurryMillis() / 4,
+            spentUntilMillis - (BURST_PAGES - 1) * pace.hurryMillis());
+    if (!urgent && uptimeMillis >= Math.max(lookAtMillis, hurried)) {
+      lookAtMillis = uptimeMillis + Math.max(5, pace.idleMillis() / LOOKS_PER_IDLE_GAP);
+      urgent = waiting.stream().anyMatch(one -> isHeatingUp(one, uptimeMillis));
+    }
+    return urgent || hasUrgentWork ? Math.min(usual, hurried) : usual;
+  }
+
+  void told(long uptimeMillis) {
+    // A page at the idle pace is free, so it never makes the next urgent one wait.
+    if (uptimeMillis < toldAtMillis + pace.idleMillis()) {
+      spentUntilMillis = Math.max(spentUntilMillis, uptimeMillis) + pace.hurryMillis();
+    }
+    toldAtMillis = uptimeMillis;
+    urgent = false;
+    waiting.clear();
+  }
+
+  /** What is seen lags by up to an idle gap, and this verdict would wait for another. */
+  private boolean isHeatingUp(Waiting one, long uptimeMillis) {
+    long headroom = demand.headroom(one.prefix());
+    long gained = one.headroom() - headroom;
+    return headroom <= nearHundredths
+        || (gained >= noiseHundredths
+            && headroom * (uptimeMillis - one.sinceMillis()) <= gained * 2 * pace.idleMillis());
+  }
+}

@@ -1,0 +1,23 @@
+package repmesh.core.telling;
+
+/**
+ * How often a reporter of a mesh of some size may seal a page. Every node checks every page, so the
+ * pace is a share of what one node can check.
+ *
+ * @param idleMillis the gap between pages that hold nothing urgent
+ * @param hurryMillis the gap that a reporter keeps on average when all its pages are urgent
+ * @param heartbeatMillis the gap between empty pages
+ */
+public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
+  private static final int IDLE_PAGES_PER_SECOND = 1_500;
+  private static final int HURRIED_PAGES_PER_SECOND = 4_500;
+
+  /** Beyond this an acknowledgement takes too long, whatever it costs. */
+  private static final long SLOWEST_MILLIS = 2_000;
+
+  public static Pace of(int seats) {
+    long idle = Math.clamp(1_000L * seats / IDLE_PAGES_PER_SECOND, 25, SLOWEST_MILLIS);
+    long hurry = Math.clamp(1_000L * seats / HURRIED_PAGES_PER_SECOND, 10, SLOWEST_MILLIS);
+    return new Pace(idle, hurry, Math.max(1_000, idle));
+  }
+}

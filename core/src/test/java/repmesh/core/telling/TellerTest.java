@@ -1,0 +1,134 @@
+package repmesh.core.telling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Body;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Demand;
+
+class TellerTest {
+  private static final int SEATS = 3_000;
+  private static final long LIFE_MILLIS = 600_000;
+  private static final Pace PACE = Pace.of(SEATS);
+  private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
+
+  private final View view = new View();
+  private final Teller teller = new Teller(view, LIFE_MILLIS, SEATS);
+
+  private static final class View implements Demand {
+    boolean sated;
+    int headroom = 21 * SEATS;
+
+    @Override
+    public boolean isSated(Prefix prefix) {
+      return sated;
+    }
+
+    @Override
+    public int headroom(Prefix prefix) {
+      return sated ? BLOCKED : headroom;
+    }
+
+    @Override
+    public boolean hasNotices() {
+      return false;
+    }
+
+    @Override
+    public List<Notice> takeNotices(int max) {
+      return List.of();
+    }
+  }
+
+  @Test
+  void aColdVerdictWaitsForTheIdlePace() {
+    tell(10_000);
+    teller.posted(List.of(attack(80)), 10_100);
+    assertThat(teller.dueMillis(10_900, true)).isEqualTo(10_000 + PACE.idleMillis());
+  }
+
+  @Test
+  void aVerdictNearTheThresholdGoesAtOnce() {
+    tell(10_000);
+    view.headroom = SEATS;
+    teller.posted(List.of(attack(80)), 10_500);
+    assertThat(teller.dueMillis(10_500, true)).isLessThanOrEqualTo(10_500);
+  }
+
+  @Test
+  void aWaitingVerdictGoesOnceItsPrefixHeatsUp() {
+    tell(10_000);
+    teller.posted(List.of(attack(80)), 10_500);
+    view.headroom -= SEATS;
+    assertThat(teller.dueMillis(10_600, true)).isLessThanOrEqualTo(10_600);
+  }
+
+  @Test
+  void decoysCostAtMostTheBudgetAndDelayNothingBeyondIt() {
+    view.headroom = 0;
+    int pages = 0;
+    for (long now = 10_000; now < 110_000; pages++) {
+      teller.posted(List.of(attack(80)), now);
+      long due = Math.max(now, teller.dueMillis(now, true));
+      assertThat(due - now).isLessThanOrEqualTo(PACE.hurryMillis());
+      now = due;
+      tell(now, attack(80));
+    }
+    assertThat(pages).isLessThanOrEqualTo((int) (100_000 / PACE.hurryMillis()) + 4);
+  }
+
+  @Test
+  void whatWasHeldBackIsToldWithItsAgeOnceItIsWanted() {
+    view.sated = true;
+    assertThat(tell(100_000, attack(70))).isEmpty();
+    assertThat(tell(200_000, attack(90))).isEmpty();
+    assertThat(tell(300_000, attack(60))).isEmpty();
+    view.sated = false;
+    teller.wanted(PREFIX);
+
+    assertThat(teller.hasNews()).isTrue();
+    assertThat(tell(400_000))
+        .containsExactlyInAnyOrder(
+            new News.Item(Kind.ATTACK, PREFIX, 90, 200_000),
+            new News.Item(Kind.ATTACK, PREFIX, 60, 100_000));
+    assertThat(teller.hasNews()).isFalse();
+  }
+
+  @Test
+  void aRestartTellsWhatWasLoggedAndNeverTold() {
+    var body = new Body(List.of(attack(70), attack(90)), List.of());
+    var news = new News(List.of(News.Item.of(attack(70))), List.of());
+    var header = new Header(0, 1, 0, 100_000, 100_000, 1, 2, Hash.NONE, Hash.NONE, Hash.NONE);
+    teller.recall(
+        new Page(
+            header, ByteWriter.encode(news::write), ByteWriter.encode(body::write), new byte[0]));
+
+    assertThat(tell(150_000)).containsExactly(new News.Item(Kind.ATTACK, PREFIX, 90, 50_000));
+  }
+
+  @Test
+  void aSmallMeshHearsEverything() {
+    view.sated = true;
+    teller.resize(100);
+    assertThat(tell(100_000, attack(70))).containsExactly(News.Item.of(attack(70)));
+  }
+
+  private List<News.Item> tell(long millis, Entry... entries) {
+    return teller.tell(List.of(entries), millis, millis, News.MAX_ITEMS).items();
+  }
+
+  private static Entry attack(int confidence) {
+    return new Entry(Kind.ATTACK, PREFIX, Category.SCAN, confidence);
+  }
+}
