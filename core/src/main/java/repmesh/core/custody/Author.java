@@ -59,7 +59,7 @@ public final class Author {
   /** Pages alone never use more than half of the allowance. */
   private long allowedAtMillis;
 
-  private record Drafting(Draft draft, Round round, List<Post> posts) {}
+  private record Drafting(Draft draft, Round round, List<Post> posts, long sinceMillis) {}
 
   public Author(Self self, Vault vault, Fetcher fetcher, Telling telling, BooleanSupplier isFresh) {
     this.self = self;
@@ -293,11 +293,14 @@ public final class Author {
 
   private void propose(Page page, List<Post> posts) {
     var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
-    drafting = new Drafting(draft, new Round(self, holders, new Hold(draft)), posts);
+    drafting =
+        new Drafting(draft, new Round(self, holders, new Hold(draft)), posts, self.uptimeMillis());
   }
 
   private void seal(Drafting held) {
     drafting = null;
+    self.queueing().observe(self.uptimeMillis() - held.sinceMillis());
+    telling.queueing(self.queueing().millis());
     last = held.draft().header();
     Page page =
         held.draft()

@@ -82,7 +82,7 @@ final class Round {
   }
 
   void send() {
-    judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS;
+    judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS + 2 * self.queueing().millis();
     asks.clear();
     sendTo(self.number());
     for (Holders.Line line : holders.lines()) {

@@ -10,6 +10,9 @@ public interface Telling {
   /** These entries now wait for a page. */
   void posted(List<Entry> entries, long uptimeMillis);
 
+  /** Messages now wait this long in queues. */
+  void queueing(long millis);
+
   /** Whether there is something to tell even without new entries. */
   boolean hasNews();
 

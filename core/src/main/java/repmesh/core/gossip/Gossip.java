@@ -64,8 +64,8 @@ public final class Gossip {
   /** A page that this node witnesses. Its seal has been checked. */
   public void witnessed(Page page) {
     Header header = page.header();
-    if (isFollowing() && logs.offer(page.bulletin(), self.number()) == Logs.Result.AFTER_A_GAP) {
-      want(header.reporter(), header.reporter(), header.number());
+    if (isFollowing()) {
+      pushed(header.reporter(), header, logs.offer(page.bulletin(), self.number()));
     }
   }
 
@@ -80,9 +80,7 @@ public final class Gossip {
 
   public void relay(int peer, Relay relay) {
     for (Bulletin bulletin : relay.bulletins()) {
-      if (offer(peer, bulletin) == Logs.Result.AFTER_A_GAP) {
-        want(peer, bulletin.header().reporter(), bulletin.header().number());
-      }
+      pushed(peer, bulletin.header(), offer(peer, bulletin));
     }
   }
 
@@ -145,6 +143,14 @@ public final class Gossip {
   public void tick() {
     if (isFollowing()) {
       sources.tick();
+    }
+  }
+
+  private void pushed(int peer, Header header, Logs.Result result) {
+    if (result == Logs.Result.ACCEPTED) {
+      sources.wasPrompt(header.reporter());
+    } else if (result == Logs.Result.AFTER_A_GAP) {
+      want(peer, header.reporter(), header.number());
     }
   }
 

@@ -23,8 +23,8 @@ import repmesh.core.wire.Message.Follow;
  *
  * <p>A member that is late with a log is passed over for that log. The whole cell does the same,
  * and the next in line follows at the author, so a lying witness costs one more copy between sites
- * and not one for each member. When this node is first in line and still late, it takes a detour
- * through whoever had the page.
+ * and not one for each member. When the author itself is late to its witness, that witness also
+ * follows through whoever had the page.
  */
 final class Sources {
   private static final long PASS_OVER_MILLIS = 600_000;
@@ -33,12 +33,13 @@ final class Sources {
   /** If so many were late with one log, the fault is the author's or this node's. */
   private static final int MOST_PASSED_OVER = 4;
 
-  /** Pages that were on their way when the source changed say nothing of the new one. */
-  private static final long SETTLE_MILLIS = 1_000;
+  /** Any node is late now and then, and a change of source adds a hop. */
+  private static final int LATE_IN_A_ROW = 3;
 
   private final Self self;
   private final Int2IntMap current = new Int2IntOpenHashMap();
   private final Int2ObjectMap<Grievance> grievances = new Int2ObjectOpenHashMap<>();
+  private final Int2IntMap lateInARow = new Int2IntOpenHashMap();
   private final IntSet unsettled = new IntLinkedOpenHashSet();
   private final Every dial = new Every(1_000);
   private final Every renew = new Every(10_000);
@@ -48,7 +49,7 @@ final class Sources {
   private static final class Grievance {
     final IntSet passedOver = new IntOpenHashSet();
     int detour = -1;
-    long sinceMillis = Long.MIN_VALUE / 2;
+    long sinceMillis;
 
     boolean isOver(long uptimeMillis) {
       return uptimeMillis - sinceMillis > (detour >= 0 ? DETOUR_MILLIS : PASS_OVER_MILLIS);
@@ -73,25 +74,34 @@ final class Sources {
     changed |= current.values().removeIf((int source) -> source == peer);
   }
 
+  /** A new page of the log came unasked. */
+  void wasPrompt(int log) {
+    if (!lateInARow.isEmpty()) {
+      lateInARow.remove(log);
+    }
+  }
+
   /** A new page of the log had to be pulled from {@code peer}. */
   void wasLate(int log, int peer) {
     int source = current.get(log);
-    if (source == peer || peer == self.number() || Reporter.isGuest(peer)) {
+    if (source == peer
+        || peer == self.number()
+        || Reporter.isGuest(peer)
+        || lateInARow.mergeInt(log, 1, Integer::sum) < LATE_IN_A_ROW) {
       return;
     }
+    lateInARow.remove(log);
     Grievance grievance = grievances.computeIfAbsent(log, _ -> new Grievance());
-    if (self.uptimeMillis() - grievance.sinceMillis < SETTLE_MILLIS) {
-      return;
-    }
+
     grievance.sinceMillis = self.uptimeMillis();
-    if (source != log
-        && cellmates().contains(source)
-        && grievance.passedOver.size() < MOST_PASSED_OVER) {
+    if (source < 0 || grievance.detour >= 0) {
+      grievance.detour = peer;
+      self.count("detours");
+    } else if (source != log && grievance.passedOver.size() < MOST_PASSED_OVER) {
       grievance.passedOver.add(source);
       self.count("sources_passed_over");
     } else {
-      grievance.detour = peer;
-      self.count("detours");
+      grievances.remove(log);
     }
     unsettled.add(log);
   }

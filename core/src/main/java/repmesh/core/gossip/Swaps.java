@@ -77,6 +77,7 @@ final class Swaps {
             heads,
             now
                 + GRACE_MILLIS
+                + 2 * self.queueing().millis()
                 + Followers.bundleMillis(self.directory().cells().members(self.cell()).size())));
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;

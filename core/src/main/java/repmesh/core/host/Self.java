@@ -21,6 +21,7 @@ public final class Self {
   private final int number;
   private final Consumer<String> warnings;
   private final Rations rations;
+  private final Queueing queueing = new Queueing();
   private final Map<String, long[]> counts = new HashMap<>();
   private List<Message> toItself = new ArrayList<>();
   private Directory directory;
@@ -79,6 +80,10 @@ public final class Self {
 
   public Rations rations() {
     return rations;
+  }
+
+  public Queueing queueing() {
+    return queueing;
   }
 
   /** For timeouts. */

@@ -116,9 +116,7 @@ final class ItemCode {
       ByteReader.require(
           ageMillis == 0 || (kind == Kind.ATTACK && ageMillis <= Integer.MAX_VALUE),
           "only an accusation is told late");
-      items.add(
-          new News.Item(
-              kind, shape.at(high, low), confidence, (int) ageMillis));
+      items.add(new News.Item(kind, shape.at(high, low), confidence, (int) ageMillis));
     }
   }
 

@@ -1,9 +1,11 @@
 package repmesh.core.log;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.net.Inet6Address;
 import java.util.ArrayList;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -70,19 +72,21 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
       high |= bit < 64 ? next : 0;
       low |= bit < 64 ? 0 : next;
     }
-    return shape.at(high, low); }
+    return shape.at(high, low);
+  }
 
-/** The prefix of this shape at an address that a peer gave. */
-Prefix at(long high, long low) {
-// No client can post or ask for one, and a firewall might take it for the IPv4 prefix.
+  /** The prefix of this shape at an address that a peer gave. */
+  Prefix at(long high, long low) {
+    // No client can post or ask for one, and a firewall might take it for the IPv4 prefix.
     ByteReader.require(high != 0 || low >>> 32 != 0xffff, "the prefix is IPv4-mapped");
-return new Prefix(v6, high, low, length); }
+    return new Prefix(v6, high, low, length);
+  }
 
   /** The first prefix with that {@link #shape}, if a verdict may name one. */
   static Prefix ofShape(int shape) {
     var prefix = new Prefix(shape > 32, 0, 0, shape > 32 ? shape - 33 : shape);
     ByteReader.require(prefix.isReportable(), "the prefix is too wide");
-    
+
     return prefix;
   }
 
@@ -96,6 +100,21 @@ return new Prefix(v6, high, low, length); }
     for (int bit = 0; bit < length; bit += 8) {
       out.u8((int) ((bit < 64 ? high : low) >>> (56 - bit % 64)));
     }
+  }
+
+  /** A record's own hash would leave the low bits the same for every /24. */
+  @Override
+  public int hashCode() {
+    return (int) HashCommon.mix(HashCommon.mix(high + length) + low);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Prefix that
+        && high == that.high
+        && low == that.low
+        && length == that.length
+        && v6 == that.v6;
   }
 
   @Override

@@ -42,8 +42,12 @@ final class Hurry {
   void resize(int seats) {
     pace = Pace.of(seats);
     // In hundredths of a seat, a point of support is the number of seats.
-    nearHundredths = 2 * seats + 2 * Entry.CERTAIN;
+    nearHundredths = 2 * seats + Entry.CERTAIN / 2;
     noiseHundredths = seats / 4 + Entry.CERTAIN;
+  }
+
+  void pace(Pace next) {
+    pace = next;
   }
 
   void posted(Prefix prefix, long uptimeMillis) {

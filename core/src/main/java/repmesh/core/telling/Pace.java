@@ -9,15 +9,23 @@ package repmesh.core.telling;
  * @param heartbeatMillis the gap between empty pages
  */
 public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
-  private static final int IDLE_PAGES_PER_SECOND = 1_500;
+  private static final int IDLE_PAGES_PER_SECOND = 400;
   private static final int HURRIED_PAGES_PER_SECOND = 4_500;
 
   /** Beyond this an acknowledgement takes too long, whatever it costs. */
   private static final long SLOWEST_MILLIS = 2_000;
 
+  private static final int QUEUEING_FACTOR = 6;
+
   public static Pace of(int seats) {
     long idle = Math.clamp(1_000L * seats / IDLE_PAGES_PER_SECOND, 25, SLOWEST_MILLIS);
     long hurry = Math.clamp(1_000L * seats / HURRIED_PAGES_PER_SECOND, 10, SLOWEST_MILLIS);
     return new Pace(idle, hurry, Math.max(1_000, idle));
+  }
+
+  /** Fewer and fuller pages cost less, so this is how a busy mesh recovers. */
+  Pace slowedBy(long queueingMillis) {
+    long gap = Math.min(SLOWEST_MILLIS / 2, QUEUEING_FACTOR * queueingMillis);
+    return new Pace(Math.max(idleMillis, gap), Math.max(hurryMillis, gap), heartbeatMillis);
   }
 }

@@ -67,6 +67,11 @@ public final class Teller implements Telling {
   }
 
   @Override
+  public void queueing(long millis) {
+    hurry.pace(Pace.of(seats).slowedBy(millis));
+  }
+
+  @Override
   public boolean hasNews() {
     return !wanted.isEmpty() || demand.hasNotices();
   }
