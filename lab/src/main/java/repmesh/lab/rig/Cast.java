@@ -1,0 +1,170 @@
+package repmesh.lab.rig;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import repmesh.core.bytes.Hash;
+import repmesh.core.gossip.Followers;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Host;
+import repmesh.core.host.Links;
+import repmesh.core.host.Self;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Verifier;
+import repmesh.lab.traffic.Sensor;
+import repmesh.node.crypto.Ed25519;
+
+/** Who the seats are, and how long things take between them. Any thread may ask. */
+final class Cast {
+  /** From a message to its answer, at a holder that syncs its disk in between. */
+  static final long SYNC_MILLIS = 4;
+
+  private static final long NEAREST_ROUND_TRIP_MILLIS = 10;
+  private static final long FARTHEST_ROUND_TRIP_MILLIS = 30;
+
+  final WallClock clock = new WallClock();
+  final Directory directory;
+  final Verifier verifier = Ed25519.verifier();
+
+  /** The seat of the real node. */
+  final int node;
+
+  private final List<Sensor> sensors;
+  private final List<Ed25519> keys;
+  private final Collusion collusion;
+  private final Cells cells;
+  private final int[][] witnesses;
+  private final RandomGenerator random = new SecureRandom();
+  private final Set<Integer> dead = ConcurrentHashMap.newKeySet();
+
+  /** Sensors and keys are in the order of the roster's rows. */
+  Cast(
+      Directory directory, List<Sensor> sensors, List<Ed25519> keys, int node, Collusion collusion) {
+    this.directory = directory;
+    this.sensors = sensors;
+    this.keys = keys;
+    this.node = node;
+    this.collusion = collusion;
+    this.cells = directory.cells();
+    this.witnesses = new int[cells.count()][];
+    Arrays.setAll(
+        witnesses,
+        cell -> IntStream.range(0, keys.size()).map(log -> cells.witness(cell, log)).toArray());
+  }
+
+  int seats() {
+    return keys.size();
+  }
+
+  IntStream simulated() {
+    return IntStream.range(0, seats()).filter(seat -> seat != node);
+  }
+
+  Ed25519 key(int seat) {
+    return keys.get(seat);
+  }
+
+  Hash meshId() {
+    return directory.roster().meshId();
+  }
+
+  int cellOf(int seat) {
+    return cells.cellOf(directory.get(seat));
+  }
+
+  boolean isHonest(int seat) {
+    return sensors.get(seat).isHonest();
+  }
+
+  boolean isAlive(int seat) {
+    return !dead.contains(seat);
+  }
+
+  void setAlive(int seat, boolean alive) {
+    if (alive) {
+      dead.remove(seat);
+    } else {
+      dead.add(seat);
+    }
+  }
+
+  int floodPerSecond(int seat) {
+    return isHonest(seat) ? 0 : collusion.floodPerSecond();
+  }
+
+  boolean nodeWitnesses(int log) {
+    return witnesses[cellOf(node)][log] == node;
+  }
+
+  /** What the core's classes need, to act for a seat. */
+  Self self(int seat, Links links, Disk disk, RandomGenerator dice) {
+    var host = new Host(clock, links, disk, key(seat), verifier, dice);
+    var self = new Self(host, seat, directory, _ -> {});
+    self.setTimeAtStart(self.wallTimeAtStart());
+    return self;
+  }
+
+  RandomGenerator random() {
+    return random;
+  }
+
+  long oneWayMillis(int from, int to) {
+    int here = sensors.get(from).site().hashCode();
+    int there = sensors.get(to).site().hashCode();
+    if (here == there) {
+      return 0;
+    }
+    long spread = FARTHEST_ROUND_TRIP_MILLIS - NEAREST_ROUND_TRIP_MILLIS + 1;
+    long roundTrip =
+        NEAREST_ROUND_TRIP_MILLIS + scatter(Math.min(here, there), Math.max(here, there), spread);
+    return Math.ceilDiv(roundTrip, 2);
+  }
+
+  /** From a draft to its seal: until cells with most of the seats have answered. */
+  long custodyMillis(int author) {
+    List<Integer> nearestFirst =
+        IntStream.range(0, cells.count())
+            .mapToObj(cell -> witnesses[cell][author])
+            .sorted(Comparator.comparingLong(witness -> oneWayMillis(author, witness)))
+            .toList();
+    int covered = 0;
+    int last = author;
+    for (int i = 0; covered * 2 <= seats(); i++) {
+      last = nearestFirst.get(i);
+      covered += cells.members(cellOf(last)).size();
+    }
+    return 2 * oneWayMillis(author, last) + SYNC_MILLIS;
+  }
+
+  /**
+   * From a seal until a seat will pass the page on: it comes by the witness in that seat's cell,
+   * whose bundle it waits for. The wait is the same for every page of a log, to keep their order.
+   */
+  long hearingMillis(int seat, int log) {
+    if (seat == log) {
+      return 0;
+    }
+    int cell = cellOf(seat);
+    long bundle = Math.max(1, Followers.bundleMillis(cells.members(cell).size()));
+    return oneWayMillis(log, seat)
+        + (witnesses[cell][log] == seat ? 0 : scatter(seat, log, bundle))
+        + (isHonest(seat) ? 0 : collusion.relayDelayMillis());
+  }
+
+  /** The same for a seat that is neither near nor far. */
+  long usualHearingMillis() {
+    return (NEAREST_ROUND_TRIP_MILLIS + FARTHEST_ROUND_TRIP_MILLIS) / 4
+        + Followers.bundleMillis(seats() / cells.count()) / 2;
+  }
+
+  private static long scatter(int one, int other, long bound) {
+    return Math.floorMod(HashCommon.murmurHash3((long) one << 32 ^ other), bound);
+  }
+}

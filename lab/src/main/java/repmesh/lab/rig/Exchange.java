@@ -1,0 +1,187 @@
+package repmesh.lab.rig;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.timeout.IdleStateHandler;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Key;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Wire;
+import repmesh.node.config.Address;
+import repmesh.node.net.Tls;
+
+/**
+ * Listens and dials for every simulated seat, at its own address and under its own key. When both
+ * ends dial at once, the real node closes one of the two.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Whatever fails closes its channel.
+final class Exchange {
+  private static final long REDIAL_MILLIS = 400;
+  private static final int MOST_WAITING = 16;
+  private static final WriteBufferWaterMark CONGESTED =
+      new WriteBufferWaterMark(512 << 10, 512 << 10);
+
+  private static final class Station {
+    final Tls tls;
+    final InetSocketAddress address;
+    final List<Line> lines = new ArrayList<>();
+    final List<Consumer<Line>> waiting = new ArrayList<>();
+    @Nullable Channel server;
+    long redialAtMillis;
+
+    Station(Tls tls, InetSocketAddress address) {
+      this.tls = tls;
+      this.address = address;
+    }
+  }
+
+  private final Cast cast;
+  private final EventLoop loop;
+  private final Strand wire;
+  private final Executor handshakes;
+  private final List<Station> stations;
+  private final Line.Listener listener;
+
+  Exchange(Cast cast, EventLoop loop, Strand wire, Executor handshakes, Line.Listener listener) {
+    this.cast = cast;
+    this.loop = loop;
+    this.wire = wire;
+    this.handshakes = handshakes;
+    this.listener = listener;
+    Key nodeKey = cast.key(cast.node).key();
+    stations =
+        IntStream.range(0, cast.seats())
+            .mapToObj(seat ->
+                new Station(
+                    new Tls(cast.key(seat), cast.meshId(), nodeKey::equals),
+                    Address.parse(cast.directory.get(seat).address()).resolve()))
+            .toList();
+  }
+
+  void listen(int seat) {
+    Station station = stations.get(seat);
+    var bound =
+        new ServerBootstrap()
+            .group(loop)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(opener(seat, false))
+            .bind(station.address);
+    station.server = bound.channel();
+    bound.addListener(done -> {
+      if (!done.isSuccess()) {
+        wire.pulse().problem("the rig cannot listen (is `ulimit -n` too low?): " + done.cause());
+      }
+    });
+  }
+
+  /** As when its process is killed. */
+  void hangUp(int seat) {
+    Station station = stations.get(seat);
+    if (station.server != null) {
+      station.server.close();
+    }
+    List.copyOf(station.lines).forEach(Line::close);
+  }
+
+  void send(int seat, Message message) {
+    call(seat, line -> line.send(message));
+  }
+
+  /** Uses the seat's line, dialling first if there is none. Does nothing if that fails. */
+  void call(int seat, Consumer<Line> use) {
+    Station station = stations.get(seat);
+    for (Line line : station.lines.reversed()) {
+      if (line.isUp()) {
+        use.accept(line);
+        return;
+      }
+    }
+    if (!cast.isAlive(seat) || station.waiting.size() == MOST_WAITING) {
+      return;
+    }
+    if (station.lines.isEmpty() && cast.clock.uptimeMillis() >= station.redialAtMillis) {
+      station.redialAtMillis = cast.clock.uptimeMillis() + REDIAL_MILLIS;
+      new Bootstrap()
+          .group(loop)
+          .channel(NioSocketChannel.class)
+          .handler(opener(seat, true))
+          .connect(
+              stations.get(cast.node).address,
+              new InetSocketAddress(station.address.getAddress(), 0));
+    }
+    if (!station.lines.isEmpty()) {
+      station.waiting.add(use);
+    }
+  }
+
+  private ChannelInitializer<Channel> opener(int seat, boolean dialled) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        open(seat, channel, dialled);
+      }
+    };
+  }
+
+  private void open(int seat, Channel channel, boolean dialled) {
+    Station station = stations.get(seat);
+    var events = new Events(station);
+    var line = new Line(seat, channel, dialled, cast.oneWayMillis(seat, cast.node), wire, events);
+    station.lines.add(line);
+    channel.config().setWriteBufferWaterMark(CONGESTED);
+    channel.closeFuture().addListener(_ -> events.down(line));
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(0, 1, 0),
+            station.tls.newHandler(dialled, handshakes),
+            new LengthFieldBasedFrameDecoder(
+                Wire.MAX_FRAME_BYTES + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
+            line);
+  }
+
+  private final class Events implements Line.Listener {
+    private final Station station;
+
+    Events(Station station) {
+      this.station = station;
+    }
+
+    @Override
+    public void up(Line line) {
+      listener.up(line);
+      List<Consumer<Line>> waited = List.copyOf(station.waiting);
+      station.waiting.clear();
+      waited.forEach(use -> use.accept(line));
+    }
+
+    void down(Line line) {
+      station.lines.remove(line);
+      if (station.lines.isEmpty()) {
+        station.waiting.clear();
+      }
+    }
+
+    @Override
+    public void receive(Line line, Message message) {
+      if (line.isUp()) {
+        listener.receive(line, message);
+      }
+    }
+  }
+}

@@ -1,0 +1,123 @@
+package repmesh.lab.rig;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.core.pool.Rules;
+import repmesh.core.wire.Message.Fetch;
+
+/**
+ * Every sealed page, once for all seats. A seat shows a page only from when it would have heard it.
+ * Logs that the real node keeps whole are kept whole here, and others for as long as news matters.
+ */
+final class Library {
+  private static final long KEPT_MILLIS = Rules.DEFAULT.memoryMillis() + 30_000;
+  private static final int MOST_FETCHED = 256;
+  private static final int MOST_FETCHED_BYTES = 256 << 10;
+
+  private record Sealed(Page page, long atMillis) {}
+
+  private final Cast cast;
+
+  /** By log, in order and without gaps. */
+  private final List<List<Sealed>> logs;
+
+  Library(Cast cast) {
+    this.cast = cast;
+    logs = Stream.<List<Sealed>>generate(ArrayList::new).limit(cast.seats()).toList();
+  }
+
+  /** Takes the next page of its log. */
+  void add(Page page) {
+    int log = page.header().reporter();
+    long now = cast.clock.uptimeMillis();
+    List<Sealed> pages = logs.get(log);
+    pages.add(new Sealed(page, now));
+    while (!isWhole(log) && pages.getFirst().atMillis() < now - KEPT_MILLIS) {
+      pages.removeFirst();
+    }
+  }
+
+  @Nullable Page last(int log) {
+    return logs.get(log).isEmpty() ? null : logs.get(log).getLast().page();
+  }
+
+  @Nullable Page get(int log, long number) {
+    Sealed sealed = find(log, number);
+    return sealed == null ? null : sealed.page();
+  }
+
+  long millisSinceSeal(Header header) {
+    Sealed sealed = find(header.reporter(), header.number());
+    return sealed == null ? 0 : cast.clock.uptimeMillis() - sealed.atMillis();
+  }
+
+  /** The last page of a log that a seat has heard by the given uptime. */
+  @Nullable Header head(int seat, int log, long nowMillis) {
+    List<Sealed> heard = heard(seat, log, nowMillis);
+    return heard.isEmpty() ? null : heard.getLast().page().header();
+  }
+
+  /** What a seat answers to one position of a pull. */
+  List<Bulletin> run(int seat, int log, long from, long sinceMillis, int maxBytes) {
+    var run = new ArrayList<Bulletin>();
+    List<Sealed> heard = heard(seat, log, cast.clock.uptimeMillis());
+    int bytes = 0;
+    for (int i = Math.max(0, placeOf(log, from)); i < heard.size() && bytes < maxBytes; i++) {
+      Bulletin bulletin = heard.get(i).page().bulletin();
+      if (bulletin.header().stampMillis() >= sinceMillis) {
+        run.add(bulletin);
+        bytes += bulletin.weight();
+      }
+    }
+    return run;
+  }
+
+  List<Page> fetch(Fetch fetch) {
+    var run = new ArrayList<Page>();
+    List<Sealed> pages = isWhole(fetch.reporter()) ? logs.get(fetch.reporter()) : List.of();
+    int bytes = 0;
+    for (int i = 0; i < pages.size() && bytes < MOST_FETCHED_BYTES; i++) {
+      Page page = pages.get(i).page();
+      if (run.size() < MOST_FETCHED && isAskedFor(page.header(), fetch)) {
+        run.add(page);
+        bytes += page.weight();
+      }
+    }
+    return run;
+  }
+
+  private static boolean isAskedFor(Header header, Fetch fetch) {
+    long from = fetch.bySeq() ? header.firstSeq() : header.number();
+    long until = fetch.bySeq() ? header.nextSeq() : header.number() + 1;
+    return from < until && until > fetch.from() && from < fetch.from() + fetch.limit();
+  }
+
+  private List<Sealed> heard(int seat, int log, long nowMillis) {
+    List<Sealed> pages = logs.get(log);
+    long sealedByMillis = nowMillis - cast.hearingMillis(seat, log);
+    int count = pages.isEmpty() || pages.getFirst().atMillis() > sealedByMillis ? 0 : pages.size();
+    while (count > 0 && pages.get(count - 1).atMillis() > sealedByMillis) {
+      count--;
+    }
+    return pages.subList(0, count);
+  }
+
+  private @Nullable Sealed find(int log, long number) {
+    int place = placeOf(log, number);
+    return place < 0 || place >= logs.get(log).size() ? null : logs.get(log).get(place);
+  }
+
+  private int placeOf(int log, long number) {
+    List<Sealed> pages = logs.get(log);
+    return pages.isEmpty() ? 0 : (int) (number - pages.getFirst().page().header().number());
+  }
+
+  private boolean isWhole(int log) {
+    return log == cast.node || cast.nodeWitnesses(log);
+  }
+}

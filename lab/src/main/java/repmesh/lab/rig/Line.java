@@ -1,0 +1,121 @@
+package repmesh.lab.rig;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.IdleStateEvent;
+import repmesh.core.host.Links;
+import repmesh.core.roster.Directory;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Wire;
+
+/** A simulated seat's end of one connection to the real node. Messages are delayed both ways. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
+final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
+  private static final byte[] KEEP_ALIVE = {};
+
+  /** A real peer drops what it cannot queue, and so bounds its memory. */
+  private static final long MOST_UNSENT_BYTES = 4 << 20;
+
+  /** Hears what happens on lines. */
+  interface Listener {
+    void up(Line line);
+
+    void receive(Line line, Message message);
+  }
+
+  final int seat;
+
+  private final Channel channel;
+  private final boolean dialled;
+  private final long delayMillis;
+  private final Strand wire;
+  private final Listener listener;
+  private boolean up;
+
+  Line(int seat, Channel channel, boolean dialled, long delayMillis, Strand wire, Listener listener) {
+    this.seat = seat;
+    this.channel = channel;
+    this.dialled = dialled;
+    this.delayMillis = delayMillis;
+    this.wire = wire;
+    this.listener = listener;
+  }
+
+  void send(Message message) {
+    byte[] frame = Wire.encode(message);
+    delay(() -> write(frame));
+  }
+
+  boolean isUp() {
+    return up && channel.isActive();
+  }
+
+  void close() {
+    channel.pipeline().firstContext().close();
+  }
+
+  @Override
+  public void send(int peer, Message message) {
+    send(message);
+  }
+
+  @Override
+  public boolean isUp(int peer) {
+    return isUp();
+  }
+
+  @Override
+  public boolean isCongested(int peer) {
+    return !channel.isWritable();
+  }
+
+  @Override
+  public void admit(Directory directory) {}
+
+  /** The end that accepts speaks first, and a link is up from then. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess() && !dialled) {
+      write(KEEP_ALIVE);
+      comeUp();
+    } else if (event instanceof IdleStateEvent && up) {
+      write(KEEP_ALIVE);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    comeUp();
+    if (frame.isReadable()) {
+      byte[] bytes = ByteBufUtil.getBytes(frame);
+      delay(() -> listener.receive(this, Wire.decode(bytes)));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close();
+  }
+
+  private void comeUp() {
+    if (!up) {
+      up = true;
+      listener.up(this);
+    }
+  }
+
+  private void delay(Runnable task) {
+    wire.after(delayMillis, task);
+  }
+
+  private void write(byte[] frame) {
+    if (channel.isActive() && channel.bytesBeforeWritable() < MOST_UNSENT_BYTES) {
+      ByteBuf out = channel.alloc().buffer(Integer.BYTES + frame.length);
+      channel.writeAndFlush(out.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
+    }
+  }
+}

@@ -1,0 +1,158 @@
+package repmesh.lab.rig;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Page;
+import repmesh.core.sync.CatchUp;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Message.Pull;
+
+/** The simulated seats as the real node meets them. All that they say is said on one thread. */
+final class Peers implements Line.Listener, AutoCloseable {
+  private static final int MOST_PULLED_BYTES = 64 << 10;
+
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("rig-wire"), NioIoHandler.newFactory());
+  private final ExecutorService handshakes =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("rig-tls", true));
+  private final Cast cast;
+  private final View view;
+  private final Strand wire;
+  private final Exchange exchange;
+  private final Library library;
+  private final Relays relays;
+  private final Custody custody;
+  private final Holders holders;
+  private final Partners partners;
+  private final Callers callers;
+
+  Peers(Cast cast, View view, Pulse pulse) {
+    this.cast = cast;
+    this.view = view;
+    EventLoop loop = group.next();
+    wire = new Strand(loop, pulse.wireLate, pulse);
+    exchange = new Exchange(cast, loop, wire, handshakes, this);
+    library = new Library(cast);
+    relays = new Relays(cast, wire, view.disk());
+    custody = new Custody(cast, wire, exchange, library, this::sealed);
+    holders = new Holders(cast, wire, library, this::sealed);
+    partners = new Partners(cast, library);
+    callers = new Callers(cast, wire, exchange, library, partners);
+  }
+
+  void start() {
+    wire.after(0, () -> cast.simulated().forEach(exchange::listen));
+    wire.after(0, callers::start);
+  }
+
+  Custody custody() {
+    return custody;
+  }
+
+  /** The seats die after one delay, and start again after the other. */
+  void crash(List<Integer> seats, long killMillis, long restartMillis) {
+    for (int seat : seats) {
+      wire.after(
+          killMillis,
+          () -> {
+            cast.setAlive(seat, false);
+            exchange.hangUp(seat);
+          });
+      wire.after(
+          restartMillis,
+          () -> {
+            cast.setAlive(seat, true);
+            exchange.listen(seat);
+            custody.restarted(seat);
+          });
+    }
+  }
+
+  @Override
+  public void up(Line line) {
+    callers.linkUp(line);
+  }
+
+  @Override
+  public void receive(Line line, Message message) {
+    switch (message) {
+      case Message.AskTail ask -> holders.askTail(line, ask.claim());
+      case Message.Hold hold -> holders.hold(line, hold.draft());
+      case Message.Seal seal -> holders.seal(line, seal.number(), seal.seal());
+      case Message.Keep keep -> holders.keep(line, keep.page());
+      case Message.Lack lack -> custody.lack(line, lack.number());
+      case Message.Fetch fetch ->
+          line.send(new Message.Fetched(fetch.request(), library.fetch(fetch)));
+      case Message.Follow follow -> relays.follow(line, follow);
+      case Message.Relay relay -> relay.bulletins().forEach(this::timeRelay);
+      case Pull pull -> serve(line, pull);
+      case Message.Heads heads -> partners.heads(line, heads);
+      case Message.Probe probe ->
+          line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis()));
+      case AskSnapshot ask -> showSnapshot(line, ask);
+      case Message.Tail _,
+          Message.Held _,
+          Message.Kept _,
+          Message.Fetched _,
+          Message.Pulled _,
+          Message.Papers _,
+          Message.Echo _,
+          Message.Snapshot _ -> {
+        // Answers, which cost the node its work and change nothing here.
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    handshakes.shutdownNow();
+  }
+
+  private void sealed(Page page) {
+    library.add(page);
+    relays.sealed(page.bulletin());
+    view.sealed(page.bulletin());
+  }
+
+  private void timeRelay(Bulletin bulletin) {
+    wire.pulse().relayWait.recordValue(library.millisSinceSeal(bulletin.header()));
+  }
+
+  private void serve(Line line, Pull pull) {
+    var bulletins = new ArrayList<Bulletin>();
+    int room = MOST_PULLED_BYTES;
+    int served = 0;
+    for (; served < pull.from().size() && room > 0; served++) {
+      Position from = pull.from().get(served);
+      for (Bulletin bulletin :
+          library.run(line.seat, from.reporter(), from.number(), pull.sinceMillis(), room)) {
+        bulletins.add(bulletin);
+        room -= bulletin.weight();
+      }
+    }
+    line.send(new Message.Pulled(bulletins, served));
+  }
+
+  private void showSnapshot(Line line, AskSnapshot ask) {
+    if (ask.part() == CatchUp.HEADS) {
+      line.send(new Message.Snapshot(ask.request(), partners.snapshot(line.seat)));
+    } else {
+      view.snapshot(
+          ask,
+          content -> wire.after(0, () -> line.send(new Message.Snapshot(ask.request(), content))));
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package repmesh.lab.rig;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Directory;
+import repmesh.lab.cluster.Folder;
+import repmesh.lab.traffic.Event;
+import repmesh.lab.traffic.Fault;
+import repmesh.lab.traffic.Trace;
+import repmesh.node.config.KeyFile;
+import repmesh.node.config.RosterFile;
+
+/** All the seats of a cluster but one, simulated. */
+public final class Rig implements AutoCloseable {
+  private static final int VERDICTS_PER_SECOND_PER_SHIFT = 120_000;
+  private static final int MOST_SHIFTS = 10;
+
+  /** About so many nodes have their turn in a lottery before they hear of the first. */
+  private static final int CALLERS = 3;
+
+  /** How long something took or how late it was, in milliseconds. */
+  public record Wait(long count, long p99Millis, long maxMillis) {}
+
+  /**
+   * What the simulated seats did in some span.
+   *
+   * @param items the verdicts, confirmations and notices in the news
+   * @param refused entries that met a dead seat or a spent allowance
+   * @param relays from the seal of a page that the real node witnesses to a cellmate's getting it
+   */
+  public record Work(
+      long pages,
+      long items,
+      long newsBytes,
+      long headerBytes,
+      long refused,
+      Wait scribesLate,
+      Wait wireLate,
+      Wait viewLate,
+      Wait relays) {}
+
+  private final Trace trace;
+  private final Pulse pulse = new Pulse();
+  private final Cast cast;
+  private final View view;
+  private final Peers peers;
+  private final List<Shift> shifts = new ArrayList<>();
+  private final BitSet[] refused;
+
+  /**
+   * Starts listening and sealing heartbeats.
+   *
+   * @param node the seat that is left to a real node
+   * @param tap sees every event of the others, on several threads and ahead of its time
+   */
+  public Rig(
+      Folder folder,
+      Trace trace,
+      int node,
+      Collusion collusion,
+      double verdictsPerSecond,
+      Consumer<Event> tap)
+      throws IOException {
+    this.trace = trace;
+    cast =
+        new Cast(
+            new Directory(RosterFile.read(folder.roster()).roster()),
+            trace.sensors(),
+            trace.sensors().stream().map(seat -> KeyFile.read(folder.key(seat.name()))).toList(),
+            node,
+            collusion);
+    view = new View(cast, folder.dir().resolve("view"), pulse);
+    peers = new Peers(cast, view, pulse);
+    refused = new BitSet[cast.seats()];
+    refused[node] = new BitSet();
+    int count =
+        Math.clamp(Math.round(verdictsPerSecond / VERDICTS_PER_SECOND_PER_SHIFT), 1, MOST_SHIFTS);
+    for (int i = 0; i < count; i++) {
+      int shift = i;
+      shifts.add(newShift(seat -> seat != node && seat % count == shift, tap));
+    }
+    peers.start();
+    view.start(new Prompter());
+    shifts.forEach(Shift::start);
+  }
+
+  /** Whether enough of the trace has been generated to begin. */
+  public boolean isPrimed() {
+    return shifts.stream().allMatch(Shift::isPrimed);
+  }
+
+  /** Plays the trace from the given reading of {@link System#nanoTime}, and its kills. */
+  public void playFrom(long startNanos) {
+    view.open();
+    long delayMillis = TimeUnit.NANOSECONDS.toMillis(startNanos - System.nanoTime());
+    // Rounded up twice, since a verdict that came early could make a block look false.
+    long fromMillis = cast.clock.uptimeMillis() + delayMillis + 2;
+    shifts.forEach(shift -> shift.play(fromMillis, fromMillis + trace.lengthMillis()));
+    for (Fault fault : trace.faults()) {
+      peers.crash(fault.targets(), delayMillis + fault.atMillis(), delayMillis + fault.endMillis());
+    }
+  }
+
+  /** All since the last call. */
+  public Work takeWork() {
+    return pulse.take();
+  }
+
+  /** Failures of the rig, and of the node as its peers saw it. */
+  public List<String> problems() {
+    return pulse.problems();
+  }
+
+  /** Once closed: the trace without the entries that no simulated seat logged. */
+  public Trace logged() {
+    return Retold.without(trace, seat -> refused[seat]);
+  }
+
+  @Override
+  public void close() {
+    view.close();
+    shifts.forEach(Shift::close);
+    peers.close();
+  }
+
+  private Shift newShift(IntPredicate seats, Consumer<Event> tap) {
+    List<Scribe> scribes =
+        cast.simulated().filter(seats).mapToObj(s -> new Scribe(s, cast, view, pulse)).toList();
+    scribes.forEach(scribe -> refused[scribe.seat] = scribe.refused());
+    var feed = new Feed(trace.events(seats), tap, pulse);
+    return new Shift(cast, scribes, feed, peers.custody(), pulse);
+  }
+
+  private final class Prompter implements View.Listener {
+    private final int[] honest = cast.simulated().filter(cast::isHonest).toArray();
+    private final SplittableRandom random = new SplittableRandom();
+
+    @Override
+    public void wanted(Prefix prefix) {
+      shifts.forEach(shift -> shift.wanted(prefix));
+    }
+
+    /** A pool knows its own seconds by their seat, but anyone's call will do. */
+    @Override
+    public void noticed(Notice notice) {
+      for (int i = 0; i < (notice.second() ? 1 : CALLERS); i++) {
+        int seat = notice.second() ? view.seat : honest[random.nextInt(honest.length)];
+        shifts.get(seat % shifts.size()).notice(seat, notice);
+      }
+    }
+  }
+}

@@ -1,0 +1,185 @@
+package repmesh.lab.rig;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Body;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.pool.Demand;
+import repmesh.core.pool.Rules;
+import repmesh.core.telling.Teller;
+
+/** Writes one simulated seat's log, at the pace and within the allowance of a real author. */
+final class Scribe implements Demand {
+  /** As for a real author: the rest of the allowance is for notices and heartbeats. */
+  private static final double CLIENTS_SHARE = 0.9;
+
+  final int seat;
+  final long custodyMillis;
+
+  private final Cast cast;
+  private final View view;
+  private final Pulse pulse;
+  private final Teller teller;
+  private final Allowance allowance;
+  private final SplittableRandom random;
+  private final List<Notice> notices = new ArrayList<>();
+  private final List<Entry> request = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private final List<Body.Request> requests = new ArrayList<>();
+  private final BitSet refused = new BitSet();
+  private int offered;
+  private Header last;
+  private long freeAtMillis;
+  private long floodedAtMillis;
+
+  Scribe(int seat, Cast cast, View view, Pulse pulse) {
+    this.seat = seat;
+    this.cast = cast;
+    this.view = view;
+    this.pulse = pulse;
+    custodyMillis = cast.custodyMillis(seat);
+    teller = new Teller(this, Rules.DEFAULT.lifeMillis(), cast.seats());
+    allowance = Allowance.toWrite(cast.directory.roster(), seat);
+    random = new SplittableRandom(seat);
+    last = Header.origin(seat);
+  }
+
+  /** Seats that began together would stay in step. */
+  void startAt(long uptimeMillis, long spreadMillis) {
+    freeAtMillis = uptimeMillis + random.nextLong(spreadMillis);
+  }
+
+  /** Adds to the request that the next {@link #poll} takes. */
+  void offer(Entry entry) {
+    request.add(entry);
+  }
+
+  void wanted(Prefix prefix) {
+    teller.wanted(prefix);
+  }
+
+  void notice(Notice notice) {
+    notices.add(notice);
+  }
+
+  /** Which of the entries offered, counted from 0, met a dead seat or a spent allowance. */
+  BitSet refused() {
+    return refused;
+  }
+
+  /** Returns a page if one is drafted now. It has its seal, though that is not due yet. */
+  @Nullable Page poll(long uptimeMillis, long stampMillis, boolean floods) {
+    if (!request.isEmpty()) {
+      takeRequest(uptimeMillis, stampMillis);
+    }
+    if (uptimeMillis < freeAtMillis
+        || uptimeMillis < teller.dueMillis(uptimeMillis, !entries.isEmpty())
+        || !cast.isAlive(seat)) {
+      return null;
+    }
+    if (floods) {
+      flood(uptimeMillis, stampMillis);
+    }
+    floodedAtMillis = uptimeMillis;
+    freeAtMillis = uptimeMillis + Math.max(custodyMillis, (long) (2 * allowance.pageMillis()));
+    int room = allowance.room(last.paidUntilMillis(), stampMillis);
+    return room < entries.size() ? null : draft(uptimeMillis, stampMillis, room);
+  }
+
+  @Override
+  public boolean isSated(Prefix prefix) {
+    return view.isSated(prefix);
+  }
+
+  @Override
+  public int headroom(Prefix prefix) {
+    return view.headroom(prefix);
+  }
+
+  @Override
+  public boolean hasNotices() {
+    return !notices.isEmpty();
+  }
+
+  @Override
+  public List<Notice> takeNotices(int max) {
+    List<Notice> first = notices.subList(0, Math.clamp(max, 0, notices.size()));
+    List<Notice> taken = List.copyOf(first);
+    first.clear();
+    return taken;
+  }
+
+  /** Each request has an idempotency key, as the benchmark's own do. */
+  private void takeRequest(long uptimeMillis, long stampMillis) {
+    if (request.size() > spare(stampMillis) || !cast.isAlive(seat)) {
+      refused.set(offered, offered + request.size());
+      pulse.refused.add(request.size());
+    } else {
+      var key = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), seat);
+      requests.add(new Body.Request(key, entries.size(), request.size()));
+      entries.addAll(request);
+      teller.posted(request, uptimeMillis);
+    }
+    offered += request.size();
+    request.clear();
+  }
+
+  /** Leaves half the allowance for the colluder's part in the trace. */
+  private void flood(long uptimeMillis, long stampMillis) {
+    long due = cast.floodPerSecond(seat) * (uptimeMillis - floodedAtMillis) / 1_000;
+    int room = spare(stampMillis) - Header.MAX_ENTRIES / 2;
+    for (long i = Math.min(due, room); i > 0; i--) {
+      entries.add(Flood.draw(random));
+    }
+  }
+
+  private int spare(long stampMillis) {
+    int room = (int) (CLIENTS_SHARE * allowance.room(last.paidUntilMillis(), stampMillis));
+    return Math.min(room, Header.MAX_ENTRIES) - entries.size();
+  }
+
+  /** Only a witness ever sees the entries, so those of other logs are not written out. */
+  private Page draft(long uptimeMillis, long stampMillis, int room) {
+    News news = teller.tell(entries, stampMillis, uptimeMillis, Math.min(room, News.MAX_ITEMS));
+    byte[] newsBytes = ByteWriter.encode(news::write);
+    byte[] body =
+        cast.nodeWitnesses(seat)
+            ? ByteWriter.encode(new Body(entries, requests)::write)
+            : new byte[0];
+    last =
+        new Header(
+            seat,
+            last.number() + 1,
+            last.stampMillis(),
+            stampMillis,
+            allowance.paidUntil(
+                last.paidUntilMillis(), stampMillis, Math.max(entries.size(), news.size())),
+            last.nextSeq(),
+            entries.size(),
+            last.number() == 0 ? Hash.NONE : last.hash(),
+            Hash.of(body),
+            Hash.of(newsBytes));
+    entries.clear();
+    requests.clear();
+    var page =
+        new Page(
+            last, newsBytes, body, SealedHeader.sign(last, cast.meshId(), cast.key(seat)).seal());
+    pulse.pages.increment();
+    pulse.items.add(news.size());
+    pulse.newsBytes.add(newsBytes.length);
+    pulse.headerBytes.add(ByteWriter.encode(page.bulletin()::write).length - newsBytes.length);
+    return page;
+  }
+}

@@ -1,0 +1,87 @@
+package repmesh.lab.rig;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.telling.Pace;
+
+/** One thread that plays the trace to some of the scribes. */
+final class Shift implements AutoCloseable {
+  /** The same batching as the benchmark's own requests. */
+  private static final long TICK_MILLIS = 5;
+
+  private final Cast cast;
+  private final Int2ObjectMap<Scribe> scribes = new Int2ObjectLinkedOpenHashMap<>();
+  private final Feed feed;
+  private final Custody custody;
+  private final Pulse pulse;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-shift").factory());
+  private volatile long fromMillis = Long.MAX_VALUE;
+  private volatile long untilMillis;
+
+  Shift(Cast cast, List<Scribe> scribes, Feed feed, Custody custody, Pulse pulse) {
+    this.cast = cast;
+    scribes.forEach(scribe -> this.scribes.put(scribe.seat, scribe));
+    this.feed = feed;
+    this.custody = custody;
+    this.pulse = pulse;
+  }
+
+  /** The heartbeats begin. */
+  void start() {
+    long spreadMillis = Pace.of(cast.seats()).heartbeatMillis();
+    scribes.values().forEach(scribe -> scribe.startAt(cast.clock.uptimeMillis(), spreadMillis));
+    var _ =
+        thread.scheduleAtFixedRate(
+            () -> pulse.guard(this::tick), 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isPrimed() {
+    return feed.isPrimed();
+  }
+
+  /** The trace takes this span of uptime. */
+  void play(long fromMillis, long untilMillis) {
+    this.untilMillis = untilMillis;
+    this.fromMillis = fromMillis;
+  }
+
+  void wanted(Prefix prefix) {
+    thread.execute(() -> scribes.values().forEach(scribe -> scribe.wanted(prefix)));
+  }
+
+  void notice(int seat, Notice notice) {
+    thread.execute(() -> scribes.get(seat).notice(notice));
+  }
+
+  @Override
+  public void close() {
+    feed.close();
+    thread.close();
+  }
+
+  private void tick() {
+    long now = cast.clock.uptimeMillis();
+    boolean playing = now >= fromMillis;
+    long lateMillis =
+        playing
+            ? feed.takeUntil(
+                now - fromMillis, event -> scribes.get(event.sensor()).offer(event.entry()))
+            : 0;
+    long stamp = cast.clock.wallMillis();
+    for (Scribe scribe : scribes.values()) {
+      Page page = scribe.poll(now, stamp, playing && now < untilMillis);
+      if (page != null) {
+        custody.drafted(page, scribe.custodyMillis);
+      }
+    }
+    pulse.scribesLate.recordValue(lateMillis + cast.clock.uptimeMillis() - now);
+  }
+}

@@ -1,0 +1,212 @@
+package repmesh.lab.rig;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import repmesh.core.Judgement;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Links;
+import repmesh.core.host.Self;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Entry;
+import repmesh.core.log.News;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Demand;
+import repmesh.core.pool.Pool;
+import repmesh.core.pool.Rules;
+import repmesh.core.roster.Directory;
+import repmesh.core.sync.CatchUp;
+import repmesh.core.wire.Message;
+import repmesh.node.store.FileDisk;
+
+/**
+ * What every simulated seat makes of the news: one real pool with its credibility, which hears each
+ * page as late as a usual node would. The pool stays on its own thread, so what the sending policy
+ * asks of it is copied to a table that any thread may read.
+ */
+final class View implements AutoCloseable {
+  private static final long TICK_MILLIS = 50;
+  private static final int MOST_NOTICES = 1_000;
+
+  /** Stands for the headroom of a prefix that is blocked and sated. */
+  private static final int SATED = Demand.BLOCKED - 1;
+
+  /** Hears what the seats are to say. Called on the view's thread. */
+  interface Listener {
+    void wanted(Prefix prefix);
+
+    void noticed(Notice notice);
+  }
+
+  /** The seat whose pool this is. */
+  final int seat;
+
+  private final Cast cast;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-view").factory());
+  private final Strand strand;
+  private final FileDisk disk;
+  private final Self self;
+  private final Judgement judgement;
+  private final Pool pool;
+  private final Map<Prefix, Integer> headrooms = new ConcurrentHashMap<>();
+  private final int fullHeadroom;
+
+  /** The pool may not be asked while it tells of a change. */
+  private final List<Prefix> changed = new ArrayList<>();
+
+  private final List<Prefix> wanted = new ArrayList<>();
+  private long askedRequest;
+  private byte[] answer = {};
+
+  View(Cast cast, Path folder, Pulse pulse) throws IOException {
+    this.cast = cast;
+    seat = cast.simulated().filter(cast::isHonest).findFirst().orElseThrow();
+    strand = new Strand(thread, pulse.viewLate, pulse);
+    disk = FileDisk.open(folder, Rules.DEFAULT.memoryMillis(), task -> strand.after(0, task));
+    self = cast.self(seat, new NoLinks(), disk, new LuckiestOf(cast.seats()));
+    judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
+    pool = judgement.pool();
+    pool.onWanted(wanted::add);
+    fullHeadroom = pool.headroom(Flood.draw(new SplittableRandom(0)).prefix());
+  }
+
+  void start(Listener listener) {
+    strand.every(0, TICK_MILLIS, () -> tick(listener));
+  }
+
+  /** For when every seat has been heard, as at the end of a node's first catch-up. */
+  void open() {
+    strand.after(
+        0,
+        () -> {
+          for (int part = CatchUp.HEADS + 1; part <= judgement.lastPart(); part++) {
+            judgement.adopt(part, List.of(), 0);
+          }
+          pool.open(self.nowMillis());
+        });
+  }
+
+  FileDisk disk() {
+    return disk;
+  }
+
+  void sealed(Bulletin bulletin) {
+    strand.after(cast.usualHearingMillis(), () -> count(bulletin));
+  }
+
+  int headroom(Prefix prefix) {
+    int headroom = headrooms.getOrDefault(prefix, fullHeadroom);
+    return headroom == SATED ? Demand.BLOCKED : headroom;
+  }
+
+  boolean isSated(Prefix prefix) {
+    return headrooms.getOrDefault(prefix, fullHeadroom) == SATED;
+  }
+
+  /** A node puts one question to its whole sample, and all of them give the same answer. */
+  void snapshot(Message.AskSnapshot ask, Consumer<byte[]> done) {
+    strand.after(
+        0,
+        () -> {
+          if (ask.request() != askedRequest) {
+            askedRequest = ask.request();
+            answer = judgement.snapshot(ask.part());
+          }
+          done.accept(answer);
+        });
+  }
+
+  @Override
+  public void close() {
+    // An interrupt would close the disk's files under it.
+    strand.after(0, disk::close);
+    strand.after(0, thread::shutdownNow);
+    try {
+      thread.awaitTermination(1, TimeUnit.MINUTES);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** A flood changes nothing that a seat tells, so only the real node has to bear it. */
+  private void count(Bulletin bulletin) {
+    News news = ByteReader.decode(bulletin.news(), News::read);
+    if (cast.floodPerSecond(bulletin.header().reporter()) > 0) {
+      news =
+          new News(
+              news.items().stream().filter(item -> !Flood.contains(item.prefix())).toList(),
+              news.notices());
+    }
+    judgement.count(bulletin.header(), news);
+    news.items().forEach(item -> publish(item.prefix()));
+  }
+
+  private void tick(Listener listener) {
+    judgement.tick();
+    changed.forEach(this::publish);
+    changed.clear();
+    wanted.forEach(this::publish);
+    wanted.forEach(listener::wanted);
+    wanted.clear();
+    pool.takeNotices(MOST_NOTICES).forEach(listener::noticed);
+  }
+
+  private void publish(Prefix prefix) {
+    int headroom = pool.isSated(prefix) ? SATED : pool.headroom(prefix);
+    // Most prefixes have a verdict or two, which makes nobody hurry.
+    if (headroom > fullHeadroom || headroom < fullHeadroom - 2 * Entry.CERTAIN) {
+      headrooms.put(prefix, headroom);
+    } else {
+      headrooms.remove(prefix);
+    }
+  }
+
+  /** Draws the least of many fractions, so that one pool's lottery turn is the mesh's first. */
+  private static final class LuckiestOf implements RandomGenerator {
+    private final SplittableRandom random = new SplittableRandom();
+    private final int draws;
+
+    LuckiestOf(int draws) {
+      this.draws = draws;
+    }
+
+    @Override
+    public long nextLong() {
+      return random.nextLong();
+    }
+
+    @Override
+    public double nextDouble() {
+      return 1 - Math.pow(1 - random.nextDouble(), 1.0 / draws);
+    }
+  }
+
+  private static final class NoLinks implements Links {
+    @Override
+    public void send(int peer, Message message) {}
+
+    @Override
+    public boolean isUp(int peer) {
+      return false;
+    }
+
+    @Override
+    public boolean isCongested(int peer) {
+      return false;
+    }
+
+    @Override
+    public void admit(Directory directory) {}
+  }
+}
