@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import repmesh.lab.bench.Bench;
 import repmesh.lab.bench.HostRun;
 import repmesh.lab.bench.Merge;
+import repmesh.lab.bench.RigBench;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.traffic.Scenario;
@@ -89,6 +90,11 @@ final class BenchCommand {
   @Command(name = "crash-at-peak", description = "A burst in which a whole site dies and returns.")
   int crashAtPeak(@Mixin Run run) throws IOException, InterruptedException {
     return run.of(Scenario.CRASH_AT_PEAK);
+  }
+
+  @Command(description = "One real node among simulated peers, at the full rate of --nodes.")
+  int rig(@Mixin WorkloadOptions traffic, @Mixin RigOptions rig, @Mixin ReportOptions report) throws IOException, InterruptedException {
+    return report.show(RigBench.run(rig.plan(traffic), System.err::println));
   }
 
   @Command(description = "Load and watch one host's share of a mesh that `cluster plan` laid out.")

@@ -67,6 +67,15 @@ final class WorkloadOptions {
   private @Nullable Integer burstPrefixes;
 
   Workload workload(Scenario scenario) {
+    return workload(scenario, Workload.defaultSybils(nodes, liarShare));
+  }
+
+  /** With no sybils unless they are asked for. */
+  Workload workloadOfSeats(Scenario scenario) {
+    return workload(scenario, 0);
+  }
+
+  private Workload workload(Scenario scenario, int defaultSybils) {
     try {
       return new Workload(
           scenario,
@@ -77,7 +86,7 @@ final class WorkloadOptions {
           rate,
           zipf,
           liarShare,
-          sybils != null ? sybils : Workload.defaultSybils(nodes, liarShare),
+          sybils != null ? sybils : defaultSybils,
           burstPrefixes != null ? burstPrefixes : 0);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);

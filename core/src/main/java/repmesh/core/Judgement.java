@@ -21,7 +21,7 @@ import repmesh.core.trust.Weights;
  * What this node has made of the news: the pool, and the credibility that weighs it. It keeps the
  * two in step, saves them, and trades them with nodes that catch up.
  */
-final class Judgement implements CatchUp.Learner {
+public final class Judgement implements CatchUp.Learner {
   private static final int TRUST_PART = CatchUp.HEADS + 1;
   private static final int FIRST_POOL_PART = TRUST_PART + 1;
   private static final int LAST_PART = TRUST_PART + Pool.SNAPSHOT_PARTS;
@@ -40,7 +40,7 @@ final class Judgement implements CatchUp.Learner {
   private boolean blocksChanged;
   private long saveBlocksAtMillis;
 
-  Judgement(Self self, Rules rules, LongSupplier papersDigest, Pool.Listener listener) {
+  public Judgement(Self self, Rules rules, LongSupplier papersDigest, Pool.Listener listener) {
     this.self = self;
     this.papersDigest = papersDigest;
     this.pool =
@@ -62,7 +62,7 @@ final class Judgement implements CatchUp.Learner {
     pool.reweigh(weights, self.nowMillis());
   }
 
-  Pool pool() {
+  public Pool pool() {
     return pool;
   }
 
@@ -70,7 +70,7 @@ final class Judgement implements CatchUp.Learner {
     return trust;
   }
 
-  void count(Header header, News news) {
+  public void count(Header header, News news) {
     int seat = self.directory().get(header.reporter()).seat();
     pool.count(seat, header.stampMillis(), news, self.nowMillis());
     if (news.size() > 0) {
@@ -90,7 +90,7 @@ final class Judgement implements CatchUp.Learner {
     reweigh();
   }
 
-  void tick() {
+  public void tick() {
     // By a wrong clock, saved blocks would expire and credibility would fade.
     if (self.knowsTheTime()) {
       restoreOnce();
@@ -108,7 +108,7 @@ final class Judgement implements CatchUp.Learner {
     IntStream.rangeClosed(TRUST_PART, LAST_PART).forEach(this::save);
   }
 
-  byte[] snapshot(int part) {
+  public byte[] snapshot(int part) {
     return part == TRUST_PART ? trust.snapshot() : pool.snapshot(part - FIRST_POOL_PART);
   }
 

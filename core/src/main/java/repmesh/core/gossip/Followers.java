@@ -33,11 +33,11 @@ public final class Followers {
     int bytes;
   }
 
-  Followers(Self self) {
+  public Followers(Self self) {
     this.self = self;
   }
 
-  void follow(int peer, Follow follow) {
+  public void follow(int peer, Follow follow) {
     self.rations().charge(peer, 50L * follow.reporters().size());
     boolean stranger = self.directory().cells().cellOf(self.directory().get(peer)) != self.cell();
     IntSet counted =
@@ -70,7 +70,7 @@ public final class Followers {
     bundles.remove(peer);
   }
 
-  void relay(Bulletin bulletin, int from) {
+  public void relay(Bulletin bulletin, int from) {
     int log = bulletin.header().reporter();
     for (int peer : byLog.getOrDefault(log, IntSet.of())) {
       if (peer != from && peer != log) {
@@ -85,7 +85,7 @@ public final class Followers {
   }
 
   /** Sends what has gathered if it is time to, and returns the uptime at which more may be due. */
-  long flush() {
+  public long flush() {
     if (bundles.isEmpty()) {
       return Long.MAX_VALUE;
     }

@@ -22,7 +22,7 @@ import repmesh.core.wire.Message.Heads;
  * Compares log heads with a few partners in other cells, chosen in private. A withheld page looks
  * like silence and a fork looks like a log, until someone else shows what they have.
  */
-final class Swaps {
+public final class Swaps {
   private static final int PARTNERS = 3;
 
   /** A page that a partner has is most often on its way here too, or waits for a bundle. */
@@ -176,7 +176,7 @@ final class Swaps {
   }
 
   /** Salted, so that a forker cannot search for two pages that look the same. */
-  private static int fingerprint(long salt, Hash hash) {
+  public static int fingerprint(long salt, Hash hash) {
     return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(salt ^ hash.a()) ^ hash.b())
         & 0xffff;
   }

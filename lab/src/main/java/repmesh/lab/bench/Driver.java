@@ -96,7 +96,7 @@ final class Driver implements AutoCloseable {
     Set<Integer> numbers = local.stream().map(Sensor::number).collect(Collectors.toSet());
     Iterator<Event> events = trace.events(numbers::contains);
     try (var faults = new FaultPlayer(trace, local, cluster, clock, problems)) {
-      if (terms.benchmark()) {
+      if (terms.benchmark() && local.size() > 1) {
         background.submit(() -> Niceness.keepLowered(cluster::members, clock));
       }
       watch();

@@ -129,7 +129,7 @@ public final class Meter {
     long cpuMillis = Math.max(account.cpuOfProcessMillis, cpuMillis(pid));
     account.cpuMillis += cpuMillis - account.cpuOfProcessMillis;
     account.cpuOfProcessMillis = cpuMillis;
-    account.peakKib = Math.max(account.peakKib, peakKib(pid));
+    account.peakKib = Math.max(account.peakKib, statusKib(pid, "VmHWM:"));
   }
 
   private static void readSockets(Account account, Member node, List<Socket> open) {
@@ -151,18 +151,18 @@ public final class Meter {
     account.sockets = seen;
   }
 
-  private static long cpuMillis(long pid) {
+  static long cpuMillis(long pid) {
     return ProcessHandle.of(pid)
         .flatMap(process -> process.info().totalCpuDuration())
         .map(Duration::toMillis)
         .orElse(0L);
   }
 
-  /** The kernel keeps the peak itself, so none falls between samples. 0 for a dead process. */
-  private static long peakKib(long pid) {
+  /** 0 for a dead process. The kernel keeps the peak itself, so none falls between samples. */
+  static long statusKib(long pid, String field) {
     try {
       return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
-          .filter(line -> line.startsWith("VmHWM:"))
+          .filter(line -> line.startsWith(field))
           .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
           .sum();
     } catch (IOException _) {

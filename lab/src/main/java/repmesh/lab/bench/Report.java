@@ -65,6 +65,18 @@ public final class Report {
     return Summary.of(json);
   }
 
+  long timedBlocks() {
+    return json.path("timed_blocks").asLong();
+  }
+
+  /** Adds figures, and what was found to be broken along with them. */
+  Report with(ObjectNode figures, List<String> broken) {
+    json.setAll(figures);
+    broken.forEach(json.withArray("broken")::add);
+    json.put("ok", isOk() && broken.isEmpty());
+    return this;
+  }
+
   private static void putFindings(ObjectNode into, Findings findings) {
     into.put("timed_blocks", findings.toBlock.count());
     putPercentiles(into, "", findings.toBlock);
@@ -143,7 +155,7 @@ public final class Report {
     put(into, prefix + "max_ms", latencies.percentile(100));
   }
 
-  private static void put(ObjectNode into, String name, double value) {
+  static void put(ObjectNode into, String name, double value) {
     if (Double.isNaN(value)) {
       into.putNull(name);
     } else if (Double.isInfinite(value)) {

@@ -28,6 +28,23 @@ final class Summary {
       driver                    {driver/late_p99_ms} ms late at p99, {driver/cores} cores
       """;
 
+  private static final String RIG =
+      """
+      news                      {pages_per_s} pages/s, {items_per_s} items/s; the node relays \
+      in {relay_p99_ms} ms at p99
+      floor                     signatures {floor/signature_cores} cores, headers \
+      {floor/header_mbit} Mbit/s, news {floor/news_mbit}, the least news {floor/least_news_mbit}
+      support within 2 points   {support/uniform/within_2_points} of prefixes, \
+      {support/by_traffic/within_2_points} by traffic, \
+      {support/by_traffic_unblocked/within_2_points} by traffic and not blocked
+      disk                      {disk/gib_per_day} GiB a day, and {disk/rolling_mib} MiB that roll
+      resident MiB              {series/rss_mib}
+      cores                     {series/cores}
+      from a wipe to fresh      {wiped_to_fresh_s} s
+      the rig kept up           {rig/kept_up} (late at p99: authors {rig/authors_late_p99_ms} ms, \
+      wire {rig/wire_late_p99_ms}, view {rig/view_late_p99_ms})
+      All times are those of ONE real node, not of the last among {nodes}.
+      """;
   private static final String ROW = "%-18s %10s %9s %9s %9s %8s %8s %8s %6s%n";
 
   private Summary() {}
@@ -36,7 +53,7 @@ final class Summary {
     var text = new StringBuilder();
     text.append(
         FIGURE
-            .matcher(FIGURES)
+            .matcher(report.has("rig") ? FIGURES.replace("everywhere ", "at one node") + RIG : FIGURES)
             .replaceAll(name -> Matcher.quoteReplacement(figure(report, name.group(1)))));
     text.append('\n');
     text.append(

@@ -40,18 +40,19 @@ public final class Cluster implements AutoCloseable {
 
   /** Starts nodes that outlive this JVM. Returns when all are fresh, or else leaves nothing. */
   public static Cluster up(Path dir, Layout layout) {
-    Cluster cluster = launch(Folder.create(dir), layout, false);
+    Cluster cluster = launch(Folder.create(dir), layout, false, true);
     cluster.untether();
     return cluster;
   }
 
   /** As {@link #up}, but {@link #close} or any end of this JVM removes the nodes and the folder. */
   public static Cluster temporary(Layout layout) {
-    try {
-      return launch(Folder.create(Files.createTempDirectory("repmesh-")), layout, true);
-    } catch (IOException e) {
-      throw new ClusterException("make a temporary folder", e);
-    }
+    return launch(temporaryFolder(), layout, true, true);
+  }
+
+  /** As {@link #temporary}, but no node runs until it is started. */
+  public static Cluster unstarted(Layout layout) {
+    return launch(temporaryFolder(), layout, true, false);
   }
 
   /** Writes a folder that can be copied to each host, and starts nothing. */
@@ -238,13 +239,23 @@ public final class Cluster implements AutoCloseable {
     return new Firewall(Manifest.read(folder).subnet());
   }
 
-  private static Cluster launch(Folder folder, Layout layout, boolean temporary) {
+  private static Folder temporaryFolder() {
+    try {
+      return Folder.create(Files.createTempDirectory("repmesh-"));
+    } catch (IOException e) {
+      throw new ClusterException("make a temporary folder", e);
+    }
+  }
+
+  private static Cluster launch(Folder folder, Layout layout, boolean temporary, boolean starts) {
     folder.occupy();
     var cluster = new Cluster(folder);
     try {
       cluster.found(layout, new Sweeper(folder, temporary));
-      cluster.spawn(cluster.names());
-      cluster.awaitFresh(cluster.names());
+      if (starts) {
+        cluster.spawn(cluster.names());
+        cluster.awaitFresh(cluster.names());
+      }
       return cluster;
     } catch (RuntimeException e) {
       cluster.close();

@@ -17,7 +17,6 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Links;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
-import repmesh.core.log.Entry;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
@@ -38,8 +37,12 @@ final class View implements AutoCloseable {
   private static final long TICK_MILLIS = 50;
   private static final int MOST_NOTICES = 1_000;
 
-  /** Stands for the headroom of a prefix that is blocked and sated. */
-  private static final int SATED = Demand.BLOCKED - 1;
+  /** Room for twice the prefixes of the target's trace. */
+  private static final int GAUGE_BITS = 23;
+
+  // In place of a headroom.
+  private static final int SATED = Gauges.MAX_VALUE;
+  private static final int BLOCKED = SATED - 1;
 
   /** Hears what the seats are to say. Called on the view's thread. */
   interface Listener {
@@ -59,13 +62,14 @@ final class View implements AutoCloseable {
   private final Self self;
   private final Judgement judgement;
   private final Pool pool;
-  private final Map<Prefix, Integer> headrooms = new ConcurrentHashMap<>();
+  private final Gauges headrooms;
   private final int fullHeadroom;
 
   /** The pool may not be asked while it tells of a change. */
   private final List<Prefix> changed = new ArrayList<>();
 
   private final List<Prefix> wanted = new ArrayList<>();
+  private volatile boolean closed;
   private long askedRequest;
   private byte[] answer = {};
 
@@ -79,6 +83,7 @@ final class View implements AutoCloseable {
     pool = judgement.pool();
     pool.onWanted(wanted::add);
     fullHeadroom = pool.headroom(Flood.draw(new SplittableRandom(0)).prefix());
+    headrooms = new Gauges(GAUGE_BITS, fullHeadroom);
   }
 
   void start(Listener listener) {
@@ -106,12 +111,12 @@ final class View implements AutoCloseable {
   }
 
   int headroom(Prefix prefix) {
-    int headroom = headrooms.getOrDefault(prefix, fullHeadroom);
-    return headroom == SATED ? Demand.BLOCKED : headroom;
+    int headroom = headrooms.get(prefix);
+    return headroom >= BLOCKED ? Demand.BLOCKED : headroom;
   }
 
   boolean isSated(Prefix prefix) {
-    return headrooms.getOrDefault(prefix, fullHeadroom) == SATED;
+    return headrooms.get(prefix) == SATED;
   }
 
   /** A node puts one question to its whole sample, and all of them give the same answer. */
@@ -129,6 +134,7 @@ final class View implements AutoCloseable {
 
   @Override
   public void close() {
+    closed = true;
     // An interrupt would close the disk's files under it.
     strand.after(0, disk::close);
     strand.after(0, thread::shutdownNow);
@@ -141,6 +147,9 @@ final class View implements AutoCloseable {
 
   /** A flood changes nothing that a seat tells, so only the real node has to bear it. */
   private void count(Bulletin bulletin) {
+    if (closed) {
+      return;
+    }
     News news = ByteReader.decode(bulletin.news(), News::read);
     if (cast.floodPerSecond(bulletin.header().reporter()) > 0) {
       news =
@@ -163,12 +172,11 @@ final class View implements AutoCloseable {
   }
 
   private void publish(Prefix prefix) {
-    int headroom = pool.isSated(prefix) ? SATED : pool.headroom(prefix);
-    // Most prefixes have a verdict or two, which makes nobody hurry.
-    if (headroom > fullHeadroom || headroom < fullHeadroom - 2 * Entry.CERTAIN) {
-      headrooms.put(prefix, headroom);
+    int headroom = pool.headroom(prefix);
+    if (headroom == Demand.BLOCKED) {
+      headrooms.set(prefix, pool.isSated(prefix) ? SATED : BLOCKED);
     } else {
-      headrooms.remove(prefix);
+      headrooms.set(prefix, Math.max(0, headroom));
     }
   }
 

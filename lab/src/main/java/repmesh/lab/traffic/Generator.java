@@ -32,6 +32,11 @@ public final class Generator implements Trace {
     return Collections.unmodifiableList(population.sensors());
   }
 
+  /** A seat's share of the everyday verdicts. */
+  public double share(int seat) {
+    return population.share(seat);
+  }
+
   @Override
   public List<Fault> faults() {
     if (workload.scenario() != Scenario.CRASH_AT_PEAK) {

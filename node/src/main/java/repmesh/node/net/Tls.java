@@ -21,7 +21,7 @@ import repmesh.node.crypto.Ed25519;
  * Mutual TLS 1.3 between reporters. The protocol's version and the mesh's id are the application
  * protocol's name (ALPN), so the handshake itself fails if the two ends differ in either.
  */
-final class Tls {
+public final class Tls {
   static {
     // No session is ever resumed, so a ticket would only cost time and memory.
     System.setProperty("jdk.tls.server.newSessionTicketCount", "0");
@@ -32,7 +32,7 @@ final class Tls {
   private final String protocol;
 
   /** {@code admitted} is called on the threads that do handshakes. */
-  Tls(Ed25519 key, Hash mesh, Predicate<Key> admitted) {
+  public Tls(Ed25519 key, Hash mesh, Predicate<Key> admitted) {
     protocol = Wire.PROTOCOL + "/" + mesh;
     try {
       context = SSLContext.getInstance("TLSv1.3");
@@ -48,7 +48,7 @@ final class Tls {
   }
 
   /** The handshake's arithmetic runs on {@code worker}. Timing it out is left to the link. */
-  SslHandler newHandler(boolean dialling, Executor worker) {
+  public SslHandler newHandler(boolean dialling, Executor worker) {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(dialling);
     engine.setSSLParameters(parameters());

@@ -1,0 +1,196 @@
+package repmesh.lab.bench;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.ClusterException;
+import repmesh.lab.cluster.Layout;
+import repmesh.lab.rig.Retold;
+import repmesh.lab.rig.Rig;
+import repmesh.lab.rig.SupportSample;
+import repmesh.lab.traffic.Event;
+import repmesh.lab.traffic.Fault;
+import repmesh.lab.traffic.Generator;
+import repmesh.lab.traffic.Sensor;
+import repmesh.lab.traffic.Trace;
+import repmesh.lab.traffic.Workload;
+import repmesh.node.config.RosterFile;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * The benchmark of one real node in a {@link Rig}. The node is loaded, watched, metered and judged
+ * just as one of many is.
+ */
+public final class RigBench {
+  private static final long READY_MILLIS = 180_000;
+  private static final long LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long WIPED_MILLIS = 1_000;
+
+  /** After the trace: by then the slowest page has come. */
+  private static final long QUIET_MILLIS = 4_000;
+
+  private final RigPlan plan;
+  private final Workload workload;
+  private final Terms terms;
+  private final Cluster cluster;
+  private final Consumer<String> progress;
+  private final Sensor node;
+  private final Trace trace;
+  private final SupportSample sample;
+  private final RunClock clock = new RunClock();
+  private final CompletableFuture<Long> started = new CompletableFuture<>();
+  private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
+
+  /** What was seen in the timed seconds. */
+  private record Timed(Rig.Work work, ObjectNode vitals) {}
+
+  private RigBench(RigPlan plan, Generator generated, Cluster cluster, Consumer<String> progress) {
+    this.plan = plan;
+    this.workload = plan.workload();
+    this.terms = Terms.of(workload);
+    this.cluster = cluster;
+    this.progress = progress;
+    List<Sensor> usual =
+        usualSensors(generated, new Directory(RosterFile.read(cluster.folder().roster()).roster()));
+    node = usual.get(0);
+    trace =
+        plan.collusion().keepsWarm() ? Retold.keptWarm(generated, usual.get(1).number()) : generated;
+    sample = new SupportSample(trace.lengthMillis() + QUIET_MILLIS - terms.lifeMillis());
+  }
+
+  public static Report run(RigPlan plan, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    var generated = new Generator(plan.workload());
+    Sockets.read();
+    progress.accept("founding a mesh of " + plan.workload().nodes());
+    Supplier<Report> judging;
+    try (Cluster cluster =
+        Cluster.unstarted(Layout.of(generated.sensors()).withJvmFlags(plan.nodeFlags()))) {
+      judging = new RigBench(plan, generated, cluster, progress).play();
+    }
+    progress.accept("judging");
+    return judging.get();
+  }
+
+  /** Returns the judging, which needs neither the node nor the memory that the rig holds. */
+  private Supplier<Report> play() throws IOException, InterruptedException {
+    var figures = new RigFigures(plan, node);
+    var rig =
+        new Rig(
+            cluster.folder(),
+            trace,
+            node.number(),
+            plan.collusion(),
+            workload.rate() * workload.nodes(),
+            sample::offer);
+    CompletableFuture<Timed> timed = started.thenApplyAsync(_ -> time(rig), background);
+    CompletableFuture<SupportCheck> support = started.thenApplyAsync(_ -> askSupport(), background);
+    Recording recording;
+    try (rig;
+        var driver = new Driver(withWipe(trace), terms, cluster, List.of(node), progress)) {
+      startNode(rig);
+      recording = driver.drive(() -> begin(rig));
+      support.exceptionally(_ -> null).join();
+    } finally {
+      background.shutdownNow();
+    }
+    var problems = new ArrayList<>(rig.problems());
+    Trace logged = withWipe(rig.logged());
+    Timed seen = timed.join();
+    return () -> {
+      var checked = support.thenApplyAsync(check -> check.against(logged));
+      Report report =
+          Bench.judge(
+              Bench.heading(workload).put("scenario", "rig"), logged, terms, List.of(recording), 0);
+      ObjectNode more = figures.of(seen.work(), recording, report, problems).setAll(seen.vitals());
+      try {
+        more.set("support", checked.join());
+      } catch (CompletionException e) {
+        problems.add("the support could not be checked: " + e.getCause());
+      }
+      return report.with(more, problems);
+    };
+  }
+
+  private void startNode(Rig rig) throws IOException {
+    progress.accept("starting " + node.name() + ", the real node");
+    cluster.start(List.of(node.name()));
+    if (plan.core() != null) {
+      Vitals.pin(cluster.member(node.name()).pid(), plan.core());
+    }
+    var api = cluster.api(node.name());
+    boolean ready =
+        clock.await(
+            () ->
+                !rig.problems().isEmpty()
+                    || (rig.isPrimed()
+                        && api.condition().equals("fresh")
+                        && api.get("/v1/status").body().path("writable").asBoolean()),
+            READY_MILLIS);
+    if (!ready || !rig.problems().isEmpty()) {
+      throw new ClusterException("the node did not get ready in the rig " + rig.problems());
+    }
+  }
+
+  private long begin(Rig rig) {
+    long startNanos = System.nanoTime() + LEAD_NANOS;
+    clock.startIn(LEAD_NANOS);
+    rig.playFrom(startNanos);
+    started.complete(startNanos);
+    return startNanos - System.nanoTime();
+  }
+
+  private Timed time(Rig rig) {
+    clock.sleepUntil(terms.timedFromMillis());
+    rig.takeWork();
+    ObjectNode vitals =
+        new Vitals(() -> cluster.member(node.name()), clock).watch(terms.timedUntilMillis());
+    return new Timed(rig.takeWork(), vitals);
+  }
+
+  private SupportCheck askSupport() {
+    clock.sleepUntil(trace.lengthMillis() + QUIET_MILLIS);
+    if (plan.wipeAtSeconds() != null) {
+      cluster.awaitFresh(List.of(node.name()));
+    }
+    return new SupportCheck(sample, cluster.api(node.name()), cluster.members(), clock, terms);
+  }
+
+  private Trace withWipe(Trace base) {
+    var faults = new ArrayList<>(base.faults());
+    if (plan.wipeAtSeconds() != null) {
+      long atMillis = terms.timedFromMillis() + plan.wipeAtSeconds() * 1000L;
+      faults.add(new Fault(atMillis, Fault.Action.WIPE, List.of(node.number()), WIPED_MILLIS));
+    }
+    return Retold.withFaults(base, faults);
+  }
+
+  /** Honest sensors that no fault strikes, the most usual first: by cell size, and by rate. */
+  private static List<Sensor> usualSensors(Generator trace, Directory directory) {
+    int seats = trace.seatCount();
+    Cells cells = directory.cells();
+    double meanCell = (double) seats / cells.count();
+    return trace.sensors().stream()
+        .filter(Sensor::isHonest)
+        .filter(seat -> trace.faults().stream().noneMatch(f -> f.targets().contains(seat.number())))
+        .sorted(
+            Comparator.comparingDouble(seat -> {
+              int cell = cells.members(cells.cellOf(directory.get(seat.number()))).size();
+              return Math.abs(cell / meanCell - 1)
+                  + Math.abs(trace.share(seat.number()) * seats - 1);
+            }))
+        .toList();
+  }
+}

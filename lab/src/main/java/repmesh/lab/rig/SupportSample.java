@@ -1,0 +1,99 @@
+package repmesh.lab.rig;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.lab.traffic.Event;
+import repmesh.lab.traffic.Trace;
+
+/**
+ * Prefixes whose support is to be checked, drawn from the accusations since some time: once with
+ * every prefix as likely as any other, and once with every accusation. Any thread may offer them.
+ */
+public final class SupportSample {
+  private static final int SIZE = 1_000;
+
+  private final long sinceMillis;
+  private final Lowest uniform = new Lowest();
+  private final Lowest byTraffic = new Lowest();
+
+  /** Keeps the prefixes with the lowest lots. */
+  private static final class Lowest {
+    private final TreeMap<Long, Prefix> byLot = new TreeMap<>();
+    private volatile long bar = Long.MAX_VALUE;
+
+    void offer(long lot, Prefix prefix) {
+      if (lot < bar) {
+        keep(lot, prefix);
+      }
+    }
+
+    synchronized List<Prefix> list() {
+      return List.copyOf(byLot.values());
+    }
+
+    private synchronized void keep(long lot, Prefix prefix) {
+      byLot.put(lot, prefix);
+      if (byLot.size() > SIZE) {
+        bar = byLot.pollLastEntry().getKey();
+      }
+    }
+  }
+
+  public SupportSample(long sinceMillis) {
+    this.sinceMillis = sinceMillis;
+  }
+
+  public void offer(Event event) {
+    if (isAccusation(event, sinceMillis)) {
+      Prefix prefix = event.entry().prefix();
+      uniform.offer(
+          Gauges.hash(prefix), prefix);
+      byTraffic.offer(ThreadLocalRandom.current().nextLong(), prefix);
+    }
+  }
+
+  public List<Prefix> uniform() {
+    return uniform.list();
+  }
+
+  /** A busy prefix comes many times. */
+  public List<Prefix> byTraffic() {
+    return byTraffic.list();
+  }
+
+  /** The support of each prefix, from all accusations due since then, by the given weights. */
+  public static Map<Prefix, Double> exact(
+      Trace trace, Collection<Prefix> prefixes, long sinceMillis, double[] weights) {
+    Map<Prefix, byte[]> highest = new HashMap<>();
+    prefixes.forEach(prefix -> highest.put(prefix, new byte[weights.length]));
+    for (Iterator<Event> events = trace.events(_ -> true); events.hasNext(); ) {
+      Event event = events.next();
+      byte[] bySeat = isAccusation(event, sinceMillis) ? highest.get(event.entry().prefix()) : null;
+      if (bySeat != null) {
+        bySeat[event.sensor()] =
+            (byte) Math.max(bySeat[event.sensor()], event.entry().confidence());
+      }
+    }
+    Map<Prefix, Double> support = new HashMap<>();
+    highest.forEach((prefix, bySeat) ->
+        support.put(
+            prefix,
+            IntStream.range(0, bySeat.length).mapToDouble(s -> bySeat[s] * weights[s]).sum()
+                / 100
+                / bySeat.length));
+    return support;
+  }
+
+  private static boolean isAccusation(Event event, long sinceMillis) {
+    return event.atMillis() >= sinceMillis && event.entry().kind() == Kind.ATTACK;
+  }
+}
