@@ -93,7 +93,8 @@ final class BenchCommand {
   }
 
   @Command(description = "One real node among simulated peers, at the full rate of --nodes.")
-  int rig(@Mixin WorkloadOptions traffic, @Mixin RigOptions rig, @Mixin ReportOptions report) throws IOException, InterruptedException {
+  int rig(@Mixin WorkloadOptions traffic, @Mixin RigOptions rig, @Mixin ReportOptions report)
+      throws IOException, InterruptedException {
     return report.show(RigBench.run(rig.plan(traffic), System.err::println));
   }
 

@@ -3,7 +3,6 @@ package repmesh.lab.bench;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -20,7 +19,6 @@ import repmesh.lab.cluster.Layout;
 import repmesh.lab.rig.Retold;
 import repmesh.lab.rig.Rig;
 import repmesh.lab.rig.SupportSample;
-import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Generator;
 import repmesh.lab.traffic.Sensor;
@@ -66,7 +64,9 @@ public final class RigBench {
         usualSensors(generated, new Directory(RosterFile.read(cluster.folder().roster()).roster()));
     node = usual.get(0);
     trace =
-        plan.collusion().keepsWarm() ? Retold.keptWarm(generated, usual.get(1).number()) : generated;
+        plan.collusion().keepsWarm()
+            ? Retold.keptWarm(generated, usual.get(1).number())
+            : generated;
     sample = new SupportSample(trace.lengthMillis() + QUIET_MILLIS - terms.lifeMillis());
   }
 

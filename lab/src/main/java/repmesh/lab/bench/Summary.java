@@ -53,7 +53,8 @@ final class Summary {
     var text = new StringBuilder();
     text.append(
         FIGURE
-            .matcher(report.has("rig") ? FIGURES.replace("everywhere ", "at one node") + RIG : FIGURES)
+            .matcher(
+                report.has("rig") ? FIGURES.replace("everywhere ", "at one node") + RIG : FIGURES)
             .replaceAll(name -> Matcher.quoteReplacement(figure(report, name.group(1)))));
     text.append('\n');
     text.append(

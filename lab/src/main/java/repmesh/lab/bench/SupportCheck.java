@@ -32,7 +32,8 @@ final class SupportCheck {
             credibility.put(
                 row.path("id").asString(),
                 row.path("probation").asBoolean() ? 0 : row.path("credibility").asDouble()));
-    weights = seats.stream().mapToDouble(seat -> credibility.getOrDefault(seat.id(), 0.0)).toArray();
+    weights =
+        seats.stream().mapToDouble(seat -> credibility.getOrDefault(seat.id(), 0.0)).toArray();
     long fromMillis = clock.millis();
     Stream.concat(sample.uniform().stream(), sample.byTraffic().stream())
         .distinct()

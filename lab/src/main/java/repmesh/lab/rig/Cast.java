@@ -46,7 +46,11 @@ final class Cast {
 
   /** Sensors and keys are in the order of the roster's rows. */
   Cast(
-      Directory directory, List<Sensor> sensors, List<Ed25519> keys, int node, Collusion collusion) {
+      Directory directory,
+      List<Sensor> sensors,
+      List<Ed25519> keys,
+      int node,
+      Collusion collusion) {
     this.directory = directory;
     this.sensors = sensors;
     this.keys = keys;

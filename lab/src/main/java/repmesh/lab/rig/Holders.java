@@ -13,7 +13,9 @@ import repmesh.core.wire.Message.Kept;
 import repmesh.core.wire.Message.Lack;
 import repmesh.core.wire.Message.Tail;
 
-/** The witnesses of the real node's log. Each has its own draft, and they share the sealed pages. */
+/**
+ * The witnesses of the real node's log. Each has its own draft, and they share the sealed pages.
+ */
 final class Holders {
   private final Cast cast;
   private final Strand wire;

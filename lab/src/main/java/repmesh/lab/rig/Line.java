@@ -36,7 +36,13 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   private final Listener listener;
   private boolean up;
 
-  Line(int seat, Channel channel, boolean dialled, long delayMillis, Strand wire, Listener listener) {
+  Line(
+      int seat,
+      Channel channel,
+      boolean dialled,
+      long delayMillis,
+      Strand wire,
+      Listener listener) {
     this.seat = seat;
     this.channel = channel;
     this.dialled = dialled;

@@ -1,6 +1,5 @@
 package repmesh.lab.rig;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -55,8 +54,7 @@ public final class SupportSample {
   public void offer(Event event) {
     if (isAccusation(event, sinceMillis)) {
       Prefix prefix = event.entry().prefix();
-      uniform.offer(
-          Gauges.hash(prefix), prefix);
+      uniform.offer(Gauges.hash(prefix), prefix);
       byTraffic.offer(ThreadLocalRandom.current().nextLong(), prefix);
     }
   }
