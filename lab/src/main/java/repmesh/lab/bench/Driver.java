@@ -247,7 +247,7 @@ final class Driver implements AutoCloseable {
     return Objects.requireNonNull(seats.get(seat));
   }
 
-  private static void await(Future<?> work) throws IOException, InterruptedException {
+  static void await(Future<?> work) throws IOException, InterruptedException {
     try {
       work.get();
     } catch (ExecutionException e) {
