@@ -18,7 +18,10 @@ import repmesh.lab.hostile.Trick;
 import repmesh.lab.traffic.Scenario;
 
 /** {@code repmesh bench}: the time to block everywhere, with every answer checked. */
-@Command(name = "bench", description = "Start a mesh, load it, check every answer, and stop it.", subcommands = CentralCommand.class)
+@Command(
+    name = "bench",
+    description = "Start a mesh, load it, check every answer, and stop it.",
+    subcommands = CentralCommand.class)
 final class BenchCommand {
   /** What every scenario on one machine takes. */
   @Command

@@ -33,12 +33,29 @@ final class CentralCommand {
     }
   }
 
-  @Command(description = "CrowdSec's API server, with the scoring done for it.", showDefaultValues = true)
+  @Command(
+      description = "CrowdSec's API server, with the scoring done for it.",
+      showDefaultValues = true)
   int crowdsec(
       @Mixin Run run,
-      @Option(names = "--batch", paramLabel = "MS", defaultValue = "400", description = "How often a reporter sends.") long batchMillis,
-      @Option(names = "--poll", paramLabel = "MS", defaultValue = "400", description = "How often a subscriber asks.") long pollMillis,
-      @Option(names = "--connections", paramLabel = "N", defaultValue = "1", description = "To its database.") int connections)
+      @Option(
+              names = "--batch",
+              paramLabel = "MS",
+              defaultValue = "400",
+              description = "How often a reporter sends.")
+          long batchMillis,
+      @Option(
+              names = "--poll",
+              paramLabel = "MS",
+              defaultValue = "400",
+              description = "How often a subscriber asks.")
+          long pollMillis,
+      @Option(
+              names = "--connections",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "To its database.")
+          int connections)
       throws IOException, InterruptedException {
     var bench = new CentralBench(run.workload(), Duration.ofMillis(batchMillis));
     var tuning = new CrowdSec.Tuning(Duration.ofMillis(pollMillis), connections);
@@ -50,7 +67,12 @@ final class CentralCommand {
   @Command(description = "A NATS server and one scorer.", showDefaultValues = true)
   int nats(
       @Mixin Run run,
-      @Option(names = "--batch", paramLabel = "MS", defaultValue = "5", description = "How often a reporter sends.") long batchMillis)
+      @Option(
+              names = "--batch",
+              paramLabel = "MS",
+              defaultValue = "5",
+              description = "How often a reporter sends.")
+          long batchMillis)
       throws IOException, InterruptedException {
     var bench = new CentralBench(run.workload(), Duration.ofMillis(batchMillis));
     try (Central central = NatsBroker.start(run.root, run.workload().nodes())) {

@@ -43,6 +43,8 @@ public final class CentralBench {
   private volatile long lastSightingMillis;
 
   /**
+   * Refuses a run in which verdicts would expire.
+   *
    * @param batch how often a reporter sends
    */
   public CentralBench(Workload workload, Duration batch) {
@@ -74,7 +76,7 @@ public final class CentralBench {
     progress.accept("judging");
     ObjectNode heading = Bench.heading(workload);
     heading.put("central", name).put("processes", central.pids().size());
-    heading.put("batch_ms", batchMillis);
+    heading.put("batch_ms", batchMillis).put("forgiven_blocks", central.forgivenBlocks());
     return Bench.judge(heading, trace, terms, List.of(recording), 0);
   }
 

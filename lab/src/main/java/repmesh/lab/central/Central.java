@@ -28,6 +28,11 @@ public interface Central extends AutoCloseable {
   /** Returns once the subscriber can miss nothing. */
   void subscribe(int seat, Subscriber subscriber) throws IOException, InterruptedException;
 
+  /** How often a subscriber was not sent a block, and was told of it with the next one anyway. */
+  default long forgivenBlocks() {
+    return 0;
+  }
+
   @Override
   void close() throws IOException;
 }

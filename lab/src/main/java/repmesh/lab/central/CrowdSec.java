@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -33,20 +34,12 @@ import tools.jackson.databind.node.ObjectNode;
  */
 public final class CrowdSec implements Central {
   /**
+   * What is worth varying.
+   *
    * @param poll how often each bouncer asks
    * @param connections to the database
    */
   public record Tuning(Duration poll, int connections) {}
-
-  private static final String CONFIG =
-      """
-      common: {daemonize: false, log_media: stdout, log_level: error}
-      config_paths: {config_dir: ., data_dir: ., hub_dir: ., simulation_path: simulation.yaml}
-      db_config: {type: sqlite, db_path: crowdsec.db, use_wal: true, max_open_conns: %d}
-      api:
-        server: {listen_uri: "%s", profiles_path: profiles.yaml, log_level: error}
-      prometheus: {enabled: false}
-      """;
 
   /** The server needs a profile. This one adds no decision of its own. */
   private static final String PROFILES = "{name: none, filters: ['false']}";
@@ -60,14 +53,18 @@ public final class CrowdSec implements Central {
   private final int seats;
   private final Tuning tuning;
   private final Scorer scorer;
+  private final Skips skips;
 
   private CrowdSec(int seats, Tuning tuning) throws IOException {
     this.seats = seats;
     this.tuning = tuning;
     scorer = new Scorer(seats);
+    skips = new Skips(seats);
   }
 
   /**
+   * Returns once the server answers.
+   *
    * @param root where the Debian package was unpacked
    */
   public static Central start(Path root, int seats, Tuning tuning)
@@ -107,6 +104,11 @@ public final class CrowdSec implements Central {
   }
 
   @Override
+  public long forgivenBlocks() {
+    return skips.count();
+  }
+
+  @Override
   public void close() throws IOException {
     http.shutdownNow();
     threads.shutdownNow();
@@ -114,7 +116,22 @@ public final class CrowdSec implements Central {
   }
 
   private void startServer(Path programs) throws IOException, InterruptedException {
-    sandbox.write("config.yaml", CONFIG.formatted(tuning.connections(), address.getAuthority()));
+    sandbox.write(
+        "config.yaml",
+        """
+        common: {daemonize: false, log_media: stdout, log_level: error}
+        config_paths: {config_dir: ., data_dir: ., hub_dir: ., simulation_path: simulation.yaml}
+        db_config:
+          type: sqlite
+          # The path goes into SQLite's URI. Without this, two connections fail each other's writes.
+          db_path: "crowdsec.db?_txlock=immediate&_busy_timeout=100000&ignored="
+          use_wal: true
+          max_open_conns: %d
+        api:
+          server: {listen_uri: "%s", profiles_path: profiles.yaml, log_level: error}
+        prometheus: {enabled: false}
+        """
+            .formatted(tuning.connections(), address.getAuthority()));
     sandbox.write("profiles.yaml", PROFILES);
     String cscli = programs.resolve("cscli").toString();
     for (int seat = 0; seat < seats; seat++) {
@@ -134,13 +151,14 @@ public final class CrowdSec implements Central {
     String now = Instant.now().toString();
     for (Entry entry : entries) {
       ObjectNode alert = describe(entry, now, alerts.addObject());
-      hear(seat, entry).ifPresent(change -> {
-        if (change.blocked()) {
-          ban(entry, alert.putArray("decisions").addObject());
-        } else {
-          lifts.add(change);
-        }
-      });
+      hear(seat, entry)
+          .ifPresent(change -> {
+            if (change.blocked()) {
+              ban(entry, alert.putArray("decisions").addObject());
+            } else {
+              lifts.add(change);
+            }
+          });
     }
     send(posting("/v1/alerts", alerts).header("Authorization", authorization));
     for (Change lift : lifts) {
@@ -194,7 +212,13 @@ public final class CrowdSec implements Central {
       throws IOException, InterruptedException {
     String path = "/v1/decisions/stream?dedup=false" + (startup ? "&startup=true" : "");
     JsonNode news = read(send(request(path).header("X-Api-Key", key(seat))));
-    news.path("new").forEach(decision -> subscriber.saw(decision.path("value").asString(), true));
+    var decisions = new TreeMap<Long, String>();
+    news.path("new")
+        .forEach(one -> decisions.put(one.path("id").asLong(), one.path("value").asString()));
+    decisions.forEach((id, prefix) -> {
+      skips.before(seat, id, prefix).forEach(skipped -> subscriber.saw(skipped, true));
+      subscriber.saw(prefix, true);
+    });
     news.path("deleted").forEach(gone -> subscriber.saw(gone.path("value").asString(), false));
   }
 

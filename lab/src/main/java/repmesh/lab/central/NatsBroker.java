@@ -31,6 +31,8 @@ public final class NatsBroker implements Central {
   private NatsBroker() throws IOException {}
 
   /**
+   * Returns once the scorer hears verdicts.
+   *
    * @param root where the Debian package was unpacked
    */
   public static Central start(Path root, int seats) throws IOException, InterruptedException {

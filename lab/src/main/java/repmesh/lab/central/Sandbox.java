@@ -110,6 +110,7 @@ final class Sandbox implements AutoCloseable {
   private String lastWords() throws IOException {
     List<String> lines = Files.readAllLines(log);
     return "\n  "
-        + String.join("\n  ", lines.subList(Math.max(0, lines.size() - QUOTED_LINES), lines.size()));
+        + String.join(
+            "\n  ", lines.subList(Math.max(0, lines.size() - QUOTED_LINES), lines.size()));
   }
 }

@@ -1,6 +1,6 @@
 package repmesh.lab.central;
 
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
 import java.util.Map;
 import java.util.Optional;
 import repmesh.core.log.Entry;
@@ -30,7 +30,7 @@ final class Scorer {
   }
 
   private final int seats;
-  private final Map<Prefix, Motion> motions = new HashMap<>();
+  private final Map<Prefix, Motion> motions = new Object2ObjectOpenHashMap<>();
 
   Scorer(int seats) {
     this.seats = seats;
