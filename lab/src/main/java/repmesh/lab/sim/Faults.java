@@ -21,6 +21,9 @@ import repmesh.lab.sim.world.World;
 final class Faults {
   private static final int FEWEST = 10;
 
+/** For so long, others may go by what a wrong clock last told them. */
+private static final int CLOCK_READING_MILLIS = 11_000;
+
   private final Run run;
   private final World world;
   private final RandomGenerator random;
@@ -206,8 +209,8 @@ final class Faults {
     healLater(
         "sets the clock of " + target,
         () -> {
-          wrongClocks.remove(target);
           target.setClockError(0);
+world.timeline().after(CLOCK_READING_MILLIS, () -> wrongClocks.remove(target));
         });
   }
 

@@ -1,5 +1,6 @@
 package repmesh.lab.sim;
 
+import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
@@ -15,12 +16,12 @@ import repmesh.lab.sim.world.Trace;
 /** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
 public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
   /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
-  public List<Result> runAll(Seeds seeds, Runnable afterEach) {
+  public List<Result> runAll(Seeds seeds, Consumer<Result> afterEach) {
     try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
       var runs =
           LongStream.rangeClosed(seeds.first(), seeds.last())
               .mapToObj(seed -> CompletableFuture.supplyAsync(() -> run(seed), threads))
-              .map(run -> run.whenComplete((_, _) -> afterEach.run()))
+              .map(run -> run.whenComplete((result, _) -> afterEach.accept(result)))
               .toList();
       return runs.stream().map(CompletableFuture::join).toList();
     }

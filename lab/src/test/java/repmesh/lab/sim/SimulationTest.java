@@ -50,7 +50,7 @@ class SimulationTest {
 
   private static List<Result> run(Scenario scenario, int nodes, String seeds) {
     return new Simulation(scenario, OptionalInt.of(nodes), Trace.NONE)
-        .runAll(Seeds.parse(seeds), () -> {});
+        .runAll(Seeds.parse(seeds), _ -> {});
   }
 
   private static List<String> failures(List<Result> results) {
