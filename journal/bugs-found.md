@@ -16,6 +16,10 @@ were the simulator's own (see the end).
 | Repair took silence for "the log ends here", so a node that asked during a cut never fetched a retired seat's last page. | `LOST_COPIES_ARE_REPAIRED` | Only answers count, and a new roster asks again. |
 | Repair skipped a gap that nobody in reach could fill, filled the next one, and never went back. | `LOST_COPIES_ARE_REPAIRED` | It starts over after every pass. |
 | At 60 seats, liars who were most of one log's witnesses sent receipts for nothing, and sent them first. A page was acknowledged on 2 disks. | `store-nothing`; `ACKNOWLEDGED_MEANS_ON_THREE_DISKS`, in 1 of 6 seeds with that trick forced | Short of *f* + 3 receipts, the author waits for every linked witness, or 400 ms. This narrows the hole and does not close it. |
+| With a verdict life under 10 minutes, a wiped node lost the credibility of the last 11: peers sent only older minutes, and the news was gone. It then blocked alone. | runs that outlast the life; `CONNECTED_NODES_AGREE` | News is kept for 11 minutes at least. |
+| A replay weighs old confirmations by today's say, so a wiped node scored other claims than the mesh had, for good: 0.63 where the others had 0.52. | runs of 15 minutes; `CONNECTED_NODES_AGREE` | It takes the counts of the open minutes from peers. My first guess, that a replay only finds *fewer* claims, was wrong: taking the larger count changed nothing. |
+| Opinions depended on the order in which confirmations arrived, and after a restart new ones queued for 30 s behind the replay. Nodes differed by up to 4 errors, a fifth of a weight. | the same seed | Confirmations are heard in the order of their stamps. In that run the spread fell to 1.1 errors. |
+| All nodes showed a block, a seat was added, and the power failed within the 5 s between checkpoints. The replay no longer made a quorum, and one node kept the block alone. | `CONNECTED_NODES_AGREE` | Changed blocks are saved at once, up to 20 kB/s. |
 
 Seen by reading, while writing the tricks or following a failure. No seed had shown them yet:
 
@@ -38,3 +42,9 @@ milliseconds forgets it. The guest stays `syncing`, and the request must be repe
 - It demanded five honest copies of a log whose witnesses were nearly all liars who did store it.
   Nobody could tell that anything was amiss. It now demands as many as there are honest witnesses, up
   to five.
+- It counted a wiped node as able to write while its own last page was still out of reach, and gave
+  the mesh only 10 s from then.
+- It let a second clock go wrong while others still held the first one's last reading. In a mesh of
+  3 that is a wrong majority, and a page was stamped 10 minutes ahead.
+- It was too kind: what a dying process had sent always arrived, and no fault was aimed at a seal.
+  The planted `skip-tail-recovery` passed 20 seeds until both were changed.

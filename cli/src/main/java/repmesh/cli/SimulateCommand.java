@@ -76,19 +76,22 @@ final class SimulateCommand implements Callable<Integer> {
     List<Result> results;
     if (seeds.count() == 1) {
       results = List.of(simulation.run(seeds.first()));
-out.println(results.getFirst().describe());
+      out.println(results.getFirst().describe());
     } else {
       try (var progress = new ProgressBar("seeds", seeds.count())) {
-        results = simulation.runAll(seeds, result -> {
-  progress.step();
-  if (result.failure() != null) {
-    out.println(result.describe());
-  }
-});
+        results =
+            simulation.runAll(
+                seeds,
+                result -> {
+                  progress.step();
+                  if (result.failure() != null) {
+                    out.println(result.describe());
+                  }
+                });
       }
     }
     Summary summary = Summary.of(results);
-    
+
     out.println(summary.describe());
     if (!summary.failures().isEmpty() && detail == null) {
       out.printf(

@@ -1,12 +1,12 @@
 package repmesh.lab.sim;
 
-import java.util.function.Consumer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import repmesh.lab.sim.check.Invariant;
 import repmesh.lab.sim.check.Violation;
