@@ -92,7 +92,7 @@ public final class Judgement implements CatchUp.Learner {
 
   public void tick() {
     // By a wrong clock, saved blocks would expire and credibility would fade.
-    if (self.knowsTheTime()) {
+    if (self.knowsTheTimeRoughly()) {
       restoreOnce();
       trust.tick(self.nowMillis());
       reweigh();

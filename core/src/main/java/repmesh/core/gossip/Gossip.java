@@ -134,7 +134,7 @@ public final class Gossip {
     // Swaps bring the roster too, without which a node may know too few seats to learn the time.
     long nextSwap = swaps.poll();
     if (!isFollowing()) {
-      return self.knowsTheTime() ? replaySome() : nextSwap;
+      return self.knowsTheTimeRoughly() ? replaySome() : nextSwap;
     }
     pulls.flush();
     return Math.min(nextSwap, followers.flush());

@@ -17,6 +17,9 @@ import repmesh.core.wire.Message;
 
 /** What every part of one node shares: its machine, who it is, whom it knows, and the time. */
 public final class Self {
+  /** The least time for which news is remembered beyond its life. */
+  private static final long ROUGH_MILLIS = 60_000;
+
   private final Host host;
   private final int number;
   private final Consumer<String> warnings;
@@ -27,6 +30,7 @@ public final class Self {
   private Directory directory;
   private long meshTimeAtStart;
   private boolean knowsTheTime;
+  private boolean diskVouchesForClock;
 
   public Self(Host host, int number, Directory directory, Consumer<String> warnings) {
     this.host = host;
@@ -107,6 +111,19 @@ public final class Self {
 
   public boolean knowsTheTime() {
     return knowsTheTime;
+  }
+
+  /** Whether the time is near enough to tell which news is still alive. */
+  public boolean knowsTheTimeRoughly() {
+    return knowsTheTime || diskVouchesForClock;
+  }
+
+  /**
+   * Most seats had sealed a page at or after this time when the node last ran. If the clock says
+   * little more, it cannot be far ahead, and a clock that is behind loses no news.
+   */
+  public void lastRanAt(long meshMillis) {
+    diskVouchesForClock = nowMillis() >= meshMillis && nowMillis() - meshMillis <= ROUGH_MILLIS;
   }
 
   public void setTimeAtStart(long meshMillis) {
