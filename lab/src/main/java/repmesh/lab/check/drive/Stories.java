@@ -24,6 +24,9 @@ final class Stories {
 
   private static final int ROUNDS_PER_ERROR = 4;
 
+  /** Then one liar of several falls silent, so that its record ends up older than any news. */
+  private static final int ROUNDS_TO_SILENCE = 60;
+
   private record Cast(int node, Vote vote) {}
 
   private final Mesh mesh;
@@ -45,7 +48,7 @@ final class Stories {
     Setup setup = mesh.setup();
     this.honest = setup.playing(Role.HONEST);
     this.careless = setup.playing(Role.CARELESS);
-    this.liars = setup.playing(Role.LIAR);
+    this.liars = new ArrayList<>(setup.playing(Role.LIAR));
   }
 
   void start(Crew crew) {
@@ -53,6 +56,9 @@ final class Stories {
   }
 
   private void play(Crew crew) {
+    if (round == ROUNDS_TO_SILENCE && liars.size() > 1) {
+      liars.removeLast();
+    }
     switch (round % 4) {
       case 0 -> attackThatIsConfirmed();
       case 1 -> attackThatIsNearlyCleared();
@@ -173,7 +179,7 @@ final class Stories {
   }
 
   private int shortOfAQuorumWithLiars() {
-    return percentOfSeats(0) - 100 * liars.size() - 1;
+    return percentOfSeats(0) - 100 * mesh.setup().playing(Role.LIAR).size() - 1;
   }
 
   private List<Integer> some(List<Integer> nodes, int count) {
