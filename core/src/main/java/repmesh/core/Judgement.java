@@ -48,6 +48,7 @@ public final class Judgement implements CatchUp.Learner {
             rules,
             self.roster(),
             self.reporter().seat(),
+            self.disk().scratch(),
             self.random(),
             (prefix, from, to) -> {
               blocksChanged |= from == State.BLOCK || to == State.BLOCK;
@@ -127,8 +128,11 @@ public final class Judgement implements CatchUp.Learner {
     }
   }
 
-  @Override
-  public long papersDigest() {
+  @Override public boolean settle() { return pool.settle(self.nowMillis()); }
+
+@Override public boolean isWhole() { return pool.isWhole(self.nowMillis()); }
+
+@Override public long papersDigest() {
     return papersDigest.getAsLong();
   }
 

@@ -17,6 +17,8 @@ public interface Disk {
    */
   Shelf recent();
 
+  Scratch scratch();
+
   /** Replaces a named value, atomically. Covered by {@link #sync}. Some change with every page. */
   void save(String name, byte[] value);
 

@@ -47,7 +47,7 @@ final class Agreement {
   static final long ROUND_MILLIS = 10_000;
 
   /** How old the weights behind a new quorum may be by the time its call is seconded. */
-  private static final long LAG_MILLIS = 20_000;
+  static final long LAG_MILLIS = 20_000;
 
   private final Rules rules;
   private final int ownSeat;

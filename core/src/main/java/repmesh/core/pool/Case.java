@@ -31,8 +31,14 @@ final class Case {
   /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
   long dueRise;
 
-  /** When to think again about the last second heard, in case this node's weights were behind. */
-  long recheckMillis;
+  /** When the last notice came. */
+ long noticedMillis;
+
+ /** Whether any notice was a second. */
+ boolean seconded;
+
+ /** Whether it needs no more accusations for now. */
+ boolean sated;
 
   private long attackMillis = NEVER;
   private long clearMillis = NEVER;

@@ -1,26 +1,26 @@
 package repmesh.core.pool;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import repmesh.core.roster.Reporter;
 
 /**
- * All that is held about one prefix: verdicts and notices, one {@code long} each.
+ * All that is held about one prefix: its {@link Mark}s, sorted by run and then by time.
  *
- * <p>A mark is, from the top: its section (2 bits), the seat (20), the low bits of a time (35) and
- * a grade (7), which is a verdict's confidence or a notice's rank. Marks are sorted by section,
- * then seat, then time, so the marks of one seat form a run. Times are recovered from the present.
+ * <p>If its marks are on the disk as well, it may be <i>shelved</i>: it then keeps only its flags,
+ * and bounds that every further verdict raises.
  */
 final class Dossier {
-  /** The grade of a notice. */
-  static final int CALL = 1;
+  /** The object, its array's header and its place in a table. */
+  private static final int OVERHEAD_BYTES = 72;
 
-  /** The grade of a notice that seconds another. */
-  static final int SECOND = 2;
+  /** More than all seats can give, and far from overflow. */
+ static final int MAX_BOUND = 1 << 30;
 
-  private static final int GRADE_BITS = 7;
-  private static final int TIME_BITS = 35;
-  private static final int SEAT_BITS = 20;
-  private static final int RUN_SHIFT = GRADE_BITS + TIME_BITS;
+ private static final long[] NO_MARKS = {};
+
+  /** Whether its marks are on the disk, and its watch is kept by a {@link Tab}. */
+  boolean spilled;
 
   /** Whether the prefix shows as watched. */
   boolean watched;
@@ -34,7 +34,9 @@ final class Dossier {
   /** Whether its case has been told of every verdict since the last review. */
   boolean tracked;
 
-  private long[] marks = new long[1];
+  private boolean shelved;
+ private boolean hadNotices;
+ private long[] marks = NO_MARKS;
   private int size;
   private int attackBound;
   private int clearBound;
@@ -50,57 +52,68 @@ final class Dossier {
     }
   }
 
-  /**
-   * Adds a verdict, and drops those of its seat that it makes redundant.
-   *
-   * @return the stamp of the seat's latest verdict before it that is at least as confident, if any
-   */
-  long addVerdict(
-      Stance stance, int seat, int confidence, long stampMillis, long lifeMillis, long nowMillis) {
-    int run = run(stance.ordinal(), seat);
-    int from = firstOf(run);
-    int at = from;
-    int highest = 0;
-    long repeatsMillis = Stance.NEVER;
-    for (int i = from; i < size && runAt(i) == run; i++) {
-      highest = Math.max(highest, grade(i));
-      long millis = millis(i, nowMillis);
-      if (millis <= stampMillis) {
-        at = i + 1;
-        repeatsMillis = grade(i) >= confidence ? millis : repeatsMillis;
-      }
-    }
-    if (repeatsMillis == stampMillis) {
-      return repeatsMillis;
-    }
-    if (confidence > highest) {
-      raiseBound(stance, seat, confidence - highest);
-    }
-    int kept = at;
-    while (kept > from
-        && grade(kept - 1) <= confidence
-        && isCovered(from, kept - 1, stampMillis, lifeMillis, nowMillis)) {
-      kept--;
-    }
-    replace(kept, at, mark(run, stampMillis, confidence));
-    return repeatsMillis;
+  /** A dossier of which only an upper bound is known. */
+  static Dossier shelved(int bound, boolean hasNotices) {
+    var dossier = new Dossier();
+    dossier.spilled = true;
+    dossier.shelved = true;
+    dossier.hadNotices = hasNotices;
+    dossier.attackBound = bound;
+    dossier.clearBound = bound;
+    return dossier;
   }
 
-  /** Keeps a seat's latest notice and its latest second, and tells whether this is one. */
-  boolean addNotice(Stance stance, int seat, int rank, long quorumMillis, long nowMillis) {
-    int run = run(2 + stance.ordinal(), seat);
-    int from = firstOf(run);
-    int to = from;
-    for (; to < size && runAt(to) == run; to++) {
-      if (grade(to) >= rank && millis(to, nowMillis) >= quorumMillis) {
-        return false;
-      }
+  /**
+   * Adds a mark, and drops those of its run that it makes redundant.
+   *
+   * @return false if it surely makes no new quorum: a notice that is known, or a repeat of a
+   *     verdict that outlives all there are so far
+   */
+  boolean add(long mark, long lifeMillis, long nowMillis) {
+    if (shelved) {
+      hadNotices |= Mark.isNotice(mark);
+      raiseBound(Mark.stance(mark), Mark.seat(mark), Mark.isNotice(mark) ? 0 : Mark.grade(mark));
+      return true;
     }
-    // What stays is a second that is older than this, or a call that is newer.
-    from += from < to && grade(from) > rank ? 1 : 0;
-    to -= from < to && millis(to - 1, nowMillis) > quorumMillis ? 1 : 0;
-    replace(from, to, mark(run, quorumMillis, rank));
-    return true;
+    if (Mark.isNotice(mark)) {
+      return addNotice(mark, nowMillis);
+    }
+    long repeatsMillis = addVerdict(mark, lifeMillis, nowMillis);
+    return repeatsMillis == Stance.NEVER
+        || repeatsMillis + lifeMillis <= nowMillis + Pool.AHEAD_MILLIS;
+  }
+
+  void shelve() {
+    hadNotices = hasNotices();
+    shelved = true;
+    marks = NO_MARKS;
+    size = 0;
+  }
+
+  /** Takes the place of all its marks with these, which are best sorted by run and time. */
+  void unshelve(LongArrayList read, long lifeMillis, long nowMillis) {
+    shelved = false;
+    marks = new long[read.size()];
+    size = 0;
+    attackBound = 0;
+    clearBound = 0;
+    for (int i = 0; i < read.size(); i++) {
+      add(read.getLong(i), lifeMillis, nowMillis);
+    }
+    shrink();
+  }
+
+  boolean isShelved() {
+    return shelved;
+  }
+
+  /** What it takes of the memory for marks. */
+  long bytes() {
+    return shelved ? 0 : OVERHEAD_BYTES + (long) Long.BYTES * marks.length;
+  }
+
+  long mark(int index) {
+    return marks[index];
   }
 
   /** Drops the marks from before the horizon. */
@@ -113,7 +126,7 @@ final class Dossier {
     }
     if (kept < size) {
       size = kept;
-      marks = size * 3 / 2 < marks.length ? Arrays.copyOf(marks, size) : marks;
+      shrink();
       attackBound = 0;
       clearBound = 0;
       recountBound(Stance.ATTACK);
@@ -131,7 +144,7 @@ final class Dossier {
   }
 
   boolean hasNotices() {
-    return size > 0 && runAt(size - 1) >= run(2, 0);
+    return shelved ? hadNotices : size > 0 && Mark.isNotice(marks[size - 1]);
   }
 
   Range verdicts(Stance stance) {
@@ -139,7 +152,7 @@ final class Dossier {
   }
 
   Range notices(Stance stance) {
-    return section(2 + stance.ordinal());
+    return section(Mark.FIRST_NOTICES + stance.ordinal());
   }
 
   /** Where the run that includes this mark ends. */
@@ -152,16 +165,15 @@ final class Dossier {
   }
 
   int seat(int index) {
-    return runAt(index) & ((1 << SEAT_BITS) - 1);
+    return Mark.seat(marks[index]);
   }
 
   int grade(int index) {
-    return (int) marks[index] & ((1 << GRADE_BITS) - 1);
+    return Mark.grade(marks[index]);
   }
 
   long millis(int index, long nowMillis) {
-    int spare = Long.SIZE - TIME_BITS;
-    return nowMillis + (((marks[index] >>> GRADE_BITS) - nowMillis) << spare >> spare);
+    return Mark.millis(marks[index], nowMillis);
   }
 
   /** The highest grade among those of the marks that are from {@code sinceMillis} or later. */
@@ -171,6 +183,55 @@ final class Dossier {
       highest = Math.max(highest, grade(i));
     }
     return highest;
+  }
+
+  /** Returns the stamp of the seat's latest verdict before it that is as confident, if any. */
+  private long addVerdict(long mark, long lifeMillis, long nowMillis) {
+    int run = Mark.run(mark);
+    int confidence = Mark.grade(mark);
+    long stampMillis = Mark.millis(mark, nowMillis);
+    int from = firstOf(run);
+    int at = from;
+    int highest = 0;
+    long repeatsMillis = Stance.NEVER;
+    for (int i = from; i < size && runAt(i) == run; i++) {
+      highest = Math.max(highest, grade(i));
+      long millis = millis(i, nowMillis);
+      if (millis <= stampMillis) {
+        at = i + 1;
+        repeatsMillis = grade(i) >= confidence ? millis : repeatsMillis;
+      }
+    }
+    if (repeatsMillis == stampMillis) {
+      return repeatsMillis;
+    }
+    if (confidence > highest) {
+      raiseBound(Mark.stance(mark), Mark.seat(mark), confidence - highest);
+    }
+    int kept = at;
+    while (kept > from
+        && grade(kept - 1) <= confidence
+        && isCovered(from, kept - 1, stampMillis, lifeMillis, nowMillis)) {
+      kept--;
+    }
+    replace(kept, at, mark);
+    return repeatsMillis;
+  }
+
+  /** Keeps a seat's latest notice and its latest second, and tells whether this is one. */
+  private boolean addNotice(long mark, long nowMillis) { int run = Mark.run(mark); int rank = Mark.grade(mark); long quorumMillis = Mark.millis(mark, nowMillis);
+    int from = firstOf(run);
+    int to = from;
+    for (; to < size && runAt(to) == run; to++) {
+      if (grade(to) >= rank && millis(to, nowMillis) >= quorumMillis) {
+        return false;
+      }
+    }
+    // What stays is a second that is older than this, or a call that is newer.
+    from += from < to && grade(from) > rank ? 1 : 0;
+    to -= from < to && millis(to - 1, nowMillis) > quorumMillis ? 1 : 0;
+    replace(from, to, mark);
+    return true;
   }
 
   /**
@@ -200,8 +261,7 @@ final class Dossier {
 
   private void raiseBound(Stance stance, int seat, int confidence) {
     if (!Reporter.isGuest(seat)) {
-      attackBound += stance == Stance.ATTACK ? confidence : 0;
-      clearBound += stance == Stance.CLEAR ? confidence : 0;
+      attackBound = Math.min(MAX_BOUND, attackBound + (stance == Stance.ATTACK ? confidence : 0)); clearBound = Math.min(MAX_BOUND, clearBound + (stance == Stance.CLEAR ? confidence : 0));
     }
   }
 
@@ -218,11 +278,10 @@ final class Dossier {
   }
 
   private Range section(int section) {
-    return new Range(firstOf(run(section, 0)), firstOf(run(section + 1, 0)));
+    return new Range(firstOf(Mark.run(section, 0)), firstOf(Mark.run(section + 1, 0)));
   }
 
-  private int firstOf(int run) {
-    int low = 0;
+  private int firstOf(int run) { if (size == 0 || runAt(size - 1) < run) { return size; } int low = 0;
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;
       if (runAt(middle) < run) {
@@ -234,15 +293,11 @@ final class Dossier {
     return low;
   }
 
+  private void shrink() {
+    marks = size * 3 / 2 < marks.length ? Arrays.copyOf(marks, size) : marks;
+  }
+
   private int runAt(int index) {
-    return (int) (marks[index] >>> RUN_SHIFT);
-  }
-
-  private static int run(int section, int seat) {
-    return section << SEAT_BITS | seat;
-  }
-
-  private static long mark(int run, long millis, int grade) {
-    return (long) run << RUN_SHIFT | (millis & ((1L << TIME_BITS) - 1)) << GRADE_BITS | grade;
+    return Mark.run(marks[index]);
   }
 }

@@ -28,7 +28,7 @@ record Hearing(long called, long seconded, long vouched, long carried, long own)
       if (!scales.hasForked(seat)) {
         called = Math.max(called, millis);
       }
-      if (dossier.grade(i) == Dossier.SECOND) {
+      if (dossier.grade(i) == Mark.SECOND) {
         seconded = Math.max(seconded, millis);
         own = seat == ownSeat ? millis : own;
         if (scales.seats().has(seat)) {

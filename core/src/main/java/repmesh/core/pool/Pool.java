@@ -6,10 +6,12 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
+
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import repmesh.core.host.MemoryScratch;
+import repmesh.core.host.Scratch;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -26,29 +28,20 @@ public final class Pool implements Evidence, Demand {
   public static final int SNAPSHOT_PARTS = 4;
 
   /** More than any stamp is ahead of the present. */
-  private static final long AHEAD_MILLIS = 5_000;
-
-  /** How long a review that cannot block is put off, so that one serves many pages. */
-  private static final long BATCH_MILLIS = 100;
-
-  /** How long the weights of two nodes may be a whole step apart. */
-  private static final long RECHECK_MILLIS = 2_000;
-
-  /** A tally is too dear to make for every verdict on a blocked prefix. */
-  private static final int SATIETY_STEP = 32;
+  static final long AHEAD_MILLIS = 5_000;
 
   private final Rules rules;
   private final int ownSeat;
-  private final Dossiers dossiers;
+  private final Cabinet cabinet;
   private final Docket docket = new Docket();
   private final Outbox outbox = new Outbox();
   private final Scales scales;
   private final Tally tally;
-  private final Agreement agreement;
+  
   private final Judge judge;
   private final States states;
   private final Rounds rounds;
-  private final Satiety satiety;
+ private final Intake intake;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -58,22 +51,28 @@ public final class Pool implements Evidence, Demand {
     void changed(Prefix prefix, State from, State to);
   }
 
+  /** A pool that keeps all its evidence in memory, however much there is. */
   public Pool(Rules rules, Roster roster, int ownSeat, RandomGenerator random, Listener listener) {
+    this(rules, roster, ownSeat, new MemoryScratch(Long.MAX_VALUE), random, listener);
+  }
+
+  public Pool(
+      Rules rules, Roster roster, int ownSeat, Scratch scratch, RandomGenerator random, Listener listener) {
     this.rules = rules;
     this.ownSeat = ownSeat;
-    dossiers = new Dossiers(random.nextLong());
     scales = new Scales(rules, roster);
     tally = new Tally(rules, scales);
-    agreement = new Agreement(rules, ownSeat, scales, tally, outbox, random);
+    cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
+    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, random);
     judge = new Judge(rules, scales, tally, agreement, docket);
-    states = new States(dossiers, docket, listener);
-    rounds = new Rounds(rules, dossiers, docket, scales, tally, judge, states);
-    satiety = new Satiety(dossiers, scales, tally);
+    states = new States(cabinet, docket, listener);
+    rounds = new Rounds(cabinet, docket, scales, judge, states);
+    intake = new Intake(scales, cabinet, docket, judge, rounds);
   }
 
   /** The roster changed. */
   public void admit(Roster roster) {
-    scales.admit(roster);
+    scales.admit(roster); rounds.barFell();
   }
 
   /** A new table. The first comes before any news. */
@@ -86,20 +85,18 @@ public final class Pool implements Evidence, Demand {
   public void count(int seat, long stampMillis, News news, long nowMillis) {
     lastMillis = nowMillis;
     scales.heard(seat, stampMillis, nowMillis);
-    if (stampMillis < nowMillis - rules.memoryMillis()) {
-      return;
-    }
+    long horizonMillis = nowMillis - rules.memoryMillis();
     for (News.Item item : news.items()) {
-      long loggedMillis = stampMillis - item.ageMillis();
-      if (item.kind() != Kind.CONFIRM_ATTACK
-          && item.confidence() > 0
-          && loggedMillis >= nowMillis - rules.memoryMillis()) {
-        countVerdict(seat, loggedMillis, item, nowMillis);
+      long loggedMillis = stampMillis - item.ageMillis(); if (item.kind() != Kind.CONFIRM_ATTACK && item.confidence() > 0 && loggedMillis >= horizonMillis) { countVerdict(seat, loggedMillis, item, nowMillis);
       }
     }
     for (Notice notice : news.notices()) {
-      countNotice(seat, stampMillis, notice, nowMillis);
+      long quorumMillis = notice.quorumMillis();
+      if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + AHEAD_MILLIS) {
+        intake.notice(seat, notice, nowMillis);
+      }
     }
+    cabinet.trim(nowMillis);
   }
 
   /** A verdict of this node's own sensor, as soon as it is posted. */
@@ -129,6 +126,14 @@ public final class Pool implements Evidence, Demand {
     scales.turnedStale();
   }
 
+  /**
+   * The node has caught up, and will open the pool once this says true. Each call does a part of the
+   * work that would otherwise make {@link #open} take long.
+   */
+  public boolean settle(long nowMillis) {
+    return rounds.settle(nowMillis);
+  }
+
   /** The node has caught up, its weights too. Until the first time only local decisions show. */
   public void open(long nowMillis) {
     rounds.caughtUp(nowMillis);
@@ -143,32 +148,39 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     states.tick(nowMillis);
     outbox.tick(nowMillis);
-    rounds.tick(nowMillis);
-    satiety.tick(nowMillis);
+    cabinet.tick(nowMillis); rounds.tick(nowMillis); cabinet.trim(nowMillis); }
+
+  /** False for as long as evidence that the disk has lost would still count. */
+  public boolean isWhole(long nowMillis) {
+    return cabinet.isWhole(nowMillis);
   }
 
   @Override
   public boolean isSated(Prefix prefix) {
-    return satiety.isSated(prefix);
+    Case open = docket.find(prefix);
+    return open != null && open.sated;
   }
 
-  /** Names who hears when a prefix stops being sated. */
+  /** Names who hears when a prefix stops being sated. It must not call the pool. */
   public void onWanted(Consumer<Prefix> listener) {
-    satiety.onWanted(listener);
+    judge.satiety().onWanted(listener);
   }
 
   @Override
   public int headroom(Prefix prefix) {
-    Dossier dossier = dossiers.find(prefix);
-    int bar = (int) (scales.seats().threshold() / Weights.FULL);
-    if (dossier == null) {
-      return bar;
+    Case open = docket.find(prefix);
+    if (open != null && open.isBlocked() && open.liftMillis == Case.NOT_DUE) {
+      return BLOCKED;
     }
-    return dossier.settled ? BLOCKED : bar - dossier.bound(ATTACK);
+    long byBound = scales.seats().threshold() / Weights.FULL - cabinet.attackBound(prefix);
+    Dossier dossier = cabinet.find(prefix);
+    boolean isTracked = open != null && dossier != null && dossier.tracked;
+    long byTally = isTracked ? (open.dueRise - scales.rise()) / Weights.FULL : 0;
+    return (int) Math.max(0, Math.max(byBound, byTally));
   }
 
-  @Override
-  public boolean hasNotices() {
+
+  @Override public boolean hasNotices() {
     return states.isOpen() && outbox.hasReady();
   }
 
@@ -183,18 +195,19 @@ public final class Pool implements Evidence, Demand {
     if (!states.isOpen()) {
       return new Decision(prefix, states.of(prefix), 0, 0, 0);
     }
-    Dossier dossier = Objects.requireNonNullElseGet(dossiers.find(prefix), Dossier::new);
+    cabinet.trim(nowMillis);
+    Dossier dossier = cabinet.read(prefix, nowMillis);
     Case open = docket.find(prefix);
     if (open != null) {
       rounds.review(open, nowMillis);
     }
-    rounds.checkWatch(prefix, dossier, nowMillis);
+    cabinet.checkWatch(prefix, dossier, nowMillis);
     return new Decision(
         prefix,
         states.of(prefix),
         scales.seats().share(tally.live(dossier, ATTACK, nowMillis)),
         scales.seats().share(tally.live(dossier, CLEAR, nowMillis)),
-        tally.sites(dossier, nowMillis));
+        tally.liveSites(dossier, nowMillis).cardinality());
   }
 
   /**
@@ -230,10 +243,7 @@ public final class Pool implements Evidence, Demand {
   /** Benign confirmations come as clear verdicts. Of a seat's repeats, the first and last stay. */
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
-    Dossier dossier = dossiers.find(prefix);
-    if (dossier == null) {
-      return;
-    }
+    cabinet.trim(lastMillis); Dossier dossier = cabinet.read(prefix, lastMillis);
     for (Stance stance : Stance.values()) {
       Range range = dossier.verdicts(stance);
       for (int i = range.from(); i < range.to(); i++) {
@@ -258,6 +268,20 @@ public final class Pool implements Evidence, Demand {
     Snapshot.merge(snapshots, liarsAtMost, this::take);
   }
 
+  private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
+    Stance stance = Stance.of(item.kind() == Kind.ATTACK);
+    long mark = Mark.verdict(stance, seat, item.confidence(), stampMillis);
+    intake.verdict(item.prefix(), mark, nowMillis);
+    long diesMillis = stampMillis + rules.lifeMillis();
+    if (stance == ATTACK && seat == ownSeat && diesMillis > nowMillis) {
+      states.sight(item.prefix(), item.confidence(), diesMillis);
+    }
+  }
+
+  private void watchFlipped(Prefix prefix, boolean watched) {
+    states.watchFlipped(prefix, watched);
+  }
+
   private void take(Snapshot.Row row) {
     Case open = docket.open(row.prefix());
     if (row.attackMillis() > open.quorumMillis(ATTACK)
@@ -271,68 +295,6 @@ public final class Pool implements Evidence, Demand {
     if (!states.isOpen() && row.sinceMillis() != NEVER && open.leads(ATTACK)) {
       open.sinceMillis =
           open.isBlocked() ? Math.min(open.sinceMillis, row.sinceMillis()) : row.sinceMillis();
-    }
-  }
-
-  private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
-    Prefix prefix = item.prefix();
-    Stance stance = Stance.of(item.kind() == Kind.ATTACK);
-    long lifeMillis = rules.lifeMillis();
-    Dossier dossier = dossiers.open(prefix);
-    long repeatsMillis =
-        dossier.addVerdict(stance, seat, item.confidence(), stampMillis, lifeMillis, nowMillis);
-    // A repeat of a verdict that outlives all there are so far can renew a quorum, but make none.
-    boolean adds = repeatsMillis == NEVER || repeatsMillis + lifeMillis <= nowMillis + AHEAD_MILLIS;
-    if (stance == ATTACK && dossier.settled) {
-      dossier.renewed = true;
-    } else if (!judge.deservesCase(dossier)) {
-      dossier.tracked = false;
-    } else {
-      Case open = docket.open(prefix);
-      if (!dossier.tracked) {
-        open.dueRise = 0;
-      } else if (adds || open.hasQuorum()) {
-        open.dueRise -= (long) scales.current().of(seat) * item.confidence();
-      }
-      boolean mayCross = scales.rise() >= open.dueRise;
-      if (mayCross && stance == ATTACK) {
-        rounds.reviewSoon(open, nowMillis);
-      } else if (mayCross || !dossier.notices(stance).isEmpty()) {
-        docket.hasten(open, nowMillis + BATCH_MILLIS);
-      }
-    }
-    if (dossier.settled && dossier.size() % SATIETY_STEP == 0) {
-      satiety.check(prefix, dossier, nowMillis);
-    }
-    if (stance == ATTACK && adds && !dossier.watched) {
-      rounds.checkWatch(prefix, dossier, nowMillis);
-    }
-    if (stance == ATTACK && seat == ownSeat && stampMillis + lifeMillis > nowMillis) {
-      states.sight(prefix, item.confidence(), stampMillis + lifeMillis);
-    }
-  }
-
-  private void countNotice(int seat, long stampMillis, Notice notice, long nowMillis) {
-    long quorumMillis = notice.quorumMillis();
-    if (quorumMillis > stampMillis + AHEAD_MILLIS
-        || quorumMillis < nowMillis - rules.memoryMillis()) {
-      return;
-    }
-    Dossier dossier = dossiers.open(notice.prefix());
-    if (dossier.settled && notice.attack() && !notice.second()) {
-      Case held = docket.find(notice.prefix());
-      if (held != null && agreement.isEcho(held, dossier, quorumMillis, nowMillis)) {
-        return;
-      }
-    }
-    int rank = notice.second() ? Dossier.SECOND : Dossier.CALL;
-    if (dossier.addNotice(Stance.of(notice.attack()), seat, rank, quorumMillis, nowMillis)) {
-      Case open =
-          judge.deservesCase(dossier) ? docket.open(notice.prefix()) : docket.find(notice.prefix());
-      if (open != null) {
-        open.recheckMillis = notice.second() ? nowMillis + RECHECK_MILLIS : open.recheckMillis;
-        docket.hasten(open, nowMillis);
-      }
     }
   }
 }

@@ -1,58 +1,58 @@
 package repmesh.core.pool;
 
-import java.util.Objects;
 import repmesh.core.log.Prefix;
-import repmesh.core.trust.Weights;
 
 /**
  * Spreads the pool's work over ticks, so that none takes long: reviews that are due, a patrol of
- * the cases when weights have risen, and a sweep of old evidence.
+ * the cases when weights have risen, a search of the cellars when a bar has fallen, and a sweep of
+ * old evidence.
  */
 final class Rounds {
-  /** Work is counted in marks read. A review costs this much even if it reads none. */
+  /** Work is counted in marks tallied. A review costs this much even if there are none. */
   private static final int REVIEW_WORK = 50;
 
-  private static final int WORK_PER_TICK = 60_000;
+  private static final int WORK_PER_TICK = 120_000;
 
   /** For reviews that may block, which are made as the news comes. */
   private static final int WORK_BETWEEN_TICKS = 300_000;
 
+  /** For a node that is about to turn fresh, and has nothing better to do. */
+  private static final int WORK_PER_SETTLING = 600_000;
+
   /** How long a review waits while the node is behind, so that one serves many pages. */
   private static final long WAIT_MILLIS = 1_000;
 
+  /** A dossier that was read back stays if its case is due again this soon. */
+  private static final long BUSY_MILLIS = 10_000;
+
   private static final int PATROL_PER_TICK = 10_000;
-  private static final int SWEEP_PER_TICK = 400;
+  private static final int SEARCH_PER_TICK = 80_000;
+  private static final int SWEEP_WORK_PER_TICK = 4_000;
+  private static final int SWEEP_WORK_PER_DOSSIER = 10;
 
   /** With this, a sweep of a small pool takes about a second. */
-  private static final int DRAWERS_PER_TICK = 50;
+  private static final int SWEEP_TICKS = 20;
 
-  private final Rules rules;
-  private final Dossiers dossiers;
+  private final Cabinet cabinet;
   private final Docket docket;
   private final Scales scales;
-  private final Tally tally;
   private final Judge judge;
   private final States states;
-  private int workSinceTick;
-  private int nextDrawer;
+  private long workSinceTick;
+  private long sweepCredit;
+  private int nextToSweep;
+  private int nextToSearch;
+  private int leftToSearch;
   private long patrolledRise;
   private boolean patrolling;
   private boolean forkIsUnpatrolled;
   private boolean patrolIsForFork;
+  private long settlingFromMillis = Stance.NEVER;
 
-  Rounds(
-      Rules rules,
-      Dossiers dossiers,
-      Docket docket,
-      Scales scales,
-      Tally tally,
-      Judge judge,
-      States states) {
-    this.rules = rules;
-    this.dossiers = dossiers;
+  Rounds(Cabinet cabinet, Docket docket, Scales scales, Judge judge, States states) {
+    this.cabinet = cabinet;
     this.docket = docket;
     this.scales = scales;
-    this.tally = tally;
     this.judge = judge;
     this.states = states;
   }
@@ -60,6 +60,7 @@ final class Rounds {
   void tick(long nowMillis) {
     workSinceTick = 0;
     sweep(nowMillis);
+    search(nowMillis);
     // Until the pool opens the clock may be wrong, and must not end the blocks from the disk.
     if (states.isOpen()) {
       patrol(nowMillis);
@@ -69,6 +70,12 @@ final class Rounds {
 
   void forked() {
     forkIsUnpatrolled = true;
+    barFell();
+  }
+
+  /** Prefixes that were too cold for a case may need one now. */
+  void barFell() {
+    leftToSearch = cabinet.drawerCount();
   }
 
   /** Reviews the case now, or at a tick if too much has been done since the last. */
@@ -82,37 +89,49 @@ final class Rounds {
     }
   }
 
-  /** For the end of a catch-up, when the node is about to vouch for its answers. */
+  /** Does some of the reviews that a catch-up has left, and tells whether all are done. */
+  boolean settle(long nowMillis) {
+    if (settlingFromMillis == Stance.NEVER || !scales.isCurrent(nowMillis)) {
+      settlingFromMillis = nowMillis;
+      takeStock(nowMillis);
+    }
+    reviewDue(WORK_PER_SETTLING, nowMillis);
+    return docket.due(settlingFromMillis) == null;
+  }
+
+  /** Does all that is left, since the node is about to vouch for its answers. */
   void caughtUp(long nowMillis) {
-    scales.caughtUp(nowMillis);
-    docket.all().forEach(open -> inspect(open, nowMillis));
+    settlingFromMillis = Stance.NEVER;
+    takeStock(nowMillis);
     reviewDue(Long.MAX_VALUE, nowMillis);
   }
 
   /** Returns the work done. */
-  int review(Case open, long nowMillis) {
-    Dossier dossier = Objects.requireNonNullElseGet(dossiers.find(open.prefix), Dossier::new);
+  long review(Case open, long nowMillis) {
+    long before = cabinet.work();
+    Dossier dossier = cabinet.readIfWarm(open.prefix, nowMillis);
+    long readWork = cabinet.work() - before;
+    long work = REVIEW_WORK + dossier.size() + readWork;
     boolean wasBlocked = open.isBlocked();
     judge.review(open, dossier, nowMillis);
     if (open.isBlocked() != wasBlocked) {
-      states.flipped(open);
+      states.blockFlipped(open);
+    } else if (readWork > 0 && dossier.settled && open.dueMillis > nowMillis + BUSY_MILLIS) {
+      cabinet.shelve(open.prefix, dossier);
     }
-    return REVIEW_WORK + dossier.size();
+    return work;
   }
 
-  void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
-    boolean watched =
-        (long) dossier.bound(Stance.ATTACK) * Weights.FULL >= scales.seats().onePoint()
-            && tally.isWatched(dossier, nowMillis);
-    if (watched != dossier.watched) {
-      states.change(prefix, () -> dossier.watched = watched);
-    }
+  private void takeStock(long nowMillis) {
+    scales.caughtUp(nowMillis);
+    docket.all().forEach(open -> inspect(open, nowMillis));
   }
 
   private void reviewDue(long mostWork, long nowMillis) {
     long work = 0;
     for (Case due; work < mostWork && (due = docket.due(nowMillis)) != null; ) {
       work += review(due, nowMillis);
+      cabinet.trim(nowMillis);
     }
   }
 
@@ -128,23 +147,46 @@ final class Rounds {
     patrolling = !docket.patrol(PATROL_PER_TICK, open -> inspect(open, nowMillis));
   }
 
-  /** A fork voids the forker's calls and its part in a quorum beyond doubt. */
   private void inspect(Case open, long nowMillis) {
-    if (scales.rise() >= open.dueRise || (patrolIsForFork && hasNotices(open))) {
+    if (scales.rise() >= open.dueRise || (patrolIsForFork && mayRestOnForker(open, nowMillis))) {
       docket.hasten(open, nowMillis);
     }
   }
 
-  private boolean hasNotices(Case open) {
-    Dossier dossier = dossiers.find(open.prefix);
-    return dossier != null && dossier.hasNotices();
+  /** A fork voids the forker's calls, and its part in a quorum beyond doubt. */
+  private boolean mayRestOnForker(Case open, long nowMillis) {
+    Dossier dossier = cabinet.find(open.prefix);
+    return dossier != null
+        && dossier.hasNotices()
+        && (!dossier.isShelved() || open.noticedMillis + Agreement.LAG_MILLIS > nowMillis);
   }
 
+  private void search(long nowMillis) {
+    for (int looked = 0; leftToSearch > 0 && looked < SEARCH_PER_TICK; leftToSearch--) {
+      looked +=
+          cabinet.forEachWarm(
+              nextToSearch,
+              prefix -> {
+                if (cabinet.find(prefix) == null || docket.find(prefix) == null) {
+                  docket.hasten(docket.open(prefix), nowMillis);
+                }
+              });
+      nextToSearch = (nextToSearch + 1) % cabinet.drawerCount();
+    }
+  }
+
+  /** At least one drawer a tick, unless the sweep has had to read from the disk. */
   private void sweep(long nowMillis) {
-    int swept = 0;
-    for (int i = 0; i < DRAWERS_PER_TICK && swept < SWEEP_PER_TICK; i++) {
-      swept += dossiers.sweep(nextDrawer, (prefix, dossier) -> tidy(prefix, dossier, nowMillis));
-      nextDrawer = (nextDrawer + 1) % Dossiers.DRAWERS;
+    sweepCredit = Math.min(sweepCredit, 0) + SWEEP_WORK_PER_TICK;
+    int most = Math.ceilDiv(cabinet.drawerCount(), SWEEP_TICKS);
+    for (int i = 0, swept = 0; i < most && swept < sweepCredit; i++) {
+      long before = cabinet.work();
+      swept +=
+          SWEEP_WORK_PER_DOSSIER
+              * cabinet.sweep(
+                  nextToSweep, nowMillis, (prefix, dossier) -> tidy(prefix, dossier, nowMillis));
+      sweepCredit -= cabinet.work() - before;
+      nextToSweep = (nextToSweep + 1) % cabinet.drawerCount();
     }
   }
 
@@ -156,7 +198,5 @@ final class Rounds {
         review(open, nowMillis);
       }
     }
-    dossier.forget(nowMillis - rules.memoryMillis(), nowMillis);
-    checkWatch(prefix, dossier, nowMillis);
   }
 }

@@ -1,29 +1,34 @@
 package repmesh.core.pool;
 
-import java.util.LinkedHashMap;
+import static repmesh.core.pool.Case.NOT_DUE;
+import static repmesh.core.pool.Stance.ATTACK;
+import static repmesh.core.pool.Stance.CLEAR;
+
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Weights;
 
-/** Tracks the blocked prefixes that need no more accusations for now. */
+/** Tells which blocked prefixes need no more accusations for now. */
 final class Satiety {
-  private static final long RECHECK_MILLIS = 20_000;
+  /** Up to this much of the support that a node sees may be liars', which others never get. */
+  private static final int LIARS_POINTS = 20;
 
-  /** Time to notice that support will fall, and for reporters to tell what they held back. */
-  private static final long AHEAD_MILLIS = RECHECK_MILLIS + 10_000;
+  /** A tally is too dear to make for every verdict, so one is made for each step of the bound. */
+  private static final int STEP_POINTS = 3;
 
-  private final Dossiers dossiers;
+  /** Time for reporters to tell what they held back, before the support falls. */
+  private static final long AHEAD_MILLIS = 10_000;
+
+  /** A shorter rest would not pay for the tallies at its ends. */
+  private static final long SHORTEST_MILLIS = 30_000;
+
+  private final Rules rules;
   private final Scales scales;
   private final Tally tally;
-
-  /** In the order in which they are due. */
-  private final LinkedHashMap<Prefix, Long> recheckMillis = new LinkedHashMap<>();
-
   private Consumer<Prefix> onWanted = _ -> {};
 
-  Satiety(Dossiers dossiers, Scales scales, Tally tally) {
-    this.dossiers = dossiers;
+  Satiety(Rules rules, Scales scales, Tally tally) {
+    this.rules = rules;
     this.scales = scales;
     this.tally = tally;
   }
@@ -32,32 +37,34 @@ final class Satiety {
     onWanted = listener;
   }
 
-  boolean isSated(Prefix prefix) {
-    return recheckMillis.containsKey(prefix);
+  /** Whether a bound that has just risen from {@code before} is worth a review. */
+  boolean isWorthReview(Dossier dossier, int before) {
+    long bound = (long) dossier.bound(ATTACK) * Weights.FULL;
+    long step = STEP_POINTS * scales.seats().onePoint();
+    return bound >= bar() && bound / step != (long) before * Weights.FULL / step;
   }
 
-  void check(Prefix prefix, @Nullable Dossier dossier, long nowMillis) {
-    boolean was = recheckMillis.remove(prefix) != null;
-    if (dossier != null && hasEnough(dossier, nowMillis)) {
-      recheckMillis.put(prefix, nowMillis + RECHECK_MILLIS);
-    } else if (was) {
-      onWanted.accept(prefix);
+  /** Sates the case or stops doing so, and returns when that must be looked at again. */
+  long review(Case open, Dossier dossier, long nowMillis) {
+    long lastsMillis = rules.lifeMillis() - AHEAD_MILLIS;
+    long afterMillis = nowMillis - lastsMillis + (open.sated ? 0 : SHORTEST_MILLIS);
+    boolean isCandidate =
+        dossier.settled
+            && (long) dossier.bound(CLEAR) * Weights.FULL < scales.seats().floor()
+            && (long) dossier.bound(ATTACK) * Weights.FULL >= bar();
+    long quorumMillis =
+        isCandidate
+            ? tally.quorumMillis(dossier, ATTACK, scales.current(), bar(), afterMillis, nowMillis)
+            : Stance.NEVER;
+    boolean was = open.sated;
+    open.sated = quorumMillis != Stance.NEVER;
+    if (was && !open.sated) {
+      onWanted.accept(open.prefix);
     }
+    return open.sated ? quorumMillis + lastsMillis : NOT_DUE;
   }
 
-  void tick(long nowMillis) {
-    while (!recheckMillis.isEmpty() && recheckMillis.firstEntry().getValue() <= nowMillis) {
-      Prefix prefix = recheckMillis.firstEntry().getKey();
-      check(prefix, dossiers.find(prefix), nowMillis);
-    }
-  }
-
-  private boolean hasEnough(Dossier dossier, long nowMillis) {
-    Seats seats = scales.seats();
-    long bar = seats.threshold() + 20 * seats.onePoint();
-    return dossier.settled
-        && (long) dossier.bound(Stance.CLEAR) * Weights.FULL < seats.floor()
-        && (long) dossier.bound(Stance.ATTACK) * Weights.FULL >= bar
-        && tally.live(dossier, Stance.ATTACK, nowMillis + AHEAD_MILLIS) >= bar;
+  private long bar() {
+    return scales.seats().threshold() + LIARS_POINTS * scales.seats().onePoint();
   }
 }

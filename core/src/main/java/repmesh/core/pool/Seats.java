@@ -14,7 +14,10 @@ final class Seats {
   private final int[] siteBySeat;
   private final int count;
   private final int liarsAtMost;
-  private final long thresholdBasisPoints;
+  private final long onePoint;
+ private final long floor;
+ private final long threshold;
+ private final long beyondDoubt;
 
   Seats(Roster roster, Rules rules) {
     siteBySeat = new int[roster.rows().size()];
@@ -26,7 +29,7 @@ final class Seats {
     }
     count = roster.seatCount();
     liarsAtMost = roster.liarsAtMost();
-    thresholdBasisPoints = Math.round(rules.threshold() * 10_000);
+    long basisPoints = Math.round(rules.threshold() * 10_000); onePoint = bar(100); floor = bar(basisPoints - 100); threshold = bar(basisPoints); beyondDoubt = bar(basisPoints + 100);
   }
 
   int count() {
@@ -53,22 +56,22 @@ final class Seats {
 
   /** A point of support, and the bar for a watch. Bars are sums of weight times confidence. */
   long onePoint() {
-    return bar(100);
+    return onePoint;
   }
 
   /** Under this there is no quorum, whoever says so. */
   long floor() {
-    return bar(thresholdBasisPoints - 100);
+    return floor;
   }
 
   /** At this a node needs nobody's word. */
   long threshold() {
-    return bar(thresholdBasisPoints);
+    return threshold;
   }
 
   /** At this a node knows that every other reaches the threshold by itself. */
   long beyondDoubt() {
-    return bar(thresholdBasisPoints + 100);
+    return beyondDoubt;
   }
 
   double share(long tally) {

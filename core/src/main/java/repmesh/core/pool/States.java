@@ -10,7 +10,7 @@ import repmesh.core.log.Prefix;
 final class States {
   private static final int EXPIRIES_PER_TICK = 1_000;
 
-  private final Dossiers dossiers;
+  private final Cabinet cabinet;
   private final Docket docket;
   private final Pool.Listener listener;
   private final Sightings certain = new Sightings(95);
@@ -18,28 +18,33 @@ final class States {
   private Allowlist allowlist = new Allowlist(List.of());
   private boolean open;
 
-  States(Dossiers dossiers, Docket docket, Pool.Listener listener) {
-    this.dossiers = dossiers;
+  States(Cabinet cabinet, Docket docket, Pool.Listener listener) {
+    this.cabinet = cabinet;
     this.docket = docket;
     this.listener = listener;
   }
 
   State of(Prefix prefix) {
-    Case found = docket.find(prefix);
-    return of(prefix, found != null && found.isBlocked());
+    return of(prefix, isBlocked(prefix));
   }
 
   /** Makes a change that concerns one prefix. */
-  void change(Prefix prefix, Runnable change) {
+ private void change(Prefix prefix, Runnable change) {
     State before = of(prefix);
     change.run();
     announce(prefix, before, of(prefix));
   }
 
   /** A case was just blocked, or just freed. */
-  void flipped(Case ruled) {
+  void blockFlipped(Case ruled) {
     Prefix prefix = ruled.prefix;
     announce(prefix, of(prefix, !ruled.isBlocked()), of(prefix, ruled.isBlocked()));
+  }
+
+  /** A watch has just begun, or just ended. */
+  void watchFlipped(Prefix prefix, boolean watched) {
+    boolean blocked = isBlocked(prefix);
+    announce(prefix, of(prefix, blocked, !watched), of(prefix, blocked, watched));
   }
 
   void sight(Prefix prefix, int confidence, long diesMillis) {
@@ -87,15 +92,23 @@ final class States {
     return allowlist;
   }
 
+  private boolean isBlocked(Prefix prefix) {
+    Case found = docket.find(prefix);
+    return found != null && found.isBlocked();
+  }
+
   private State of(Prefix prefix, boolean blocked) {
+    return of(prefix, blocked, !(open && blocked) && cabinet.isWatched(prefix));
+  }
+
+  private State of(Prefix prefix, boolean blocked, boolean hasWatch) {
     if (allowlist.covers(prefix)) {
       return State.ALLOWED;
     }
     if (open && blocked) {
       return State.BLOCK;
     }
-    Dossier dossier = dossiers.find(prefix);
-    boolean watched = open && dossier != null && dossier.watched;
+    boolean watched = open && hasWatch;
     if (certain.has(prefix) || (watched && likely.has(prefix))) {
       return State.LOCAL;
     }
@@ -111,15 +124,7 @@ final class States {
         .forEach(next -> all.put(next.prefix, of(next.prefix, true)));
     Consumer<Prefix> note = prefix -> all.computeIfAbsent(prefix, _ -> of(prefix, false));
     certain.prefixes().forEach(note);
-    for (int drawer = 0; drawer < Dossiers.DRAWERS; drawer++) {
-      dossiers.sweep(
-          drawer,
-          (prefix, dossier) -> {
-            if (dossier.watched) {
-              note.accept(prefix);
-            }
-          });
-    }
+    cabinet.forEachWatched(note);
     return all;
   }
 

@@ -46,11 +46,10 @@ final class Tally {
     return sum;
   }
 
-  /** How many sites have a live accuser of some weight. */
-  int sites(Dossier dossier, long nowMillis) {
+  /** The sites that have a live accuser of some weight. It is good until the next call. */
+ BitSet liveSites(Dossier dossier, long nowMillis) {
     surveySites(dossier, Long.MAX_VALUE, nowMillis);
-    return sites.cardinality();
-  }
+    return sites; }
 
   boolean isWatched(Dossier dossier, long nowMillis) {
     return dossier.size() >= WATCH_SITES

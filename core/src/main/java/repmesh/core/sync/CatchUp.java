@@ -43,6 +43,12 @@ public final class CatchUp {
 
     void adopt(int part, List<byte[]> snapshots, int liarsAtMost);
 
+    /** Works through what it has taken, a little at a time, and says whether it is done. */
+    boolean settle();
+
+    /** False while it lacks evidence that its disk has lost. No peer can make up for that. */
+    boolean isWhole();
+
     long papersDigest();
   }
 
@@ -128,7 +134,8 @@ public final class CatchUp {
       askAtMillis = now + ASK_AGAIN_MILLIS;
       sample.seats().forEach((int peer) -> ask(peer));
     }
-    return part > lastPart;
+    progressAtMillis = part > lastPart ? now : progressAtMillis;
+    return part > lastPart && (lastPart == HEADS || learner.settle());
   }
 
   private void begin(int next) {

@@ -13,6 +13,7 @@ import repmesh.core.wire.Message;
  * <pre>
  * syncing, stale  in touch, and caught up   fresh
  * syncing, fresh  cut off for 30 s          stale
+ * syncing, fresh  evidence lost on the disk stale
  * </pre>
  *
  * <p>It counts seats, not links: a site that hears only itself is cut off.
@@ -62,7 +63,7 @@ public final class Freshness {
 
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
-    if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS) {
+    if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS || !learner.isWhole()) {
       become(Condition.STALE);
     }
   }
@@ -105,8 +106,7 @@ public final class Freshness {
       }
       reachedStampMillis = stamp;
     }
-    if ((fresh && now < recheckAtMillis) || now - heardMillis > IN_TOUCH_MILLIS) {
-      return;
+    if ((fresh && now < recheckAtMillis) || now - heardMillis > IN_TOUCH_MILLIS || !learner.isWhole()) { return;
     }
     if (catchUp == null) {
       catchUp = new CatchUp(self, gossip, learner, fresh ? CatchUp.HEADS : learner.lastPart());

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
+import repmesh.core.host.MemoryScratch;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -29,7 +30,7 @@ class PoolPropertiesTest {
       @ForAll @IntRange(min = 3, max = 30) int seats, @ForAll long seed) {
     var random = new Random(seed);
     var plain = draw(seats, random);
-    TestNode node = TestNode.open(RULES, seats);
+    TestNode node = open(seats, random);
     node.reweigh(plain.weights());
     for (Verdict verdict : interleave(plain.verdicts(), seats, random)) {
       tell(node, verdict);
@@ -51,7 +52,7 @@ class PoolPropertiesTest {
       @ForAll @IntRange(min = 3, max = 60) int seats, @ForAll long seed) {
     var random = new Random(seed);
     int[] weights = drawWeights(seats, random);
-    TestNode node = TestNode.open(RULES, seats);
+    TestNode node = open(seats, random);
     node.reweigh(weights);
     var plain = new PlainPool(new ArrayList<>(), weights, RULES.lifeMillis());
     int gapMillis = random.nextInt(1, 100_000 / seats);
@@ -72,7 +73,7 @@ class PoolPropertiesTest {
       @ForAll @IntRange(min = 6, max = 60) int seats, @ForAll boolean blocked, @ForAll long seed) {
     var random = new Random(seed);
     int liars = (seats - 1) / 5;
-    TestNode node = TestNode.open(RULES, seats);
+    TestNode node = open(seats, random);
     node.tell(Kind.ATTACK, liars, blocked ? seats : liars);
     for (int i = 0; i < 200; i++) {
       int liar = random.nextInt(liars);
@@ -102,12 +103,16 @@ class PoolPropertiesTest {
     var random = new Random(seed);
     var dossier = new Dossier();
     for (long now = START_MILLIS; now < START_MILLIS + 660_000; now += 100) {
-      dossier.addVerdict(Stance.ATTACK, 1, 90, now, 600_000, now);
-      int rank = random.nextBoolean() ? Dossier.CALL : Dossier.SECOND;
-      dossier.addNotice(Stance.ATTACK, 1, rank, now - random.nextInt(5_000), now);
+      dossier.add(Mark.verdict(Stance.ATTACK, 1, 90, now), 600_000, now); var notice = new Notice(PREFIX, true, random.nextBoolean(), now - random.nextInt(5_000)); dossier.add(Mark.notice(1, notice), 600_000, now);
       assertThat(dossier.verdicts(Stance.ATTACK).size()).isLessThanOrEqualTo(3);
       assertThat(dossier.notices(Stance.ATTACK).size()).isLessThanOrEqualTo(2);
     }
+  }
+
+  /** With memory for all the evidence, for a little, or for none. */
+  private static TestNode open(int seats, Random random) {
+    long memoryBytes = List.of(8 << 20, 500, 1).get(random.nextInt(3));
+    return TestNode.open(RULES, seats, new MemoryScratch(memoryBytes));
   }
 
   /** Verdicts of the last 40 seconds, about as many as make a quorum, with stamps that tie. */

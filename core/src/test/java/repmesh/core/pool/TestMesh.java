@@ -11,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import repmesh.core.host.MemoryScratch;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -18,7 +19,7 @@ import repmesh.core.roster.Roster;
 
 /**
  * Pools that exchange notices, each in a page every half second that takes up to 300 ms to arrive.
- * The first seats are the honest ones. The others say only what a test has them say.
+ * Every other one keeps its evidence on the disk. The first seats are the honest ones. The others say only what a test has them say.
  */
 final class TestMesh {
   private static final long PAGE_MILLIS = 500;
@@ -42,7 +43,7 @@ final class TestMesh {
     random = new SplittableRandom(seed);
     Roster roster = TestNode.roster(seats);
     for (int seat = 0; seat < honest; seat++) {
-      var node = new TestNode(rules, roster, seat, random.nextLong());
+      var node = new TestNode(rules, roster, seat, random.nextLong(), new MemoryScratch(seat % 2 == 0 ? 8 << 20 : 1));
       node.reweigh(weightsAtNode.apply(seat));
       node.pool.open(nowMillis);
       nodes.add(node);

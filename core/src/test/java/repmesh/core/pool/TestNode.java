@@ -6,6 +6,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import repmesh.core.host.MemoryScratch;
+import repmesh.core.host.Scratch;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
@@ -32,20 +34,24 @@ final class TestNode {
 
   /** A node that has not caught up yet. */
   TestNode(Rules rules, Roster roster, int ownSeat, long seed) {
+    this(rules, roster, ownSeat, seed, new MemoryScratch(8 << 20));
+  }
+
+  TestNode(Rules rules, Roster roster, int ownSeat, long seed, Scratch scratch) {
     seats = roster.seatCount();
     pool =
         new Pool(
             rules,
             roster,
-            ownSeat,
-            new SplittableRandom(seed),
+            ownSeat, scratch, new SplittableRandom(seed),
             (prefix, from, to) -> changes.add(new Change(prefix, from, to)));
     reweigh(fullWeights(roster.seatCount()));
   }
 
   /** The last seat of a mesh in which all are in full credit. */
-  static TestNode open(Rules rules, int seats) {
-    var node = new TestNode(rules, roster(seats), seats - 1, 1);
+  static TestNode open(Rules rules, int seats) { return open(rules, seats, new MemoryScratch(8 << 20)); }
+
+ static TestNode open(Rules rules, int seats, Scratch scratch) { var node = new TestNode(rules, roster(seats), seats - 1, 1, scratch);
     node.pool.open(node.nowMillis);
     return node;
   }

@@ -93,11 +93,11 @@ final class DecisionRoutes {
 
   private <T> CompletableFuture<Marked<T>> decided(Function<MeshNode, T> question) {
     return core.ask(node -> {
-      Condition condition = node.condition();
-      if (condition == Condition.SYNCING) {
+      if (node.condition() == Condition.SYNCING) {
         throw Problem.unavailable("The node is syncing, and decides nothing until it is done.");
       }
-      return new Marked<>(question.apply(node), condition == Condition.STALE);
+      // Looking for the answer may show that evidence is lost, which makes the node stale.
+ T answer = question.apply(node); return new Marked<>(answer, node.condition() == Condition.STALE);
     });
   }
 

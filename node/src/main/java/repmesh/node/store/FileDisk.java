@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Scratch;
 import repmesh.core.host.Shelf;
 
 /** A node's data folder. It keeps the arrays that it is given, so they must not change. */
@@ -47,7 +48,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Journal journal;
   private final Vault vault;
   private final Recent recent;
-  private final Upkeep upkeep;
+  private final FileScratch scratch;
+ private final Upkeep upkeep;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
@@ -104,7 +106,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     journal = new Journal(dataDir, files, sizes);
     var volumes = new Volumes(store, sizes.volumePages());
     vault = new Vault(journal, volumes);
-    upkeep = new Upkeep(store, files, vault, volumes);
+    scratch = new FileScratch(dataDir.resolve("scratch"), store.drive(), this::flushScratchSoon); upkeep = new Upkeep(store, files, vault, volumes);
   }
 
   @Override
@@ -117,8 +119,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     return recent;
   }
 
-  @Override
-  public void save(String name, byte[] value) {
+  @Override public Scratch scratch() { return scratch; }
+
+ @Override public void save(String name, byte[] value) {
     journal.put(new Item(Label.value(name), value));
   }
 
@@ -166,7 +169,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() {
     journal.stop();
     threads.close();
-    recent.close();
+    recent.close(); attempt(scratch::close);
     files.close();
     attempt(lock::close);
   }
@@ -178,7 +181,7 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   void doChores(long scrubBytes) throws IOException {
     recent.flush();
-    recent.rollOff();
+    recent.rollOff(); attempt(scratch::flush);
     upkeep.scrub(scrubBytes);
     if (failure() == null) {
       upkeep.emptyJournal();
@@ -228,7 +231,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private void every(long millis, Chore chore) {
+  private void flushScratchSoon() { threads.execute(() -> attempt(scratch::flush)); }
+
+ private void every(long millis, Chore chore) {
     var _ = threads.scheduleWithFixedDelay(() -> attempt(chore), millis, millis, MILLISECONDS);
   }
 

@@ -5,14 +5,16 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
+import repmesh.core.host.MemoryScratch;
+import repmesh.core.host.Scratch;
 import repmesh.core.host.Shelf;
 import repmesh.node.store.PlainShelf;
 
 /** A disk that never fails. */
-record MemoryDisk(Shelf vault, Shelf recent, Map<String, byte[]> values, Executor later)
+record MemoryDisk(Shelf vault, Shelf recent, Scratch scratch, Map<String, byte[]> values, Executor later)
     implements Disk {
   MemoryDisk(Executor later) {
-    this(new PlainShelf(), new PlainShelf(), new HashMap<>(), later);
+    this(new PlainShelf(), new PlainShelf(), new MemoryScratch(1 << 20), new HashMap<>(), later);
   }
 
   @Override

@@ -10,11 +10,15 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
+import repmesh.core.host.MemoryScratch;
+import repmesh.core.host.Scratch;
 import repmesh.core.host.Shelf;
 
 /** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
 public final class SimulatedDisk implements Disk {
   private static final int SYNC_SOON_MILLIS = 25;
+ private static final long LITTLE_MEMORY_BYTES = 2 << 10;
+ private static final long MUCH_MEMORY_BYTES = 8 << 20;
 
   /** What one layer of the disk holds. */
   private record Layer(SimulatedShelf vault, Map<String, byte[]> values) {
@@ -40,7 +44,8 @@ public final class SimulatedDisk implements Disk {
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private long writes;
+  private Scratch scratch = new MemoryScratch(MUCH_MEMORY_BYTES);
+ private long writes;
   private int slowerMillis;
   private boolean full;
   private @Nullable String failure;
@@ -48,8 +53,7 @@ public final class SimulatedDisk implements Disk {
   SimulatedDisk(World world, Machine machine, RandomGenerator random) {
     this.world = world;
     this.machine = machine;
-    this.random = random;
-  }
+    this.random = random; emptyScratch(); }
 
   @Override
   public Shelf vault() {
@@ -61,8 +65,9 @@ public final class SimulatedDisk implements Disk {
     return recent;
   }
 
-  @Override
-  public void save(String name, byte[] value) {
+  @Override public Scratch scratch() { return scratch; }
+
+ @Override public void save(String name, byte[] value) {
     write(new Write(layer -> layer.values.put(name, value), () -> {}));
   }
 
@@ -132,7 +137,7 @@ public final class SimulatedDisk implements Disk {
 
   /** The process is gone, and with it any of the writes that no sync had covered. */
   void crash(boolean powerLost) {
-    waiters.clear();
+    waiters.clear(); emptyScratch();
     failure = null;
     double odds = random.nextBoolean() ? 1 : random.nextDouble();
     unsynced.removeIf(_ -> random.nextDouble() < odds);
@@ -147,6 +152,11 @@ public final class SimulatedDisk implements Disk {
         recent.set(arrival.reporter, arrival.number, null);
       }
     }
+  }
+
+  /** Every other node has so little memory that its evidence goes to the disk at once. */
+  private void emptyScratch() {
+    scratch = new MemoryScratch(machine.number() % 2 == 0 ? LITTLE_MEMORY_BYTES : MUCH_MEMORY_BYTES);
   }
 
   private void putInVault(int reporter, long number, byte[] page) {

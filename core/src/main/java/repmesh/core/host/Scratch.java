@@ -1,0 +1,22 @@
+package repmesh.core.host;
+
+/**
+ * Room on the disk for evidence that does not fit in memory. It is never synced and starts out
+ * empty, since the news is replayed at every start.
+ */
+public interface Scratch {
+  /** The longest chunk. */
+  int MAX_WORDS = 1024;
+
+  /** How much memory the evidence may take. The rest of it comes here. */
+  long memoryBytes();
+
+  /** Copies a chunk, and returns its position. Positions only rise. */
+  long append(long[] chunk);
+
+  /** Fills {@code chunk}, of the length that was appended. False if it is damaged or lost. */
+  boolean read(long position, long[] chunk);
+
+  /** What lies before the position will not be read again. */
+  void dropBefore(long position);
+}

@@ -1,0 +1,331 @@
+package repmesh.core.pool;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.LinkedHashMap;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Scratch;
+import repmesh.core.log.Prefix;
+import repmesh.core.trust.Weights;
+
+/**
+ * The evidence store. While memory lasts, every prefix has a dossier in a {@link Drawer}. After
+ * that the drawers get {@link Cellar}s one by one, for good, and keep only the dossiers that are
+ * warm or were just read. Those that do not fit in the cache are shelved.
+ */
+final class Cabinet {
+  /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
+  private static final int MANY_SEATS = 300;
+
+  /** More bounds than this that come near the threshold are left to their cases to recount. */
+  private static final int RECOUNTS_PER_TICK = 100;
+
+  private static final int AGINGS_PER_TICK = 4;
+
+  /** Reading a chunk is about as much work as tallying this many marks. */
+  private static final int CHUNK_WORK = 30;
+
+  private final Cellar.Shared shared;
+  private final Layout layout;
+  private final long lifeMillis;
+  private final @Nullable Drawer[] drawers;
+  private final LongArrayList marks = new LongArrayList();
+
+  /** The dossiers that were read back, the one used longest ago first. */
+  private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
+
+  private long residentBytes;
+  private long cachedBytes;
+  private int cellars;
+  private int nextToAge;
+  private int recountsLeft;
+
+  /** Hears of a watch that has just begun or ended. */
+  interface WatchListener {
+    void flipped(Prefix prefix, boolean watched);
+  }
+
+  Cabinet(
+      Rules rules, Scratch scratch, long salt, Scales scales, Tally tally, WatchListener listener) {
+    layout = Layout.of(scratch.memoryBytes());
+    lifeMillis = rules.lifeMillis();
+    drawers = new Drawer[layout.drawers()];
+    var spool = new Spool(scratch, rules, layout);
+    var flooders = new Flooders(scales, rules, layout);
+    shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
+    int seats = scales.seats().count();
+    cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
+  }
+
+  /** Files a mark in the cellar, if there is one, and returns the dossier to {@link #add} it to. */
+  @Nullable Dossier admit(Prefix prefix, long mark, long nowMillis) {
+    long key = keyOf(prefix);
+    Drawer drawer = open(key, nowMillis);
+    Cellar cellar = drawer.cellar;
+    boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
+    Dossier dossier = drawer.find(prefix);
+    if (dossier != null || !isDue) {
+      return dossier;
+    }
+    if (cellar == null) {
+      dossier = new Dossier();
+      residentBytes += dossier.bytes();
+    } else {
+      dossier = Dossier.shelved(cellar.bound(prefix, key), cellar.isNoticed(prefix, key));
+      if (recountsLeft > 0 && !Mark.isNotice(mark)) {
+        recountsLeft--;
+        unshelve(prefix, dossier, cellar, nowMillis);
+      }
+      if (!cellar.isWarm(prefix, key)) {
+        shelve(prefix, dossier);
+        return null;
+      }
+    }
+    drawer.put(prefix, dossier);
+    return dossier;
+  }
+
+  /** As {@link Dossier#add}. */
+  boolean add(Dossier dossier, long mark, long nowMillis) {
+    long before = dossier.bytes();
+    boolean isNew = dossier.add(mark, lifeMillis, nowMillis);
+    account(dossier, dossier.bytes() - before);
+    return isNew;
+  }
+
+  /** The dossier that is in memory, shelved or not. */
+  @Nullable Dossier find(Prefix prefix) {
+    Drawer drawer = drawers[indexOf(keyOf(prefix))];
+    return drawer == null ? null : drawer.find(prefix);
+  }
+
+  /** All the evidence on a prefix, from the disk if need be. */
+  Dossier read(Prefix prefix, long nowMillis) {
+    long key = keyOf(prefix);
+    Drawer drawer = open(key, nowMillis);
+    Dossier dossier = drawer.find(prefix);
+    if (drawer.cellar == null) {
+      return Objects.requireNonNullElseGet(dossier, Dossier::new);
+    }
+    if (dossier == null) {
+      dossier = Dossier.shelved(0, false);
+      drawer.put(prefix, dossier);
+    }
+    if (dossier.isShelved()) {
+      unshelve(prefix, dossier, drawer.cellar, nowMillis);
+    }
+    cache.putLast(prefix, dossier);
+    return dossier;
+  }
+
+  /** As {@link #read}, but what is too little to decide anything is left on the disk. */
+  Dossier readIfWarm(Prefix prefix, long nowMillis) {
+    Cellar cellar = cellarOf(prefix);
+    return cellar == null || find(prefix) != null || cellar.isWarm(prefix, keyOf(prefix))
+        ? read(prefix, nowMillis)
+        : new Dossier();
+  }
+
+  /** Lets go of the marks of a dossier that was read back. */
+  void shelve(Prefix prefix, Dossier dossier) {
+    cache.remove(prefix);
+    cachedBytes -= dossier.bytes();
+    dossier.shelve();
+  }
+
+  /** In hundredths: no tally of the accusations is higher, whatever the weights. */
+  int attackBound(Prefix prefix) {
+    Dossier dossier = find(prefix);
+    if (dossier != null) {
+      return dossier.bound(Stance.ATTACK);
+    }
+    Cellar cellar = cellarOf(prefix);
+    return cellar == null ? 0 : cellar.bound(prefix, keyOf(prefix));
+  }
+
+  boolean isWatched(Prefix prefix) {
+    Dossier dossier = find(prefix);
+    if (dossier != null && !dossier.spilled) {
+      return dossier.watched;
+    }
+    Cellar cellar = cellarOf(prefix);
+    return cellar != null && cellar.isWatched(prefix, keyOf(prefix));
+  }
+
+  /** Makes the watch exact. The dossier must not be shelved. */
+  void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
+    if (dossier.spilled) {
+      Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
+      return;
+    }
+    boolean watched =
+        (long) dossier.bound(Stance.ATTACK) * Weights.FULL >= shared.scales().seats().onePoint()
+            && shared.tally().isWatched(dossier, nowMillis);
+    if (watched != dossier.watched) {
+      dossier.watched = watched;
+      shared.watchListener().flipped(prefix, watched);
+    }
+  }
+
+  void forEachWatched(Consumer<Prefix> visitor) {
+    for (Drawer drawer : drawers) {
+      if (drawer != null && drawer.cellar != null) {
+        drawer.cellar.forEachWatched(visitor);
+      } else if (drawer != null) {
+        drawer.retain(
+            (prefix, dossier) -> {
+              if (dossier.watched) {
+                visitor.accept(prefix);
+              }
+              return true;
+            });
+      }
+    }
+  }
+
+  /** Visits the warm prefixes of one drawer's cellar, and returns how many tabs it looked at. */
+  int forEachWarm(int index, Consumer<Prefix> visitor) {
+    Drawer drawer = drawers[index];
+    if (drawer == null || drawer.cellar == null) {
+      return 0;
+    }
+    drawer.cellar.forEachWarm(visitor);
+    return layout.tabSets() * 8;
+  }
+
+  /** Visits one drawer's dossiers and forgets what is old in them. Returns how many there were. */
+  int sweep(int index, long nowMillis, BiConsumer<Prefix, Dossier> visitor) {
+    Drawer drawer = drawers[index];
+    if (drawer == null) {
+      return 0;
+    }
+    int count = drawer.size();
+    drawer.retain(
+        (prefix, dossier) -> {
+          visitor.accept(prefix, dossier);
+          long before = dossier.bytes();
+          dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis);
+          account(dossier, dossier.bytes() - before);
+          if (dossier.spilled) {
+            return !dossier.isShelved() || isWarm(drawer, prefix);
+          }
+          checkWatch(prefix, dossier, nowMillis);
+          residentBytes -= dossier.size() == 0 ? dossier.bytes() : 0;
+          return dossier.size() > 0;
+        });
+    return count;
+  }
+
+  int drawerCount() {
+    return drawers.length;
+  }
+
+  /** Gets back within the memory. No dossier that was handed out may be in use. */
+  void trim(long nowMillis) {
+    while (residentBytes > layout.memoryBytes()) {
+      digCellar(nowMillis);
+    }
+    while (cachedBytes > layout.cacheBytes()) {
+      var oldest = cache.firstEntry();
+      Prefix prefix = oldest.getKey();
+      shelve(prefix, oldest.getValue());
+      Drawer drawer = open(keyOf(prefix), nowMillis);
+      if (!isWarm(drawer, prefix)) {
+        drawer.remove(prefix);
+      }
+    }
+  }
+
+  void tick(long nowMillis) {
+    recountsLeft = shared.scales().isCurrent(nowMillis) ? RECOUNTS_PER_TICK : 0;
+    if (cellars == 0) {
+      return;
+    }
+    if (cellars < drawers.length) {
+      digCellar(nowMillis);
+    }
+    shared.spool().tick(nowMillis);
+    shared.flooders().tick(nowMillis);
+    for (int i = 0; i < AGINGS_PER_TICK; i++) {
+      Drawer drawer = drawers[nextToAge];
+      if (drawer != null && drawer.cellar != null && !drawer.cellar.age(nowMillis)) {
+        break;
+      }
+      nextToAge = (nextToAge + 1) % drawers.length;
+    }
+  }
+
+  boolean isWhole(long nowMillis) {
+    return shared.spool().isWhole(nowMillis);
+  }
+
+  /** Only grows: all the work of reading from the disk, in marks tallied. */
+  long work() {
+    return shared.spool().chunksRead() * CHUNK_WORK;
+  }
+
+  private void digCellar(long nowMillis) {
+    Drawer drawer = drawers[cellars++];
+    if (drawer == null) {
+      return;
+    }
+    var cellar = new Cellar(shared, nowMillis);
+    drawer.cellar = cellar;
+    drawer.retain(
+        (prefix, dossier) -> {
+          residentBytes -= dossier.bytes();
+          cellar.takeOver(prefix, keyOf(prefix), dossier, nowMillis);
+          dossier.shelve();
+          return isWarm(drawer, prefix);
+        });
+  }
+
+  private void unshelve(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
+    marks.clear();
+    cellar.collect(keyOf(prefix), marks, nowMillis);
+    long horizonMillis = nowMillis - shared.rules().memoryMillis();
+    marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
+    LongArrays.radixSort(marks.elements(), 0, marks.size());
+    dossier.unshelve(marks, lifeMillis, nowMillis);
+    cache.putLast(prefix, dossier);
+    cachedBytes += dossier.bytes();
+    cellar.recounted(prefix, keyOf(prefix), dossier, nowMillis);
+  }
+
+  private void account(Dossier dossier, long bytes) {
+    cachedBytes += dossier.spilled ? bytes : 0;
+    residentBytes += dossier.spilled ? 0 : bytes;
+  }
+
+  private boolean isWarm(Drawer drawer, Prefix prefix) {
+    return drawer.cellar != null && drawer.cellar.isWarm(prefix, keyOf(prefix));
+  }
+
+  private Drawer open(long key, long nowMillis) {
+    int index = indexOf(key);
+    Drawer drawer = drawers[index];
+    if (drawer == null) {
+      drawer = new Drawer(shared.salt());
+      drawer.cellar = index < cellars ? new Cellar(shared, nowMillis) : null;
+      drawers[index] = drawer;
+    }
+    return drawer;
+  }
+
+  private @Nullable Cellar cellarOf(Prefix prefix) {
+    Drawer drawer = drawers[indexOf(keyOf(prefix))];
+    return drawer == null ? null : drawer.cellar;
+  }
+
+  private int indexOf(long key) {
+    return Layout.place(key, 0, drawers.length);
+  }
+
+  private long keyOf(Prefix prefix) {
+    return Drawer.keyOf(prefix, shared.salt());
+  }
+}

@@ -1,0 +1,89 @@
+package repmesh.core.pool;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+
+/** The dossiers in memory, for one share of the prefixes. It is small, so it grows quickly. */
+final class Drawer {
+  /** A prefix up to this length shares one {@code long} with its length and family. */
+  private static final int PACKED_LENGTH = 56;
+
+  /** Where the rest of its evidence is, once it no longer holds all of it. */
+  @Nullable Cellar cellar;
+
+  private final long salt;
+  private Long2ObjectMap<Dossier> packed = new Long2ObjectOpenHashMap<>(2);
+  private Map<Prefix, Dossier> others = new HashMap<>();
+
+  Drawer(long salt) {
+    this.salt = salt;
+  }
+
+  /**
+   * Spreads prefixes evenly, and names them on the disk. The salt is private, so nobody can choose
+   * prefixes that collide. Only those too long to pack can share a key at all.
+   */
+  static long keyOf(Prefix prefix, long salt) {
+    return HashCommon.murmurHash3(
+        prefix.length() <= PACKED_LENGTH
+            ? pack(prefix, salt)
+            : HashCommon.murmurHash3(HashCommon.murmurHash3(prefix.high() ^ salt) + prefix.low())
+                + prefix.length());
+  }
+
+  @Nullable Dossier find(Prefix prefix) {
+    return prefix.length() <= PACKED_LENGTH ? packed.get(pack(prefix, salt)) : others.get(prefix);
+  }
+
+  void put(Prefix prefix, Dossier dossier) {
+    if (prefix.length() <= PACKED_LENGTH) {
+      packed.put(pack(prefix, salt), dossier);
+    } else {
+      others.put(prefix, dossier);
+    }
+  }
+
+  void remove(Prefix prefix) {
+    if (prefix.length() <= PACKED_LENGTH) {
+      packed.remove(pack(prefix, salt));
+    } else {
+      others.remove(prefix);
+    }
+  }
+
+  int size() {
+    return packed.size() + others.size();
+  }
+
+  /** Visits every dossier, and keeps those that the visitor accepts. */
+  void retain(BiPredicate<Prefix, Dossier> visitor) {
+    int before = size();
+    for (var entries = Long2ObjectMaps.fastIterator(packed); entries.hasNext(); ) {
+      var entry = entries.next();
+      if (!visitor.test(unpack(entry.getLongKey()), entry.getValue())) {
+        entries.remove();
+      }
+    }
+    others.entrySet().removeIf(entry -> !visitor.test(entry.getKey(), entry.getValue()));
+    if (size() < before / 2) {
+      packed = new Long2ObjectOpenHashMap<>(packed);
+      others = new HashMap<>(others);
+    }
+  }
+
+  private static long pack(Prefix prefix, long salt) {
+    return Long.rotateLeft(prefix.high() | (prefix.v6() ? 0x80 : 0) | prefix.length(), 32) ^ salt;
+  }
+
+  private Prefix unpack(long packedKey) {
+    long bits = Long.rotateRight(packedKey ^ salt, 32);
+    return new Prefix((bits & 0x80) != 0, bits & ~0xffL, 0, (int) bits & 0x7f);
+  }
+}

@@ -1,0 +1,118 @@
+package repmesh.core.pool;
+
+import static repmesh.core.pool.Stance.ATTACK;
+
+import java.util.Arrays;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Reporter;
+
+/** Files each verdict and notice, and calls for a review only if it could change something. */
+final class Intake {
+  /** How long a review that cannot block is put off, so that one serves many pages. */
+  private static final long BATCH_MILLIS = 100;
+
+  
+
+  /** How far ahead of its ration a seat's notices may send this node to the disk. */
+  private static final long RATION_BURST_MILLIS = 60_000;
+
+  private final Scales scales;
+  private final Cabinet cabinet;
+  private final Docket docket;
+  private final Judge judge;
+  private final Rounds rounds;
+  private long[] paidUntilMillis = {};
+
+  Intake(Scales scales, Cabinet cabinet, Docket docket, Judge judge, Rounds rounds) {
+    this.scales = scales;
+    this.cabinet = cabinet;
+    this.docket = docket;
+    this.judge = judge;
+    this.rounds = rounds;
+  }
+
+  void verdict(Prefix prefix, long mark, long nowMillis) {
+    Dossier dossier = cabinet.admit(prefix, mark, nowMillis);
+    if (dossier == null) {
+      return;
+    }
+    boolean attack = Mark.stance(mark) == ATTACK;
+    int boundBefore = dossier.bound(ATTACK);
+    boolean adds = cabinet.add(dossier, mark, nowMillis);
+    if (attack && dossier.settled) {
+      dossier.renewed = true;
+      if (judge.satiety().isWorthReview(dossier, boundBefore) && !docket.open(prefix).sated) {
+        docket.hasten(docket.open(prefix), nowMillis + BATCH_MILLIS);
+      }
+    } else if (judge.deservesCase(dossier)) {
+      press(docket.open(prefix), dossier, mark, adds, nowMillis);
+    } else {
+      dossier.tracked = false;
+    }
+    if (attack && adds && !dossier.spilled && !dossier.watched) {
+      cabinet.checkWatch(prefix, dossier, nowMillis);
+    }
+  }
+
+  void notice(int seat, Notice notice, long nowMillis) {
+    Prefix prefix = notice.prefix();
+    if (isEcho(notice, nowMillis)) {
+      return;
+    }
+    long mark = Mark.notice(seat, notice);
+    Dossier dossier = cabinet.admit(prefix, mark, nowMillis);
+    if (dossier == null || !cabinet.add(dossier, mark, nowMillis)) {
+      return;
+    }
+    if (dossier.isShelved() && !isWithinRation(seat, nowMillis)) {
+      dossier.renewed = true;
+      return;
+    }
+    Case open = judge.deservesCase(dossier) ? docket.open(prefix) : docket.find(prefix);
+    if (open != null) {
+      open.noticedMillis = nowMillis; open.seconded |= notice.second();
+      docket.hasten(open, nowMillis);
+    }
+  }
+
+  /** Takes the verdict off the case's shortfall, and has it reviewed when none is left. */
+  private void press(Case open, Dossier dossier, long mark, boolean adds, long nowMillis) {
+    if (!dossier.tracked) {
+      open.dueRise = 0;
+    } else if (adds || open.hasQuorum()) {
+      open.dueRise -= (long) scales.current().of(Mark.seat(mark)) * Mark.grade(mark);
+    }
+    boolean mayCross = scales.rise() >= open.dueRise;
+    if (mayCross && Mark.stance(mark) == ATTACK) {
+      rounds.reviewSoon(open, nowMillis);
+    } else if (mayCross || !dossier.notices(Mark.stance(mark)).isEmpty()) {
+      docket.hasten(open, nowMillis + BATCH_MILLIS);
+    }
+  }
+
+  private boolean isEcho(Notice notice, long nowMillis) {
+    Dossier dossier = notice.attack() && !notice.second() ? cabinet.find(notice.prefix()) : null;
+    if (dossier == null || !dossier.settled) {
+      return false;
+    }
+    Case held = docket.find(notice.prefix());
+    return held != null
+        && judge.agreement().isEcho(held, dossier, notice.quorumMillis(), nowMillis);
+  }
+
+  /** The seats share a thousand readings a second. What is over that waits for the sweep. */
+  private boolean isWithinRation(int seat, long nowMillis) {
+    int payer =
+        Reporter.isGuest(seat) ? (seat - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT : seat;
+    if (payer >= paidUntilMillis.length) {
+      paidUntilMillis = Arrays.copyOf(paidUntilMillis, Math.max(payer + 1, scales.seats().limit()));
+    }
+    long paidMillis = Math.max(paidUntilMillis[payer], nowMillis);
+    if (paidMillis > nowMillis + RATION_BURST_MILLIS) {
+      return false;
+    }
+    paidUntilMillis[payer] = paidMillis + scales.seats().count();
+    return true;
+  }
+}

@@ -1,0 +1,35 @@
+package repmesh.core.pool;
+
+import repmesh.core.host.Scratch;
+
+/**
+ * How the memory for evidence is shared out. Until it is full, dossiers have all of it.
+ *
+ * @param tabSets the sets of {@link Tabs} in each cellar
+ * @param overflowCells the cells of each cellar's {@link Overflow}
+ * @param chunkWords the length of a bucket's buffer, and of a chunk on the disk
+ * @param cacheBytes for the dossiers that have been read back
+ */
+record Layout(
+    long memoryBytes, int drawers, int tabSets, int overflowCells, int chunkWords, long cacheBytes) {
+  private static final int MAX_DRAWERS = 1024;
+  private static final int DRAWER_BYTES = 160 << 10;
+
+  static Layout of(long memoryBytes) {
+    int drawers = Math.clamp(memoryBytes / DRAWER_BYTES, 1, MAX_DRAWERS);
+    long tenth = memoryBytes / drawers / 10;
+    int chunkRecords = Math.clamp(2 * tenth / Spill.BUCKETS / 16, 3, Scratch.MAX_WORDS / 2);
+    return new Layout(
+        memoryBytes,
+        drawers,
+        Math.clamp(3 * tenth / Tabs.SET_BYTES, 1, 1 << 16),
+        Math.clamp(tenth / Overflow.CELL_BYTES, 1, 1 << 16),
+        2 * chunkRecords,
+        memoryBytes / 5);
+  }
+
+  /** One of {@code count} places, by 16 bits of a key. Each use of the key has its own bits. */
+  static int place(long key, int quarter, int count) {
+    return (int) ((key >>> 16 * quarter & 0xffff) * count >>> 16);
+  }
+}

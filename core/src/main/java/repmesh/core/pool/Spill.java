@@ -1,0 +1,73 @@
+package repmesh.core.pool;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/**
+ * Every mark of one cellar, in buckets by key. A bucket is a buffer that is written out whenever it
+ * is full. Each chunk begins with the position and time of the one before, so memory needs no
+ * index. Pairs of a key and a mark follow.
+ */
+final class Spill {
+  static final int BUCKETS = 16;
+
+  private static final int LINK_WORDS = 2;
+
+  private final Spool spool;
+  private final int chunkWords;
+  private final long[] buffers;
+  private final int[] filled = new int[BUCKETS];
+  private long appendedMillis;
+
+  Spill(Spool spool, Layout layout) {
+    this.spool = spool;
+    this.chunkWords = layout.chunkWords();
+    this.buffers = new long[BUCKETS * chunkWords];
+    Arrays.fill(filled, LINK_WORDS);
+  }
+
+  void append(long key, long mark, long nowMillis) {
+    if (spool.isOver(appendedMillis, nowMillis)) {
+      // A mark's time cannot be told if it is left here for months.
+      Arrays.fill(filled, LINK_WORDS);
+    }
+    appendedMillis = nowMillis;
+    int bucket = bucketOf(key);
+    int start = bucket * chunkWords;
+    buffers[start + filled[bucket]++] = key;
+    buffers[start + filled[bucket]++] = mark;
+    if (filled[bucket] == chunkWords) {
+      System.arraycopy(buffers, start, spool.chunk(), 0, chunkWords);
+      buffers[start] = spool.write();
+      buffers[start + 1] = nowMillis;
+      filled[bucket] = LINK_WORDS;
+    }
+  }
+
+  /** Adds the marks of a key to the list, the last to arrive first. */
+  void collect(long key, LongArrayList marks, long nowMillis) {
+    if (spool.isOver(appendedMillis, nowMillis)) {
+      return;
+    }
+    int bucket = bucketOf(key);
+    int start = bucket * chunkWords;
+    collect(key, buffers, start, filled[bucket], marks);
+    long[] chunk = spool.chunk();
+    boolean more = spool.read(buffers[start], buffers[start + 1], nowMillis);
+    for (; more; more = spool.read(chunk[0], chunk[1], nowMillis)) {
+      collect(key, chunk, 0, chunkWords, marks);
+    }
+  }
+
+  private static void collect(long key, long[] words, int start, int length, LongArrayList marks) {
+    for (int i = start + length - 2; i >= start + LINK_WORDS; i -= 2) {
+      if (words[i] == key) {
+        marks.add(words[i + 1]);
+      }
+    }
+  }
+
+  private static int bucketOf(long key) {
+    return Layout.place(key, 1, BUCKETS);
+  }
+}

@@ -1,0 +1,226 @@
+package repmesh.core.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CLEAR;
+import static repmesh.core.pool.State.BLOCK;
+import static repmesh.core.pool.State.NONE;
+import static repmesh.core.pool.State.WATCH;
+import static repmesh.core.pool.TestNode.PREFIX;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import repmesh.core.host.MemoryScratch;
+import repmesh.core.host.Scratch;
+import repmesh.core.log.News;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.trust.Weights;
+
+/** Evidence on the disk must decide just as evidence in memory does. */
+class CabinetTest {
+  private static final Rules RULES = new Rules(0.21, 60_000, 120_000);
+
+  private final CountingScratch scratch = new CountingScratch();
+
+  /** A mesh of this size starts with its evidence on the disk. */
+  private final TestNode node = TestNode.open(RULES, 400, scratch);
+
+  private static final class CountingScratch implements Scratch {
+    final MemoryScratch chunks = new MemoryScratch(1 << 20);
+    int reads;
+    boolean damaged;
+
+    @Override
+    public long memoryBytes() {
+      return chunks.memoryBytes();
+    }
+
+    @Override
+    public long append(long[] chunk) {
+      return chunks.append(chunk);
+    }
+
+    @Override
+    public boolean read(long position, long[] chunk) {
+      reads++;
+      return !damaged && chunks.read(position, chunk);
+    }
+
+    @Override
+    public void dropBefore(long position) {
+      chunks.dropBefore(position);
+    }
+  }
+
+  @Property(tries = 60)
+  void littleMemoryBlocksTheSamePrefixesAtTheSameVerdictsAsMuch(@ForAll long seed) {
+    var random = new Random(seed);
+    int seats = random.nextInt(6, 40);
+    TestNode much = TestNode.open(RULES, seats);
+    TestNode little = TestNode.open(RULES, seats, new MemoryScratch(1L << random.nextInt(8, 16)));
+    List<TestNode> both = List.of(much, little);
+    int prefixes = random.nextInt(10, 1_000);
+    for (int step = 0; step < 3_000; step++) {
+      boolean isFlood = random.nextInt(3) == 0;
+      int seat = isFlood ? 0 : random.nextInt(seats);
+      Prefix prefix = prefix(isFlood ? prefixes + step : random.nextInt(1 + random.nextInt(prefixes)));
+      News news = TestNode.news(ATTACK, prefix, random.nextInt(40, 101));
+      long passMillis = random.nextInt(500) == 0 ? 100_000 : random.nextInt(2) * 50L;
+      for (TestNode next : both) {
+        next.changes.clear();
+        next.pool.count(seat, next.nowMillis, news, next.nowMillis);
+      }
+      assertThat(blockedNow(little)).isEqualTo(blockedNow(much));
+      both.forEach(next -> next.pass(passMillis));
+      // It is a lower bound, so it may never claim more room than there is.
+      double room = (0.21 - much.pool.decide(prefix, much.nowMillis).support()) * seats * 100;
+      if (little.pool.headroom(prefix) != Demand.BLOCKED) {
+        assertThat((double) little.pool.headroom(prefix)).isLessThanOrEqualTo(room + 1e-6);
+      }
+    }
+    for (int n = 0; n < prefixes; n++) {
+      assertThat(little.pool.decide(prefix(n), little.nowMillis))
+          .isEqualTo(much.pool.decide(prefix(n), much.nowMillis));
+    }
+    assertThat(little.blocks()).isEqualTo(much.blocks());
+  }
+
+  @Test
+  void coldPrefixesAreNeverReadAndTheirChunksGoInTime() {
+    flood(20_000, 400);
+    node.pass(1_000);
+    assertThat(scratch.reads).isZero();
+    assertThat(scratch.chunks.chunkCount()).isGreaterThan(50);
+    
+    node.pass(RULES.memoryMillis() + 15_000);
+    assertThat(scratch.chunks.chunkCount()).isZero();
+  }
+
+  @Test
+  void aFloodByOneSeatCausesNoReadsAndEvictsNoEvidence() {
+    node.pass(50);
+    node.tell(ATTACK, 1, 60);
+    flood(1_500_000, 1);
+    assertThat(scratch.reads).isZero();
+    node.tell(ATTACK, 60, 84);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.tell(ATTACK, 84, 85);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void noticesOnColdPrefixesCauseNoReads() {
+    flood(20_000, 400);
+    for (int n = 0; n < 1_000; n++) {
+      node.tell(ATTACK, prefix(n), 0, 20, node.nowMillis);
+      var notice = new Notice(prefix(n), true, true, node.nowMillis);
+      node.pool.count(0, node.nowMillis, new News(List.of(), List.of(notice)), node.nowMillis);
+    }
+    node.pass(5_000);
+    assertThat(scratch.reads).isZero();
+  }
+
+  @Test
+  void aWatchTakesThreeSitesAndAPointAndEndsAfterALife() {
+    List.of(0, 10, 20, 1, 11).forEach(seat -> node.tell(ATTACK, seat, seat + 1));
+    node.tell(ATTACK, prefix(1), 0, 3, node.nowMillis);
+    assertThat(node.changes).isEmpty();
+    node.tell(ATTACK, 2, 3);
+    node.pass(RULES.lifeMillis() - 1_000);
+    assertThat(announced(node)).isEqualTo(Map.of(PREFIX, WATCH));
+    node.pass(20_000);
+    assertThat(node.history()).containsExactly(WATCH, NONE);
+  }
+
+  @Test
+  void aWeightThatRisesBlocksAPrefixWhoseDossierIsShelved() {
+    int[] weights = TestNode.fullWeights(400);
+    weights[0] = Weights.FULL / 2;
+    node.reweigh(weights);
+    for (int n = 0; n < 1_000; n++) {
+      node.tell(ATTACK, prefix(n), 0, 84, node.nowMillis);
+    }
+    node.pass(1_000);
+    assertThat(node.blocks()).isEmpty();
+    node.reweigh(TestNode.fullWeights(400));
+    node.pass(2_000);
+    assertThat(node.blocks()).hasSize(1_000);
+  }
+
+  @Test
+  void lostEvidenceIsOwnedUpToForAsLongAsItWouldCount() {
+    node.tell(ATTACK, 0, 50);
+    flood(50_000, 400);
+    scratch.damaged = true;
+    node.tell(ATTACK, 50, 84);
+    assertThat(node.heard()).isNotEqualTo(BLOCK);
+    node.pass(RULES.memoryMillis());
+    assertThat(node.pool.isWhole(node.nowMillis)).isFalse();
+    node.pass(10_000);
+    assertThat(node.pool.isWhole(node.nowMillis)).isTrue();
+  }
+
+  @Test
+  void aSatedPrefixIsWantedAgainBeforeItsSupportFallsAndWhenClearsGather() {
+    var wanted = new ArrayList<Prefix>();
+    node.pool.onWanted(wanted::add);
+    node.tell(ATTACK, 0, 163);
+    node.pass(1_000);
+    assertThat(node.pool.isSated(PREFIX)).isFalse();
+    node.tell(ATTACK, 163, 180);
+    node.pass(1_000);
+    assertThat(node.pool.isSated(PREFIX)).isTrue();
+    assertThat(node.pool.headroom(PREFIX)).isEqualTo(Demand.BLOCKED);
+    node.pass(RULES.lifeMillis() - 7_000);
+    assertThat(wanted).containsExactly(PREFIX);
+    node.pass(RULES.memoryMillis());
+    node.tell(ATTACK, 0, 180);
+    node.pass(1_000);
+    assertThat(node.pool.isSated(PREFIX)).isTrue();
+    node.tell(CLEAR, 200, 280);
+    node.pass(200);
+    assertThat(wanted).containsExactly(PREFIX, PREFIX);
+  }
+
+  private void flood(int prefixes, int seats) {
+    for (int first = 0; first < prefixes; first += 100) {
+      List<News.Item> items =
+          IntStream.range(first, first + 100)
+              .mapToObj(n -> TestNode.news(ATTACK, prefix(1_000_000 + n), 100).items().getFirst())
+              .toList();
+      node.pool.count(first / 100 % seats, node.nowMillis, new News(items, List.of()), node.nowMillis);
+    }
+  }
+
+  private static Set<Prefix> blockedNow(TestNode node) {
+    return node.changes.stream()
+        .filter(change -> change.to() == BLOCK)
+        .map(TestNode.Change::prefix)
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<Prefix, State> announced(TestNode node) {
+    var states = new HashMap<Prefix, State>();
+    node.pool.forEachDecided(states::put);
+    return states;
+  }
+
+  /** Of every shape that the tables treat differently. */
+  private static Prefix prefix(int number) {
+    return switch (number % 4) {
+      case 0 -> new Prefix(true, 0x2001L << 48 | number, 0, 64);
+      case 1 -> new Prefix(true, 0x2001L << 48, number, 128);
+      default -> Prefix.v4(number, 32);
+    };
+  }
+}
