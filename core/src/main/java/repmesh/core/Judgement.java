@@ -128,11 +128,18 @@ public final class Judgement implements CatchUp.Learner {
     }
   }
 
-  @Override public boolean settle() { return pool.settle(self.nowMillis()); }
+  @Override
+  public boolean settle() {
+    return pool.settle(self.nowMillis());
+  }
 
-@Override public boolean isWhole() { return pool.isWhole(self.nowMillis()); }
+  @Override
+  public boolean isWhole() {
+    return pool.isWhole(self.nowMillis());
+  }
 
-@Override public long papersDigest() {
+  @Override
+  public long papersDigest() {
     return papersDigest.getAsLong();
   }
 

@@ -3,12 +3,14 @@ package repmesh.core.pool;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Scratch;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Weights;
 
@@ -24,6 +26,9 @@ final class Cabinet {
   /** More bounds than this that come near the threshold are left to their cases to recount. */
   private static final int RECOUNTS_PER_TICK = 100;
 
+  /** More would push the first out of the processor's cache again. */
+  private static final int MOST_PREFETCHED = 1_024;
+
   private static final int AGINGS_PER_TICK = 4;
 
   /** Reading a chunk is about as much work as tallying this many marks. */
@@ -33,6 +38,7 @@ final class Cabinet {
   private final Layout layout;
   private final long lifeMillis;
   private final @Nullable Drawer[] drawers;
+  private final long[] keys = new long[MOST_PREFETCHED];
   private final LongArrayList marks = new LongArrayList();
 
   /** The dossiers that were read back, the one used longest ago first. */
@@ -59,6 +65,27 @@ final class Cabinet {
     shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
     int seats = scales.seats().count();
     cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
+  }
+
+  /**
+   * Touches the memory that these items will need. Loads that do not wait for each other overlap,
+   * and waiting for memory is most of what a cold verdict costs.
+   */
+  void prefetch(List<News.Item> items) {
+    if (cellars == 0) {
+      return;
+    }
+    int count = Math.min(items.size(), MOST_PREFETCHED);
+    for (int i = 0; i < count; i++) {
+      keys[i] = keyOf(items.get(i).prefix());
+    }
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      Drawer drawer = drawers[indexOf(keys[i])];
+      sum += drawer == null || drawer.cellar == null ? 0 : drawer.cellar.touch(keys[i]);
+    }
+    // Storing the sum keeps the loads from being compiled away.
+    keys[0] = sum;
   }
 
   /** Files a mark in the cellar, if there is one, and returns the dossier to {@link #add} it to. */
@@ -176,13 +203,12 @@ final class Cabinet {
       if (drawer != null && drawer.cellar != null) {
         drawer.cellar.forEachWatched(visitor);
       } else if (drawer != null) {
-        drawer.retain(
-            (prefix, dossier) -> {
-              if (dossier.watched) {
-                visitor.accept(prefix);
-              }
-              return true;
-            });
+        drawer.retain((prefix, dossier) -> {
+          if (dossier.watched) {
+            visitor.accept(prefix);
+          }
+          return true;
+        });
       }
     }
   }
@@ -204,19 +230,18 @@ final class Cabinet {
       return 0;
     }
     int count = drawer.size();
-    drawer.retain(
-        (prefix, dossier) -> {
-          visitor.accept(prefix, dossier);
-          long before = dossier.bytes();
-          dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis);
-          account(dossier, dossier.bytes() - before);
-          if (dossier.spilled) {
-            return !dossier.isShelved() || isWarm(drawer, prefix);
-          }
-          checkWatch(prefix, dossier, nowMillis);
-          residentBytes -= dossier.size() == 0 ? dossier.bytes() : 0;
-          return dossier.size() > 0;
-        });
+    drawer.retain((prefix, dossier) -> {
+      visitor.accept(prefix, dossier);
+      long before = dossier.bytes();
+      dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis);
+      account(dossier, dossier.bytes() - before);
+      if (dossier.spilled) {
+        return !dossier.isShelved() || isWarm(drawer, prefix);
+      }
+      checkWatch(prefix, dossier, nowMillis);
+      residentBytes -= dossier.size() == 0 ? dossier.bytes() : 0;
+      return dossier.size() > 0;
+    });
     return count;
   }
 
@@ -275,13 +300,12 @@ final class Cabinet {
     }
     var cellar = new Cellar(shared, nowMillis);
     drawer.cellar = cellar;
-    drawer.retain(
-        (prefix, dossier) -> {
-          residentBytes -= dossier.bytes();
-          cellar.takeOver(prefix, keyOf(prefix), dossier, nowMillis);
-          dossier.shelve();
-          return isWarm(drawer, prefix);
-        });
+    drawer.retain((prefix, dossier) -> {
+      residentBytes -= dossier.bytes();
+      cellar.takeOver(prefix, keyOf(prefix), dossier, nowMillis);
+      dossier.shelve();
+      return isWarm(drawer, prefix);
+    });
   }
 
   private void unshelve(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {

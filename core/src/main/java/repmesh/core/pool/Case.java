@@ -32,13 +32,13 @@ final class Case {
   long dueRise;
 
   /** When the last notice came. */
- long noticedMillis;
+  long noticedMillis;
 
- /** Whether any notice was a second. */
- boolean seconded;
+  /** Whether any notice was a second. */
+  boolean seconded;
 
- /** Whether it needs no more accusations for now. */
- boolean sated;
+  /** Whether it needs no more accusations for now. */
+  boolean sated;
 
   private long attackMillis = NEVER;
   private long clearMillis = NEVER;

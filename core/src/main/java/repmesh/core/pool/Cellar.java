@@ -90,6 +90,10 @@ final class Cellar {
     return isDue;
   }
 
+  long touch(long key) {
+    return spill.touch(key) + tabs.touch(key) + overflow.bound(key);
+  }
+
   /** Takes over a dossier that was in memory only. */
   void takeOver(Prefix prefix, long key, Dossier dossier, long nowMillis) {
     for (int i = 0; i < dossier.size(); i++) {
@@ -121,7 +125,8 @@ final class Cellar {
     tab.complete = true;
     tab.noticed = notices > 0;
     tab.bound = Math.ceilDiv(bound, unit);
-    tab.near = (long) bound * Weights.FULL >= seats().floor() - 2 * NEAR_POINTS * seats().onePoint();
+    tab.near =
+        (long) bound * Weights.FULL >= seats().floor() - 2 * NEAR_POINTS * seats().onePoint();
     tab.estimate = estimateOf(shared.tally.live(dossier, ATTACK, nowMillis));
     shared.tally.liveSites(dossier, nowMillis).stream().limit(3).forEach(tab::addSite);
     store(slot, shared.tally.isWatched(dossier, nowMillis));

@@ -15,9 +15,9 @@ final class Dossier {
   private static final int OVERHEAD_BYTES = 72;
 
   /** More than all seats can give, and far from overflow. */
- static final int MAX_BOUND = 1 << 30;
+  static final int MAX_BOUND = 1 << 30;
 
- private static final long[] NO_MARKS = {};
+  private static final long[] NO_MARKS = {};
 
   /** Whether its marks are on the disk, and its watch is kept by a {@link Tab}. */
   boolean spilled;
@@ -35,8 +35,8 @@ final class Dossier {
   boolean tracked;
 
   private boolean shelved;
- private boolean hadNotices;
- private long[] marks = NO_MARKS;
+  private boolean hadNotices;
+  private long[] marks = NO_MARKS;
   private int size;
   private int attackBound;
   private int clearBound;
@@ -219,7 +219,10 @@ final class Dossier {
   }
 
   /** Keeps a seat's latest notice and its latest second, and tells whether this is one. */
-  private boolean addNotice(long mark, long nowMillis) { int run = Mark.run(mark); int rank = Mark.grade(mark); long quorumMillis = Mark.millis(mark, nowMillis);
+  private boolean addNotice(long mark, long nowMillis) {
+    int run = Mark.run(mark);
+    int rank = Mark.grade(mark);
+    long quorumMillis = Mark.millis(mark, nowMillis);
     int from = firstOf(run);
     int to = from;
     for (; to < size && runAt(to) == run; to++) {
@@ -261,7 +264,8 @@ final class Dossier {
 
   private void raiseBound(Stance stance, int seat, int confidence) {
     if (!Reporter.isGuest(seat)) {
-      attackBound = Math.min(MAX_BOUND, attackBound + (stance == Stance.ATTACK ? confidence : 0)); clearBound = Math.min(MAX_BOUND, clearBound + (stance == Stance.CLEAR ? confidence : 0));
+      attackBound = Math.min(MAX_BOUND, attackBound + (stance == Stance.ATTACK ? confidence : 0));
+      clearBound = Math.min(MAX_BOUND, clearBound + (stance == Stance.CLEAR ? confidence : 0));
     }
   }
 
@@ -281,7 +285,11 @@ final class Dossier {
     return new Range(firstOf(Mark.run(section, 0)), firstOf(Mark.run(section + 1, 0)));
   }
 
-  private int firstOf(int run) { if (size == 0 || runAt(size - 1) < run) { return size; } int low = 0;
+  private int firstOf(int run) {
+    if (size == 0 || runAt(size - 1) < run) {
+      return size;
+    }
+    int low = 0;
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;
       if (runAt(middle) < run) {

@@ -12,8 +12,6 @@ final class Intake {
   /** How long a review that cannot block is put off, so that one serves many pages. */
   private static final long BATCH_MILLIS = 100;
 
-  
-
   /** How far ahead of its ration a seat's notices may send this node to the disk. */
   private static final long RATION_BURST_MILLIS = 60_000;
 
@@ -71,7 +69,8 @@ final class Intake {
     }
     Case open = judge.deservesCase(dossier) ? docket.open(prefix) : docket.find(prefix);
     if (open != null) {
-      open.noticedMillis = nowMillis; open.seconded |= notice.second();
+      open.noticedMillis = nowMillis;
+      open.seconded |= notice.second();
       docket.hasten(open, nowMillis);
     }
   }

@@ -33,25 +33,31 @@ final class Judge {
   private static final long FINDING_MILLIS = 35_000;
 
   /** How long the weights of two nodes may be a whole step apart. */
- private static final long RECHECK_MILLIS = 2_000;
+  private static final long RECHECK_MILLIS = 2_000;
 
- private final Rules rules;
+  private final Rules rules;
   private final Scales scales;
   private final Tally tally;
   private final Agreement agreement;
   private final Satiety satiety;
- private final Docket docket;
+  private final Docket docket;
 
   Judge(Rules rules, Scales scales, Tally tally, Agreement agreement, Docket docket) {
     this.rules = rules;
     this.scales = scales;
     this.tally = tally;
     this.agreement = agreement;
-    this.satiety = new Satiety(rules, scales, tally); this.docket = docket; }
+    this.satiety = new Satiety(rules, scales, tally);
+    this.docket = docket;
+  }
 
- Agreement agreement() { return agreement; }
+  Agreement agreement() {
+    return agreement;
+  }
 
- Satiety satiety() { return satiety; }
+  Satiety satiety() {
+    return satiety;
+  }
 
   /** Whether some weights could give the prefix a quorum. Nearly all prefixes fail this. */
   boolean deservesCase(Dossier dossier) {
@@ -62,7 +68,8 @@ final class Judge {
     }
     // Forkers may have given the caller all of a quorum but its last point.
     return dossier.hasNotices()
-        && (bound >= seats.onePoint() || dossier.isShelved()
+        && (bound >= seats.onePoint()
+            || dossier.isShelved()
             || isMany(dossier.notices(ATTACK))
             || isMany(dossier.notices(CLEAR)));
   }
@@ -79,14 +86,16 @@ final class Judge {
     rule(open, dossier, nowMillis);
     dossier.settled = open.leads(ATTACK) && open.liftMillis == NOT_DUE;
     dossier.renewed = false;
-    dossier.tracked = true; long satietyMillis = satiety.review(open, dossier, nowMillis);
+    dossier.tracked = true;
+    long satietyMillis = satiety.review(open, dossier, nowMillis);
     if (!open.hasQuorum() && !deservesCase(dossier) && agreementMillis == NOT_DUE) {
       docket.close(open);
       return;
     }
     open.dueRise =
         scales.rise() + (canCount ? Math.max(1, shortfall(open, dossier, nowMillis)) : 0);
-    docket.schedule(open, Math.min(Math.min(agreementMillis, satietyMillis), nextMillis(open, nowMillis)));
+    docket.schedule(
+        open, Math.min(Math.min(agreementMillis, satietyMillis), nextMillis(open, nowMillis)));
   }
 
   long untilMillis(Case open) {
@@ -166,7 +175,7 @@ final class Judge {
   private long nextMillis(Case open, long nowMillis) {
     long next = open.hasQuorum() ? NOT_DUE : nowMillis + rules.memoryMillis();
     next = earlier(next, open.liftMillis, nowMillis);
- next = open.seconded ? earlier(next, open.noticedMillis + RECHECK_MILLIS, nowMillis) : next;
+    next = open.seconded ? earlier(next, open.noticedMillis + RECHECK_MILLIS, nowMillis) : next;
     for (Stance stance : Stance.values()) {
       if (open.quorumMillis(stance) != NEVER) {
         long diesMillis = open.quorumMillis(stance) + rules.lifeMillis();

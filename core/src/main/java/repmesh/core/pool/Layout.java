@@ -11,7 +11,12 @@ import repmesh.core.host.Scratch;
  * @param cacheBytes for the dossiers that have been read back
  */
 record Layout(
-    long memoryBytes, int drawers, int tabSets, int overflowCells, int chunkWords, long cacheBytes) {
+    long memoryBytes,
+    int drawers,
+    int tabSets,
+    int overflowCells,
+    int chunkWords,
+    long cacheBytes) {
   private static final int MAX_DRAWERS = 1024;
   private static final int DRAWER_BYTES = 160 << 10;
 
@@ -30,6 +35,6 @@ record Layout(
 
   /** One of {@code count} places, by 16 bits of a key. Each use of the key has its own bits. */
   static int place(long key, int quarter, int count) {
-    return (int) ((key >>> 16 * quarter & 0xffff) * count >>> 16);
+    return (int) ((((key >>> (16 * quarter)) & 0xffff) * count) >>> 16);
   }
 }

@@ -6,7 +6,6 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import java.util.ArrayList;
 import java.util.List;
-
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -37,11 +36,11 @@ public final class Pool implements Evidence, Demand {
   private final Outbox outbox = new Outbox();
   private final Scales scales;
   private final Tally tally;
-  
+
   private final Judge judge;
   private final States states;
   private final Rounds rounds;
- private final Intake intake;
+  private final Intake intake;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -57,7 +56,12 @@ public final class Pool implements Evidence, Demand {
   }
 
   public Pool(
-      Rules rules, Roster roster, int ownSeat, Scratch scratch, RandomGenerator random, Listener listener) {
+      Rules rules,
+      Roster roster,
+      int ownSeat,
+      Scratch scratch,
+      RandomGenerator random,
+      Listener listener) {
     this.rules = rules;
     this.ownSeat = ownSeat;
     scales = new Scales(rules, roster);
@@ -72,7 +76,8 @@ public final class Pool implements Evidence, Demand {
 
   /** The roster changed. */
   public void admit(Roster roster) {
-    scales.admit(roster); rounds.barFell();
+    scales.admit(roster);
+    rounds.barFell();
   }
 
   /** A new table. The first comes before any news. */
@@ -86,8 +91,13 @@ public final class Pool implements Evidence, Demand {
     lastMillis = nowMillis;
     scales.heard(seat, stampMillis, nowMillis);
     long horizonMillis = nowMillis - rules.memoryMillis();
+    cabinet.prefetch(news.items());
     for (News.Item item : news.items()) {
-      long loggedMillis = stampMillis - item.ageMillis(); if (item.kind() != Kind.CONFIRM_ATTACK && item.confidence() > 0 && loggedMillis >= horizonMillis) { countVerdict(seat, loggedMillis, item, nowMillis);
+      long loggedMillis = stampMillis - item.ageMillis();
+      if (item.kind() != Kind.CONFIRM_ATTACK
+          && item.confidence() > 0
+          && loggedMillis >= horizonMillis) {
+        countVerdict(seat, loggedMillis, item, nowMillis);
       }
     }
     for (Notice notice : news.notices()) {
@@ -127,8 +137,8 @@ public final class Pool implements Evidence, Demand {
   }
 
   /**
-   * The node has caught up, and will open the pool once this says true. Each call does a part of the
-   * work that would otherwise make {@link #open} take long.
+   * The node has caught up, and will open the pool once this says true. Each call does a part of
+   * the work that would otherwise make {@link #open} take long.
    */
   public boolean settle(long nowMillis) {
     return rounds.settle(nowMillis);
@@ -148,7 +158,10 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     states.tick(nowMillis);
     outbox.tick(nowMillis);
-    cabinet.tick(nowMillis); rounds.tick(nowMillis); cabinet.trim(nowMillis); }
+    cabinet.tick(nowMillis);
+    rounds.tick(nowMillis);
+    cabinet.trim(nowMillis);
+  }
 
   /** False for as long as evidence that the disk has lost would still count. */
   public boolean isWhole(long nowMillis) {
@@ -174,13 +187,15 @@ public final class Pool implements Evidence, Demand {
     }
     long byBound = scales.seats().threshold() / Weights.FULL - cabinet.attackBound(prefix);
     Dossier dossier = cabinet.find(prefix);
-    boolean isTracked = open != null && dossier != null && dossier.tracked;
-    long byTally = isTracked ? (open.dueRise - scales.rise()) / Weights.FULL : 0;
+    long byTally =
+        open != null && dossier != null && dossier.tracked
+            ? (open.dueRise - scales.rise()) / Weights.FULL
+            : 0;
     return (int) Math.max(0, Math.max(byBound, byTally));
   }
 
-
-  @Override public boolean hasNotices() {
+  @Override
+  public boolean hasNotices() {
     return states.isOpen() && outbox.hasReady();
   }
 
@@ -243,7 +258,8 @@ public final class Pool implements Evidence, Demand {
   /** Benign confirmations come as clear verdicts. Of a seat's repeats, the first and last stay. */
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
-    cabinet.trim(lastMillis); Dossier dossier = cabinet.read(prefix, lastMillis);
+    cabinet.trim(lastMillis);
+    Dossier dossier = cabinet.read(prefix, lastMillis);
     for (Stance stance : Stance.values()) {
       Range range = dossier.verdicts(stance);
       for (int i = range.from(); i < range.to(); i++) {

@@ -175,17 +175,16 @@ final class Rounds {
     }
   }
 
-  /** At least one drawer a tick, unless the sweep has had to read from the disk. */
+  /** At least one drawer a tick, unless the sweep has had to review dossiers from the disk. */
   private void sweep(long nowMillis) {
     sweepCredit = Math.min(sweepCredit, 0) + SWEEP_WORK_PER_TICK;
     int most = Math.ceilDiv(cabinet.drawerCount(), SWEEP_TICKS);
     for (int i = 0, swept = 0; i < most && swept < sweepCredit; i++) {
-      long before = cabinet.work();
       swept +=
           SWEEP_WORK_PER_DOSSIER
               * cabinet.sweep(
                   nextToSweep, nowMillis, (prefix, dossier) -> tidy(prefix, dossier, nowMillis));
-      sweepCredit -= cabinet.work() - before;
+
       nextToSweep = (nextToSweep + 1) % cabinet.drawerCount();
     }
   }
@@ -195,7 +194,8 @@ final class Rounds {
     if (dossier.renewed || (!dossier.settled && judge.deservesCase(dossier))) {
       Case open = docket.open(prefix);
       if (states.isOpen() && (dossier.renewed || open.dueMillis == Case.NOT_DUE)) {
-        review(open, nowMillis);
+        long work = review(open, nowMillis);
+        sweepCredit -= dossier.spilled ? work : 0;
       }
     }
   }

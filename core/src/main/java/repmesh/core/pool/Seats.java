@@ -15,9 +15,9 @@ final class Seats {
   private final int count;
   private final int liarsAtMost;
   private final long onePoint;
- private final long floor;
- private final long threshold;
- private final long beyondDoubt;
+  private final long floor;
+  private final long threshold;
+  private final long beyondDoubt;
 
   Seats(Roster roster, Rules rules) {
     siteBySeat = new int[roster.rows().size()];
@@ -29,7 +29,11 @@ final class Seats {
     }
     count = roster.seatCount();
     liarsAtMost = roster.liarsAtMost();
-    long basisPoints = Math.round(rules.threshold() * 10_000); onePoint = bar(100); floor = bar(basisPoints - 100); threshold = bar(basisPoints); beyondDoubt = bar(basisPoints + 100);
+    long basisPoints = Math.round(rules.threshold() * 10_000);
+    onePoint = bar(100);
+    floor = bar(basisPoints - 100);
+    threshold = bar(basisPoints);
+    beyondDoubt = bar(basisPoints + 100);
   }
 
   int count() {

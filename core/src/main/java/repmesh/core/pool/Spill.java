@@ -44,6 +44,12 @@ final class Spill {
     }
   }
 
+  /** Loads the place where the key's next mark will go. */
+  long touch(long key) {
+    int bucket = bucketOf(key);
+    return buffers[bucket * chunkWords + filled[bucket] + 1];
+  }
+
   /** Adds the marks of a key to the list, the last to arrive first. */
   void collect(long key, LongArrayList marks, long nowMillis) {
     if (spool.isOver(appendedMillis, nowMillis)) {

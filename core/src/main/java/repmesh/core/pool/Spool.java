@@ -12,7 +12,7 @@ final class Spool {
   private final long[] chunk;
   private final ArrayDeque<Milestone> milestones = new ArrayDeque<>();
   private long endPosition;
- private long lostUntilMillis;
+  private long lostUntilMillis;
   private long chunksRead;
 
   /** Everything before the position was written by then. */

@@ -29,7 +29,7 @@ final class States {
   }
 
   /** Makes a change that concerns one prefix. */
- private void change(Prefix prefix, Runnable change) {
+  private void change(Prefix prefix, Runnable change) {
     State before = of(prefix);
     change.run();
     announce(prefix, before, of(prefix));

@@ -14,7 +14,7 @@ final class Tab {
   private static final int MAX_ESTIMATE = (1 << 14) - 1;
   private static final int SITE_BITS = 7;
   private static final int SITE_MASK = (1 << SITE_BITS) - 1;
-  private static final int THREE_SITES = (1 << 2 * SITE_BITS) - 1;
+  private static final int THREE_SITES = (1 << (2 * SITE_BITS)) - 1;
 
   /** In the cellar's units, at least each tally of what it has seen, and the number of notices. */
   int bound;

@@ -40,6 +40,12 @@ final class Tabs {
     return NO_SLOT;
   }
 
+  /** Loads each of the three cache lines that the key's set may lie on. */
+  long touch(long key) {
+    int first = 2 * firstSlot(key);
+    return words[first] + words[first + WAYS] + words[first + 2 * WAYS - 1];
+  }
+
   /** A free slot of the key's set, or else the one with the lowest bound. */
   int weakest(long key) {
     int first = firstSlot(key);
@@ -94,6 +100,6 @@ final class Tabs {
 
   /** Never zero. */
   private static long shapeOf(Prefix prefix) {
-    return prefix.length() << 2 | 2 | (prefix.v6() ? 1 : 0);
+    return (long) prefix.length() << 2 | 2 | (prefix.v6() ? 1 : 0);
   }
 }

@@ -47,9 +47,10 @@ final class Tally {
   }
 
   /** The sites that have a live accuser of some weight. It is good until the next call. */
- BitSet liveSites(Dossier dossier, long nowMillis) {
+  BitSet liveSites(Dossier dossier, long nowMillis) {
     surveySites(dossier, Long.MAX_VALUE, nowMillis);
-    return sites; }
+    return sites;
+  }
 
   boolean isWatched(Dossier dossier, long nowMillis) {
     return dossier.size() >= WATCH_SITES

@@ -63,7 +63,8 @@ public final class Freshness {
 
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
-    if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS || !learner.isWhole()) {
+    if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS
+        || !learner.isWhole()) {
       become(Condition.STALE);
     }
   }
@@ -106,7 +107,10 @@ public final class Freshness {
       }
       reachedStampMillis = stamp;
     }
-    if ((fresh && now < recheckAtMillis) || now - heardMillis > IN_TOUCH_MILLIS || !learner.isWhole()) { return;
+    if ((fresh && now < recheckAtMillis)
+        || now - heardMillis > IN_TOUCH_MILLIS
+        || !learner.isWhole()) {
+      return;
     }
     if (catchUp == null) {
       catchUp = new CatchUp(self, gossip, learner, fresh ? CatchUp.HEADS : learner.lastPart());

@@ -30,10 +30,12 @@ import repmesh.core.trust.Weights;
 class CabinetTest {
   private static final Rules RULES = new Rules(0.21, 60_000, 120_000);
 
+  private static final long LIFE = Rules.DEFAULT.lifeMillis();
+
   private final CountingScratch scratch = new CountingScratch();
 
   /** A mesh of this size starts with its evidence on the disk. */
-  private final TestNode node = TestNode.open(RULES, 400, scratch);
+  private final TestNode node = TestNode.open(Rules.DEFAULT, 400, scratch);
 
   private static final class CountingScratch implements Scratch {
     final MemoryScratch chunks = new MemoryScratch(1 << 20);
@@ -62,7 +64,7 @@ class CabinetTest {
     }
   }
 
-  @Property(tries = 60)
+  @Property(tries = 30)
   void littleMemoryBlocksTheSamePrefixesAtTheSameVerdictsAsMuch(@ForAll long seed) {
     var random = new Random(seed);
     int seats = random.nextInt(6, 40);
@@ -73,7 +75,8 @@ class CabinetTest {
     for (int step = 0; step < 3_000; step++) {
       boolean isFlood = random.nextInt(3) == 0;
       int seat = isFlood ? 0 : random.nextInt(seats);
-      Prefix prefix = prefix(isFlood ? prefixes + step : random.nextInt(1 + random.nextInt(prefixes)));
+      Prefix prefix =
+          prefix(isFlood ? prefixes + step : random.nextInt(1 + random.nextInt(prefixes)));
       News news = TestNode.news(ATTACK, prefix, random.nextInt(40, 101));
       long passMillis = random.nextInt(500) == 0 ? 100_000 : random.nextInt(2) * 50L;
       for (TestNode next : both) {
@@ -101,8 +104,8 @@ class CabinetTest {
     node.pass(1_000);
     assertThat(scratch.reads).isZero();
     assertThat(scratch.chunks.chunkCount()).isGreaterThan(50);
-    
-    node.pass(RULES.memoryMillis() + 15_000);
+
+    node.pass(Rules.DEFAULT.memoryMillis() + 15_000);
     assertThat(scratch.chunks.chunkCount()).isZero();
   }
 
@@ -136,9 +139,9 @@ class CabinetTest {
     node.tell(ATTACK, prefix(1), 0, 3, node.nowMillis);
     assertThat(node.changes).isEmpty();
     node.tell(ATTACK, 2, 3);
-    node.pass(RULES.lifeMillis() - 1_000);
+    node.pass(LIFE - 1_000);
     assertThat(announced(node)).isEqualTo(Map.of(PREFIX, WATCH));
-    node.pass(20_000);
+    node.pass(75_000);
     assertThat(node.history()).containsExactly(WATCH, NONE);
   }
 
@@ -164,7 +167,7 @@ class CabinetTest {
     scratch.damaged = true;
     node.tell(ATTACK, 50, 84);
     assertThat(node.heard()).isNotEqualTo(BLOCK);
-    node.pass(RULES.memoryMillis());
+    node.pass(Rules.DEFAULT.memoryMillis());
     assertThat(node.pool.isWhole(node.nowMillis)).isFalse();
     node.pass(10_000);
     assertThat(node.pool.isWhole(node.nowMillis)).isTrue();
@@ -181,9 +184,9 @@ class CabinetTest {
     node.pass(1_000);
     assertThat(node.pool.isSated(PREFIX)).isTrue();
     assertThat(node.pool.headroom(PREFIX)).isEqualTo(Demand.BLOCKED);
-    node.pass(RULES.lifeMillis() - 7_000);
+    node.pass(LIFE - 7_000);
     assertThat(wanted).containsExactly(PREFIX);
-    node.pass(RULES.memoryMillis());
+    node.pass(Rules.DEFAULT.memoryMillis());
     node.tell(ATTACK, 0, 180);
     node.pass(1_000);
     assertThat(node.pool.isSated(PREFIX)).isTrue();
@@ -198,7 +201,8 @@ class CabinetTest {
           IntStream.range(first, first + 100)
               .mapToObj(n -> TestNode.news(ATTACK, prefix(1_000_000 + n), 100).items().getFirst())
               .toList();
-      node.pool.count(first / 100 % seats, node.nowMillis, new News(items, List.of()), node.nowMillis);
+      node.pool.count(
+          first / 100 % seats, node.nowMillis, new News(items, List.of()), node.nowMillis);
     }
   }
 

@@ -19,7 +19,8 @@ import repmesh.core.roster.Roster;
 
 /**
  * Pools that exchange notices, each in a page every half second that takes up to 300 ms to arrive.
- * Every other one keeps its evidence on the disk. The first seats are the honest ones. The others say only what a test has them say.
+ * Every other one keeps its evidence on the disk. The first seats are the honest ones. The others
+ * say only what a test has them say.
  */
 final class TestMesh {
   private static final long PAGE_MILLIS = 500;
@@ -43,7 +44,13 @@ final class TestMesh {
     random = new SplittableRandom(seed);
     Roster roster = TestNode.roster(seats);
     for (int seat = 0; seat < honest; seat++) {
-      var node = new TestNode(rules, roster, seat, random.nextLong(), new MemoryScratch(seat % 2 == 0 ? 8 << 20 : 1));
+      var node =
+          new TestNode(
+              rules,
+              roster,
+              seat,
+              random.nextLong(),
+              new MemoryScratch(seat % 2 == 0 ? 8 << 20 : 1));
       node.reweigh(weightsAtNode.apply(seat));
       node.pool.open(nowMillis);
       nodes.add(node);

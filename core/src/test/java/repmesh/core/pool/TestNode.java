@@ -43,15 +43,20 @@ final class TestNode {
         new Pool(
             rules,
             roster,
-            ownSeat, scratch, new SplittableRandom(seed),
+            ownSeat,
+            scratch,
+            new SplittableRandom(seed),
             (prefix, from, to) -> changes.add(new Change(prefix, from, to)));
     reweigh(fullWeights(roster.seatCount()));
   }
 
   /** The last seat of a mesh in which all are in full credit. */
-  static TestNode open(Rules rules, int seats) { return open(rules, seats, new MemoryScratch(8 << 20)); }
+  static TestNode open(Rules rules, int seats) {
+    return open(rules, seats, new MemoryScratch(8 << 20));
+  }
 
- static TestNode open(Rules rules, int seats, Scratch scratch) { var node = new TestNode(rules, roster(seats), seats - 1, 1, scratch);
+  static TestNode open(Rules rules, int seats, Scratch scratch) {
+    var node = new TestNode(rules, roster(seats), seats - 1, 1, scratch);
     node.pool.open(node.nowMillis);
     return node;
   }

@@ -61,7 +61,9 @@ final class PackedEvidence {
       int end = HEAD_BYTES + VERDICT_BYTES * bytes.getInt(0);
       int from = HEAD_BYTES;
       int bound = bytes.getInt(4);
-      for (; from < end && (epochOf(nowMillis) - held[from + 2] & EPOCH_MASK) > keptEpochs; from += VERDICT_BYTES) {
+      for (;
+          from < end && (epochOf(nowMillis) - held[from + 2] & EPOCH_MASK) > keptEpochs;
+          from += VERDICT_BYTES) {
         bound -= (held[from + 1] & 15) * 100 / 15;
       }
       if (from == end) {

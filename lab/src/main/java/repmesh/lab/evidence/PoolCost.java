@@ -102,7 +102,8 @@ final class PoolCost {
             .toArray();
     pool.reweigh(new Weights(weights), nowMillis);
     pool.open(nowMillis);
-    System.out.println("    s  told/s  cores  gc cores  ns/item  call p99.99 ms  max ms  peak MiB   blocks");
+    System.out.println(
+        "    s  told/s  cores  gc cores  ns/item  call p99.99 ms  max ms  peak MiB   blocks");
     for (int tick = 0; tick < Tape.SECONDS * 1000 / TICK_MILLIS; tick++) {
       nowMillis += TICK_MILLIS;
       playPages(tick);
@@ -145,11 +146,15 @@ final class PoolCost {
     }
     if (tape.isHonest(seat)) {
       if (abuse == Abuse.WARM) {
-        items.stream().limit(Math.max(0, 2 * extraPerPage - recent.size())).forEach(item -> recent.add(item.prefix()));
+        items.stream()
+            .limit(Math.max(0, 2 * extraPerPage - recent.size()))
+            .forEach(item -> recent.add(item.prefix()));
       }
       return;
     }
-    for (int i = 0; i < (abuse == Abuse.WARM ? Math.min(extraPerPage, recent.size()) : extraPerPage); i++) {
+    for (int i = 0;
+        i < (abuse == Abuse.WARM ? Math.min(extraPerPage, recent.size()) : extraPerPage);
+        i++) {
       Prefix prefix = abuse == Abuse.WARM ? recent.get(i) : Prefix.v4(oneOffs++, 32);
       items.add(News.Item.of(new Entry(Kind.ATTACK, prefix, Category.SCAN, Entry.CERTAIN)));
     }

@@ -59,7 +59,8 @@ final class Tape implements AutoCloseable {
                 Workload.DEFAULT_LIAR_SHARE,
                 0,
                 0));
-    try (var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(Path.of(args[0]))))) {
+    try (var out =
+        new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(Path.of(args[0]))))) {
       out.writeInt(seats);
       for (int seat = 0; seat < seats; seat++) {
         out.writeBoolean(generator.sensors().get(seat).isHonest());

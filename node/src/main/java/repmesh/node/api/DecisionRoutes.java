@@ -97,7 +97,8 @@ final class DecisionRoutes {
         throw Problem.unavailable("The node is syncing, and decides nothing until it is done.");
       }
       // Looking for the answer may show that evidence is lost, which makes the node stale.
- T answer = question.apply(node); return new Marked<>(answer, node.condition() == Condition.STALE);
+      T answer = question.apply(node);
+      return new Marked<>(answer, node.condition() == Condition.STALE);
     });
   }
 

@@ -49,7 +49,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Vault vault;
   private final Recent recent;
   private final FileScratch scratch;
- private final Upkeep upkeep;
+  private final Upkeep upkeep;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
@@ -106,7 +106,8 @@ public final class FileDisk implements Disk, AutoCloseable {
     journal = new Journal(dataDir, files, sizes);
     var volumes = new Volumes(store, sizes.volumePages());
     vault = new Vault(journal, volumes);
-    scratch = new FileScratch(dataDir.resolve("scratch"), store.drive(), this::flushScratchSoon); upkeep = new Upkeep(store, files, vault, volumes);
+    scratch = new FileScratch(dataDir.resolve("scratch"), store.drive(), this::flushScratchSoon);
+    upkeep = new Upkeep(store, files, vault, volumes);
   }
 
   @Override
@@ -119,9 +120,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     return recent;
   }
 
-  @Override public Scratch scratch() { return scratch; }
+  @Override
+  public Scratch scratch() {
+    return scratch;
+  }
 
- @Override public void save(String name, byte[] value) {
+  @Override
+  public void save(String name, byte[] value) {
     journal.put(new Item(Label.value(name), value));
   }
 
@@ -169,7 +174,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() {
     journal.stop();
     threads.close();
-    recent.close(); attempt(scratch::close);
+    recent.close();
+    attempt(scratch::close);
     files.close();
     attempt(lock::close);
   }
@@ -181,7 +187,8 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   void doChores(long scrubBytes) throws IOException {
     recent.flush();
-    recent.rollOff(); attempt(scratch::flush);
+    recent.rollOff();
+    attempt(scratch::flush);
     upkeep.scrub(scrubBytes);
     if (failure() == null) {
       upkeep.emptyJournal();
@@ -231,9 +238,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private void flushScratchSoon() { threads.execute(() -> attempt(scratch::flush)); }
+  private void flushScratchSoon() {
+    threads.execute(() -> attempt(scratch::flush));
+  }
 
- private void every(long millis, Chore chore) {
+  private void every(long millis, Chore chore) {
     var _ = threads.scheduleWithFixedDelay(() -> attempt(chore), millis, millis, MILLISECONDS);
   }
 

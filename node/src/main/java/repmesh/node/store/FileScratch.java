@@ -100,10 +100,10 @@ final class FileScratch implements Scratch {
         delete(number);
       }
     }
-    for (var next : waiting.entrySet()) {
+    for (var next = waiting.firstEntry(); next != null; next = waiting.firstEntry()) {
       long position = next.getKey() * BATCH_BYTES;
       long number = position / FILE_BYTES;
-      ByteBuffer bytes = ByteBuffer.wrap(next.getValue().array());
+      ByteBuffer bytes = next.getValue().slice(0, BATCH_BYTES);
       drive.write(pathOf(number), open(number), bytes, position % FILE_BYTES);
       waiting.remove(next.getKey());
     }
@@ -120,7 +120,7 @@ final class FileScratch implements Scratch {
     long number = position / BATCH_BYTES;
     ByteBuffer held = number == batchNumber ? batch : waiting.get(number);
     if (held != null) {
-      into.put(held.array(), (int) (position % BATCH_BYTES), into.remaining());
+      into.put(held.slice((int) (position % BATCH_BYTES), into.remaining()));
       return true;
     }
     FileChannel file = files.get(position / FILE_BYTES);

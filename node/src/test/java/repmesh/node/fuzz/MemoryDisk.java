@@ -11,7 +11,8 @@ import repmesh.core.host.Shelf;
 import repmesh.node.store.PlainShelf;
 
 /** A disk that never fails. */
-record MemoryDisk(Shelf vault, Shelf recent, Scratch scratch, Map<String, byte[]> values, Executor later)
+record MemoryDisk(
+    Shelf vault, Shelf recent, Scratch scratch, Map<String, byte[]> values, Executor later)
     implements Disk {
   MemoryDisk(Executor later) {
     this(new PlainShelf(), new PlainShelf(), new MemoryScratch(1 << 20), new HashMap<>(), later);

@@ -17,8 +17,8 @@ import repmesh.core.host.Shelf;
 /** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
 public final class SimulatedDisk implements Disk {
   private static final int SYNC_SOON_MILLIS = 25;
- private static final long LITTLE_MEMORY_BYTES = 2 << 10;
- private static final long MUCH_MEMORY_BYTES = 8 << 20;
+  private static final long LITTLE_MEMORY_BYTES = 2 << 10;
+  private static final long MUCH_MEMORY_BYTES = 8 << 20;
 
   /** What one layer of the disk holds. */
   private record Layer(SimulatedShelf vault, Map<String, byte[]> values) {
@@ -45,7 +45,7 @@ public final class SimulatedDisk implements Disk {
   private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private Scratch scratch = new MemoryScratch(MUCH_MEMORY_BYTES);
- private long writes;
+  private long writes;
   private int slowerMillis;
   private boolean full;
   private @Nullable String failure;
@@ -53,7 +53,9 @@ public final class SimulatedDisk implements Disk {
   SimulatedDisk(World world, Machine machine, RandomGenerator random) {
     this.world = world;
     this.machine = machine;
-    this.random = random; emptyScratch(); }
+    this.random = random;
+    emptyScratch();
+  }
 
   @Override
   public Shelf vault() {
@@ -65,9 +67,13 @@ public final class SimulatedDisk implements Disk {
     return recent;
   }
 
-  @Override public Scratch scratch() { return scratch; }
+  @Override
+  public Scratch scratch() {
+    return scratch;
+  }
 
- @Override public void save(String name, byte[] value) {
+  @Override
+  public void save(String name, byte[] value) {
     write(new Write(layer -> layer.values.put(name, value), () -> {}));
   }
 
@@ -137,7 +143,8 @@ public final class SimulatedDisk implements Disk {
 
   /** The process is gone, and with it any of the writes that no sync had covered. */
   void crash(boolean powerLost) {
-    waiters.clear(); emptyScratch();
+    waiters.clear();
+    emptyScratch();
     failure = null;
     double odds = random.nextBoolean() ? 1 : random.nextDouble();
     unsynced.removeIf(_ -> random.nextDouble() < odds);
@@ -156,7 +163,8 @@ public final class SimulatedDisk implements Disk {
 
   /** Every other node has so little memory that its evidence goes to the disk at once. */
   private void emptyScratch() {
-    scratch = new MemoryScratch(machine.number() % 2 == 0 ? LITTLE_MEMORY_BYTES : MUCH_MEMORY_BYTES);
+    scratch =
+        new MemoryScratch(machine.number() % 2 == 0 ? LITTLE_MEMORY_BYTES : MUCH_MEMORY_BYTES);
   }
 
   private void putInVault(int reporter, long number, byte[] page) {
