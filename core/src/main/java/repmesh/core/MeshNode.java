@@ -108,6 +108,7 @@ public final class MeshNode {
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
+    self.lastRanAt(recent.majorityStampMillis(self.roster().seats()));
   }
 
   /** Does what is due, and returns the uptime at which to call again at the latest. */

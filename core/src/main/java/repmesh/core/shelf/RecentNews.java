@@ -9,6 +9,7 @@ import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
+import repmesh.core.roster.Reporter;
 
 /**
  * The news of every log for the last minutes. It is written without a sync, so after a power loss
@@ -37,6 +38,17 @@ public final class RecentNews {
     }
     Page page = vault.get(reporter, number);
     return page == null ? null : page.bulletin();
+  }
+
+  /** The time since which more than half of these have sealed a page that is on this disk. */
+  public long majorityStampMillis(List<Reporter> seats) {
+    long[] stamps =
+        seats.stream()
+            .map(seat -> last(seat.number()))
+            .mapToLong(last -> last == null ? 0 : last.header().stampMillis())
+            .sorted()
+            .toArray();
+    return stamps[(stamps.length - 1) / 2];
   }
 
   /** The last page of a log that is on this disk in any form. */

@@ -98,7 +98,7 @@ public final class Freshness {
     if (review.isDue(now)) {
       long answered = probes.majorityAnsweredMillis();
       long stamp = majorityStampMillis();
-      if (gossip.isFollowing()) {
+      if (gossip.isFollowing() && self.knowsTheTime()) {
         heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
       }
       // A node that works through a backlog has no recent pages yet, but is not cut off.
