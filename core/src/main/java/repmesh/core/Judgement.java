@@ -109,13 +109,15 @@ public final class Judgement implements CatchUp.Learner {
     IntStream.rangeClosed(TRUST_PART, LAST_PART).forEach(this::save);
   }
 
-  public byte[] snapshot(int part) {
-    return part == TRUST_PART ? trust.snapshot() : pool.snapshot(part - FIRST_POOL_PART);
+  /** What a node that catches up is shown. */
+  public byte[] show(int part, int parts) {
+    int first = part - CatchUp.FIRST_SLICE;
+    return first < 0 ? trust.snapshot() : pool.slices(first, Math.min(parts, Pool.SLICES - first));
   }
 
   @Override
   public int lastPart() {
-    return LAST_PART;
+    return TRUST_PART + Pool.SLICES;
   }
 
   @Override
@@ -178,7 +180,7 @@ public final class Judgement implements CatchUp.Learner {
     if (!restored) {
       return 0;
     }
-    byte[] bytes = part == TRUST_PART ? trust.checkpoint() : snapshot(part);
+    byte[] bytes = part == TRUST_PART ? trust.checkpoint() : pool.snapshot(part - FIRST_POOL_PART);
     Hash hash = Hash.of(bytes);
     if (!hash.equals(saved[part]) && self.disk().failure() == null) {
       saved[part] = hash;

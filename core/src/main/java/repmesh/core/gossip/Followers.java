@@ -1,5 +1,7 @@
 package repmesh.core.gossip;
 
+import repmesh.core.log.Relayed;
+import repmesh.core.log.Sequel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -17,6 +19,7 @@ import repmesh.core.wire.Message.Relay;
 public final class Followers {
   static final int MAX_BUNDLE_MILLIS = 80;
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
+  private static final long SILENCE_MILLIS = 60_000;
 
   /** Nodes of other cells may together take this many times the whole stream. */
   private static final int STREAMS_FOR_STRANGERS = 4;
@@ -29,7 +32,7 @@ public final class Followers {
   private long flushAtMillis;
 
   private static final class Bundle {
-    final List<Bulletin> bulletins = new ArrayList<>();
+    final List<Relayed> pages = new ArrayList<>();
     int bytes;
   }
 
@@ -70,13 +73,14 @@ public final class Followers {
     bundles.remove(peer);
   }
 
-  public void relay(Bulletin bulletin, int from) {
-    int log = bulletin.header().reporter();
+  public void relay(Relayed page, int from) {
+    int log = page.reporter();
+    Relayed sent = page instanceof Bulletin whole && hasARecentPageBefore(whole) ? Sequel.of(whole) : page;
     for (int peer : byLog.getOrDefault(log, IntSet.of())) {
       if (peer != from && peer != log) {
         Bundle bundle = bundles.computeIfAbsent(peer, _ -> new Bundle());
-        bundle.bulletins.add(bulletin);
-        bundle.bytes += bulletin.weight();
+        bundle.pages.add(sent);
+        bundle.bytes += sent.weight();
         if (bundle.bytes >= MAX_BUNDLE_BYTES) {
           send(peer, bundles.remove(peer));
         }
@@ -107,11 +111,16 @@ public final class Followers {
     return Math.min(cellSize - 1, MAX_BUNDLE_MILLIS);
   }
 
+  /** After a long silence a follower may have joined, which knows nothing of the log. */
+  private static boolean hasARecentPageBefore(Bulletin page) {
+    return page.header().stampMillis() - page.header().previousStampMillis() < SILENCE_MILLIS;
+  }
+
   /** A follower that cannot keep up misses pages, sees the gap, and pulls at its own pace. */
   private void send(int peer, Bundle bundle) {
     if (self.mayServe(peer)) {
       self.rations().charge(peer, bundle.bytes);
-      self.send(peer, new Relay(bundle.bulletins));
+      self.send(peer, new Relay(bundle.pages));
     }
   }
 }

@@ -1,5 +1,8 @@
 package repmesh.core.gossip;
 
+import repmesh.core.host.Rations;
+import repmesh.core.log.Relayed;
+import repmesh.core.log.Sequel;
 import java.util.ArrayDeque;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
@@ -24,6 +27,12 @@ public final class Gossip {
 
   /** A pulled page younger than this was held up by its source, and not missed in an outage. */
   private static final long LATE_MILLIS = 2_000;
+
+  /** A page younger than this may still be wanted by followers, so it keeps its own seal. */
+  private static final long YOUNG_MILLIS = 5_000;
+
+  /** An honest peer causes one for each log that forks, and a liar as many as it likes. */
+  private static final int ILL_FITTING_BYTES = 64 * Rations.SIGNATURE_BYTES;
 
   /** Hears the news of each page once, in its log's order. */
   public interface Listener {
@@ -63,10 +72,7 @@ public final class Gossip {
 
   /** A page that this node witnesses. Its seal has been checked. */
   public void witnessed(Page page) {
-    Header header = page.header();
-    if (isFollowing()) {
-      pushed(header.reporter(), header, logs.offer(page.bulletin(), self.number()));
-    }
+    pushed(self.number(), page.bulletin());
   }
 
   /** The peer claims to have the log up to that page. */
@@ -79,31 +85,37 @@ public final class Gossip {
   }
 
   public void relay(int peer, Relay relay) {
-    for (Bulletin bulletin : relay.bulletins()) {
-      pushed(peer, bulletin.header(), offer(peer, bulletin));
-    }
+    relay.pages().forEach(page -> pushed(peer, page));
   }
 
   public void pull(int peer, Pull pull) {
     pulls.serve(peer, pull);
   }
 
+  /** An answer that comes too late to count as one may still hold pages that are wanted. */
   public void pulled(int peer, Pulled pulled) {
-    if (!pulls.awaits(peer)) {
-      return;
-    }
+    boolean awaited = pulls.awaits(peer);
+    long bytes = pulled.bulletins().stream().mapToLong(Bulletin::weight).sum();
     int log = -1;
-    for (Bulletin bulletin : pulled.bulletins()) {
-      Header header = bulletin.header();
-      if (offer(peer, bulletin) == Logs.Result.ACCEPTED) {
-        self.count("pages_pulled");
-        if (header.reporter() != log && header.stampMillis() > self.nowMillis() - LATE_MILLIS) {
-          sources.wasLate(header.reporter(), peer);
-        }
-        log = header.reporter();
+    for (Run run : Run.among(pulled.bulletins(), this::keepsItsSeal)) {
+      if (!mayOffer(peer) || logs.offer(run, peer) != Logs.Result.ACCEPTED) {
+        continue;
       }
+      bytes -= run.weight();
+      self.count("pages_pulled", run.pages().size());
+      Header last = run.last().header();
+      if (isYoungerThan(YOUNG_MILLIS, last)) {
+        followers.relay(run.last(), peer);
+      }
+      if (awaited && last.reporter() != log && isYoungerThan(LATE_MILLIS, last)) {
+        sources.wasLate(last.reporter(), peer);
+      }
+      log = last.reporter();
     }
-    pulls.answered(peer, pulled.served());
+    self.rations().charge(peer, bytes);
+    if (awaited) {
+      pulls.answered(peer, pulled.served());
+    }
   }
 
   public void heads(int peer, Heads heads) {
@@ -146,30 +158,46 @@ public final class Gossip {
     }
   }
 
-  private void pushed(int peer, Header header, Logs.Result result) {
+  private void pushed(int peer, Relayed page) {
+    if (!mayOffer(peer)) {
+      return;
+    }
+    Logs.Result result =
+        switch (page) {
+          case Sequel sequel -> logs.offer(sequel);
+          case Bulletin whole ->
+              whole.isSealed() ? logs.offer(Run.of(whole), peer) : Logs.Result.REFUSED;
+        };
     if (result == Logs.Result.ACCEPTED) {
-      sources.wasPrompt(header.reporter());
-    } else if (result == Logs.Result.AFTER_A_GAP) {
-      want(peer, header.reporter(), header.number());
+      followers.relay(page, peer);
+      sources.wasPrompt(page.reporter());
+      return;
     }
-  }
-
-  private Logs.Result offer(int peer, Bulletin bulletin) {
-    if (!isFollowing() || (peer != self.number() && !self.rations().hasAny(peer))) {
-      return Logs.Result.REFUSED;
-    }
-    Logs.Result result = logs.offer(bulletin, peer);
     // Accepted pages are bounded by their authors' allowances, and all others by this.
-    if (result != Logs.Result.ACCEPTED) {
-      self.rations().charge(peer, bulletin.weight());
+    self.rations()
+        .charge(peer, page.weight() + (result == Logs.Result.ILL_FITTING ? ILL_FITTING_BYTES : 0));
+    if (result == Logs.Result.AFTER_A_GAP || result == Logs.Result.ILL_FITTING) {
+      want(peer, page.reporter(), page.number());
     }
-    return result;
   }
 
-  private void accepted(Bulletin bulletin, News news, int from) {
+  private boolean mayOffer(int peer) {
+    return isFollowing() && (peer == self.number() || self.rations().hasAny(peer));
+  }
+
+  /** A retired key's log may have to end at any page. */
+  private boolean keepsItsSeal(Header page) {
+    Reporter author = self.directory().find(page.reporter());
+    return author == null || author.retired() || isYoungerThan(YOUNG_MILLIS, page);
+  }
+
+  private boolean isYoungerThan(long ageMillis, Header page) {
+    return page.stampMillis() > self.nowMillis() - ageMillis;
+  }
+
+  private void accepted(Bulletin bulletin, News news) {
     if (isFollowing()) {
       recent.put(bulletin);
-      followers.relay(bulletin, from);
     }
     self.count("pages_followed");
     self.count("news_items", news.size());
@@ -180,9 +208,8 @@ public final class Gossip {
     int log = unreplayed.getFirst().number();
     long before = logs.head(log).number();
     logs.vouchFor(log, self.disk().recent().highest(log));
-    recent
-        .run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES)
-        .forEach(bulletin -> logs.offer(bulletin, self.number()));
+    Run.among(recent.run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
+        .forEach(run -> logs.offer(run, self.number()));
     if (logs.head(log).number() == before) {
       unreplayed.removeFirst();
     }

@@ -1,5 +1,6 @@
 package repmesh.core.gossip;
 
+import repmesh.core.log.Sequel;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -36,12 +37,14 @@ public final class Logs {
     ACCEPTED,
     KNOWN,
     AFTER_A_GAP,
+    /** A sequel whose seal fails. The whole page will tell a fork from a forgery. */
+    ILL_FITTING,
     REFUSED
   }
 
   /** Hears of each page once, in its log's order. */
   interface Listener {
-    void accepted(Bulletin bulletin, News news, int from);
+    void accepted(Bulletin bulletin, News news);
   }
 
   private static final class Track {
@@ -52,6 +55,10 @@ public final class Logs {
     Track(int reporter) {
       head = new SealedHeader(Header.origin(reporter), new byte[0]);
       hashes[0] = Hash.NONE;
+    }
+
+    Hash headHash() {
+      return Objects.requireNonNull(hashes[slot(head.header().number())]);
     }
   }
 
@@ -111,7 +118,7 @@ public final class Logs {
     return heads;
   }
 
-  /** Counts the pages accepted. */
+  /** Counts the changes of heads. */
   long serial() {
     return serial;
   }
@@ -125,73 +132,114 @@ public final class Logs {
   @Nullable Hash hash(int reporter, long number) {
     Track track = tracks.get(reporter);
     long behind = track == null ? -1 : track.head.header().number() - number;
-    return track == null || behind < 0 || behind >= HASHES_KEPT ? null : track.hashes[slot(number)];
+    return track == null || number < 0 || behind < 0 || behind >= HASHES_KEPT ? null : track.hashes[slot(number)];
   }
 
-  /** Takes a page from a peer, or from this node itself if its seal needs no checking. */
-  Result offer(Bulletin bulletin, int from) {
-    Header header = bulletin.header();
-    long horizon = horizonMillis();
-    if (!isFollowed(header.reporter())
-        || header.stampMillis() < horizon
-        || header.stampMillis() > self.nowMillis() + FUTURE_MILLIS) {
+  /** Takes pages from a peer, or from this node itself if their seal needs no checking. */
+  Result offer(Run run, int from) {
+    Header last = run.last().header();
+    if (!isFollowed(last.reporter()) || !isTimely(last)) {
       return Result.REFUSED;
     }
-    Track track = tracks.computeIfAbsent(header.reporter(), Track::new);
+    Track track = tracks.computeIfAbsent(last.reporter(), Track::new);
     Header head = track.head.header();
-    if (header.number() <= head.number()) {
-      compare(bulletin, track.head, from);
+    if (last.number() <= head.number()) {
+      compare(run.last().sealed(), run.hashes().getLast(), track.head, from);
       return Result.KNOWN;
     }
-    if (header.number() > head.number() + 1 && !ForkProof.conflict(head, header)) {
-      boolean skipsOnlyOldNews =
-          head.stampMillis() < horizon && header.previousStampMillis() < horizon;
-      return skipsOnlyOldNews ? accept(track, bulletin, from) : Result.AFTER_A_GAP;
+    long horizon = Math.min(horizonMillis(), last.stampMillis());
+    Run rest = run.from(page -> page.number() > head.number() && page.stampMillis() >= horizon);
+    Header next = rest.first();
+    if (next.number() > head.number() + 1 && !ForkProof.conflict(head, next)) {
+      if (head.stampMillis() >= horizon || next.previousStampMillis() >= horizon) {
+        return Result.AFTER_A_GAP;
+      }
+    } else if (!next.follows(head, track.headHash())) {
+      if (head.number() > 0) {
+        registry.accuse(rest.against(track.head), from);
+      }
+      return Result.REFUSED;
     }
-    if (header.follows(head, Objects.requireNonNull(track.hashes[slot(head.number())]))) {
-      return accept(track, bulletin, from);
-    }
-    if (head.number() > 0) {
-      registry.accuse(new ForkProof(track.head, bulletin.sealed()), from);
-    }
-    return Result.REFUSED;
+    List<News> news = admit(head, rest);
+    return news != null && self.isGenuine(rest.last().sealed(), from)
+        ? accept(track, rest, news)
+        : Result.REFUSED;
   }
 
-  private Result accept(Track track, Bulletin bulletin, int from) {
-    Header header = bulletin.header();
-    News news;
-    try {
-      news = ByteReader.decode(bulletin.news(), News::read);
-    } catch (MalformedException _) {
+  /** Takes an abridged page from a peer. */
+  Result offer(Sequel sequel) {
+    if (!isFollowed(sequel.reporter())) {
       return Result.REFUSED;
     }
-    if (!Allowance.toRead(self.roster(), header).admits(track.head.header(), header, news.size())) {
-      self.count("pages_over_allowance");
+    Track track = tracks.computeIfAbsent(sequel.reporter(), Track::new);
+    Header head = track.head.header();
+    if (sequel.number() != head.number() + 1) {
+      return sequel.number() <= head.number() ? Result.KNOWN : Result.AFTER_A_GAP;
+    }
+    Run run = Run.of(sequel.after(head, track.headHash()));
+    List<News> news = run.first().isInRange() && isTimely(run.first()) ? admit(head, run) : null;
+    if (news == null) {
       return Result.REFUSED;
     }
-    if (!self.isGenuine(bulletin.sealed(), from)) {
-      return Result.REFUSED;
+    return run.last().sealed().isGenuine(self.directory(), self.verifier())
+        ? accept(track, run, news)
+        : Result.ILL_FITTING;
+  }
+
+  private boolean isTimely(Header page) {
+    long ageMillis = self.nowMillis() - page.stampMillis();
+    return ageMillis <= memoryMillis && ageMillis >= -FUTURE_MILLIS;
+  }
+
+  /** The news of each page, or null unless all are well formed and within the allowance. */
+  private @Nullable List<News> admit(Header head, Run run) {
+    var all = new ArrayList<News>(run.pages().size());
+    Header before = head;
+    for (Bulletin page : run.pages()) {
+      News news;
+      try {
+        news = ByteReader.decode(page.news(), News::read);
+      } catch (MalformedException _) {
+        return null;
+      }
+      Header header = page.header();
+      if (!Allowance.toRead(self.roster(), header).admits(before, header, news.size())) {
+        self.count("pages_over_allowance");
+        return null;
+      }
+      all.add(news);
+      before = header;
     }
-    if (header.number() > track.head.header().number() + 1) {
+    return all;
+  }
+
+  private Result accept(Track track, Run run, List<News> news) {
+    int reporter = run.first().reporter();
+    if (run.first().number() > track.head.header().number() + 1) {
       Arrays.fill(track.hashes, null);
     }
-    track.head = bulletin.sealed();
-    track.hashes[slot(header.number())] = header.hash();
+    track.head = run.last().sealed();
     track.serial = ++serial;
-    listener.accepted(bulletin, news, from);
+    self.count("seals_followed");
+    // The seal that vouches for the end of a retired key's log may lie beyond that end.
+    long end = self.directory().get(reporter).retired() ? vouchedEnds.get(reporter) : Long.MAX_VALUE;
+    for (int i = 0; i < news.size(); i++) {
+      Bulletin page = run.pages().get(i);
+      track.hashes[slot(page.number())] = run.hashes().get(i);
+      listener.accepted(page, page.number() <= end ? news.get(i) : News.NONE);
+    }
     return Result.ACCEPTED;
   }
 
-  private void compare(Bulletin other, SealedHeader head, int from) {
+  private void compare(SealedHeader other, Hash otherHash, SealedHeader head, int from) {
     Header header = other.header();
     Hash known = hash(header.reporter(), header.number());
     if (known == null && ForkProof.conflict(header, head.header())) {
-      registry.accuse(new ForkProof(other.sealed(), head), from);
-    } else if (known != null && !known.equals(header.hash())) {
-      Bulletin ours = recent.get(header.reporter(), header.number());
-      if (ours != null && !ours.header().equals(header)) {
-        registry.accuse(new ForkProof(ours.sealed(), other.sealed()), from);
-      }
+      registry.accuse(new ForkProof(other, head), from);
+    } else if (known != null && !known.equals(otherHash)) {
+      Run.among(recent.run(header.reporter(), header.number(), 0, 0), _ -> true).stream()
+          .filter(ours -> ours.first().number() == header.number() && !ours.first().equals(header))
+          .forEach(ours -> registry.accuse(ours.against(other), from));
     }
   }
 

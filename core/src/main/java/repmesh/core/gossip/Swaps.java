@@ -33,6 +33,11 @@ public final class Swaps {
 
   private static final long FORGET_MILLIS = 2_000;
 
+  /** A partner is shown every head in full at first, and again after the longer of these. */
+  private static final long IN_FULL_MILLIS = 2_000;
+
+  private static final long IN_FULL_MILLIS_PER_HEAD = 3;
+
   private final Self self;
   private final Logs logs;
   private final Pulls pulls;
@@ -53,6 +58,7 @@ public final class Swaps {
 
   private static final class Partner {
     long sentSerial;
+    long inFullAtMillis;
     long heardAtMillis;
     long papersAgreedAtMillis;
   }
@@ -135,19 +141,24 @@ public final class Swaps {
     Partner partner = partner(peer);
     long salt = self.random().nextLong();
     var heads = new ArrayList<Head>();
+    long now = self.uptimeMillis();
+    boolean brief = now < partner.inFullAtMillis;
     // Until there is a link, what is sent may be dropped, and serves only to dial.
     if (self.isLinked(peer)) {
-      for (Header head : logs.headsChangedAfter(partner.sentSerial)) {
+      for (Header head : logs.headsChangedAfter(brief ? partner.sentSerial : 0)) {
         heads.add(
             new Head(
                 head.reporter(),
-                head.number(),
+                brief ? head.number() % Heads.BRIEF_MODULUS : head.number(),
                 fingerprint(
                     salt, Objects.requireNonNull(logs.hash(head.reporter(), head.number())))));
       }
       partner.sentSerial = logs.serial();
+      if (!brief) {
+        partner.inFullAtMillis = now + Math.max(IN_FULL_MILLIS, IN_FULL_MILLIS_PER_HEAD * heads.size());
+      }
     }
-    self.send(peer, new Heads(salt, heads, registry.digest(), wantsReply));
+    self.send(peer, new Heads(salt, heads, brief, registry.digest(), wantsReply));
   }
 
   private void compare(Shown theirs) {
@@ -155,13 +166,24 @@ public final class Swaps {
       if (!logs.isFollowed(head.reporter())) {
         continue;
       }
-      Hash ours = logs.hash(head.reporter(), head.number());
-      if (head.number() > logs.head(head.reporter()).number()) {
-        pulls.want(theirs.peer(), head.reporter(), head.number());
-      } else if (ours != null && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
-        pulls.suspect(theirs.peer(), head.reporter(), head.number());
+      long reached = logs.head(head.reporter()).number();
+      long number = theirs.heads().brief() ? nearest(head.number(), reached) : head.number();
+      Hash ours = logs.hash(head.reporter(), number);
+      if (number > reached) {
+        pulls.want(theirs.peer(), head.reporter(), number);
+      } else if (number > 0 && ours != null && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
+        pulls.suspect(theirs.peer(), head.reporter(), number);
       }
     }
+  }
+
+  /**
+   * The page nearest to ours that a brief number may mean. If the two logs are too far apart for
+   * that, the next swap in full shows it.
+   */
+  private static long nearest(long briefNumber, long reached) {
+    long lowest = reached - Heads.BRIEF_MODULUS / 2;
+    return lowest + Math.floorMod(briefNumber - lowest, Heads.BRIEF_MODULUS);
   }
 
   private Partner partner(int peer) {
@@ -178,6 +200,6 @@ public final class Swaps {
   /** Salted, so that a forker cannot search for two pages that look the same. */
   public static int fingerprint(long salt, Hash hash) {
     return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(salt ^ hash.a()) ^ hash.b())
-        & 0xffff;
+        & 0xff;
   }
 }

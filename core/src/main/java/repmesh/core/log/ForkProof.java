@@ -1,20 +1,36 @@
 package repmesh.core.log;
 
+import java.util.List;
+import repmesh.core.roster.Reporter;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
 
-/** Two sealed headers of one reporter that cannot both be in one log. */
-public record ForkProof(SealedHeader first, SealedHeader second) {
+/**
+ * Two headers of one reporter that cannot both be in one log. The second may lack a seal of its own:
+ * then it opens {@code lead}, a chain of headers that ends right before the sealed {@code last}.
+ */
+public record ForkProof(SealedHeader first, List<Header> lead, SealedHeader last) {
+  public ForkProof(SealedHeader first, SealedHeader second) {
+    this(first, List.of(), second);
+  }
+
   public int reporter() {
     return first.header().reporter();
   }
 
   public boolean holds(Directory directory, Verifier verifier) {
-    return conflict(first.header(), second.header())
+    Header second = last.header();
+    for (Header before : lead.reversed()) {
+      if (!second.follows(before, before.hash())) {
+        return false;
+      }
+      second = before;
+    }
+    return conflict(first.header(), second)
         && first.isGenuine(directory, verifier)
-        && second.isGenuine(directory, verifier);
+        && last.isGenuine(directory, verifier);
   }
 
   /**
@@ -34,11 +50,14 @@ public record ForkProof(SealedHeader first, SealedHeader second) {
   }
 
   public static ForkProof read(ByteReader in) {
-    return new ForkProof(SealedHeader.read(in), SealedHeader.read(in));
+    SealedHeader first = SealedHeader.read(in);
+    int longest = Reporter.isGuest(first.header().reporter()) ? 0 : Bulletin.SEAL_SPACING - 1;
+    return new ForkProof(first, in.list(longest, Header::read), SealedHeader.read(in));
   }
 
   public void write(ByteWriter out) {
     first.write(out);
-    second.write(out);
+    out.list(lead, Header::write);
+    last.write(out);
   }
 }

@@ -43,10 +43,16 @@ public record Header(
 
   /** Whether this is the page right after {@code before}, whose hash is given. */
   public boolean follows(Header before, Hash beforeHash) {
-    return number == before.number + 1
+    return reporter == before.reporter
+        && number == before.number + 1
         && previous.equals(beforeHash)
         && previousStampMillis == before.stampMillis
         && firstSeq == before.nextSeq();
+  }
+
+  /** Whether it could be written and read again. */
+  public boolean isInRange() {
+    return number >= 1 && firstSeq >= 1 && (number | paidUntilMillis | firstSeq) < 1L << 48;
   }
 
   public static Header read(ByteReader in) {
@@ -65,10 +71,7 @@ public record Header(
     long stamp = previousStamp + in.number();
     long paidUntil = stamp + in.number();
     long firstSeq = in.number();
-    ByteReader.require(number >= 1 && firstSeq >= 1, "pages and entries are numbered from 1");
-    ByteReader.require(
-        (number | paidUntil | firstSeq) < 1L << 48, "a page's numbers are below 2^48");
-    return new Header(
+    var header = new Header(
         reporter,
         number,
         previousStamp,
@@ -79,6 +82,8 @@ public record Header(
         Hash.read(in),
         Hash.read(in),
         newsHash.apply(in));
+    ByteReader.require(header.isInRange(), "a page's numbers are from 1, and below 2^48");
+    return header;
   }
 
   void writeAllButNewsHash(ByteWriter out) {

@@ -37,6 +37,7 @@ public record Page(Header header, byte[] news, byte[] body, byte[] signature) {
 
   public static Page read(ByteReader in) {
     Bulletin front = Bulletin.read(in);
+    ByteReader.require(front.isSealed(), "a whole page is signed");
     byte[] body = in.raw(in.upTo((front.header().entryCount() + 1) * MAX_BYTES_PER_ENTRY));
     ByteReader.require(
         Hash.of(body).equals(front.header().entriesHash()), "the entries do not match the header");

@@ -107,6 +107,11 @@ final class Docket {
     return casesIn(part * ROWS_PER_PART, (part + 1) * ROWS_PER_PART);
   }
 
+  Stream<Case> slices(int first, int count) {
+    int rowsPerSlice = rows.length / Pool.SLICES;
+    return casesIn(first * rowsPerSlice, (first + count) * rowsPerSlice);
+  }
+
   Stream<Case> all() {
     return casesIn(0, rows.length);
   }

@@ -26,6 +26,9 @@ public final class Pool implements Evidence, Demand {
   /** A snapshot is split by prefix into this many parts, each under 4 MiB. */
   public static final int SNAPSHOT_PARTS = 4;
 
+  /** A node that catches up hears a large sample at once, so it asks for far thinner slices. */
+  public static final int SLICES = 256;
+
   /** More than any stamp is ahead of the present. */
   static final long AHEAD_MILLIS = 5_000;
 
@@ -269,9 +272,14 @@ public final class Pool implements Evidence, Demand {
     }
   }
 
-  /** The held blocks and lifts of one part, for this node's disk and for peers. */
+  /** The held blocks and lifts of one part, for this node's disk. */
   public byte[] snapshot(int part) {
     return Snapshot.write(docket.part(part));
+  }
+
+  /** The same for so many slices in a row. */
+  public byte[] slices(int first, int count) {
+    return Snapshot.write(docket.slices(first, count));
   }
 
   /** Takes a part from this node's own disk, at start. Nothing expires until the pool opens. */

@@ -51,7 +51,7 @@ public final class RecentNews {
     return stamps[(stamps.length - 1) / 2];
   }
 
-  /** The last page of a log that is on this disk in any form. */
+  /** The last sealed page of a log that is on this disk in any form. */
   public @Nullable Bulletin last(int reporter) {
     // Reading a damaged page removes it, which uncovers the one before.
     for (long number = highest(reporter);
@@ -59,7 +59,7 @@ public final class RecentNews {
         number = Math.min(number - 1, highest(reporter))) {
       Bulletin last = get(reporter, number);
       if (last != null) {
-        return last;
+        return last.isSealed() ? last : lastSealedBefore(last);
       }
     }
     return null;
@@ -67,7 +67,7 @@ public final class RecentNews {
 
   /**
    * The pages in a row from {@code from}, less those stamped before {@code sinceMillis}, until they
-   * pass {@code maxBytes}. Empty if the first of them is not here.
+   * pass {@code maxBytes} and reach a seal. Empty if the first of them is not here.
    */
   public List<Bulletin> run(int reporter, long from, long sinceMillis, int maxBytes) {
     long number =
@@ -84,11 +84,33 @@ public final class RecentNews {
       return List.of();
     }
     var run = new ArrayList<Bulletin>();
-    for (int bytes = 0; next != null && bytes < maxBytes; next = get(reporter, ++number)) {
+    int sealed = 0;
+    for (int bytes = 0; next != null; next = get(reporter, ++number)) {
       run.add(next);
       bytes += next.weight();
+      sealed = next.isSealed() ? run.size() : sealed;
+      if (next.isSealed() && bytes >= maxBytes) {
+        break;
+      }
     }
-    return run;
+    return run.subList(0, sealed);
+  }
+
+  /** For when the page that vouched for {@code unsealed} was lost. */
+  private @Nullable Bulletin lastSealedBefore(Bulletin unsealed) {
+    int reporter = unsealed.reporter();
+    Page kept = vault.get(reporter, vault.highest(reporter));
+    long floor =
+        Math.max(
+            kept == null ? 0 : kept.header().number(),
+            unsealed.number() - Bulletin.SEAL_SPACING);
+    for (long number = unsealed.number() - 1; number > floor; number--) {
+      Bulletin page = get(reporter, number);
+      if (page != null && page.isSealed()) {
+        return page;
+      }
+    }
+    return kept == null ? null : kept.bulletin();
   }
 
   private long highest(int reporter) {

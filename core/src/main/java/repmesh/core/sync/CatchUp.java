@@ -29,6 +29,9 @@ public final class CatchUp {
   /** The part that holds log heads. Those after it belong to the {@link Learner}. */
   public static final int HEADS = 0;
 
+  /** From this part on, several in a row can be asked for and adopted as one. */
+  public static final int FIRST_SLICE = 2;
+
   private static final long ASK_AGAIN_MILLIS = 2_000;
 
   /** Slack beyond the answers that are needed: how long to wait for everyone else. */
@@ -56,15 +59,16 @@ public final class CatchUp {
   private final Gossip gossip;
   private final Learner learner;
   private final int lastPart;
-  private final Int2ObjectMap<byte[]> answers = new Int2ObjectLinkedOpenHashMap<>();
   private final Every pullAgain = new Every(1_000);
   private final Int2ObjectMap<Target> targets = new Int2ObjectLinkedOpenHashMap<>();
   private Sample sample;
+  private Answers answers;
 
   /** How many answered the last part. No more are waited for now. */
   private int expected;
 
   private int part;
+  private int parts;
   private long request;
   private long askAtMillis;
   private long enoughAtMillis;
@@ -83,7 +87,7 @@ public final class CatchUp {
     this.learner = learner;
     this.sample = Sample.draw(self, Sample.USUAL_SIZE);
     this.expected = sample.seats().size();
-    begin(HEADS);
+    begin(HEADS, 1);
   }
 
   /** This node's answer for {@link #HEADS}. */
@@ -97,13 +101,13 @@ public final class CatchUp {
 
   void take(int peer, Snapshot snapshot) {
     if (snapshot.request() == request && sample.seats().contains(peer)) {
-      answers.putIfAbsent(peer, snapshot.content());
+      answers.take(peer, snapshot.content());
     }
   }
 
   void ask(int peer) {
-    if (targets.isEmpty() && !answers.containsKey(peer) && sample.seats().contains(peer)) {
-      self.send(peer, new AskSnapshot(request, part, learner.papersDigest()));
+    if (targets.isEmpty() && !answers.has(peer) && sample.seats().contains(peer)) {
+      self.send(peer, new AskSnapshot(request, part, parts, learner.papersDigest()));
     }
   }
 
@@ -115,17 +119,19 @@ public final class CatchUp {
           Sample.draw(self, targets.isEmpty() ? 2 * sample.seats().size() : sample.seats().size());
       expected = sample.seats().size();
       targets.clear();
-      begin(HEADS);
+      begin(HEADS, 1);
+    }
+    if (parts > 1 && answers.areTooLarge()) {
+      begin(part, parts / 2);
     }
     if (part <= lastPart && hasEnoughAnswers(now)) {
       if (part == HEADS) {
         setTargets();
       } else {
-        learner.adopt(part, List.copyOf(answers.values()), sample.liarsAtMost());
+        learner.adopt(part, answers.contents(), sample.liarsAtMost());
       }
-
       expected = answers.size();
-      begin(part + 1);
+      begin(part + parts, part < FIRST_SLICE ? 1 : answers.partsThatFit(parts));
     }
     if (!hasTheNews(now)) {
       return false;
@@ -138,10 +144,11 @@ public final class CatchUp {
     return part > lastPart && (lastPart == HEADS || learner.settle());
   }
 
-  private void begin(int next) {
+  private void begin(int next, int count) {
     part = next;
+    parts = Math.min(count, lastPart + 1 - next);
     request = self.random().nextLong();
-    answers.clear();
+    answers = new Answers(sample, self.roster().rows().size());
     askAtMillis = 0;
     enoughAtMillis = Long.MAX_VALUE;
     progressAtMillis = self.uptimeMillis();

@@ -1,5 +1,6 @@
 package repmesh.core.wire;
 
+import repmesh.core.log.Relayed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Bulletin;
@@ -56,7 +57,7 @@ public sealed interface Message {
   record Follow(List<Integer> reporters, boolean on) implements Message {}
 
   /** New pages of logs that are followed. */
-  record Relay(List<Bulletin> bulletins) implements Message {}
+  record Relay(List<Relayed> pages) implements Message {}
 
   /** A place in a log. */
   record Position(int reporter, long number) {}
@@ -67,12 +68,18 @@ public sealed interface Message {
   /** Answers a {@link Pull}. Of its positions, the first {@code served} were looked at. */
   record Pulled(List<Bulletin> bulletins, int served) implements Message {}
 
-  /** The last page of a log, with 16 bits of its salted hash. */
+  /** The last page of a log, with 8 bits of its salted hash. */
   record Head(int reporter, long number, int fingerprint) {}
 
-  /** The heads that changed since the last such message, and a digest of the papers held. */
-  record Heads(long salt, List<Head> heads, long papersDigest, boolean wantsReply)
-      implements Message {}
+  /**
+   * The heads that changed since the last such message, and a digest of the papers held. If {@code
+   * brief}, their numbers are modulo {@link #BRIEF_MODULUS}.
+   */
+  record Heads(long salt, List<Head> heads, boolean brief, long papersDigest, boolean wantsReply)
+      implements Message {
+    /** What is below it takes one byte. */
+    public static final int BRIEF_MODULUS = 128;
+  }
 
   /** What proves itself, and spreads to everyone. */
   record Papers(@Nullable SignedRoster roster, List<Invitation> invitations, List<ForkProof> forks)
@@ -86,8 +93,11 @@ public sealed interface Message {
   /** Answers a {@link Probe}, with what the machine's own clock says. */
   record Echo(long nonce, long wallMillis) implements Message {}
 
-  /** Asks for one part of what a node holds, on behalf of one that is catching up. */
-  record AskSnapshot(long request, int part, long papersDigest) implements Message {}
+  /**
+   * Asks for part of what a node holds, on behalf of one that is catching up. Parts that are slices
+   * of the blocks may be asked for several in a row.
+   */
+  record AskSnapshot(long request, int part, int parts, long papersDigest) implements Message {}
 
   /** Answers an {@link AskSnapshot}. */
   record Snapshot(long request, byte[] content) implements Message {}

@@ -1,5 +1,8 @@
 package repmesh.core.wire;
 
+import java.util.ArrayList;
+import java.util.Comparator;
+import repmesh.core.log.Relayed;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -123,8 +126,8 @@ public final class Wire {
               }),
           new Form<>(
               Relay.class,
-              in -> new Relay(in.list(MAX_PAGES, Bulletin::read)),
-              (m, out) -> out.list(m.bulletins(), Bulletin::write)),
+              in -> new Relay(in.list(MAX_PAGES, Relayed::read)),
+              (m, out) -> out.list(m.pages(), Relayed::write)),
           new Form<>(
               Pull.class,
               in -> new Pull(in.list(MAX_PAGES, Wire::readPosition), in.number()),
@@ -144,12 +147,13 @@ public final class Wire {
               in ->
                   new Heads(
                       in.fixed64(),
-                      in.list(MAX_REPORTERS, Wire::readHead),
+                      readHeads(in), in.flag(),
                       in.fixed64(),
                       in.flag()),
               (m, out) -> {
                 out.fixed64(m.salt());
-                out.list(m.heads(), Wire::writeHead);
+                writeHeads(m.heads(), out);
+out.flag(m.brief());
                 out.fixed64(m.papersDigest());
                 out.flag(m.wantsReply());
               }),
@@ -176,10 +180,11 @@ public final class Wire {
               }),
           new Form<>(
               AskSnapshot.class,
-              in -> new AskSnapshot(in.fixed64(), in.integer(), in.fixed64()),
+              in -> new AskSnapshot(in.fixed64(), in.integer(), in.integer(), in.fixed64()),
               (m, out) -> {
                 out.fixed64(m.request());
                 out.number(m.part());
+out.number(m.parts());
                 out.fixed64(m.papersDigest());
               }),
           new Form<>(
@@ -217,14 +222,25 @@ public final class Wire {
     out.number(position.number());
   }
 
-  private static Head readHead(ByteReader in) {
-    return new Head(Reporter.readNumber(in), in.number(), in.u8() << 8 | in.u8());
+  private static List<Head> readHeads(ByteReader in) {
+    var heads = new ArrayList<Head>();
+    int reporter = 0;
+    for (int left = in.upTo(MAX_REPORTERS); left > 0; left--) {
+      reporter += in.upTo(MAX_REPORTERS - 1 - reporter);
+      heads.add(new Head(reporter, in.number(), in.u8()));
+    }
+    return heads;
   }
 
-  private static void writeHead(Head head, ByteWriter out) {
-    out.number(head.reporter());
-    out.number(head.number());
-    out.u8(head.fingerprint() >> 8);
-    out.u8(head.fingerprint());
+  /** In the order of their reporters, so that each takes only its step from the one before. */
+  private static void writeHeads(List<Head> heads, ByteWriter out) {
+    out.number(heads.size());
+    int reporter = 0;
+    for (Head head : heads.stream().sorted(Comparator.comparingInt(Head::reporter)).toList()) {
+      out.number(head.reporter() - reporter);
+      out.number(head.number());
+      out.u8(head.fingerprint());
+      reporter = head.reporter();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package repmesh.core.wire;
 
+import repmesh.core.log.Sequel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -88,17 +89,17 @@ final class Samples {
     Page page = page(2_000);
     return List.of(
         new Message.Follow(List.of(7, 65_536), true),
-        new Message.Relay(List.of(page.bulletin())),
+        new Message.Relay(List.of(page.bulletin(), Sequel.of(page.bulletin()))),
         new Message.Pull(List.of(new Message.Position(7, 300)), 1_000),
-        new Message.Pulled(List.of(page.bulletin()), 2),
-        new Message.Heads(-3, List.of(new Message.Head(7, 300, 0xbeef)), 5, true),
+        new Message.Pulled(List.of(page.bulletin().unsealed(), page.bulletin()), 2),
+        new Message.Heads(-3, List.of(new Message.Head(7, 300, 0xbe), new Message.Head(9, 4, 0xef)), false, 5, true),
         new Message.Papers(
             SignedRoster.unsigned(ROSTER).signedBy(new HashSigner(9)),
             List.of(new Directory(ROSTER).invite(AUTHOR, new HashSigner(8).key(), "guest")),
-            List.of(new ForkProof(page.sealed(), page(2_001).sealed()))),
+            List.of(new ForkProof(page.sealed(), List.of(page(2_002).header()), page(2_001).sealed()))),
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000),
-        new Message.AskSnapshot(-5, 2, 6),
+        new Message.AskSnapshot(-5, 2, 3, 6),
         new Message.Snapshot(-5, new byte[] {1, 2, 3}));
   }
 

@@ -36,13 +36,13 @@ final class Faking {
           means.send(peer, new Echo(means.random().nextLong(), means.wallMillis()));
           List<Head> heads = means.peers().stream().map(log -> falseHead(means, log)).toList();
           means.send(
-              peer, new Heads(means.random().nextLong(), heads, means.random().nextLong(), false));
+              peer, new Heads(means.random().nextLong(), heads, false, means.random().nextLong(), false));
         });
     return Tactic.PASS;
   }
 
   private static Head falseHead(Means means, int log) {
     long number = means.host().disk().recent().highest(log) + means.anyOf(HEAD_ERRORS);
-    return new Head(log, number, means.random().nextInt(1 << 16));
+    return new Head(log, number, means.random().nextInt(1 << 8));
   }
 }

@@ -69,8 +69,8 @@ final class Flooding {
       case 0 -> new Message.Pull(List.of(new Position(log, edge)), means.anyOf(EDGES));
       case 1 -> new Message.Fetch(edge, log, flag, edge, small);
       case 2 -> new Message.Follow(List.of(log), flag);
-      case 3 -> new Message.AskSnapshot(edge, small, edge);
-      case 4 -> new Message.Heads(edge, List.of(new Message.Head(log, edge, 0)), edge, true);
+      case 3 -> new Message.AskSnapshot(edge, small, flag ? small : 1, edge);
+      case 4 -> new Message.Heads(edge, List.of(new Message.Head(log, edge, 0)), flag, edge, true);
       case 5 -> new Message.Lack(edge);
       case 6 -> new Message.Kept(edge);
       case 7 -> new Message.Pulled(List.of(), small);

@@ -1,5 +1,6 @@
 package repmesh.lab.hostile;
 
+import repmesh.core.log.Sequel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -44,11 +45,12 @@ final class Forging implements Tactic {
     var proof = new ForkProof(page.sealed(), altered(draft).sealed());
     means.send(
         means.anyOf(means.peers()),
-        switch (means.random().nextInt(5)) {
+        switch (means.random().nextInt(6)) {
           case 0 -> new Message.Relay(List.of(page.bulletin()));
           case 1 -> new Message.Pulled(List.of(page.bulletin()), 1);
           case 2 -> new Message.Keep(page);
           case 3 -> new Papers(null, List.of(), List.of(proof));
+          case 4 -> new Message.Relay(List.of(Sequel.of(page.bulletin())));
           default -> papers(page.signature());
         });
   }

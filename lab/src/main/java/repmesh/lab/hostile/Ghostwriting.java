@@ -1,5 +1,6 @@
 package repmesh.lab.hostile;
 
+import repmesh.core.log.Bulletin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -26,6 +27,22 @@ final class Ghostwriting {
           show(means, first.vote(Kind.ATTACK, means.wallMillis()), victim(means));
           Page other = second.vote(Kind.CLEAR, means.wallMillis());
           means.later(means.random().nextInt(300), () -> show(means, other, means.peers()));
+        });
+  }
+
+  /** No two seals are ever shown for one position, nor for two in a row. */
+  static Tactic forkUnsealed(Means means) {
+    return takeOver(
+        means,
+        first -> {
+          Ghostwriter second = Ghostwriter.ofOwnLog(means);
+          show(means, first.vote(Kind.ATTACK, means.wallMillis()), victim(means));
+          var branch = new ArrayList<Bulletin>();
+          for (int left = 3; left >= 0; left--) {
+            Bulletin page = second.vote(Kind.CLEAR, means.wallMillis()).bulletin();
+            branch.add(left == 0 || page.needsItsSeal() ? page : page.unsealed());
+          }
+          means.peers().forEach(peer -> means.send(peer, new Message.Pulled(branch, 1)));
         });
   }
 

@@ -51,7 +51,7 @@ public final class HostilePeer {
   /** Takes the place of the node's own {@code receive}. */
   public void receive(int peer, Message message) {
     switch (message) {
-      case Message.Relay relay -> relay.bulletins().forEach(means::overhear);
+      case Message.Relay relay -> relay.pages().forEach(means::overhear);
       case Message.Hold hold -> means.overhear(hold.draft().page().bulletin());
       default -> {}
     }

@@ -15,7 +15,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Host;
-import repmesh.core.log.Bulletin;
+import repmesh.core.log.Relayed;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -147,9 +147,9 @@ final class Means {
     eavesdroppers.add(eavesdropper);
   }
 
-  void overhear(Bulletin bulletin) {
+  void overhear(Relayed page) {
     try {
-      for (News.Item item : ByteReader.decode(bulletin.news(), News::read).items()) {
+      for (News.Item item : ByteReader.decode(page.news(), News::read).items()) {
         if (item.kind() == Kind.ATTACK && item.confidence() >= NOTABLE_CONFIDENCE) {
           overhear(item.prefix());
         }

@@ -12,12 +12,16 @@ public enum Trick {
   PILE_ON,
   DROP_PAGES,
   DELAY_PAGES,
+  /** Hands out true pages with the seals that a later one stands in for spoiled. */
+  SPOIL_SEALS,
   /** Holds back all that it sends, by a little less than some likely timeout. */
   DAWDLE,
   /** Answers the victim's probes, and tells it nothing. */
   ECLIPSE,
   /** Shows votes to some, and another branch of its log to the rest. */
   FORK,
+  /** Forks at a page whose seal it never shows, so that only later seals vouch for it. */
+  FORK_UNSEALED,
   SHOW_TO_ONE,
   /** Shows votes to the victim just before they are too old to be passed on. */
   LAST_MOMENT,
@@ -58,9 +62,11 @@ public enum Trick {
       case PILE_ON -> Voting.pileOn(means);
       case DROP_PAGES -> Withholding.dropPages(means);
       case DELAY_PAGES -> Withholding.delay(means, Withholding::carriesNews);
+      case SPOIL_SEALS -> Withholding.spoilSeals(means);
       case DAWDLE -> Withholding.delay(means, _ -> true);
       case ECLIPSE -> Withholding.eclipse(means);
       case FORK -> Ghostwriting.fork(means);
+      case FORK_UNSEALED -> Ghostwriting.forkUnsealed(means);
       case SHOW_TO_ONE -> Ghostwriting.showToOne(means);
       case LAST_MOMENT -> Ghostwriting.lastMoment(means);
       case SKIP_PAGES -> Ghostwriting.skipPages(means);

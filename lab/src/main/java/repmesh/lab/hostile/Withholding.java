@@ -1,5 +1,7 @@
 package repmesh.lab.hostile;
 
+import repmesh.core.log.Relayed;
+import repmesh.core.log.Sequel;
 import java.util.List;
 import java.util.function.Predicate;
 import repmesh.core.log.Bulletin;
@@ -22,11 +24,11 @@ final class Withholding {
 
   /** Drops all pages of others, or only those with something to tell, or some at random. */
   static Tactic dropPages(Means means) {
-    Predicate<Bulletin> drops =
+    Predicate<Relayed> drops =
         means.anyOf(
             List.of(
                 _ -> true,
-                bulletin -> bulletin.header().entryCount() > 0,
+                Withholding::hasEntries,
                 _ -> means.random().nextBoolean()));
     return new Tactic() {
       @Override
@@ -34,15 +36,15 @@ final class Withholding {
         onward.pass(
             peer,
             switch (message) {
-              case Relay relay -> new Relay(kept(relay.bulletins()));
+              case Relay relay -> new Relay(kept(relay.pages()));
               case Pulled pulled -> new Pulled(kept(pulled.bulletins()), pulled.served());
               default -> message;
             });
       }
 
-      private List<Bulletin> kept(List<Bulletin> bulletins) {
-        return bulletins.stream()
-            .filter(it -> it.header().reporter() == means.self() || !drops.test(it))
+      private <P extends Relayed> List<P> kept(List<P> pages) {
+        return pages.stream()
+            .filter(it -> it.reporter() == means.self() || !drops.test(it))
             .toList();
       }
     };
@@ -67,11 +69,41 @@ final class Withholding {
     };
   }
 
+  /** Passes on true pages under bad seals or none, where the next page's seal covers for it. */
+  static Tactic spoilSeals(Means means) {
+    return new Tactic() {
+      @Override
+      public void send(int peer, Message message, Route onward) {
+        onward.pass(
+            peer,
+            message instanceof Pulled(List<Bulletin> pages, int served)
+                ? new Pulled(pages.stream().map(page -> spoiled(page, pages)).toList(), served)
+                : message);
+      }
+
+      private Bulletin spoiled(Bulletin page, List<Bulletin> all) {
+        if (page.needsItsSeal() || all.stream().noneMatch(it -> it.reporter() == page.reporter() && it.number() > page.number())) {
+          return page;
+        }
+        return means.random().nextBoolean()
+            ? page.unsealed()
+            : new Bulletin(page.header(), page.news(), all.getLast().seal());
+      }
+    };
+  }
+
+  private static boolean hasEntries(Relayed page) {
+    return switch (page) {
+      case Bulletin whole -> whole.header().entryCount() > 0;
+      case Sequel sequel -> sequel.entryCount() > 0;
+    };
+  }
+
   private static Message hollow(Message message) {
     return switch (message) {
       case Relay _ -> new Relay(List.of());
       case Pulled pulled -> new Pulled(List.of(), pulled.served());
-      case Heads heads -> new Heads(heads.salt(), List.of(), heads.papersDigest(), false);
+      case Heads heads -> new Heads(heads.salt(), List.of(), false, heads.papersDigest(), false);
       case Message.Papers _ -> new Message.Papers(null, List.of(), List.of());
       case Message.Fetched fetched -> new Message.Fetched(fetched.request(), List.of());
       default -> message;

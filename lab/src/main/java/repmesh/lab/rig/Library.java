@@ -1,5 +1,6 @@
 package repmesh.lab.rig;
 
+import repmesh.core.log.Relayed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -51,8 +52,8 @@ final class Library {
     return sealed == null ? null : sealed.page();
   }
 
-  long millisSinceSeal(Header header) {
-    Sealed sealed = find(header.reporter(), header.number());
+  long millisSinceSeal(Relayed page) {
+    Sealed sealed = find(page.reporter(), page.number());
     return sealed == null ? 0 : cast.clock.uptimeMillis() - sealed.atMillis();
   }
 

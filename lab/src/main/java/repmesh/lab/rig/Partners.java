@@ -50,6 +50,7 @@ final class Partners {
   void swap(Line partner, boolean wantsReply) {
     long now = cast.clock.uptimeMillis();
     shown.values().removeIf(old -> now - old.atMillis > FORGET_MILLIS);
+    boolean brief = shown.containsKey(partner);
     Shown before = shown.computeIfAbsent(partner, _ -> new Shown(cast.seats()));
     before.atMillis = now;
     long salt = random.nextLong();
@@ -57,10 +58,11 @@ final class Partners {
     for (Header head : headsOf(partner.seat)) {
       if (head.number() > before.numbers[head.reporter()]) {
         before.numbers[head.reporter()] = head.number();
-        changed.add(new Head(head.reporter(), head.number(), Swaps.fingerprint(salt, head.hash())));
+        long number = brief ? head.number() % Heads.BRIEF_MODULUS : head.number();
+changed.add(new Head(head.reporter(), number, Swaps.fingerprint(salt, head.hash())));
       }
     }
-    partner.send(new Heads(salt, changed, papersDigest, wantsReply));
+    partner.send(new Heads(salt, changed, brief, papersDigest, wantsReply));
   }
 
   /** The first part of a catch-up. */

@@ -1,5 +1,6 @@
 package repmesh.lab.rig;
 
+import repmesh.core.log.Relayed;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -96,7 +97,7 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Message.Fetch fetch ->
           line.send(new Message.Fetched(fetch.request(), library.fetch(fetch)));
       case Message.Follow follow -> relays.follow(line, follow);
-      case Message.Relay relay -> relay.bulletins().forEach(this::timeRelay);
+      case Message.Relay relay -> relay.pages().forEach(this::timeRelay);
       case Pull pull -> serve(line, pull);
       case Message.Heads heads -> partners.heads(line, heads);
       case Message.Probe probe ->
@@ -127,8 +128,8 @@ final class Peers implements Line.Listener, AutoCloseable {
     view.sealed(page.bulletin());
   }
 
-  private void timeRelay(Bulletin bulletin) {
-    wire.pulse().relayWait.recordValue(library.millisSinceSeal(bulletin.header()));
+  private void timeRelay(Relayed page) {
+    wire.pulse().relayWait.recordValue(library.millisSinceSeal(page));
   }
 
   private void serve(Line line, Pull pull) {

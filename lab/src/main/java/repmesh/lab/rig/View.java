@@ -124,7 +124,7 @@ final class View implements AutoCloseable {
         () -> {
           if (ask.request() != askedRequest) {
             askedRequest = ask.request();
-            answer = judgement.snapshot(ask.part());
+            answer = judgement.show(ask.part(), ask.parts());
           }
           done.accept(answer);
         });

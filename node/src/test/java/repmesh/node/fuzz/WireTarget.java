@@ -1,5 +1,6 @@
 package repmesh.node.fuzz;
 
+import repmesh.core.log.Sequel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ final class WireTarget implements Target {
     var frames = new ArrayList<>(byTag.values());
     List.of(
             new Message.Keep(page),
-            new Message.Relay(List.of(page.bulletin())),
+            new Message.Relay(List.of(page.bulletin(), Sequel.of(page.bulletin()))),
             new Message.Pull(List.of(new Message.Position(1, 1)), 0),
             new Message.Pulled(List.of(page.bulletin()), 1),
             new Message.Papers(Cast.SIGNED, List.of(Cast.INVITATION), List.of(fork)))

@@ -1,7 +1,7 @@
 package repmesh.lab.sim.world;
 
 import java.util.function.Consumer;
-import repmesh.core.log.Bulletin;
+import repmesh.core.log.Relayed;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
 import repmesh.core.wire.Message;
@@ -26,7 +26,7 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
       case Message.Keep(var page) -> "Keep " + place(page.header());
       case Message.Fetched fetched ->
           "Fetched " + fetched.pages().stream().map(page -> place(page.header())).toList();
-      case Message.Relay relay -> "Relay " + relay.bulletins().stream().map(Trace::place).toList();
+      case Message.Relay relay -> "Relay " + relay.pages().stream().map(Trace::place).toList();
       case Message.Pulled pulled ->
           "Pulled " + pulled.bulletins().stream().map(Trace::place).toList();
       case Message.Heads heads ->
@@ -37,8 +37,8 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
     };
   }
 
-  private static String place(Bulletin bulletin) {
-    return place(bulletin.header());
+  private static String place(Relayed page) {
+    return page.reporter() + "#" + page.number();
   }
 
   private static String place(Draft draft) {

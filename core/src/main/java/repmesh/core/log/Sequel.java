@@ -1,0 +1,80 @@
+package repmesh.core.log;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Signer;
+
+/**
+ * A sealed bulletin, less what a follower works out from the page before it. If the seal then
+ * fails, that proves no forgery: the sender may be on another branch of the log.
+ *
+ * @param gapMillis from the stamp before to this one
+ * @param paidAheadMillis from this stamp to the time until which the reporter has paid
+ */
+public record Sequel(
+    int reporter,
+    long number,
+    long gapMillis,
+    long paidAheadMillis,
+    int entryCount,
+    Hash entriesHash,
+    byte[] news,
+    byte[] seal)
+    implements Relayed {
+
+  public static Sequel of(Bulletin sealed) {
+    Header header = sealed.header();
+    return new Sequel(
+        header.reporter(),
+        header.number(),
+        header.stampMillis() - header.previousStampMillis(),
+        header.paidUntilMillis() - header.stampMillis(),
+        header.entryCount(),
+        header.entriesHash(),
+        sealed.news(),
+        sealed.seal());
+  }
+
+  /** The bulletin that this is, if it follows {@code before}, whose hash is given. */
+  public Bulletin after(Header before, Hash beforeHash) {
+    long stampMillis = before.stampMillis() + gapMillis;
+    var header =
+        new Header(
+            reporter,
+            number,
+            before.stampMillis(),
+            stampMillis,
+            stampMillis + paidAheadMillis,
+            before.nextSeq(),
+            entryCount,
+            beforeHash,
+            entriesHash,
+            Hash.of(news));
+    return new Bulletin(header, news, seal);
+  }
+
+  static Sequel read(ByteReader in) {
+    return new Sequel(
+        Reporter.readNumber(in),
+        in.number(),
+        in.number(),
+        in.number(),
+        in.upTo(Header.MAX_ENTRIES),
+        Hash.read(in),
+        in.raw(in.upTo(Bulletin.MAX_NEWS_BYTES)),
+        in.raw(Signer.SIGNATURE_BYTES));
+  }
+
+  void write(ByteWriter out) {
+    out.number(reporter);
+    out.number(number);
+    out.number(gapMillis);
+    out.number(paidAheadMillis);
+    out.number(entryCount);
+    entriesHash.write(out);
+    out.bytes(news);
+    out.raw(seal);
+  }
+}
