@@ -286,7 +286,9 @@ public final class MeshNode {
       registry.sendAll(peer);
     }
     byte[] content =
-        ask.part() == CatchUp.HEADS ? CatchUp.heads(gossip.logs()) : judgement.show(ask.part(), ask.parts());
+        ask.part() == CatchUp.HEADS
+            ? CatchUp.heads(gossip.logs())
+            : judgement.show(ask.part(), ask.parts());
     self.rations().charge(peer, content.length);
     self.send(peer, new Message.Snapshot(ask.request(), content));
   }

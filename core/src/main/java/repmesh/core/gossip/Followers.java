@@ -1,7 +1,5 @@
 package repmesh.core.gossip;
 
-import repmesh.core.log.Relayed;
-import repmesh.core.log.Sequel;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -12,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
+import repmesh.core.log.Relayed;
+import repmesh.core.log.Sequel;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Relay;
 
@@ -75,7 +75,8 @@ public final class Followers {
 
   public void relay(Relayed page, int from) {
     int log = page.reporter();
-    Relayed sent = page instanceof Bulletin whole && hasARecentPageBefore(whole) ? Sequel.of(whole) : page;
+    Relayed sent =
+        page instanceof Bulletin whole && hasARecentPageBefore(whole) ? Sequel.of(whole) : page;
     for (int peer : byLog.getOrDefault(log, IntSet.of())) {
       if (peer != from && peer != log) {
         Bundle bundle = bundles.computeIfAbsent(peer, _ -> new Bundle());

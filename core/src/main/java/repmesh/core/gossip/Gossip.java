@@ -1,14 +1,14 @@
 package repmesh.core.gossip;
 
-import repmesh.core.host.Rations;
-import repmesh.core.log.Relayed;
-import repmesh.core.log.Sequel;
 import java.util.ArrayDeque;
+import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
+import repmesh.core.log.Relayed;
+import repmesh.core.log.Sequel;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.wire.Message.Follow;

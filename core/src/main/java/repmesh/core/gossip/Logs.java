@@ -1,6 +1,5 @@
 package repmesh.core.gossip;
 
-import repmesh.core.log.Sequel;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -20,6 +19,7 @@ import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.Sequel;
 import repmesh.core.shelf.RecentNews;
 
 /**
@@ -132,7 +132,9 @@ public final class Logs {
   @Nullable Hash hash(int reporter, long number) {
     Track track = tracks.get(reporter);
     long behind = track == null ? -1 : track.head.header().number() - number;
-    return track == null || number < 0 || behind < 0 || behind >= HASHES_KEPT ? null : track.hashes[slot(number)];
+    return track == null || number < 0 || behind < 0 || behind >= HASHES_KEPT
+        ? null
+        : track.hashes[slot(number)];
   }
 
   /** Takes pages from a peer, or from this node itself if their seal needs no checking. */
@@ -222,7 +224,8 @@ public final class Logs {
     track.serial = ++serial;
     self.count("seals_followed");
     // The seal that vouches for the end of a retired key's log may lie beyond that end.
-    long end = self.directory().get(reporter).retired() ? vouchedEnds.get(reporter) : Long.MAX_VALUE;
+    long end =
+        self.directory().get(reporter).retired() ? vouchedEnds.get(reporter) : Long.MAX_VALUE;
     for (int i = 0; i < news.size(); i++) {
       Bulletin page = run.pages().get(i);
       track.hashes[slot(page.number())] = run.hashes().get(i);

@@ -155,7 +155,8 @@ public final class Swaps {
       }
       partner.sentSerial = logs.serial();
       if (!brief) {
-        partner.inFullAtMillis = now + Math.max(IN_FULL_MILLIS, IN_FULL_MILLIS_PER_HEAD * heads.size());
+        partner.inFullAtMillis =
+            now + Math.max(IN_FULL_MILLIS, IN_FULL_MILLIS_PER_HEAD * heads.size());
       }
     }
     self.send(peer, new Heads(salt, heads, brief, registry.digest(), wantsReply));
@@ -171,7 +172,9 @@ public final class Swaps {
       Hash ours = logs.hash(head.reporter(), number);
       if (number > reached) {
         pulls.want(theirs.peer(), head.reporter(), number);
-      } else if (number > 0 && ours != null && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
+      } else if (number > 0
+          && ours != null
+          && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
         pulls.suspect(theirs.peer(), head.reporter(), number);
       }
     }
@@ -199,7 +202,6 @@ public final class Swaps {
 
   /** Salted, so that a forker cannot search for two pages that look the same. */
   public static int fingerprint(long salt, Hash hash) {
-    return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(salt ^ hash.a()) ^ hash.b())
-        & 0xff;
+    return (int) HashCommon.murmurHash3(HashCommon.murmurHash3(salt ^ hash.a()) ^ hash.b()) & 0xff;
   }
 }

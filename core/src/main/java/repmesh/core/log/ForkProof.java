@@ -1,15 +1,16 @@
 package repmesh.core.log;
 
 import java.util.List;
-import repmesh.core.roster.Reporter;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
 
 /**
- * Two headers of one reporter that cannot both be in one log. The second may lack a seal of its own:
- * then it opens {@code lead}, a chain of headers that ends right before the sealed {@code last}.
+ * Two headers of one reporter that cannot both be in one log. The second may lack a seal of its
+ * own: then it opens {@code lead}, a chain of headers that ends right before the sealed {@code
+ * last}.
  */
 public record ForkProof(SealedHeader first, List<Header> lead, SealedHeader last) {
   public ForkProof(SealedHeader first, SealedHeader second) {

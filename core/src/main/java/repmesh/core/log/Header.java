@@ -71,17 +71,18 @@ public record Header(
     long stamp = previousStamp + in.number();
     long paidUntil = stamp + in.number();
     long firstSeq = in.number();
-    var header = new Header(
-        reporter,
-        number,
-        previousStamp,
-        stamp,
-        paidUntil,
-        firstSeq,
-        in.upTo(MAX_ENTRIES),
-        Hash.read(in),
-        Hash.read(in),
-        newsHash.apply(in));
+    var header =
+        new Header(
+            reporter,
+            number,
+            previousStamp,
+            stamp,
+            paidUntil,
+            firstSeq,
+            in.upTo(MAX_ENTRIES),
+            Hash.read(in),
+            Hash.read(in),
+            newsHash.apply(in));
     ByteReader.require(header.isInRange(), "a page's numbers are from 1, and below 2^48");
     return header;
   }

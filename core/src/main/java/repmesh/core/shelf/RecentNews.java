@@ -102,8 +102,7 @@ public final class RecentNews {
     Page kept = vault.get(reporter, vault.highest(reporter));
     long floor =
         Math.max(
-            kept == null ? 0 : kept.header().number(),
-            unsealed.number() - Bulletin.SEAL_SPACING);
+            kept == null ? 0 : kept.header().number(), unsealed.number() - Bulletin.SEAL_SPACING);
     for (long number = unsealed.number() - 1; number > floor; number--) {
       Bulletin page = get(reporter, number);
       if (page != null && page.isSealed()) {

@@ -63,7 +63,9 @@ final class Answers {
     return tooLarge.size() > sample.liarsAtMost();
   }
 
-  /** How many parts to ask for next, if these answers were of {@code parts}. Liars cannot lower it. */
+  /**
+   * How many parts to ask for next, if these answers were of {@code parts}. Liars cannot lower it.
+   */
   int partsThatFit(int parts) {
     int[] sizes = byPeer.values().stream().mapToInt(content -> content.length).sorted().toArray();
     int honestBytes = sizes[Math.max(0, sizes.length - 1 - sample.liarsAtMost())];

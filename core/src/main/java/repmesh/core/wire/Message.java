@@ -1,6 +1,5 @@
 package repmesh.core.wire;
 
-import repmesh.core.log.Relayed;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Bulletin;
@@ -8,6 +7,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
+import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.SignedRoster;

@@ -2,7 +2,6 @@ package repmesh.core.wire;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import repmesh.core.log.Relayed;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -13,6 +12,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
+import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
@@ -144,16 +144,11 @@ public final class Wire {
               }),
           new Form<>(
               Heads.class,
-              in ->
-                  new Heads(
-                      in.fixed64(),
-                      readHeads(in), in.flag(),
-                      in.fixed64(),
-                      in.flag()),
+              in -> new Heads(in.fixed64(), readHeads(in), in.flag(), in.fixed64(), in.flag()),
               (m, out) -> {
                 out.fixed64(m.salt());
                 writeHeads(m.heads(), out);
-out.flag(m.brief());
+                out.flag(m.brief());
                 out.fixed64(m.papersDigest());
                 out.flag(m.wantsReply());
               }),
@@ -184,7 +179,7 @@ out.flag(m.brief());
               (m, out) -> {
                 out.fixed64(m.request());
                 out.number(m.part());
-out.number(m.parts());
+                out.number(m.parts());
                 out.fixed64(m.papersDigest());
               }),
           new Form<>(

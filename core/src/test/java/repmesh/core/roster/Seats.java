@@ -8,8 +8,8 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Roster.Applicant;
 
 /** Rosters for tests. A signature is a hash of key and message, since the core has no curve. */
-final class Seats {
-  static final Verifier VERIFIER =
+public final class Seats {
+  public static final Verifier VERIFIER =
       (key, message, signature) -> Arrays.equals(signature, new HashSigner(key).sign(message));
 
   /** Any two of the keys -1, -2 and -3 must sign. */
@@ -31,7 +31,7 @@ final class Seats {
     return new Key(ByteWriter.encode(new Hash(number, 0, 0, 0)::write));
   }
 
-  static Signer signer(int number) {
+  public static Signer signer(int number) {
     return new HashSigner(key(number));
   }
 
@@ -40,7 +40,7 @@ final class Seats {
   }
 
   /** Seat n is named sn and has key n. */
-  static Roster roster(int... siteSizes) {
+  public static Roster roster(int... siteSizes) {
     var founders = new ArrayList<Applicant>();
     for (int site = 0; site < siteSizes.length; site++) {
       for (int i = 0; i < siteSizes[site]; i++) {

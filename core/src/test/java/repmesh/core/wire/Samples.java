@@ -1,6 +1,5 @@
 package repmesh.core.wire;
 
-import repmesh.core.log.Sequel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +18,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.Sequel;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
@@ -92,11 +92,17 @@ final class Samples {
         new Message.Relay(List.of(page.bulletin(), Sequel.of(page.bulletin()))),
         new Message.Pull(List.of(new Message.Position(7, 300)), 1_000),
         new Message.Pulled(List.of(page.bulletin().unsealed(), page.bulletin()), 2),
-        new Message.Heads(-3, List.of(new Message.Head(7, 300, 0xbe), new Message.Head(9, 4, 0xef)), false, 5, true),
+        new Message.Heads(
+            -3,
+            List.of(new Message.Head(7, 300, 0xbe), new Message.Head(9, 4, 0xef)),
+            false,
+            5,
+            true),
         new Message.Papers(
             SignedRoster.unsigned(ROSTER).signedBy(new HashSigner(9)),
             List.of(new Directory(ROSTER).invite(AUTHOR, new HashSigner(8).key(), "guest")),
-            List.of(new ForkProof(page.sealed(), List.of(page(2_002).header()), page(2_001).sealed()))),
+            List.of(
+                new ForkProof(page.sealed(), List.of(page(2_002).header()), page(2_001).sealed()))),
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000),
         new Message.AskSnapshot(-5, 2, 3, 6),

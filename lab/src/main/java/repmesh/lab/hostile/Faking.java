@@ -36,7 +36,8 @@ final class Faking {
           means.send(peer, new Echo(means.random().nextLong(), means.wallMillis()));
           List<Head> heads = means.peers().stream().map(log -> falseHead(means, log)).toList();
           means.send(
-              peer, new Heads(means.random().nextLong(), heads, false, means.random().nextLong(), false));
+              peer,
+              new Heads(means.random().nextLong(), heads, false, means.random().nextLong(), false));
         });
     return Tactic.PASS;
   }

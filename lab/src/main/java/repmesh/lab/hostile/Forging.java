@@ -1,6 +1,5 @@
 package repmesh.lab.hostile;
 
-import repmesh.core.log.Sequel;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -12,6 +11,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.Sequel;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;

@@ -1,10 +1,10 @@
 package repmesh.lab.hostile;
 
-import repmesh.core.log.Bulletin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import repmesh.core.bytes.Hash;
+import repmesh.core.log.Bulletin;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;

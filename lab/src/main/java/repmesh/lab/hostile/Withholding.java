@@ -1,10 +1,10 @@
 package repmesh.lab.hostile;
 
-import repmesh.core.log.Relayed;
-import repmesh.core.log.Sequel;
 import java.util.List;
 import java.util.function.Predicate;
 import repmesh.core.log.Bulletin;
+import repmesh.core.log.Relayed;
+import repmesh.core.log.Sequel;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Heads;
 import repmesh.core.wire.Message.Pulled;
@@ -25,11 +25,7 @@ final class Withholding {
   /** Drops all pages of others, or only those with something to tell, or some at random. */
   static Tactic dropPages(Means means) {
     Predicate<Relayed> drops =
-        means.anyOf(
-            List.of(
-                _ -> true,
-                Withholding::hasEntries,
-                _ -> means.random().nextBoolean()));
+        means.anyOf(List.of(_ -> true, Withholding::hasEntries, _ -> means.random().nextBoolean()));
     return new Tactic() {
       @Override
       public void send(int peer, Message message, Route onward) {
@@ -82,7 +78,9 @@ final class Withholding {
       }
 
       private Bulletin spoiled(Bulletin page, List<Bulletin> all) {
-        if (page.needsItsSeal() || all.stream().noneMatch(it -> it.reporter() == page.reporter() && it.number() > page.number())) {
+        if (page.needsItsSeal()
+            || all.stream()
+                .noneMatch(it -> it.reporter() == page.reporter() && it.number() > page.number())) {
           return page;
         }
         return means.random().nextBoolean()

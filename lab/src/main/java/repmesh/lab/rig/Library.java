@@ -1,6 +1,5 @@
 package repmesh.lab.rig;
 
-import repmesh.core.log.Relayed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
+import repmesh.core.log.Relayed;
 import repmesh.core.pool.Rules;
 import repmesh.core.wire.Message.Fetch;
 

@@ -59,7 +59,7 @@ final class Partners {
       if (head.number() > before.numbers[head.reporter()]) {
         before.numbers[head.reporter()] = head.number();
         long number = brief ? head.number() % Heads.BRIEF_MODULUS : head.number();
-changed.add(new Head(head.reporter(), number, Swaps.fingerprint(salt, head.hash())));
+        changed.add(new Head(head.reporter(), number, Swaps.fingerprint(salt, head.hash())));
       }
     }
     partner.send(new Heads(salt, changed, brief, papersDigest, wantsReply));

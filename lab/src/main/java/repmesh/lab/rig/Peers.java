@@ -1,6 +1,5 @@
 package repmesh.lab.rig;
 
-import repmesh.core.log.Relayed;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -13,6 +12,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
+import repmesh.core.log.Relayed;
 import repmesh.core.sync.CatchUp;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskSnapshot;

@@ -1,6 +1,5 @@
 package repmesh.node.fuzz;
 
-import repmesh.core.log.Sequel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
+import repmesh.core.log.Sequel;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Wire;
 import repmesh.node.fuzz.MemoryMesh.Said;

@@ -1,9 +1,9 @@
 package repmesh.lab.sim.world;
 
 import java.util.function.Consumer;
-import repmesh.core.log.Relayed;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
+import repmesh.core.log.Relayed;
 import repmesh.core.wire.Message;
 
 /** Where the story of a run is told, a line at a time, and whether every message is part of it. */

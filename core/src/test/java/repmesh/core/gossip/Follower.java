@@ -1,0 +1,178 @@
+package repmesh.core.gossip;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Host;
+import repmesh.core.host.Links;
+import repmesh.core.host.MemoryScratch;
+import repmesh.core.host.Scratch;
+import repmesh.core.host.Self;
+import repmesh.core.host.Shelf;
+import repmesh.core.log.Bulletin;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Seats;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.shelf.RecentNews;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Wire;
+
+/** One node's gossip, with the test for its peers. All that it sends goes through the wire. */
+final class Follower implements Clock, Links, Registry.Listener {
+  static final Roster ROSTER = Seats.roster(1, 1, 1, 1, 1, 1);
+  static final long START_MILLIS = 1_800_000_000_000L;
+
+  final MemoryShelf shelf = new MemoryShelf();
+  final List<Long> heard = new ArrayList<>();
+  final List<Message> sent = new ArrayList<>();
+  final Self self;
+  final RecentNews recent;
+  final Registry registry;
+  final Gossip gossip;
+  int checks;
+  long uptimeMillis;
+
+  Follower() {
+    var disk = new NewsDisk(new MemoryShelf(), shelf, new MemoryScratch(0));
+    var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
+    self = new Self(host, 0, new Directory(ROSTER), _ -> {});
+    self.setTimeAtStart(START_MILLIS);
+    recent = new RecentNews(disk, new Vault(disk));
+    registry =
+        new Registry(self, new Papers(SignedRoster.unsigned(ROSTER), List.of(), List.of()), this);
+    gossip = new Gossip(self, recent, registry, 600_000, (page, _) -> heard.add(page.number()));
+    while (!gossip.isFollowing()) {
+      gossip.poll();
+    }
+  }
+
+  void takes(int peer, List<Bulletin> pages) {
+    gossip.pulled(peer, new Message.Pulled(pages, 1));
+  }
+
+  List<Bulletin> serves(int log, long from) {
+    gossip.pull(5, new Message.Pull(List.of(new Message.Position(log, from)), 0));
+    return sent(Message.Pulled.class).getLast().bulletins();
+  }
+
+  /** Lets what is due be sent first. */
+  <M extends Message> List<M> sent(Class<M> type) {
+    gossip.poll();
+    return sent.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  boolean blames(int peer) {
+    return !self.rations().hasAny(peer);
+  }
+
+  private boolean verify(Key key, byte[] message, byte[] signature) {
+    checks++;
+    return Seats.VERIFIER.verify(key, message, signature);
+  }
+
+  @Override
+  public long uptimeMillis() {
+    return uptimeMillis;
+  }
+
+  @Override
+  public long wallMillis() {
+    return START_MILLIS + uptimeMillis;
+  }
+
+  @Override
+  public void send(int peer, Message message) {
+    sent.add(Wire.decode(Wire.encode(message)));
+  }
+
+  @Override
+  public boolean isUp(int peer) {
+    return true;
+  }
+
+  @Override
+  public boolean isCongested(int peer) {
+    return false;
+  }
+
+  @Override
+  public void admit(Directory directory) {}
+
+  @Override
+  public void directoryChanged() {}
+
+  @Override
+  public void forked(Reporter reporter) {}
+
+  @Override
+  public void spread(Papers papers) {
+    send(5, papers);
+  }
+
+  static final class MemoryShelf implements Shelf {
+    private final Map<Integer, TreeMap<Long, byte[]>> logs = new HashMap<>();
+
+    NavigableMap<Long, byte[]> of(int reporter) {
+      return logs.computeIfAbsent(reporter, _ -> new TreeMap<>());
+    }
+
+    @Override
+    public void put(int reporter, long number, byte[] page) {
+      of(reporter).put(number, page);
+    }
+
+    @Override
+    public byte @Nullable [] get(int reporter, long number) {
+      return of(reporter).get(number);
+    }
+
+    @Override
+    public long highest(int reporter) {
+      return of(reporter).isEmpty() ? 0 : of(reporter).lastKey();
+    }
+
+    @Override
+    public long ceiling(int reporter, long from) {
+      Long number = of(reporter).ceilingKey(from);
+      return number == null ? 0 : number;
+    }
+
+    @Override
+    public long firstMissing(int reporter, long from) {
+      return of(reporter).containsKey(from) ? firstMissing(reporter, from + 1) : from;
+    }
+  }
+
+  private record NewsDisk(Shelf vault, Shelf recent, Scratch scratch) implements Disk {
+    @Override
+    public void save(String name, byte[] value) {}
+
+    @Override
+    public byte @Nullable [] load(String name) {
+      return null;
+    }
+
+    @Override
+    public void sync(Runnable done) {}
+
+    @Override
+    public void syncSoon(Runnable done) {}
+
+    @Override
+    public @Nullable String failure() {
+      return null;
+    }
+  }
+}

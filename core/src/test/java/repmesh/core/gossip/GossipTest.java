@@ -1,0 +1,213 @@
+package repmesh.core.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.log.Sequel;
+import repmesh.core.roster.Seats;
+import repmesh.core.wire.Message.Follow;
+import repmesh.core.wire.Message.Head;
+import repmesh.core.wire.Message.Heads;
+import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Message.Pull;
+import repmesh.core.wire.Message.Relay;
+
+class GossipTest {
+  private static final int AUTHOR = 1;
+  private static final int PEER = 2;
+  private static final long OLD_MILLIS = Follower.START_MILLIS - 300_000;
+
+  private final Follower node = new Follower();
+  private final List<Bulletin> log = grow(List.of(), 40, OLD_MILLIS);
+
+  @Test
+  void oldPagesCostOneCheckForEachRun() {
+    node.takes(PEER, log);
+
+    assertThat(node.heard).isEqualTo(LongStream.rangeClosed(1, 40).boxed().toList());
+    assertThat(node.checks).as("pages 16, 32 and 40").isEqualTo(3);
+  }
+
+  @Test
+  void aSealThatWasNotCheckedIsNeverPassedOn() {
+    var spoiled = new ArrayList<>(log);
+    spoiled.set(4, withBadSeal(log.get(4)));
+    node.takes(PEER, spoiled);
+
+    assertThat(node.serves(AUTHOR, 1))
+        .hasSize(40)
+        .filteredOn(Bulletin::isSealed)
+        .allMatch(page -> page.sealed().isGenuine(node.self.directory(), Seats.VERIFIER));
+  }
+
+  @Test
+  void whatWasTakenInRunsCanBeHandedOnFromAnyPage() {
+    node.takes(PEER, log);
+    for (int had = 0; had < log.size(); had++) {
+      var other = new Follower();
+      other.takes(PEER, log.subList(0, had));
+      other.takes(PEER, node.serves(AUTHOR, had + 1));
+
+      assertThat(other.heard).isEqualTo(node.heard);
+      assertThat(other.blames(PEER)).isFalse();
+    }
+  }
+
+  @Test
+  void nothingOfARunCountsIfItsLastSealIsForged() {
+    node.takes(PEER, List.of(log.get(0), log.get(1), withBadSeal(log.get(2))));
+
+    assertThat(node.heard).isEmpty();
+    assertThat(node.blames(PEER)).isTrue();
+  }
+
+  @Test
+  void aPageThatNoSealVouchesForDoesNotCount() {
+    Bulletin smuggled = grow(log.subList(0, 1), 1, OLD_MILLIS + 999).getLast().unsealed();
+
+    node.takes(PEER, List.of(log.get(0)));
+    node.takes(PEER, List.of(smuggled, log.get(2)));
+    node.takes(PEER, List.of(smuggled));
+    node.gossip.relay(PEER, new Relay(List.of(smuggled)));
+
+    assertThat(node.heard).containsExactly(1L);
+  }
+
+  @Test
+  void aRunMayNotOutgrowTheSpacingOfSeals() {
+    var stripped = new ArrayList<>(log);
+    stripped.set(15, log.get(15).unsealed());
+    node.takes(PEER, stripped);
+
+    assertThat(node.heard).isEmpty();
+  }
+
+  @Test
+  void aForkIsProvedThoughTheOtherBranchComesWithoutItsSeals() {
+    node.takes(PEER, grow(log.subList(0, 2), 1, OLD_MILLIS + 999));
+    node.takes(
+        PEER, log.subList(3, 10).stream().map(p -> p.number() < 10 ? p.unsealed() : p).toList());
+
+    assertThatTheForkConvincesOthers();
+  }
+
+  @Test
+  void aForkIsProvedThoughThisNodeHasDroppedTheSealsOfItsOwnBranch() {
+    node.takes(PEER, log.subList(0, 10));
+    node.takes(PEER, grow(log.subList(0, 2), 1, OLD_MILLIS + 999));
+
+    assertThatTheForkConvincesOthers();
+  }
+
+  @Test
+  void headersThatNoSealVouchesForProveNothing() {
+    Header madeUp = grow(log.subList(0, 2), 1, OLD_MILLIS + 999).getLast().header();
+    var proof = new ForkProof(log.get(2).sealed(), List.of(madeUp), log.get(3).sealed());
+
+    node.registry.take(PEER, new Papers(null, List.of(), List.of(proof)));
+
+    assertThat(node.registry.forked()).isEmpty();
+  }
+
+  @Test
+  void pagesWhoseSealWasLostAreNeitherServedNorShownAsTheTail() {
+    node.takes(PEER, log);
+    node.shelf.of(AUTHOR).remove(40L);
+
+    assertThat(node.serves(AUTHOR, 1)).hasSize(32);
+    assertThat(node.recent.last(AUTHOR)).extracting(Bulletin::number).isEqualTo(32L);
+  }
+
+  @Test
+  void aFollowerRebuildsRelayedPagesAndGetsNoneThatWereCaughtUpOn() {
+    node.gossip.follow(3, new Follow(List.of(AUTHOR), true));
+    node.takes(PEER, log);
+    Bulletin next = grow(log, 1, OLD_MILLIS + 50_000).getLast();
+    node.gossip.relay(PEER, new Relay(List.of(next)));
+    Relay relayed = node.sent(Relay.class).getLast();
+
+    var other = new Follower();
+    other.takes(PEER, log);
+    other.gossip.relay(PEER, relayed);
+
+    assertThat(relayed.pages()).singleElement().isInstanceOf(Sequel.class);
+    assertThat(other.gossip.logs().head(AUTHOR)).isEqualTo(next.header());
+  }
+
+  @Test
+  void aSequelOfAnotherBranchIsAskedForWholeAndBlamesNobody() {
+    node.takes(PEER, grow(log.subList(0, 2), 1, OLD_MILLIS + 999));
+    node.gossip.relay(PEER, new Relay(List.of(Sequel.of(log.get(3)))));
+
+    assertThat(node.heard).hasSize(3);
+    assertThat(node.blames(PEER)).isFalse();
+    assertThat(node.sent(Pull.class).getLast().from()).containsExactly(new Position(AUTHOR, 4));
+  }
+
+  @Test
+  void aBriefHeadIsReadAsTheNearestPage() {
+    node.takes(PEER, grow(List.of(), 126, OLD_MILLIS));
+
+    assertThat(pullsAfterBriefHead(100)).isEmpty();
+    assertThat(pullsAfterBriefHead(130 % Heads.BRIEF_MODULUS))
+        .singleElement()
+        .extracting(Pull::from)
+        .isEqualTo(List.of(new Position(AUTHOR, 127)));
+  }
+
+  private List<Pull> pullsAfterBriefHead(long number) {
+    node.gossip.heads(PEER, new Heads(0, List.of(new Head(AUTHOR, number, 0)), true, 0, false));
+    node.uptimeMillis += 500;
+    return node.sent(Pull.class);
+  }
+
+  private void assertThatTheForkConvincesOthers() {
+    var other = new Follower();
+    other.registry.take(PEER, node.sent(Papers.class).getLast());
+
+    assertThat(other.registry.forked()).containsExactly(AUTHOR);
+    assertThat(node.blames(PEER)).isFalse();
+  }
+
+  private static Bulletin withBadSeal(Bulletin page) {
+    return new Bulletin(page.header(), page.news(), new byte[page.seal().length]);
+  }
+
+  /** Adds empty pages, 100 ms apart. */
+  private static List<Bulletin> grow(List<Bulletin> start, int more, long fromMillis) {
+    var pages = new ArrayList<>(start);
+    byte[] news = ByteWriter.encode(News.NONE::write);
+    Allowance allowance = Allowance.toWrite(Follower.ROSTER, AUTHOR);
+    for (long stamp = fromMillis; pages.size() < start.size() + more; stamp += 100) {
+      Header last = pages.isEmpty() ? Header.origin(AUTHOR) : pages.getLast().header();
+      var header =
+          new Header(
+              AUTHOR,
+              last.number() + 1,
+              last.stampMillis(),
+              stamp,
+              allowance.paidUntil(last.paidUntilMillis(), stamp, 1),
+              last.nextSeq(),
+              1,
+              pages.isEmpty() ? Hash.NONE : last.hash(),
+              Hash.NONE,
+              Hash.of(news));
+      SealedHeader sealed =
+          SealedHeader.sign(header, Follower.ROSTER.meshId(), Seats.signer(AUTHOR));
+      pages.add(new Bulletin(header, news, sealed.seal()));
+    }
+    return pages;
+  }
+}
