@@ -13,10 +13,13 @@ final class Opinion {
 
   private Opinion() {}
 
-  /** Goodwill is capped lower than a grudge, so that liars can do little for a friend. */
   static char afterRight(char opinion, int mostFinds, int minute) {
-    int least = -Math.min(mostFinds * PER_ERROR / 2, PER_ERROR - 1);
-    return pack(Math.max(grudge(opinion) - 1, least), finds(opinion), minute);
+    return pack(Math.max(grudge(opinion) - 1, leastGrudge(mostFinds)), finds(opinion), minute);
+  }
+
+  /** The opinion of a spotless reporter, which one more right claim leaves as it is. */
+  static char best(int mostFinds, int minute) {
+    return pack(leastGrudge(mostFinds), 0, minute);
   }
 
   static char afterWrong(char opinion, boolean isFind, int mostFinds, int minute) {
@@ -36,6 +39,11 @@ final class Opinion {
   /** Must be asked at least every five minutes, since the minute is kept modulo 16. */
   static boolean hasLapsed(char opinion, int minute) {
     return Math.floorMod(minute - opinion, MINUTES) >= Minutes.OPEN;
+  }
+
+  /** Goodwill is capped lower than a grudge, so that liars can do little for a friend. */
+  private static int leastGrudge(int mostFinds) {
+    return -Math.min(mostFinds * PER_ERROR / 2, PER_ERROR - 1);
   }
 
   private static int grudge(char opinion) {

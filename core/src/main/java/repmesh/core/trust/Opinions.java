@@ -3,6 +3,7 @@ package repmesh.core.trust;
 import java.util.Arrays;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Backlog.Confirmation;
+import repmesh.core.trust.Transcripts.Transcript;
 
 /**
  * Learns from confirmations too sparse to make a quorum on any one prefix. Each goes into its own
@@ -14,10 +15,11 @@ final class Opinions {
   private static final int WORK_PER_TICK = 200_000;
 
   private static final int WORK_PER_HEARING = 50;
+  private static final int GLANCES_PER_WORK = 8;
   private static final long SWEEP_MILLIS = 30_000;
 
   private final Docket docket;
-  private final Evidence evidence;
+  private final Transcripts transcripts;
   private final Graph graph = new Graph();
   private final Backlog backlog = new Backlog();
   private final Finds finds = new Finds();
@@ -29,11 +31,12 @@ final class Opinions {
 
   Opinions(Docket docket, Evidence evidence) {
     this.docket = docket;
-    this.evidence = evidence;
+    this.transcripts = new Transcripts(evidence);
   }
 
   void resize(int rows, int liarsAtMost) {
     graph.resize(rows);
+    transcripts.resize(rows);
     judged = new boolean[2 * rows];
     found = new char[rows];
     stakes = Stakes.of(liarsAtMost);
@@ -46,6 +49,7 @@ final class Opinions {
 
   void caughtUp(long nowMillis) {
     backlog.caughtUp(nowMillis);
+    transcripts.forget();
   }
 
   void tick(Say say, long nowMillis) {
@@ -72,7 +76,11 @@ final class Opinions {
     int minute = Minutes.of(Math.min(confirmation.stampMillis(), nowMillis));
     if (minute >= Minutes.firstOpen(nowMillis)) {
       var hearing = new Hearing(confirmation, say, minute);
-      evidence.forEachVerdict(confirmation.prefix(), hearing);
+      long readBefore = transcripts.verdictsRead();
+      Transcript transcript = transcripts.of(confirmation.prefix(), nowMillis);
+      work += (int) (transcripts.verdictsRead() - readBefore);
+      hearing.hold(transcript.attacks(), true);
+      hearing.hold(transcript.clears(), false);
       if (hearing.hasFinds) {
         finds.store(confirmation.prefix(), found, Minutes.of(nowMillis));
       }
@@ -80,7 +88,7 @@ final class Opinions {
   }
 
   /** Holds one confirmation against the verdicts that came before it, each claim once. */
-  private final class Hearing implements Evidence.Visitor {
+  private final class Hearing {
     private final Confirmation by;
     private final int minute;
     private final char[] opinions;
@@ -99,21 +107,42 @@ final class Opinions {
       Arrays.fill(judged, false);
     }
 
-    @Override
-    public void verdict(int seat, boolean attack, int confidence, long stampMillis) {
-      work++;
-      if (seat >= opinions.length || seat == by.seat() || confidence == 0) {
-        return;
-      }
+    void hold(long[] verdicts, boolean attack) {
       if (attack == by.attack()) {
-        if (stampMillis <= by.stampMillis() && isFirstTime(2 * seat)) {
+        credit(verdicts);
+      } else {
+        blame(verdicts);
+      }
+    }
+
+    /** Nearly every opinion is as good as it can be already, and costs only a glance. */
+    private void credit(long[] verdicts) {
+      char best = Opinion.best(stakes.mostFinds(), minute);
+      work += verdicts.length / GLANCES_PER_WORK;
+      for (long verdict : verdicts) {
+        int seat = Transcripts.seat(verdict);
+        if (opinions[seat] != best
+            && seat != by.seat()
+            && Transcripts.stampMillis(verdict) <= by.stampMillis()
+            && isFirstTime(2 * seat)) {
+          work++;
           graph.set(
               by.seat(), seat, Opinion.afterRight(opinions[seat], stakes.mostFinds(), minute));
         }
-      } else if (stampMillis > borneOutMillis
-          && stampMillis <= by.stampMillis() + Outcomes.SLACK_MILLIS
-          && isFirstTime(2 * seat + 1)) {
-        blame(seat);
+      }
+    }
+
+    private void blame(long[] verdicts) {
+      work += verdicts.length;
+      for (long verdict : verdicts) {
+        int seat = Transcripts.seat(verdict);
+        long stampMillis = Transcripts.stampMillis(verdict);
+        if (seat != by.seat()
+            && stampMillis > borneOutMillis
+            && stampMillis <= by.stampMillis() + Outcomes.SLACK_MILLIS
+            && isFirstTime(2 * seat + 1)) {
+          blame(seat);
+        }
       }
     }
 

@@ -21,7 +21,19 @@ final class Outcomes {
   private static final int REHEARING_WORK_PER_TICK = 2_000;
   private static final int WORK_PER_HEARING = 30;
 
-  private record Case(Marks verdicts, Marks confirmations) {}
+  /** A hearing costs as much as there are claims, so a crowded prefix rests between two. */
+  private static final int CONFIRMERS_PER_MILLI_OF_REST = 2;
+
+  private static final class Case {
+    final Marks verdicts = new Marks();
+    final Marks confirmations = new Marks();
+    long heardMillis;
+    long restMillis;
+
+    boolean isResting(long nowMillis) {
+      return nowMillis > heardMillis && nowMillis < heardMillis + restMillis;
+    }
+  }
 
   /** When a quorum last confirmed each outcome. */
   private record Quorums(long attackMillis, long benignMillis) {
@@ -55,6 +67,7 @@ final class Outcomes {
   private final Ledger verdicts;
   private final Ledger confirmations;
   private final ObjectLinkedOpenHashSet<Prefix> waiting = new ObjectLinkedOpenHashSet<>();
+  private final ObjectLinkedOpenHashSet<Prefix> resting = new ObjectLinkedOpenHashSet<>();
   private final Object2ObjectLinkedOpenHashMap<Prefix, Case> cases =
       new Object2ObjectLinkedOpenHashMap<>();
   private int work;
@@ -76,6 +89,7 @@ final class Outcomes {
   /** After a catch-up, any confirmation may have come before the verdicts that it judges. */
   void rehearAll() {
     waiting.addAll(cases.keySet());
+    cases.values().forEach(heard -> heard.restMillis = 0);
   }
 
   boolean hasHeardAll() {
@@ -87,8 +101,16 @@ final class Outcomes {
     for (int left = cases.size(); left > 0 && work < REHEARING_WORK_PER_TICK; left--) {
       hear(cases.firstKey(), say, nowMillis);
     }
+    waiting.addAll(resting);
+    resting.clear();
     while (!waiting.isEmpty() && work < WORK_PER_TICK) {
-      hear(waiting.removeFirst(), say, nowMillis);
+      Prefix prefix = waiting.removeFirst();
+      Case heard = cases.get(prefix);
+      if (heard != null && heard.isResting(nowMillis)) {
+        resting.add(prefix);
+      } else {
+        hear(prefix, say, nowMillis);
+      }
     }
   }
 
@@ -101,9 +123,11 @@ final class Outcomes {
     }
     Case heard = cases.getAndMoveToLast(prefix);
     if (heard == null) {
-      heard = new Case(new Marks(), new Marks());
+      heard = new Case();
       cases.put(prefix, heard);
     }
+    heard.heardMillis = nowMillis;
+    heard.restMillis = confirmers.length / CONFIRMERS_PER_MILLI_OF_REST;
     var quorums =
         new Quorums(
             Confirmers.quorumMillis(confirmers, true, say),
@@ -120,11 +144,11 @@ final class Outcomes {
             quorums.judge(seat, attack, stampMillis, ofVerdicts);
           }
         });
-    heard.verdicts().enter(ofVerdicts, verdicts);
+    heard.verdicts.enter(ofVerdicts, verdicts);
     var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis));
     for (long confirmation : confirmers) {
       quorums.judgeConfirmer(confirmation, ofConfirmers);
     }
-    heard.confirmations().enter(ofConfirmers, confirmations);
+    heard.confirmations.enter(ofConfirmers, confirmations);
   }
 }

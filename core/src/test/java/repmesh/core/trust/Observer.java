@@ -24,6 +24,7 @@ final class Observer implements Evidence {
   final Trust trust;
   final List<Told> heard = new ArrayList<>();
   long nowMillis;
+  int evidenceReads;
   private final Map<Prefix, List<Told>> verdicts = new HashMap<>();
 
   Observer(int seats) {
@@ -89,6 +90,7 @@ final class Observer implements Evidence {
 
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
+    evidenceReads++;
     for (Told told : verdicts.getOrDefault(prefix, List.of())) {
       visitor.verdict(told.seat(), told.kind() == Kind.ATTACK, 100, told.stampMillis());
     }

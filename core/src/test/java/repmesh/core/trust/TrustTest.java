@@ -31,6 +31,22 @@ class TrustTest {
   }
 
   @Test
+  void aCrowdOfConfirmersSharesAFewReadingsOfTheEvidence() {
+    var mesh = new Observer(3_000);
+    mesh.tell(0, ATTACK, 0, 10);
+
+    for (int first = 1; first < 2_000; first += 100) {
+      mesh.tellAll(first, first + 100, CONFIRM_BENIGN, 0, 10);
+      mesh.nowMillis += 50;
+      mesh.trust.tick(mesh.nowMillis);
+    }
+    mesh.passSeconds(2);
+
+    assertThat(mesh.credibility(0)).isLessThan(1);
+    assertThat(mesh.evidenceReads).isLessThan(1_000);
+  }
+
+  @Test
   void aLiarIsAlsoCaughtWhenEachOutcomeHasOneConfirmer() {
     node.tell(0, ATTACK, 0, 100);
     for (int prefix = 0; prefix < 100; prefix++) {

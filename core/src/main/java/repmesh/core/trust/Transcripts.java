@@ -1,0 +1,87 @@
+package repmesh.core.trust;
+
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
+import repmesh.core.log.Prefix;
+
+/**
+ * The seats' verdicts on the prefixes that were heard last. In a large mesh, hundreds confirm one
+ * prefix within a second, and its evidence may be on the disk, so they share one reading of it.
+ */
+final class Transcripts {
+  private static final int MOST_KEPT = 256;
+  private static final int SEAT_BITS = 16;
+
+  /** Half of what a confirmation waits for late verdicts. */
+  private static final long LONGEST_LIFE_MILLIS = 500;
+
+  /** A small mesh thus reads afresh in every tick. */
+  private static final int ROWS_PER_MILLI_OF_LIFE = 6;
+
+  /** Each verdict is a {@link #stampMillis} and a {@link #seat}, and they keep their order. */
+  record Transcript(long[] attacks, long[] clears, long readMillis) {}
+
+  private final Evidence evidence;
+  private final Object2ObjectLinkedOpenHashMap<Prefix, Transcript> byAge =
+      new Object2ObjectLinkedOpenHashMap<>();
+  private int rows;
+  private long verdictsRead;
+
+  Transcripts(Evidence evidence) {
+    this.evidence = evidence;
+  }
+
+  static int seat(long verdict) {
+    return (int) verdict & ((1 << SEAT_BITS) - 1);
+  }
+
+  static long stampMillis(long verdict) {
+    return verdict >> SEAT_BITS;
+  }
+
+  void resize(int rows) {
+    this.rows = rows;
+    byAge.clear();
+  }
+
+  Transcript of(Prefix prefix, long nowMillis) {
+    Transcript transcript = byAge.get(prefix);
+    if (transcript == null || isOld(transcript, nowMillis)) {
+      transcript = read(prefix, nowMillis);
+      byAge.putAndMoveToLast(prefix, transcript);
+    }
+    if (byAge.size() > MOST_KEPT) {
+      byAge.removeFirst();
+    }
+    return transcript;
+  }
+
+  /** In all. */
+  long verdictsRead() {
+    return verdictsRead;
+  }
+
+  /** Whatever is asked for next is read afresh. */
+  void forget() {
+    byAge.clear();
+  }
+
+  private boolean isOld(Transcript transcript, long nowMillis) {
+    return Math.abs(nowMillis - transcript.readMillis())
+        >= Math.min(LONGEST_LIFE_MILLIS, rows / ROWS_PER_MILLI_OF_LIFE);
+  }
+
+  private Transcript read(Prefix prefix, long nowMillis) {
+    var attacks = new LongArrayList();
+    var clears = new LongArrayList();
+    evidence.forEachVerdict(
+        prefix,
+        (seat, attack, confidence, stampMillis) -> {
+          verdictsRead++;
+          if (seat < rows && confidence > 0) {
+            (attack ? attacks : clears).add(stampMillis << SEAT_BITS | seat);
+          }
+        });
+    return new Transcript(attacks.toLongArray(), clears.toLongArray(), nowMillis);
+  }
+}
