@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.hostile.process.HostileTap;
+import repmesh.node.HeapTrim;
 import repmesh.node.Node;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
@@ -30,6 +31,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Config loaded = Config.load(config);
     Node node = Node.start(loaded, tricks.isEmpty() ? Tap.NONE : new HostileTap(loaded, tricks));
+    HeapTrim.start();
     // Without the halt, the JVM would report a clean stop as death by a signal.
     var stop =
         new Thread(

@@ -4,7 +4,8 @@ import java.util.Arrays;
 
 /**
  * Who confirmed one prefix, which way and when last. There may be a million of these, so each is a
- * bare array, sorted by outcome and seat, and this class only names its bits.
+ * bare array, sorted by outcome and seat, and this class only names its bits. A long one has spare
+ * places at its end, so that a crowd does not copy it for each of its members.
  */
 final class Confirmers {
   static final long NEVER = Long.MIN_VALUE / 2;
@@ -14,7 +15,13 @@ final class Confirmers {
   private static final int SEAT_MASK = (1 << 16) - 1;
   private static final long ATTACK = 1L << (STAMP_BITS + 16);
 
+  private static final long SPARE = Long.MAX_VALUE;
+
   private Confirmers() {}
+
+  static int count(long[] confirmers) {
+    return firstFrom(confirmers, SPARE - 1);
+  }
 
   static long pack(int seat, boolean attack, long stampMillis) {
     return (attack ? ATTACK : 0) | (long) seat << STAMP_BITS | (stampMillis & STAMP_MASK);
@@ -32,15 +39,20 @@ final class Confirmers {
     return confirmation & STAMP_MASK;
   }
 
-  /** Adds a confirmation to a copy, or moves the stamp of a repeated one in place. */
+  /** Adds a confirmation, to a copy if there is no room, or moves the stamp of a repeated one. */
   static long[] with(long[] confirmers, long confirmation) {
     int at = firstFrom(confirmers, confirmation & ~STAMP_MASK);
     if (at < confirmers.length && (confirmers[at] ^ confirmation) >>> STAMP_BITS == 0) {
       confirmers[at] = Math.max(confirmers[at], confirmation);
       return confirmers;
     }
-    long[] more = Arrays.copyOf(confirmers, confirmers.length + 1);
-    System.arraycopy(confirmers, at, more, at + 1, confirmers.length - at);
+    int count = count(confirmers);
+    long[] more = confirmers;
+    if (count == confirmers.length) {
+      more = Arrays.copyOf(confirmers, count + 1 + count / 16);
+      Arrays.fill(more, count, more.length, SPARE);
+    }
+    System.arraycopy(confirmers, at, more, at + 1, count - at);
     more[at] = confirmation;
     return more;
   }
@@ -49,7 +61,7 @@ final class Confirmers {
   static long quorumMillis(long[] confirmers, boolean attack, Say say) {
     int firstAttack = firstFrom(confirmers, ATTACK);
     int from = attack ? firstAttack : 0;
-    int count = attack ? confirmers.length - firstAttack : firstAttack;
+    int count = attack ? count(confirmers) - firstAttack : firstAttack;
     if (count <= say.liarsAtMost()) {
       return NEVER;
     }

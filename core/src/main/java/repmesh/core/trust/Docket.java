@@ -51,10 +51,12 @@ final class Docket {
     }
     long key = key(prefix);
     long[] before = shard(key).getOrDefault(key, NOBODY);
+    int countBefore = Confirmers.count(before);
     long[] after = Confirmers.with(before, Confirmers.pack(seat, attack, stampMillis));
-    heldBySeat[seat] += after.length - before.length;
+    int added = Confirmers.count(after) - countBefore;
+    heldBySeat[seat] += added;
     shard(key).put(key, after);
-    return after.length > before.length ? Filing.NEW : Filing.REPEAT;
+    return added > 0 ? Filing.NEW : Filing.REPEAT;
   }
 
   /** To be read with {@link Confirmers}. */
@@ -80,7 +82,9 @@ final class Docket {
 
   private long[] since(long[] confirmers, long millis) {
     int kept = 0;
-    for (long confirmation : confirmers) {
+    int count = Confirmers.count(confirmers);
+    for (int i = 0; i < count; i++) {
+      long confirmation = confirmers[i];
       if (Confirmers.stampMillis(confirmation) >= millis) {
         confirmers[kept++] = confirmation;
       } else {

@@ -12,7 +12,7 @@ import repmesh.core.trust.Transcripts.Transcript;
  */
 final class Opinions {
   /** Work is counted in opinions looked at. This keeps a tick to a few milliseconds. */
-  private static final int WORK_PER_TICK = 200_000;
+  private static final int WORK_PER_TICK = 320_000;
 
   private static final int WORK_PER_HEARING = 50;
   private static final int GLANCES_PER_WORK = 8;

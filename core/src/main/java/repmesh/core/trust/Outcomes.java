@@ -81,7 +81,7 @@ final class Outcomes {
 
   /** Liars cannot queue a prefix by themselves, so they cannot delay a hearing. */
   void confirmed(Prefix prefix, Say say) {
-    if (docket.confirmers(prefix).length > say.liarsAtMost()) {
+    if (Confirmers.count(docket.confirmers(prefix)) > say.liarsAtMost()) {
       waiting.add(prefix);
     }
   }
@@ -116,8 +116,9 @@ final class Outcomes {
 
   private void hear(Prefix prefix, Say say, long nowMillis) {
     long[] confirmers = docket.confirmers(prefix);
-    work += WORK_PER_HEARING + confirmers.length;
-    if (confirmers.length <= say.liarsAtMost()) {
+    int count = Confirmers.count(confirmers);
+    work += WORK_PER_HEARING + count;
+    if (count <= say.liarsAtMost()) {
       cases.remove(prefix);
       return;
     }
@@ -127,7 +128,7 @@ final class Outcomes {
       cases.put(prefix, heard);
     }
     heard.heardMillis = nowMillis;
-    heard.restMillis = confirmers.length / CONFIRMERS_PER_MILLI_OF_REST;
+    heard.restMillis = count / CONFIRMERS_PER_MILLI_OF_REST;
     var quorums =
         new Quorums(
             Confirmers.quorumMillis(confirmers, true, say),
@@ -146,8 +147,8 @@ final class Outcomes {
         });
     heard.verdicts.enter(ofVerdicts, verdicts);
     var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis));
-    for (long confirmation : confirmers) {
-      quorums.judgeConfirmer(confirmation, ofConfirmers);
+    for (int i = 0; i < count; i++) {
+      quorums.judgeConfirmer(confirmers[i], ofConfirmers);
     }
     heard.confirmations.enter(ofConfirmers, confirmations);
   }

@@ -3,6 +3,7 @@ package repmesh.node.api;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -67,7 +68,9 @@ final class EventStreams {
   /** Asks for the next call first, so that no change falls between a stream's read and the ask. */
   private void wakeAll() {
     if (!streams.isEmpty()) {
-      events.onNextChange(() -> apiThread.execute(this::wakeAll));
+      Set<State> wanted = EnumSet.noneOf(State.class);
+      streams.forEach(stream -> wanted.addAll(stream.states));
+      events.onNextChange(wanted, () -> apiThread.execute(this::wakeAll));
       streams.forEach(stream -> stream.wake.run());
     }
   }

@@ -3,6 +3,7 @@ package repmesh.node.api;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
@@ -18,12 +19,16 @@ public final class Events implements Pool.Listener {
   /** Room for a burst of 400,000 prefixes that each pass through watch, local and block. */
   private static final int CAPACITY = 1_310_720;
 
+  /** Readers also pass over the changes that they do not want, or the ring would overtake them. */
+  private static final int MOST_UNREAD = 1_024;
+
   /** Ids start with this, so that one from an earlier run is never taken for a position in this. */
   private final String run = Long.toHexString(ThreadLocalRandom.current().nextLong()) + "-";
 
   private final ChangeRing ring;
   private final long[] prefixesByState = new long[State.values().length];
   private boolean stale;
+  private Set<State> awaited = Set.of();
   private @Nullable Runnable waiting;
 
   public Events() {
@@ -36,11 +41,12 @@ public final class Events implements Pool.Listener {
 
   @Override
   public synchronized void changed(Prefix prefix, State from, State to) {
-    ring.add(new Change(prefix, from, to, stale));
+    var change = new Change(prefix, from, to, stale);
+    ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
     Runnable wake = waiting;
-    if (wake != null) {
+    if (wake != null && (change.entersOrLeaves(awaited) || ring.end() % MOST_UNREAD == 0)) {
       waiting = null;
       wake.run();
     }
@@ -50,8 +56,12 @@ public final class Events implements Pool.Listener {
     stale = condition == Condition.STALE;
   }
 
-  /** Runs {@code wake}, which must not block, once at the next change. A burst costs one call. */
-  synchronized void onNextChange(Runnable wake) {
+  /**
+   * Runs {@code wake}, which must not block, once at the next change into or out of these states. A
+   * burst costs one call.
+   */
+  synchronized void onNextChange(Set<State> states, Runnable wake) {
+    awaited = states;
     waiting = wake;
   }
 
