@@ -37,6 +37,7 @@ public final class Judgement implements CatchUp.Learner {
   private Weights weights;
   private int checkpoints;
   private boolean restored;
+private boolean fresh;
   private boolean blocksChanged;
   private long saveBlocksAtMillis;
 
@@ -76,6 +77,15 @@ public final class Judgement implements CatchUp.Learner {
     pool.count(seat, header.stampMillis(), news, self.nowMillis());
     if (news.size() > 0) {
       trust.count(seat, header.stampMillis(), news, self.nowMillis());
+    }
+  }
+
+  void setFresh(boolean fresh) {
+    this.fresh = fresh;
+    if (fresh) {
+      pool.open(self.nowMillis());
+    } else {
+      pool.lag();
     }
   }
 
@@ -122,11 +132,12 @@ public final class Judgement implements CatchUp.Learner {
 
   @Override
   public void adopt(int part, List<byte[]> snapshots, int liarsAtMost) {
-    if (part == TRUST_PART) {
+    if (part != TRUST_PART) {
+      pool.adopt(snapshots, liarsAtMost, self.nowMillis());
+    } else if (!fresh) {
+      // A fresh node's own scores are newer than any snapshot.
       trust.adopt(snapshots, liarsAtMost, self.nowMillis());
       reweigh();
-    } else {
-      pool.adopt(snapshots, liarsAtMost, self.nowMillis());
     }
   }
 

@@ -294,11 +294,7 @@ public final class MeshNode {
   }
 
   private void conditionChanged(Condition condition) {
-    if (condition == Condition.FRESH) {
-      judgement.pool().open(self.nowMillis());
-    } else {
-      judgement.pool().lag();
-    }
+    judgement.setFresh(condition == Condition.FRESH);
     listener.conditionChanged(condition);
   }
 

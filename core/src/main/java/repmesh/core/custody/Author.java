@@ -322,15 +322,13 @@ public final class Author {
 
   private boolean showsALaterLife(int peer, Tail tail) {
     SealedHeader sealed = tail.sealed();
-    Claim claim = tail.claim();
+    
     self.rations().charge(peer, Rations.SIGNATURE_BYTES);
     return (sealed != null
             && sealed.header().reporter() == self.number()
             && sealed.header().number() > last.number()
             && self.isGenuine(sealed, peer))
-        || (claim != null
-            && claim.incarnation() > incarnation
-            && claim.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier()));
+        || Recovery.latestLife(self, tail, incarnation) > incarnation;
   }
 
   private long paidUntilMillis() {

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import repmesh.core.roster.Key;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
@@ -58,6 +59,22 @@ final class Recovery {
     return seats - (seats / 2 + 1) + roster.liarsAtMost() + 1;
   }
 
+  /** The highest incarnation of this node that the answer proves, and at least {@code known}. */
+  static long latestLife(Self self, Tail tail, long known) {
+    Key key = self.signer().key();
+    Hash mesh = self.roster().meshId();
+    Claim claim = tail.claim();
+    Draft draft = tail.draft();
+    long latest = known;
+    if (claim != null && claim.incarnation() > latest && claim.isSignedBy(key, mesh, self.verifier())) {
+      latest = claim.incarnation();
+    }
+    if (draft != null && draft.incarnation() > latest && draft.isSignedBy(key, mesh, self.verifier())) {
+      latest = draft.incarnation();
+    }
+    return latest;
+  }
+
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
@@ -67,14 +84,12 @@ final class Recovery {
               tail.sealed() == null ? 0 : tail.sealed().header().number(),
               tail.draft() == null ? 0 : tail.draft().header().number());
     }
-    Claim theirs = tail.claim();
-    if (theirs != null && theirs.incarnation() > claim.incarnation()) {
-      if (theirs.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier())) {
-        claim = claimAbove(theirs.incarnation());
-        answered.clear();
-        askAtMillis = 0;
-        enoughAtMillis = Long.MAX_VALUE;
-      }
+    long latest = latestLife(self, tail, claim.incarnation());
+    if (latest > claim.incarnation()) {
+      claim = claimAbove(latest);
+      answered.clear();
+      askAtMillis = 0;
+      enoughAtMillis = Long.MAX_VALUE;
     } else if (tail.asked() == claim.incarnation()) {
       answered.add(peer);
     }

@@ -74,10 +74,10 @@ public final class Witness {
     long number = draft.header().number();
     Service service = service(author);
     self.rations().charge(author, SYNC_BYTES + draft.page().weight());
-    if (draft.header().reporter() != author || isOlder(draft, service.draft)) {
+    boolean fenced = (service.claim != null && service.claim.incarnation() > draft.incarnation()) || isOfALaterLife(service.draft, draft.incarnation());
+    if (draft.header().reporter() != author || (!fenced && isOlder(draft, service.draft))) {
       return;
     }
-    boolean fenced = service.claim != null && service.claim.incarnation() > draft.incarnation();
     if (fenced || vault.highest(author) >= number) {
       tellTail(author, draft.incarnation());
     } else if (number > 1 && !vault.has(author, number - 1)) {
@@ -143,12 +143,12 @@ public final class Witness {
     Service service = service(author);
     Bulletin last = recent.last(author);
     Draft draft = service.draft;
-    boolean unsealed = draft != null && !vault.has(author, draft.header().number());
-    self.rations().charge(author, unsealed && draft != null ? draft.page().weight() : 0);
+    boolean shown = draft != null && (!vault.has(author, draft.header().number()) || isOfALaterLife(draft, asked));
+    self.rations().charge(author, shown && draft != null ? draft.page().weight() : 0);
     self.send(
         author,
         new Tail(
-            asked, service.claim, last == null ? null : last.sealed(), unsealed ? draft : null));
+            asked, service.claim, last == null ? null : last.sealed(), shown ? draft : null));
   }
 
   private void noteService(Service service) {
@@ -159,13 +159,13 @@ public final class Witness {
     service.untilMillis = now + PAUSE_MILLIS;
   }
 
+  /** A holder can have missed a life's claim and still hold its draft. */
+  private static boolean isOfALaterLife(@Nullable Draft held, long incarnation) {
+    return held != null && held.incarnation() > incarnation;
+  }
+
   private static boolean isOlder(Draft draft, @Nullable Draft held) {
-    if (held == null) {
-      return false;
-    }
-    return draft.incarnation() == held.incarnation()
-        ? Draft.PRECEDENCE.compare(draft, held) < 0
-        : draft.incarnation() < held.incarnation();
+    return held != null && draft.incarnation() == held.incarnation() && Draft.PRECEDENCE.compare(draft, held) < 0;
   }
 
   private Service service(int author) {

@@ -25,6 +25,10 @@ public final class Freshness {
   private static final long IN_TOUCH_MILLIS = 6_000;
 
   private static final long SPREAD_MILLIS = 1_500;
+  private static final int MOST_SEATS_TO_COMPARE = 32;
+  private static final long COMPARE_MILLIS = 4_000;
+  private static final long LONGEST_PAUSE_MILLIS = 3_600_000;
+  private static final int COMPARED_BYTES_PER_MILLI = 20;
 
   private final Self self;
   private final Gossip gossip;
@@ -37,6 +41,7 @@ public final class Freshness {
   private long heardMillis = Long.MIN_VALUE / 2;
   private long reachedStampMillis;
   private int retiredKeys;
+private long snapshotBytes;
   private long recheckAtMillis = Long.MAX_VALUE;
 
   /** Until when a starting node was known to be within reach of the mesh. */
@@ -72,6 +77,7 @@ public final class Freshness {
   public void snapshot(int peer, Message.Snapshot snapshot) {
     if (catchUp != null) {
       catchUp.take(peer, snapshot);
+snapshotBytes += snapshot.content().length;
     }
   }
 
@@ -113,13 +119,27 @@ public final class Freshness {
       return;
     }
     if (catchUp == null) {
-      catchUp = new CatchUp(self, gossip, learner, fresh ? CatchUp.HEADS : learner.lastPart());
+      catchUp = new CatchUp(self, gossip, learner, fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
     }
     if (catchUp.advance()) {
       catchUp = null;
-      recheckAtMillis = now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE;
+      recheckAtMillis = now < recheckAtMillis ? recheckAtMillis : nextCheckMillis(now);
+      snapshotBytes = 0;
       become(Condition.FRESH);
     }
+  }
+
+  /**
+   * Where one seat weighs several points, nodes can part over a block in ways that notices do not
+   * mend. Such a mesh is also small enough to compare its blocks again and again.
+   */
+  private boolean comparesBlocks() {
+    return self.roster().seatCount() <= MOST_SEATS_TO_COMPARE;
+  }
+
+  private long nextCheckMillis(long now) {
+    long pauseMillis = Math.clamp(snapshotBytes / COMPARED_BYTES_PER_MILLI, COMPARE_MILLIS, LONGEST_PAUSE_MILLIS);
+    return comparesBlocks() ? now + pauseMillis : Long.MAX_VALUE;
   }
 
   /** The time since which more than half the seats have sealed a page that is here. */

@@ -139,7 +139,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   /** The entries of a log, up to the first page that is on no disk yet. */
   List<Entry> entries(Machine author) {
     return log(author).stream()
-        .takeWhile(page -> page.bytes != null)
+        .takeWhile(page -> page.bytes != null && !leftWithItsKey(author, page))
         .flatMap(page -> page.entries.stream())
         .toList();
   }
@@ -151,8 +151,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       long wanted =
           world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
       for (Sealed page : log(author)) {
-        // The last pages of a retired key may have been sealed as it left, and never spread.
-        if (page.entries.isEmpty() || (world.isRetired(author) && page.holders.size() < COPIES)) {
+        if (page.entries.isEmpty() || leftWithItsKey(author, page)) {
           continue;
         }
         long number = page.header.number();
@@ -164,6 +163,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       }
     }
     return Optional.empty();
+  }
+
+  /** A key's last page may be sealed as the key is retired. It was never acknowledged then. */
+  private boolean leftWithItsKey(Machine author, Sealed page) {
+    return world.isRetired(author) && page.holders.size() < COPIES && page.header.number() > log(author).stream().filter(it -> it.holders.size() >= COPIES).mapToLong(it -> it.header.number()).max().orElse(0);
   }
 
   private void checkRequestsIn(List<Entry> entries, Machine author) {
