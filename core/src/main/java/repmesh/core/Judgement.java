@@ -37,7 +37,7 @@ public final class Judgement implements CatchUp.Learner {
   private Weights weights;
   private int checkpoints;
   private boolean restored;
-private boolean fresh;
+  private boolean fresh;
   private boolean blocksChanged;
   private long saveBlocksAtMillis;
 

@@ -10,7 +10,6 @@ import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
-import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
@@ -322,7 +321,7 @@ public final class Author {
 
   private boolean showsALaterLife(int peer, Tail tail) {
     SealedHeader sealed = tail.sealed();
-    
+
     self.rations().charge(peer, Rations.SIGNATURE_BYTES);
     return (sealed != null
             && sealed.header().reporter() == self.number()

@@ -1,6 +1,5 @@
 package repmesh.core.custody;
 
-import repmesh.core.roster.Key;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.AskTail;
@@ -66,10 +66,14 @@ final class Recovery {
     Claim claim = tail.claim();
     Draft draft = tail.draft();
     long latest = known;
-    if (claim != null && claim.incarnation() > latest && claim.isSignedBy(key, mesh, self.verifier())) {
+    if (claim != null
+        && claim.incarnation() > latest
+        && claim.isSignedBy(key, mesh, self.verifier())) {
       latest = claim.incarnation();
     }
-    if (draft != null && draft.incarnation() > latest && draft.isSignedBy(key, mesh, self.verifier())) {
+    if (draft != null
+        && draft.incarnation() > latest
+        && draft.isSignedBy(key, mesh, self.verifier())) {
       latest = draft.incarnation();
     }
     return latest;

@@ -74,7 +74,9 @@ public final class Witness {
     long number = draft.header().number();
     Service service = service(author);
     self.rations().charge(author, SYNC_BYTES + draft.page().weight());
-    boolean fenced = (service.claim != null && service.claim.incarnation() > draft.incarnation()) || isOfALaterLife(service.draft, draft.incarnation());
+    boolean fenced =
+        (service.claim != null && service.claim.incarnation() > draft.incarnation())
+            || isOfALaterLife(service.draft, draft.incarnation());
     if (draft.header().reporter() != author || (!fenced && isOlder(draft, service.draft))) {
       return;
     }
@@ -143,12 +145,13 @@ public final class Witness {
     Service service = service(author);
     Bulletin last = recent.last(author);
     Draft draft = service.draft;
-    boolean shown = draft != null && (!vault.has(author, draft.header().number()) || isOfALaterLife(draft, asked));
+    boolean shown =
+        draft != null
+            && (!vault.has(author, draft.header().number()) || isOfALaterLife(draft, asked));
     self.rations().charge(author, shown && draft != null ? draft.page().weight() : 0);
     self.send(
         author,
-        new Tail(
-            asked, service.claim, last == null ? null : last.sealed(), shown ? draft : null));
+        new Tail(asked, service.claim, last == null ? null : last.sealed(), shown ? draft : null));
   }
 
   private void noteService(Service service) {
@@ -165,7 +168,9 @@ public final class Witness {
   }
 
   private static boolean isOlder(Draft draft, @Nullable Draft held) {
-    return held != null && draft.incarnation() == held.incarnation() && Draft.PRECEDENCE.compare(draft, held) < 0;
+    return held != null
+        && draft.incarnation() == held.incarnation()
+        && Draft.PRECEDENCE.compare(draft, held) < 0;
   }
 
   private Service service(int author) {

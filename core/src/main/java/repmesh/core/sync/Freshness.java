@@ -41,7 +41,7 @@ public final class Freshness {
   private long heardMillis = Long.MIN_VALUE / 2;
   private long reachedStampMillis;
   private int retiredKeys;
-private long snapshotBytes;
+  private long snapshotBytes;
   private long recheckAtMillis = Long.MAX_VALUE;
 
   /** Until when a starting node was known to be within reach of the mesh. */
@@ -77,7 +77,7 @@ private long snapshotBytes;
   public void snapshot(int peer, Message.Snapshot snapshot) {
     if (catchUp != null) {
       catchUp.take(peer, snapshot);
-snapshotBytes += snapshot.content().length;
+      snapshotBytes += snapshot.content().length;
     }
   }
 
@@ -119,7 +119,12 @@ snapshotBytes += snapshot.content().length;
       return;
     }
     if (catchUp == null) {
-      catchUp = new CatchUp(self, gossip, learner, fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
+      catchUp =
+          new CatchUp(
+              self,
+              gossip,
+              learner,
+              fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
     }
     if (catchUp.advance()) {
       catchUp = null;
@@ -138,7 +143,8 @@ snapshotBytes += snapshot.content().length;
   }
 
   private long nextCheckMillis(long now) {
-    long pauseMillis = Math.clamp(snapshotBytes / COMPARED_BYTES_PER_MILLI, COMPARE_MILLIS, LONGEST_PAUSE_MILLIS);
+    long pauseMillis =
+        Math.clamp(snapshotBytes / COMPARED_BYTES_PER_MILLI, COMPARE_MILLIS, LONGEST_PAUSE_MILLIS);
     return comparesBlocks() ? now + pauseMillis : Long.MAX_VALUE;
   }
 

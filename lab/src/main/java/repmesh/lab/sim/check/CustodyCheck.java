@@ -167,7 +167,14 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   /** A key's last page may be sealed as the key is retired. It was never acknowledged then. */
   private boolean leftWithItsKey(Machine author, Sealed page) {
-    return world.isRetired(author) && page.holders.size() < COPIES && page.header.number() > log(author).stream().filter(it -> it.holders.size() >= COPIES).mapToLong(it -> it.header.number()).max().orElse(0);
+    return world.isRetired(author)
+        && page.holders.size() < COPIES
+        && page.header.number()
+            > log(author).stream()
+                .filter(it -> it.holders.size() >= COPIES)
+                .mapToLong(it -> it.header.number())
+                .max()
+                .orElse(0);
   }
 
   private void checkRequestsIn(List<Entry> entries, Machine author) {
