@@ -133,6 +133,7 @@ public final class MeshNode {
   }
 
   public void linkDown(int peer) {
+    probes.linkDown(peer);
     gossip.linkDown(peer);
   }
 

@@ -79,6 +79,14 @@ public final class Probes {
     }
   }
 
+  /** A machine that comes back may have had its clock put right. */
+  public void linkDown(int peer) {
+    Contact contact = contacts.get(peer);
+    if (contact != null) {
+      contact.readAtMillis = Long.MIN_VALUE / 2;
+    }
+  }
+
   public void tick() {
     long now = self.uptimeMillis();
     // A sample can be mostly dead by bad luck when the mesh is not.
