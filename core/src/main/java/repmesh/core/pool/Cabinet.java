@@ -39,7 +39,8 @@ final class Cabinet {
   private final long lifeMillis;
   private final @Nullable Drawer[] drawers;
   private final long[] keys = new long[MOST_PREFETCHED];
-  private final LongArrayList marks = new LongArrayList();
+  private final RadixSort sorter = new RadixSort();
+ private final LongArrayList marks = new LongArrayList();
 
   /** The dossiers that were read back, the one used longest ago first. */
   private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
@@ -313,7 +314,7 @@ final class Cabinet {
     cellar.collect(keyOf(prefix), marks, nowMillis);
     long horizonMillis = nowMillis - shared.rules().memoryMillis();
     marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
-    LongArrays.radixSort(marks.elements(), 0, marks.size());
+    LongArrays.reverse(marks.elements(), 0, marks.size()); sorter.sort(marks, Mark.RUN_SHIFT);
     dossier.unshelve(marks, lifeMillis, nowMillis);
     cache.putLast(prefix, dossier);
     cachedBytes += dossier.bytes();

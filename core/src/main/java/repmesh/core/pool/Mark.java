@@ -21,7 +21,9 @@ final class Mark {
   private static final int TIME_BITS = 35;
   private static final int SEAT_BITS = 20;
 
-  private Mark() {}
+  static final int RUN_SHIFT = GRADE_BITS + TIME_BITS;
+
+ private Mark() {}
 
   static long verdict(Stance stance, int seat, int confidence, long stampMillis) {
     return of(run(stance.ordinal(), seat), stampMillis, confidence);
@@ -37,7 +39,7 @@ final class Mark {
   }
 
   static int run(long mark) {
-    return (int) (mark >>> (GRADE_BITS + TIME_BITS));
+    return (int) (mark >>> RUN_SHIFT);
   }
 
   static boolean isNotice(long mark) {

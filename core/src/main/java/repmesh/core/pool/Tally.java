@@ -2,9 +2,9 @@ package repmesh.core.pool;
 
 import static repmesh.core.pool.Stance.NEVER;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+
 import java.util.BitSet;
 import repmesh.core.pool.Dossier.Range;
 
@@ -17,11 +17,15 @@ final class Tally {
 
   private static final long NO_CHANGE = 1L << (CHANGE_BITS - 1);
 
-  private final long lifeMillis;
+  /** The time that a step gives the present, so that every time is positive. */
+ private static final long PRESENT = 1L << 37;
+
+ private final long lifeMillis;
   private final Scales scales;
   private final LongArrayList steps = new LongArrayList();
-  private final IntArrayList contenders = new IntArrayList();
-  private final BitSet sites = new BitSet();
+  private int[] contenders = {};
+  private final RadixSort sorter = new RadixSort();
+ private final BitSet sites = new BitSet();
 
   Tally(Rules rules, Scales scales) {
     this.lifeMillis = rules.lifeMillis();
@@ -76,13 +80,13 @@ final class Tally {
       }
     }
     long[] sorted = steps.elements();
-    Arrays.sort(sorted, 0, steps.size());
+    sorter.sort(steps, CHANGE_BITS);
     long sum = scale.granted();
     for (int i = steps.size() - 1; i >= 0; i--) {
       sum += (sorted[i] & (2 * NO_CHANGE - 1)) - NO_CHANGE;
       long time = sorted[i] >> CHANGE_BITS;
       if (sum >= bar && (i == 0 || sorted[i - 1] >> CHANGE_BITS != time)) {
-        return nowMillis + time;
+        return nowMillis + time - PRESENT;
       }
     }
     return NEVER;
@@ -93,14 +97,13 @@ final class Tally {
    * confidence in it. The contenders are the verdicts in the window that no older one outdoes.
    */
   private void addSteps(Dossier dossier, Range run, int weight, long afterMillis, long nowMillis) {
-    contenders.clear();
+    contenders = contenders.length < run.size() ? new int[run.size()] : contenders; int end = 0;
     int best = 0;
     int counted = 0;
     for (int next = run.to() - 1; ; ) {
       long enters = next >= run.from() ? dossier.millis(next, nowMillis) : NEVER;
       long leaves =
-          best < contenders.size()
-              ? dossier.millis(contenders.getInt(best), nowMillis) - lifeMillis
+          best < end ? dossier.millis(contenders[best], nowMillis) - lifeMillis
               : NEVER;
       long millis = Math.max(enters, leaves);
       if (millis <= afterMillis) {
@@ -109,16 +112,12 @@ final class Tally {
       if (leaves >= enters) {
         best++;
       } else {
-        while (best < contenders.size()
-            && dossier.grade(contenders.topInt()) <= dossier.grade(next)) {
-          contenders.popInt();
-        }
-        contenders.add(next--);
+        while (best < end && dossier.grade(contenders[end - 1]) <= dossier.grade(next)) { end--; } contenders[end++] = next--;
       }
-      int highest = best < contenders.size() ? dossier.grade(contenders.getInt(best)) : 0;
+      int highest = best < end ? dossier.grade(contenders[best]) : 0;
       if (highest != counted) {
         long change = (long) (highest - counted) * weight;
-        steps.add((millis - nowMillis) << CHANGE_BITS | (change + NO_CHANGE));
+        steps.add((millis - nowMillis + PRESENT) << CHANGE_BITS | (change + NO_CHANGE));
         counted = highest;
       }
     }
