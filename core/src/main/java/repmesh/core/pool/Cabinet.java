@@ -252,7 +252,7 @@ final class Cabinet {
 
   /** Gets back within the memory. No dossier that was handed out may be in use. */
   void trim(long nowMillis) {
-    while (residentBytes > layout.memoryBytes()) {
+    while (residentBytes > layout.residentBytes(shared.scales().seats().count())) {
       digCellar(nowMillis);
     }
     while (cachedBytes > layout.cacheBytes()) {

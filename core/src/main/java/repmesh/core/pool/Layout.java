@@ -33,6 +33,14 @@ record Layout(
         memoryBytes / 5);
   }
 
+  /**
+   * What dossiers may take before any go to the disk. Both are in memory while they move, so a mesh
+   * that only a flood can fill moves sooner.
+   */
+  long residentBytes(int seats) {
+    return (long) (memoryBytes * Math.clamp(seats / 100.0, 0.6, 1));
+  }
+
   /** One of {@code count} places, by 16 bits of a key. Each use of the key has its own bits. */
   static int place(long key, int quarter, int count) {
     return (int) ((((key >>> (16 * quarter)) & 0xffff) * count) >>> 16);
