@@ -211,17 +211,15 @@ final class Cellar {
   }
 
   private boolean isWarm(Tab of, long key) {
-    return reach(of, key) >= seats().floor();
+    return reaches(of, key, seats().floor());
   }
 
   private boolean isDue(Tab of, long key) {
-    return reach(of, key) >= seats().floor() - (of.near ? 0 : NEAR_POINTS * seats().onePoint());
+    return reaches(of, key, seats().floor() - (of.near ? 0 : NEAR_POINTS * seats().onePoint()));
   }
 
-  private long reach(Tab of, long key) {
-    long granted = of.noticed ? shared.scales.highestSince(Stance.NEVER).granted() : 0;
-    return (long) bound(of, key) * Weights.FULL + granted;
-  }
+  /** A quorum that is called may rest on forkers' verdicts that never came here. */
+ private boolean reaches(Tab of, long key, long bar) { long missing = bar - (long) bound(of, key) * Weights.FULL; return missing <= 0 || (of.noticed && shared.scales.highestSince(Stance.NEVER).granted() >= missing); }
 
   private int claim(Prefix prefix, long key) {
     int slot = tabs.find(prefix, key);

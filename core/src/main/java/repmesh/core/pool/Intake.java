@@ -12,7 +12,10 @@ final class Intake {
   /** How long a review that cannot block is put off, so that one serves many pages. */
   private static final long BATCH_MILLIS = 100;
 
-  /** How far ahead of its ration a seat's notices may send this node to the disk. */
+  /** The same while the node is behind. It reviews every such case as soon as it is current. */
+ private static final long BEHIND_MILLIS = 10_000;
+
+ /** How far ahead of its ration a seat's notices may send this node to the disk. */
   private static final long RATION_BURST_MILLIS = 60_000;
 
   private final Scales scales;
@@ -43,11 +46,7 @@ final class Intake {
       if (judge.satiety().isWorthReview(dossier, boundBefore) && !docket.open(prefix).sated) {
         docket.hasten(docket.open(prefix), nowMillis + BATCH_MILLIS);
       }
-    } else if (judge.deservesCase(dossier)) {
-      press(docket.open(prefix), dossier, mark, adds, nowMillis);
-    } else {
-      dossier.tracked = false;
-    }
+    } else if (!judge.deservesCase(dossier)) { dossier.tracked = false; } else if (scales.isCurrent(nowMillis)) { press(docket.open(prefix), dossier, mark, adds, nowMillis); } else if (dossier.tracked || !dossier.renewed) { defer(docket.open(prefix), dossier, nowMillis); }
     if (attack && adds && !dossier.spilled && !dossier.watched) {
       cabinet.checkWatch(prefix, dossier, nowMillis);
     }
@@ -63,7 +62,7 @@ final class Intake {
     if (dossier == null || !cabinet.add(dossier, mark, nowMillis)) {
       return;
     }
-    if (dossier.isShelved() && !isWithinRation(seat, nowMillis)) {
+    if (dossier.isShelved() && scales.isCurrent(nowMillis) && !isWithinRation(seat, nowMillis)) {
       dossier.renewed = true;
       return;
     }
@@ -88,6 +87,14 @@ final class Intake {
     } else if (mayCross || !dossier.notices(Mark.stance(mark)).isEmpty()) {
       docket.hasten(open, nowMillis + BATCH_MILLIS);
     }
+  }
+
+  /** While the node is behind, one review at the end serves for all the verdicts that it missed. */
+  private void defer(Case open, Dossier dossier, long nowMillis) {
+    dossier.tracked = false;
+    dossier.renewed = true;
+    open.dueRise = 0;
+    docket.hasten(open, nowMillis + BEHIND_MILLIS);
   }
 
   private boolean isEcho(Notice notice, long nowMillis) {

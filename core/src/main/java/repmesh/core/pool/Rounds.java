@@ -19,8 +19,7 @@ final class Rounds {
   /** For a node that is about to turn fresh, and has nothing better to do. */
   private static final int WORK_PER_SETTLING = 600_000;
 
-  /** How long a review waits while the node is behind, so that one serves many pages. */
-  private static final long WAIT_MILLIS = 1_000;
+  
 
   /** A dossier that was read back stays if its case is due again this soon. */
   private static final long BUSY_MILLIS = 10_000;
@@ -80,9 +79,7 @@ final class Rounds {
 
   /** Reviews the case now, or at a tick if too much has been done since the last. */
   void reviewSoon(Case open, long nowMillis) {
-    if (!scales.isCurrent(nowMillis)) {
-      docket.hasten(open, nowMillis + WAIT_MILLIS);
-    } else if (workSinceTick < WORK_BETWEEN_TICKS) {
+    if (workSinceTick < WORK_BETWEEN_TICKS) {
       workSinceTick += review(open, nowMillis);
     } else {
       docket.hasten(open, nowMillis);
