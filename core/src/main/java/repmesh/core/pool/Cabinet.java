@@ -39,7 +39,8 @@ final class Cabinet {
   private final long lifeMillis;
   private final @Nullable Drawer[] drawers;
   private final long[] keys = new long[MOST_PREFETCHED];
-  private final RadixSort sorter = new RadixSort();
+  private final Spares spares;
+ private final RadixSort sorter = new RadixSort();
  private final LongArrayList marks = new LongArrayList();
 
   /** The dossiers that were read back, the one used longest ago first. */
@@ -60,7 +61,7 @@ final class Cabinet {
       Rules rules, Scratch scratch, long salt, Scales scales, Tally tally, WatchListener listener) {
     layout = Layout.of(scratch.memoryBytes());
     lifeMillis = rules.lifeMillis();
-    drawers = new Drawer[layout.drawers()];
+    spares = new Spares(layout.cacheBytes() / 4); drawers = new Drawer[layout.drawers()];
     var spool = new Spool(scratch, rules, layout);
     var flooders = new Flooders(scales, rules, layout);
     shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
@@ -120,7 +121,7 @@ final class Cabinet {
   /** As {@link Dossier#add}. */
   boolean add(Dossier dossier, long mark, long nowMillis) {
     long before = dossier.bytes();
-    boolean isNew = dossier.add(mark, lifeMillis, nowMillis);
+    boolean isNew = dossier.add(mark, lifeMillis, nowMillis, spares);
     account(dossier, dossier.bytes() - before);
     return isNew;
   }
@@ -162,7 +163,7 @@ final class Cabinet {
   void shelve(Prefix prefix, Dossier dossier) {
     cache.remove(prefix);
     cachedBytes -= dossier.bytes();
-    dossier.shelve();
+    dossier.shelve(spares);
   }
 
   /** In hundredths: no tally of the accusations is higher, whatever the weights. */
@@ -234,8 +235,7 @@ final class Cabinet {
     drawer.retain((prefix, dossier) -> {
       visitor.accept(prefix, dossier);
       long before = dossier.bytes();
-      dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis);
-      account(dossier, dossier.bytes() - before);
+      dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis, spares); account(dossier, dossier.bytes() - before);
       if (dossier.spilled) {
         return !dossier.isShelved() || isWarm(drawer, prefix);
       }
@@ -304,7 +304,7 @@ final class Cabinet {
     drawer.retain((prefix, dossier) -> {
       residentBytes -= dossier.bytes();
       cellar.takeOver(prefix, keyOf(prefix), dossier, nowMillis);
-      dossier.shelve();
+      dossier.shelve(spares);
       return isWarm(drawer, prefix);
     });
   }
@@ -315,7 +315,7 @@ final class Cabinet {
     long horizonMillis = nowMillis - shared.rules().memoryMillis();
     marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
     LongArrays.reverse(marks.elements(), 0, marks.size()); sorter.sort(marks, Mark.RUN_SHIFT);
-    dossier.unshelve(marks, lifeMillis, nowMillis);
+    dossier.unshelve(marks, lifeMillis, nowMillis, spares);
     cache.putLast(prefix, dossier);
     cachedBytes += dossier.bytes();
     cellar.recounted(prefix, keyOf(prefix), dossier, nowMillis);

@@ -1,7 +1,7 @@
 package repmesh.core.pool;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+
 import repmesh.core.roster.Reporter;
 
 /**
@@ -69,38 +69,34 @@ final class Dossier {
    * @return false if it surely makes no new quorum: a notice that is known, or a repeat of a
    *     verdict that outlives all there are so far
    */
-  boolean add(long mark, long lifeMillis, long nowMillis) {
+  boolean add(long mark, long lifeMillis, long nowMillis, Spares spares) {
     if (shelved) {
       hadNotices |= Mark.isNotice(mark);
       raiseBound(Mark.stance(mark), Mark.seat(mark), Mark.isNotice(mark) ? 0 : Mark.grade(mark));
       return true;
     }
-    if (Mark.isNotice(mark)) {
-      return addNotice(mark, nowMillis);
+    if (size == marks.length) { move(size + 1, spares); } if (Mark.isNotice(mark)) { return addNotice(mark, nowMillis);
     }
     long repeatsMillis = addVerdict(mark, lifeMillis, nowMillis);
     return repeatsMillis == Stance.NEVER
         || repeatsMillis + lifeMillis <= nowMillis + Pool.AHEAD_MILLIS;
   }
 
-  void shelve() {
+  void shelve(Spares spares) { 
     hadNotices = hasNotices();
-    shelved = true;
-    marks = NO_MARKS;
+    shelved = true; spares.give(marks); marks = NO_MARKS;
     size = 0;
   }
 
   /** Takes the place of all its marks with these, which are best sorted by run and time. */
-  void unshelve(LongArrayList read, long lifeMillis, long nowMillis) {
+  void unshelve(LongArrayList read, long lifeMillis, long nowMillis, Spares spares) {
     shelved = false;
-    marks = new long[read.size()];
+    marks = spares.take(read.size());
     size = 0;
     attackBound = 0;
     clearBound = 0;
     for (int i = 0; i < read.size(); i++) {
-      add(read.getLong(i), lifeMillis, nowMillis);
-    }
-    shrink();
+      add(read.getLong(i), lifeMillis, nowMillis, spares); } shrink(spares);
   }
 
   boolean isShelved() {
@@ -117,7 +113,7 @@ final class Dossier {
   }
 
   /** Drops the marks from before the horizon. */
-  void forget(long horizonMillis, long nowMillis) {
+  void forget(long horizonMillis, long nowMillis, Spares spares) {
     int kept = 0;
     for (int i = 0; i < size; i++) {
       if (millis(i, nowMillis) >= horizonMillis) {
@@ -126,7 +122,7 @@ final class Dossier {
     }
     if (kept < size) {
       size = kept;
-      shrink();
+      shrink(spares);
       attackBound = 0;
       clearBound = 0;
       recountBound(Stance.ATTACK);
@@ -271,9 +267,7 @@ final class Dossier {
 
   private void replace(int from, int to, long mark) {
     int newSize = size - (to - from) + 1;
-    if (newSize > marks.length) {
-      marks = Arrays.copyOf(marks, newSize + newSize / 4);
-    }
+    
     if (to != from + 1) {
       System.arraycopy(marks, to, marks, from + 1, size - to);
     }
@@ -301,8 +295,13 @@ final class Dossier {
     return low;
   }
 
-  private void shrink() {
-    marks = size * 3 / 2 < marks.length ? Arrays.copyOf(marks, size) : marks;
+  private void shrink(Spares spares) { if (2 * size < marks.length) { move(size, spares); } }
+
+  private void move(int length, Spares spares) {
+    long[] moved = spares.take(length);
+    System.arraycopy(marks, 0, moved, 0, size);
+    spares.give(marks);
+    marks = moved;
   }
 
   private int runAt(int index) {

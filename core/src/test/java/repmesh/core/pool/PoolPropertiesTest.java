@@ -103,9 +103,9 @@ class PoolPropertiesTest {
     var random = new Random(seed);
     var dossier = new Dossier();
     for (long now = START_MILLIS; now < START_MILLIS + 660_000; now += 100) {
-      dossier.add(Mark.verdict(Stance.ATTACK, 1, 90, now), 600_000, now);
+      dossier.add(Mark.verdict(Stance.ATTACK, 1, 90, now), 600_000, now, new Spares(0));
       var notice = new Notice(PREFIX, true, random.nextBoolean(), now - random.nextInt(5_000));
-      dossier.add(Mark.notice(1, notice), 600_000, now);
+      dossier.add(Mark.notice(1, notice), 600_000, now, new Spares(0));
       assertThat(dossier.verdicts(Stance.ATTACK).size()).isLessThanOrEqualTo(3);
       assertThat(dossier.notices(Stance.ATTACK).size()).isLessThanOrEqualTo(2);
     }
