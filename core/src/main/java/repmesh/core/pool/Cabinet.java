@@ -40,8 +40,8 @@ final class Cabinet {
   private final @Nullable Drawer[] drawers;
   private final long[] keys = new long[MOST_PREFETCHED];
   private final Spares spares;
- private final RadixSort sorter = new RadixSort();
- private final LongArrayList marks = new LongArrayList();
+  private final RadixSort sorter = new RadixSort();
+  private final LongArrayList marks = new LongArrayList();
 
   /** The dossiers that were read back, the one used longest ago first. */
   private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
@@ -61,7 +61,8 @@ final class Cabinet {
       Rules rules, Scratch scratch, long salt, Scales scales, Tally tally, WatchListener listener) {
     layout = Layout.of(scratch.memoryBytes());
     lifeMillis = rules.lifeMillis();
-    spares = new Spares(layout.cacheBytes() / 4); drawers = new Drawer[layout.drawers()];
+    spares = new Spares(layout.cacheBytes() / 4);
+    drawers = new Drawer[layout.drawers()];
     var spool = new Spool(scratch, rules, layout);
     var flooders = new Flooders(scales, rules, layout);
     shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
@@ -96,7 +97,7 @@ final class Cabinet {
     Drawer drawer = open(key, nowMillis);
     Cellar cellar = drawer.cellar;
     boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
-    Dossier dossier = drawer.find(prefix);
+    Dossier dossier = drawer.mayHold(key) ? drawer.find(prefix) : null;
     if (dossier != null || !isDue) {
       return dossier;
     }
@@ -235,7 +236,8 @@ final class Cabinet {
     drawer.retain((prefix, dossier) -> {
       visitor.accept(prefix, dossier);
       long before = dossier.bytes();
-      dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis, spares); account(dossier, dossier.bytes() - before);
+      dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis, spares);
+      account(dossier, dossier.bytes() - before);
       if (dossier.spilled) {
         return !dossier.isShelved() || isWarm(drawer, prefix);
       }
@@ -314,7 +316,8 @@ final class Cabinet {
     cellar.collect(keyOf(prefix), marks, nowMillis);
     long horizonMillis = nowMillis - shared.rules().memoryMillis();
     marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
-    LongArrays.reverse(marks.elements(), 0, marks.size()); sorter.sort(marks, Mark.RUN_SHIFT);
+    LongArrays.reverse(marks.elements(), 0, marks.size());
+    sorter.sort(marks, Mark.RUN_SHIFT);
     dossier.unshelve(marks, lifeMillis, nowMillis, spares);
     cache.putLast(prefix, dossier);
     cachedBytes += dossier.bytes();

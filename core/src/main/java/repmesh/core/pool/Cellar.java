@@ -219,7 +219,11 @@ final class Cellar {
   }
 
   /** A quorum that is called may rest on forkers' verdicts that never came here. */
- private boolean reaches(Tab of, long key, long bar) { long missing = bar - (long) bound(of, key) * Weights.FULL; return missing <= 0 || (of.noticed && shared.scales.highestSince(Stance.NEVER).granted() >= missing); }
+  private boolean reaches(Tab of, long key, long bar) {
+    long missing = bar - (long) bound(of, key) * Weights.FULL;
+    return missing <= 0
+        || (of.noticed && shared.scales.highestSince(Stance.NEVER).granted() >= missing);
+  }
 
   private int claim(Prefix prefix, long key) {
     int slot = tabs.find(prefix, key);

@@ -1,7 +1,6 @@
 package repmesh.core.pool;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-
 import repmesh.core.roster.Reporter;
 
 /**
@@ -75,16 +74,22 @@ final class Dossier {
       raiseBound(Mark.stance(mark), Mark.seat(mark), Mark.isNotice(mark) ? 0 : Mark.grade(mark));
       return true;
     }
-    if (size == marks.length) { move(size + 1, spares); } if (Mark.isNotice(mark)) { return addNotice(mark, nowMillis);
+    if (size == marks.length) {
+      move(size + 1, spares);
+    }
+    if (Mark.isNotice(mark)) {
+      return addNotice(mark, nowMillis);
     }
     long repeatsMillis = addVerdict(mark, lifeMillis, nowMillis);
     return repeatsMillis == Stance.NEVER
         || repeatsMillis + lifeMillis <= nowMillis + Pool.AHEAD_MILLIS;
   }
 
-  void shelve(Spares spares) { 
+  void shelve(Spares spares) {
     hadNotices = hasNotices();
-    shelved = true; spares.give(marks); marks = NO_MARKS;
+    shelved = true;
+    spares.give(marks);
+    marks = NO_MARKS;
     size = 0;
   }
 
@@ -96,7 +101,9 @@ final class Dossier {
     attackBound = 0;
     clearBound = 0;
     for (int i = 0; i < read.size(); i++) {
-      add(read.getLong(i), lifeMillis, nowMillis, spares); } shrink(spares);
+      add(read.getLong(i), lifeMillis, nowMillis, spares);
+    }
+    shrink(spares);
   }
 
   boolean isShelved() {
@@ -267,7 +274,7 @@ final class Dossier {
 
   private void replace(int from, int to, long mark) {
     int newSize = size - (to - from) + 1;
-    
+
     if (to != from + 1) {
       System.arraycopy(marks, to, marks, from + 1, size - to);
     }
@@ -295,7 +302,11 @@ final class Dossier {
     return low;
   }
 
-  private void shrink(Spares spares) { if (2 * size < marks.length) { move(size, spares); } }
+  private void shrink(Spares spares) {
+    if (2 * size < marks.length) {
+      move(size, spares);
+    }
+  }
 
   private void move(int length, Spares spares) {
     long[] moved = spares.take(length);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BiPredicate;
@@ -15,12 +16,19 @@ final class Drawer {
   /** A prefix up to this length shares one {@code long} with its length and family. */
   private static final int PACKED_LENGTH = 56;
 
+  private static final int FILTER_BITS = 1024;
+
   /** Where the rest of its evidence is, once it no longer holds all of it. */
   @Nullable Cellar cellar;
 
   private final long salt;
   private Long2ObjectMap<Dossier> packed = new Long2ObjectOpenHashMap<>(2);
   private Map<Prefix, Dossier> others = new HashMap<>();
+
+  /**
+   * A bit for each key that may be here. Above a cellar most are not, and this is quicker to ask.
+   */
+  private final long[] present = new long[FILTER_BITS / Long.SIZE];
 
   Drawer(long salt) {
     this.salt = salt;
@@ -38,11 +46,17 @@ final class Drawer {
                 + prefix.length());
   }
 
+  boolean mayHold(long key) {
+    int bit = bitOf(key);
+    return cellar == null || (present[bit / Long.SIZE] & (1L << bit)) != 0;
+  }
+
   @Nullable Dossier find(Prefix prefix) {
     return prefix.length() <= PACKED_LENGTH ? packed.get(pack(prefix, salt)) : others.get(prefix);
   }
 
   void put(Prefix prefix, Dossier dossier) {
+    note(prefix);
     if (prefix.length() <= PACKED_LENGTH) {
       packed.put(pack(prefix, salt), dossier);
     } else {
@@ -72,10 +86,24 @@ final class Drawer {
       }
     }
     others.entrySet().removeIf(entry -> !visitor.test(entry.getKey(), entry.getValue()));
+    if (cellar != null) {
+      Arrays.fill(present, 0);
+      packed.keySet().forEach((long packedKey) -> note(unpack(packedKey)));
+      others.keySet().forEach(this::note);
+    }
     if (size() < before / 2) {
       packed = new Long2ObjectOpenHashMap<>(packed);
       others = new HashMap<>(others);
     }
+  }
+
+  private void note(Prefix prefix) {
+    int bit = bitOf(keyOf(prefix, salt));
+    present[bit / Long.SIZE] |= 1L << bit;
+  }
+
+  private static int bitOf(long key) {
+    return Layout.place(key, 3, FILTER_BITS);
   }
 
   private static long pack(Prefix prefix, long salt) {

@@ -13,9 +13,9 @@ final class Intake {
   private static final long BATCH_MILLIS = 100;
 
   /** The same while the node is behind. It reviews every such case as soon as it is current. */
- private static final long BEHIND_MILLIS = 10_000;
+  private static final long BEHIND_MILLIS = 10_000;
 
- /** How far ahead of its ration a seat's notices may send this node to the disk. */
+  /** How far ahead of its ration a seat's notices may send this node to the disk. */
   private static final long RATION_BURST_MILLIS = 60_000;
 
   private final Scales scales;
@@ -46,7 +46,13 @@ final class Intake {
       if (judge.satiety().isWorthReview(dossier, boundBefore) && !docket.open(prefix).sated) {
         docket.hasten(docket.open(prefix), nowMillis + BATCH_MILLIS);
       }
-    } else if (!judge.deservesCase(dossier)) { dossier.tracked = false; } else if (scales.isCurrent(nowMillis)) { press(docket.open(prefix), dossier, mark, adds, nowMillis); } else if (dossier.tracked || !dossier.renewed) { defer(docket.open(prefix), dossier, nowMillis); }
+    } else if (!judge.deservesCase(dossier)) {
+      dossier.tracked = false;
+    } else if (scales.isCurrent(nowMillis)) {
+      press(docket.open(prefix), dossier, mark, adds, nowMillis);
+    } else if (dossier.tracked || !dossier.renewed) {
+      defer(docket.open(prefix), dossier, nowMillis);
+    }
     if (attack && adds && !dossier.spilled && !dossier.watched) {
       cabinet.checkWatch(prefix, dossier, nowMillis);
     }

@@ -23,7 +23,7 @@ final class Mark {
 
   static final int RUN_SHIFT = GRADE_BITS + TIME_BITS;
 
- private Mark() {}
+  private Mark() {}
 
   static long verdict(Stance stance, int seat, int confidence, long stampMillis) {
     return of(run(stance.ordinal(), seat), stampMillis, confidence);

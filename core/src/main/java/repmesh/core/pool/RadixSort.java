@@ -22,7 +22,8 @@ final class RadixSort {
     }
     spare = spare.length < size ? new long[2 * size] : spare;
     // Digits with more values than there are words would cost more to count than they save.
-    int digitBits = Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(size), 4, MOST_DIGIT_BITS);
+    int digitBits =
+        Math.clamp(Integer.SIZE - Integer.numberOfLeadingZeros(size), 4, MOST_DIGIT_BITS);
     int mask = (1 << digitBits) - 1;
     for (int shift = 0; size > 1 && (most - least) >>> shift != 0; shift += digitBits) {
       Arrays.fill(starts, 0, mask + 2, 0);

@@ -19,8 +19,6 @@ final class Rounds {
   /** For a node that is about to turn fresh, and has nothing better to do. */
   private static final int WORK_PER_SETTLING = 600_000;
 
-  
-
   /** A dossier that was read back stays if its case is due again this soon. */
   private static final long BUSY_MILLIS = 10_000;
 

@@ -2,9 +2,7 @@ package repmesh.core.pool;
 
 import static repmesh.core.pool.Stance.NEVER;
 
-
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-
 import java.util.BitSet;
 import repmesh.core.pool.Dossier.Range;
 
@@ -18,14 +16,14 @@ final class Tally {
   private static final long NO_CHANGE = 1L << (CHANGE_BITS - 1);
 
   /** The time that a step gives the present, so that every time is positive. */
- private static final long PRESENT = 1L << 37;
+  private static final long PRESENT = 1L << 37;
 
- private final long lifeMillis;
+  private final long lifeMillis;
   private final Scales scales;
   private final LongArrayList steps = new LongArrayList();
   private int[] contenders = {};
   private final RadixSort sorter = new RadixSort();
- private final BitSet sites = new BitSet();
+  private final BitSet sites = new BitSet();
 
   Tally(Rules rules, Scales scales) {
     this.lifeMillis = rules.lifeMillis();
@@ -97,14 +95,13 @@ final class Tally {
    * confidence in it. The contenders are the verdicts in the window that no older one outdoes.
    */
   private void addSteps(Dossier dossier, Range run, int weight, long afterMillis, long nowMillis) {
-    contenders = contenders.length < run.size() ? new int[run.size()] : contenders; int end = 0;
+    contenders = contenders.length < run.size() ? new int[run.size()] : contenders;
+    int end = 0;
     int best = 0;
     int counted = 0;
     for (int next = run.to() - 1; ; ) {
       long enters = next >= run.from() ? dossier.millis(next, nowMillis) : NEVER;
-      long leaves =
-          best < end ? dossier.millis(contenders[best], nowMillis) - lifeMillis
-              : NEVER;
+      long leaves = best < end ? dossier.millis(contenders[best], nowMillis) - lifeMillis : NEVER;
       long millis = Math.max(enters, leaves);
       if (millis <= afterMillis) {
         return;
@@ -112,7 +109,10 @@ final class Tally {
       if (leaves >= enters) {
         best++;
       } else {
-        while (best < end && dossier.grade(contenders[end - 1]) <= dossier.grade(next)) { end--; } contenders[end++] = next--;
+        while (best < end && dossier.grade(contenders[end - 1]) <= dossier.grade(next)) {
+          end--;
+        }
+        contenders[end++] = next--;
       }
       int highest = best < end ? dossier.grade(contenders[best]) : 0;
       if (highest != counted) {

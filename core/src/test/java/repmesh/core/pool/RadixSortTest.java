@@ -19,6 +19,9 @@ class RadixSortTest {
     List<Long> words = random.longs(size).map(word -> word >>> shift).boxed().toList();
     var sorted = new LongArrayList(words);
     new RadixSort().sort(sorted, bit);
-    assertThat(sorted.equals(words.stream().sorted(Comparator.comparingLong(word -> word >>> bit)).toList())).isTrue();
+    assertThat(
+            sorted.equals(
+                words.stream().sorted(Comparator.comparingLong(word -> word >>> bit)).toList()))
+        .isTrue();
   }
 }
