@@ -71,4 +71,5 @@ longest drain.
   (microbenchmark: iterating over `burst`, 58 million events).
 - Judging is the slow part. `bench merge` on made-up parts for 3,000 nodes and 240 s (about 135 million
   verdicts) had used 9 GiB and 330 s of CPU, and was not done. The JDK's `HashMap` was putting all /24s
-  into 65,536 buckets, so the reference now uses a map that mixes hash codes.
+  into 65,536 buckets, so the reference now uses a map that mixes hash codes. A second try was stopped
+  at 145 s of CPU to free the machine, so a merge of that size has not yet been seen to finish.

@@ -1,0 +1,38 @@
+# The baseline
+
+Commit `a9f2c44`, tag `baseline`. It tells every verdict, at a fixed pace. Later versions are timed
+against it, by the definitions in `docs/benchmark.md`.
+
+    ./repmesh bench burst --nodes 100 --json
+
+Real processes: 100 nodes, 10 of them colluders, and 2 guests, on one idle 32-core AMD EPYC virtual
+machine, over loopback. Seed 1, 100 s of warm-up and 60 s timed, 15,127 verdicts/s. Three runs, one
+after another. Each timed 3,481 blocks, 1,800 of them slow, and kept every promise.
+
+| | run 1 | run 2 | run 3 | median |
+|---|---|---|---|---|
+| time to block everywhere, p50, ms | 230 | 199 | 195 | 199 |
+| **p99** | 418 | 318 | 329 | **329** |
+| maximum | 563 | 445 | 439 | 445 |
+| slow blocks, p99 | 428 | 326 | 354 | 354 |
+| missing, false, early | 0 | 0 | 0 | 0 |
+| from first sighting, p50, s | 13.9 | 13.9 | 14.0 | 13.9 |
+| acknowledgement, p99, ms | 358 | 302 | 302 | 302 |
+| lift everywhere, maximum, ms | 3,478 | 3,413 | 3,423 | 3,423 |
+| cores, worst node (mean) | 0.311 (0.285) | 0.307 (0.281) | 0.309 (0.281) | 0.309 |
+| resident MiB, worst node (mean) | 271 (266) | 269 (264) | 270 (265) | 270 |
+| Mbit/s in, worst node (mean) | 4.3 (3.4) | 4.1 (3.4) | 4.1 (3.4) | 4.1 |
+| Mbit/s out, worst node (mean) | 4.7 (3.4) | 4.9 (3.3) | 4.9 (3.3) | 4.9 |
+| driver late, p99, ms | 18 | 12 | 13 | 13 |
+| blocks in the warm-up, not timed: maximum, s | 10.5 | 6.8 | 8.6 | 8.6 |
+
+It blocked 10,032 of 634,649 attackers (1.6%: the rest were seen by too few sensors) and none of 9,308
+benign prefixes. No honest seat lost credibility, and the liars ended at 0.002.
+
+## What these figures do not say
+
+- **The machine is nearly full.** The nodes take 28 of the 32 cores. The same command on a machine where
+  other work took half of the cores (commit `dd36b8e`) collapsed: p50 60 s, with missing blocks, and
+  lifted prefixes shown as blocked. The backlog did not clear while the load lasted.
+- **A cold mesh is slow.** In run 1 a block decided during the warm-up took 10.5 s, which would break
+  promise 2 if the warm-up were timed.
