@@ -70,7 +70,7 @@ final class Faults {
   /** Some runs outlast their blocks, and a few in small meshes outlast all their early news. */
   private int drawGapMillis() {
     int luck = random.nextInt(60);
-    if (luck == 0 && world.seats().size() <= 7) {
+    if (luck == 0 && !world.physics().spills() && world.seats().size() <= 7) {
       return 130_000;
     }
     return luck < 6 && world.seats().size() <= 16 ? 20_000 : random.nextInt(500, 8_000);

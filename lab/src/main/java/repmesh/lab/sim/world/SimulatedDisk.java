@@ -161,10 +161,12 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
-  /** Every other node has so little memory that its evidence goes to the disk at once. */
   private void emptyScratch() {
     scratch =
-        new MemoryScratch(machine.number() % 2 == 0 ? LITTLE_MEMORY_BYTES : MUCH_MEMORY_BYTES);
+        new MemoryScratch(
+            world.physics().spills() && machine.number() % 2 == 0
+                ? LITTLE_MEMORY_BYTES
+                : MUCH_MEMORY_BYTES);
   }
 
   private void putInVault(int reporter, long number, byte[] page) {

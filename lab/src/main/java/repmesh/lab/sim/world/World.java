@@ -180,7 +180,7 @@ public final class World {
     return EPOCH_MILLIS + nowMillis();
   }
 
-  Physics physics() {
+  public Physics physics() {
     return physics;
   }
 
