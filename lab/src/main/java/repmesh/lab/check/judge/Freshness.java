@@ -4,6 +4,7 @@ import static repmesh.lab.check.history.Event.Condition.FRESH;
 import static repmesh.lab.check.history.Event.Condition.SILENT;
 import static repmesh.lab.check.history.Event.Condition.SYNCING;
 
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -165,7 +166,7 @@ final class Freshness {
         faults
             .of(look.node())
             .filter(fault -> fault.from() <= look.to())
-            .reduce((_, later) -> later);
+            .max(Comparator.comparingLong(Fault::to));
     findings.expect(
         promise,
         kept,
