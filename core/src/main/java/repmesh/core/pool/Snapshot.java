@@ -4,10 +4,9 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -58,18 +57,12 @@ final class Snapshot {
    * rows let it hold one row of each at a time, and count nobody twice.
    */
   static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Row> attested) {
-    var cursors =
-        new PriorityQueue<Cursor>(Comparator.comparing(cursor -> cursor.row.prefix, Docket.ORDER));
-    snapshots.forEach(snapshot -> advance(new ByteReader(snapshot), null, cursors));
-    var rows = new ArrayList<Row>();
-    while (cursors.size() > liarsAtMost) {
-      Prefix prefix = cursors.element().row.prefix;
-      rows.clear();
-      while (!cursors.isEmpty() && cursors.element().row.prefix.equals(prefix)) {
-        Cursor cursor = cursors.remove();
-        rows.add(cursor.row);
-        advance(cursor.rest, prefix, cursors);
-      }
+    var waiting = new TreeMap<Prefix, List<Cursor>>(Docket.ORDER);
+    snapshots.forEach(snapshot -> advance(new ByteReader(snapshot), null, waiting));
+    while (!waiting.isEmpty()) {
+      List<Cursor> rows = waiting.pollFirstEntry().getValue();
+      Prefix prefix = rows.getFirst().row.prefix;
+      rows.forEach(cursor -> advance(cursor.rest, prefix, waiting));
       long attackMillis = highestBut(liarsAtMost, rows, Row::attackMillis);
       long clearMillis = highestBut(liarsAtMost, rows, Row::clearMillis);
       if (attackMillis != NEVER || clearMillis != NEVER) {
@@ -80,7 +73,8 @@ final class Snapshot {
   }
 
   /** A snapshot ends at its first row that is malformed or out of order. */
-  private static void advance(ByteReader in, @Nullable Prefix last, Collection<Cursor> cursors) {
+  private static void advance(
+      ByteReader in, @Nullable Prefix last, Map<Prefix, List<Cursor>> waiting) {
     if (in.remaining() == 0) {
       return;
     }
@@ -91,13 +85,13 @@ final class Snapshot {
       return;
     }
     if (last == null || Docket.ORDER.compare(last, row.prefix) < 0) {
-      cursors.add(new Cursor(row, in));
+      waiting.computeIfAbsent(row.prefix, _ -> new ArrayList<>()).add(new Cursor(row, in));
     }
   }
 
-  private static long highestBut(int skipped, List<Row> rows, ToLongFunction<Row> time) {
+  private static long highestBut(int skipped, List<Cursor> rows, ToLongFunction<Row> time) {
     var times = new LongArrayList(rows.size());
-    rows.forEach(row -> times.add(time.applyAsLong(row)));
+    rows.forEach(cursor -> times.add(time.applyAsLong(cursor.row)));
     return Hearing.highestBut(skipped, times);
   }
 }
