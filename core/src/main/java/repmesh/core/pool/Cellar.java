@@ -91,7 +91,7 @@ final class Cellar {
   }
 
   long touch(long key) {
-    return spill.touch(key) + tabs.touch(key) + overflow.bound(key);
+    return spill.touch(key) + tabs.touch(key);
   }
 
   /** Takes over a dossier that was in memory only. */
@@ -134,7 +134,7 @@ final class Cellar {
 
   /** In hundredths: no tally of the prefix is higher, whatever the weights. */
   int bound(Prefix prefix, long key) {
-    return bound(look(prefix, key), key);
+    return bound(look(prefix, key), overflow.bound(key));
   }
 
   /** Whether the prefix may have a quorum, or one that was called. */
@@ -203,8 +203,8 @@ final class Cellar {
     return tab.unpack(slot == NO_SLOT ? 0 : tabs.get(slot));
   }
 
-  private int bound(Tab of, long key) {
-    int units = of.bound + (of.complete ? 0 : overflow.bound(key));
+  private int bound(Tab of, int overflowed) {
+    int units = of.bound + (of.complete ? 0 : overflowed);
     return units >= Tab.MAX_BOUND
         ? Dossier.MAX_BOUND
         : units * unit + (of.complete ? 0 : shared.flooders.bound());
@@ -220,7 +220,10 @@ final class Cellar {
 
   /** A quorum that is called may rest on forkers' verdicts that never came here. */
   private boolean reaches(Tab of, long key, long bar) {
-    long missing = bar - (long) bound(of, key) * Weights.FULL;
+    if (!of.noticed && (long) bound(of, overflow.highest()) * Weights.FULL < bar) {
+      return false;
+    }
+    long missing = bar - (long) bound(of, of.complete ? 0 : overflow.bound(key)) * Weights.FULL;
     return missing <= 0
         || (of.noticed && shared.scales.highestSince(Stance.NEVER).granted() >= missing);
   }

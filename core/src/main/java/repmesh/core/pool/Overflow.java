@@ -14,6 +14,7 @@ final class Overflow {
   private final int cells;
   private char[] counters = {};
   private int generation;
+  private int highest;
 
   Overflow(int cells) {
     this.cells = cells;
@@ -23,22 +24,34 @@ final class Overflow {
     counters = counters.length == 0 ? new char[cells * GENERATIONS] : counters;
     int index = firstOf(key) + generation;
     counters[index] = (char) Math.min(Tab.MAX_BOUND, counters[index] + bound);
+    highest = Math.max(highest, sumFrom(firstOf(key)));
+  }
+
+  /** No cell is higher. Asking for this waits for no memory. */
+  int highest() {
+    return highest;
   }
 
   int bound(long key) {
-    int sum = 0;
-    for (int i = 0; i < GENERATIONS && counters.length > 0; i++) {
-      sum += counters[firstOf(key) + i];
-    }
-    return sum;
+    return highest == 0 ? 0 : sumFrom(firstOf(key));
   }
 
   /** Forgets the oldest generation. */
   void turn() {
     generation = (generation + 1) % GENERATIONS;
-    for (int i = generation; i < counters.length; i += GENERATIONS) {
-      counters[i] = 0;
+    highest = 0;
+    for (int first = 0; first < counters.length; first += GENERATIONS) {
+      counters[first + generation] = 0;
+      highest = Math.max(highest, sumFrom(first));
     }
+  }
+
+  private int sumFrom(int first) {
+    int sum = 0;
+    for (int i = first; i < first + GENERATIONS; i++) {
+      sum += counters[i];
+    }
+    return sum;
   }
 
   private int firstOf(long key) {
