@@ -128,7 +128,8 @@ public final class Freshness {
     }
     if (catchUp.advance()) {
       catchUp = null;
-      recheckAtMillis = now < recheckAtMillis ? recheckAtMillis : nextCheckMillis(now);
+      recheckAtMillis =
+          Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextCheckMillis(now));
       snapshotBytes = 0;
       become(Condition.FRESH);
     }
