@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
@@ -97,31 +98,39 @@ public final class RigBench {
             sample::offer);
     CompletableFuture<Timed> timed = started.thenApplyAsync(_ -> time(rig), background);
     CompletableFuture<SupportCheck> support = started.thenApplyAsync(_ -> askSupport(), background);
+    var problems = new ArrayList<String>();
     Recording recording;
+    Optional<SupportCheck> check;
     try (rig;
         var driver = new Driver(withWipe(trace), terms, cluster, List.of(node), progress)) {
       startNode(rig);
       recording = driver.drive(() -> begin(rig));
-      support.exceptionally(_ -> null).join();
+      check = awaitSupport(support, problems);
     } finally {
       background.shutdownNow();
     }
-    var problems = new ArrayList<>(rig.problems());
-    Trace logged = withWipe(rig.logged());
+    problems.addAll(rig.problems());
+    Trace logged =
+        Retold.inParallel(withWipe(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
     Timed seen = timed.join();
     return () -> {
-      var checked = support.thenApplyAsync(check -> check.against(logged));
       Report report =
           Bench.judge(
               Bench.heading(workload).put("scenario", "rig"), logged, terms, List.of(recording), 0);
       ObjectNode more = figures.of(seen.work(), recording, report, problems).setAll(seen.vitals());
-      try {
-        more.set("support", checked.join());
-      } catch (CompletionException e) {
-        problems.add("the support could not be checked: " + e.getCause());
-      }
+      check.ifPresent(counted -> more.set("support", counted.figures()));
       return report.with(more, problems);
     };
+  }
+
+  private static Optional<SupportCheck> awaitSupport(
+      CompletableFuture<SupportCheck> asking, List<String> problems) {
+    try {
+      return Optional.of(asking.join());
+    } catch (CompletionException e) {
+      problems.add("the support could not be checked: " + e.getMessage());
+      return Optional.empty();
+    }
   }
 
   private void startNode(Rig rig) throws IOException {

@@ -9,7 +9,10 @@ import repmesh.core.log.Prefix;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Member;
 import repmesh.lab.rig.SupportSample;
-import repmesh.lab.traffic.Trace;
+import repmesh.lab.traffic.Event;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
@@ -20,6 +23,10 @@ final class SupportCheck {
 
   private final SupportSample sample;
   private final Map<Prefix, JsonNode> shown = new HashMap<>();
+
+  /** For each prefix, every seat's highest live confidence. */
+  private final Map<Prefix, byte[]> highest = new HashMap<>();
+
   private final double[] weights;
   private final long sinceMillis;
 
@@ -38,12 +45,30 @@ final class SupportCheck {
     Stream.concat(sample.uniform().stream(), sample.byTraffic().stream())
         .distinct()
         .forEach(prefix -> shown.put(prefix, node.prefix(prefix.toString())));
+    shown.keySet().forEach(prefix -> highest.put(prefix, new byte[weights.length]));
     sinceMillis = (fromMillis + clock.millis()) / 2 - terms.lifeMillis();
   }
 
-  /** Plays the whole trace. */
-  ObjectNode against(Trace trace) {
-    Map<Prefix, Double> exact = SupportSample.exact(trace, shown.keySet(), sinceMillis, weights);
+  /** Takes an event of the trace. Different threads may bring those of different sensors. */
+  void count(Event event) {
+    if (event.atMillis() >= sinceMillis && event.entry().kind() == Kind.ATTACK) {
+      byte[] bySeat = highest.get(event.entry().prefix());
+      if (bySeat != null) {
+        bySeat[event.sensor()] =
+            (byte) Math.max(bySeat[event.sensor()], event.entry().confidence());
+      }
+    }
+  }
+
+  /** Once the whole trace has been counted. */
+  ObjectNode figures() {
+    Map<Prefix, Double> exact = new HashMap<>();
+    highest.forEach((prefix, bySeat) ->
+        exact.put(
+            prefix,
+            IntStream.range(0, bySeat.length).mapToDouble(s -> bySeat[s] * weights[s]).sum()
+                / Entry.CERTAIN
+                / bySeat.length));
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     put(json.putObject("uniform"), sample.uniform(), exact);
     put(json.putObject("by_traffic"), sample.byTraffic(), exact);

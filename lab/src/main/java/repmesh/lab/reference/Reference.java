@@ -1,7 +1,9 @@
 package repmesh.lab.reference;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
-import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import java.util.Map;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
@@ -12,12 +14,38 @@ import repmesh.lab.traffic.Event;
  * first as possible, and then, if it was acknowledged, as certain.
  */
 public final class Reference {
+  private static final int SHELVES = 251;
+  private static final int MOST_WAITING = 1 << 20;
+
   private final Bar certain;
   private final Bar possible;
   private final long holdMillis;
 
-  /** This map mixes hash codes. The JDK's puts all /24s into 65,536 buckets. */
-  private final Map<Prefix, Ruling> rulings = new Object2ObjectLinkedOpenHashMap<>();
+  private final List<Shelf> shelves = Stream.generate(Shelf::new).limit(SHELVES).toList();
+  private int waiting;
+
+  private record Addition(Event event, boolean isCertain, long millis) {}
+
+  /** Some of the prefixes. Rulings do not depend on each other, so shelves can work at once. */
+  private final class Shelf {
+    final Map<Prefix, Ruling> rulings = new Object2ObjectLinkedOpenHashMap<>();
+    final List<Addition> additions = new ArrayList<>();
+
+    void work() {
+      for (Addition addition : additions) {
+        Event event = addition.event();
+        Ruling ruling =
+            rulings.computeIfAbsent(
+                event.entry().prefix(), _ -> new Ruling(Reference.this, event.label()));
+        if (addition.isCertain()) {
+          ruling.addCertain(event, addition.millis());
+        } else {
+          ruling.addPossible(event, addition.millis());
+        }
+      }
+      additions.clear();
+    }
+  }
 
   /**
    * @param certain a block is owed when what certainly counts reaches this
@@ -31,20 +59,20 @@ public final class Reference {
 
   /** An event that a node may have logged, at some time from when it was due to the given one. */
   public void addPossible(Event event, long latestStampMillis) {
-    if (counts(event)) {
-      rulingOn(event).addPossible(event, latestStampMillis);
-    }
+    add(new Addition(event, false, latestStampMillis));
   }
 
   /** An event that was acknowledged, and that every node is to count from the given time. */
   public void addCertain(Event event, long fromMillis) {
-    if (counts(event)) {
-      rulingOn(event).addCertain(event, fromMillis);
-    }
+    add(new Addition(event, true, fromMillis));
   }
 
+  /** On all that has been added so far. */
   public Map<Prefix, Ruling> rulings() {
-    return Collections.unmodifiableMap(rulings);
+    work();
+    var all = new Object2ObjectLinkedOpenHashMap<Prefix, Ruling>();
+    shelves.forEach(shelf -> all.putAll(shelf.rulings));
+    return all;
   }
 
   Bar certain() {
@@ -64,7 +92,18 @@ public final class Reference {
     return event.entry().kind() != Kind.CONFIRM_ATTACK;
   }
 
-  private Ruling rulingOn(Event event) {
-    return rulings.computeIfAbsent(event.entry().prefix(), _ -> new Ruling(this, event.label()));
+  private void add(Addition addition) {
+    if (counts(addition.event())) {
+      int shelf = Math.floorMod(addition.event().entry().prefix().hashCode(), SHELVES);
+      shelves.get(shelf).additions.add(addition);
+      if (++waiting == MOST_WAITING) {
+        work();
+      }
+    }
+  }
+
+  private void work() {
+    shelves.parallelStream().forEach(Shelf::work);
+    waiting = 0;
   }
 }

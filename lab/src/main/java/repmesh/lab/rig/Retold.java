@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -13,6 +14,7 @@ import java.util.stream.StreamSupport;
 import repmesh.core.log.Kind;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
+import repmesh.lab.traffic.Interleaving;
 import repmesh.lab.traffic.Label;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
@@ -59,6 +61,13 @@ public final class Retold implements Trace {
               })
               .iterator();
         });
+  }
+
+  /** Generated on several cores, on which {@code tap} sees each event whenever it is played. */
+  public static Trace inParallel(Trace base, Consumer<Event> tap) {
+    Trace tapped =
+        new Retold(base, base.faults(), chosen -> stream(base.events(chosen)).peek(tap).iterator());
+    return new Retold(base, base.faults(), chosen -> new Interleaving(tapped, chosen));
   }
 
   /** Leaves out events, given for each sensor by their places among its own. */

@@ -121,7 +121,7 @@ public final class Rig implements AutoCloseable {
 
   /** Once closed: the trace without the entries that no simulated seat logged. */
   public Trace logged() {
-    return Retold.without(trace, seat -> refused[seat]);
+    return Retold.without(trace, List.of(refused)::get);
   }
 
   @Override

@@ -52,7 +52,7 @@ public final class SupportSample {
   }
 
   public void offer(Event event) {
-    if (isAccusation(event, sinceMillis)) {
+    if (event.atMillis() >= sinceMillis && event.entry().kind() == Kind.ATTACK) {
       Prefix prefix = event.entry().prefix();
       uniform.offer(Gauges.hash(prefix), prefix);
       byTraffic.offer(ThreadLocalRandom.current().nextLong(), prefix);
@@ -66,32 +66,5 @@ public final class SupportSample {
   /** A busy prefix comes many times. */
   public List<Prefix> byTraffic() {
     return byTraffic.list();
-  }
-
-  /** The support of each prefix, from all accusations due since then, by the given weights. */
-  public static Map<Prefix, Double> exact(
-      Trace trace, Collection<Prefix> prefixes, long sinceMillis, double[] weights) {
-    Map<Prefix, byte[]> highest = new HashMap<>();
-    prefixes.forEach(prefix -> highest.put(prefix, new byte[weights.length]));
-    for (Iterator<Event> events = trace.events(_ -> true); events.hasNext(); ) {
-      Event event = events.next();
-      byte[] bySeat = isAccusation(event, sinceMillis) ? highest.get(event.entry().prefix()) : null;
-      if (bySeat != null) {
-        bySeat[event.sensor()] =
-            (byte) Math.max(bySeat[event.sensor()], event.entry().confidence());
-      }
-    }
-    Map<Prefix, Double> support = new HashMap<>();
-    highest.forEach((prefix, bySeat) ->
-        support.put(
-            prefix,
-            IntStream.range(0, bySeat.length).mapToDouble(s -> bySeat[s] * weights[s]).sum()
-                / 100
-                / bySeat.length));
-    return support;
-  }
-
-  private static boolean isAccusation(Event event, long sinceMillis) {
-    return event.atMillis() >= sinceMillis && event.entry().kind() == Kind.ATTACK;
   }
 }

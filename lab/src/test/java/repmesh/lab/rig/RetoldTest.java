@@ -1,10 +1,13 @@
 package repmesh.lab.rig;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 import repmesh.lab.traffic.Event;
@@ -42,6 +45,17 @@ class RetoldTest {
     Trace logged = Retold.without(base, sensor -> sensor == scout ? second : new BitSet());
 
     assertThat(events(logged, _ -> true)).isEqualTo(expected);
+  }
+
+  @Test
+  void generatedInParallelEachSensorHasTheSameEventsAndAllAreInOrderOfTime() {
+    var tapped = new AtomicInteger();
+
+    List<Event> merged = events(Retold.inParallel(base, _ -> tapped.incrementAndGet()), _ -> true);
+
+    assertThat(merged).hasSize(tapped.get()).isSortedAccordingTo(comparingLong(Event::atMillis));
+    assertThat(merged.stream().collect(groupingBy(Event::sensor)))
+        .isEqualTo(events(base, _ -> true).stream().collect(groupingBy(Event::sensor)));
   }
 
   private static List<Event> events(Trace trace, IntPredicate chosen) {

@@ -1,0 +1,74 @@
+package repmesh.lab.traffic;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** A trace's events, generated on several cores: a second at a time, for a share of the sensors. */
+public final class Interleaving implements Iterator<Event> {
+  private static final long STEP_MILLIS = 1_000;
+
+  /** Each share plans all the stories again, so more would gain little. */
+  private static final int MOST_SHARES = 8;
+
+  private static final class Share {
+    final Iterator<Event> events;
+    @Nullable Event ahead;
+
+    Share(Iterator<Event> events) {
+      this.events = events;
+    }
+
+    List<Event> before(long millis) {
+      var taken = new ArrayList<Event>();
+      for (; ahead != null || events.hasNext(); ahead = null) {
+        ahead = ahead != null ? ahead : events.next();
+        if (ahead.atMillis() >= millis) {
+          break;
+        }
+        taken.add(ahead);
+      }
+      return taken;
+    }
+  }
+
+  private final List<Share> shares;
+  private final long lengthMillis;
+  private Iterator<Event> current = Collections.emptyIterator();
+  private long untilMillis;
+
+  public Interleaving(Trace trace, IntPredicate chosen) {
+    int count = Math.min(MOST_SHARES, Runtime.getRuntime().availableProcessors());
+    shares =
+        IntStream.range(0, count)
+            .mapToObj(i -> new Share(trace.events(chosen.and(sensor -> sensor % count == i))))
+            .toList();
+    lengthMillis = trace.lengthMillis();
+  }
+
+  @Override
+  public boolean hasNext() {
+    while (!current.hasNext() && untilMillis < lengthMillis) {
+      untilMillis += STEP_MILLIS;
+      var events = new ArrayList<Event>();
+      shares.parallelStream().map(share -> share.before(untilMillis)).toList().forEach(events::addAll);
+      events.sort(Comparator.comparingLong(Event::atMillis));
+      current = events.iterator();
+    }
+    return current.hasNext();
+  }
+
+  @Override
+  public Event next() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    return current.next();
+  }
+}
