@@ -1,17 +1,11 @@
 package repmesh.lab.rig;
 
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.stream.IntStream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.lab.traffic.Event;
-import repmesh.lab.traffic.Trace;
 
 /**
  * Prefixes whose support is to be checked, drawn from the accusations since some time: once with

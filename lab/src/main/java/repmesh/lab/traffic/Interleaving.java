@@ -57,7 +57,10 @@ public final class Interleaving implements Iterator<Event> {
     while (!current.hasNext() && untilMillis < lengthMillis) {
       untilMillis += STEP_MILLIS;
       var events = new ArrayList<Event>();
-      shares.parallelStream().map(share -> share.before(untilMillis)).toList().forEach(events::addAll);
+      shares.parallelStream()
+          .map(share -> share.before(untilMillis))
+          .toList()
+          .forEach(events::addAll);
       events.sort(Comparator.comparingLong(Event::atMillis));
       current = events.iterator();
     }
