@@ -26,6 +26,9 @@ record Run(
     Map<String, Long> figures) {
   private static final int SETTLE_MILLIS = 20_000;
 
+  /** A node that was cut off for under 30 s still says fresh before its links are back. */
+  private static final int REDIAL_MILLIS = 3_000;
+
   /** Past the 10 s within which the last blocks are due and nodes must agree. */
   private static final int QUIET_MILLIS = 12_000;
 
@@ -65,7 +68,8 @@ record Run(
   void converge() {
     world.note("all is healed");
     referee.worldChanged();
-    referee.demandSettled(SETTLE_MILLIS);
+    world.timeline().runFor(REDIAL_MILLIS);
+    referee.demandSettled(SETTLE_MILLIS - REDIAL_MILLIS);
     stories.stop();
     clients.stopRetrying();
     int before = clients.requests().size();
