@@ -1,6 +1,5 @@
 package repmesh.core.telling;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -27,25 +26,6 @@ public final class Teller implements Telling {
   /** A smaller mesh can afford to hear everything, and then every tally is exact. */
   public static final int FEWEST_SEATS_TO_HOLD_BACK = 200;
 
-  /** The ways of telling that are being compared. */
-  public enum Way {
-    /** Every entry. */
-    EVERYTHING,
-    /** All but accusations of a sated prefix. */
-    QUIET,
-    /** The same, at the pace that hurry's budget allows, urgent or not. */
-    FIXED_PACE,
-    /** The same as QUIET, at the idle pace. */
-    IDLE_PACE,
-    /** Quiet, and of a cold prefix's accusations only one in eight. */
-    LOTTERY
-  }
-
-  private static final int LOTTERY_ODDS = 8;
-
-  private final Way way;
-  private final long lotterySalt;
-  private long toldAtMillis;
   private final Demand demand;
 
   private final long lifeMillis;
@@ -56,12 +36,6 @@ public final class Teller implements Telling {
   private int seats;
 
   public Teller(Demand demand, long lifeMillis, int seats) {
-    this(demand, lifeMillis, seats, Way.QUIET, 0);
-  }
-
-  public Teller(Demand demand, long lifeMillis, int seats, Way way, long lotterySalt) {
-    this.way = way;
-    this.lotterySalt = lotterySalt;
     this.demand = demand;
 
     this.lifeMillis = lifeMillis;
@@ -104,17 +78,12 @@ public final class Teller implements Telling {
 
   @Override
   public long dueMillis(long uptimeMillis, boolean hasEntries) {
-    if (way == Way.FIXED_PACE || way == Way.IDLE_PACE) {
-      Pace pace = Pace.of(seats);
-      return toldAtMillis + (way == Way.FIXED_PACE ? pace.hurryMillis() : pace.idleMillis());
-    }
     return hurry.dueMillis(uptimeMillis, hasEntries || hasNews(), demand.hasNotices());
   }
 
   @Override
   public News tell(List<Entry> entries, long stampMillis, long uptimeMillis, int room) {
     hurry.told(uptimeMillis);
-    toldAtMillis = uptimeMillis;
     if (forget.isDue(uptimeMillis)) {
       heldBack.forgetExpired(stampMillis);
     }
@@ -122,7 +91,7 @@ public final class Teller implements Telling {
     for (Entry entry : entries) {
       if (entry.kind() == Kind.ATTACK
           && seats >= FEWEST_SEATS_TO_HOLD_BACK
-          && canWait(entry.prefix())) {
+          && demand.isSated(entry.prefix())) {
         heldBack.add(entry.prefix(), entry.confidence(), stampMillis);
       } else {
         items.add(News.Item.of(entry));
@@ -153,18 +122,6 @@ public final class Teller implements Telling {
   @Override
   public long recallMillis() {
     return lifeMillis;
-  }
-
-  /** A prefix is cold until a point of support is told, which stands for eight. */
-  public static boolean isCold(int headroom, int seats) {
-    return headroom != Demand.BLOCKED && headroom > 20 * seats;
-  }
-
-  private boolean canWait(Prefix prefix) {
-    return (way != Way.EVERYTHING && demand.isSated(prefix))
-        || (way == Way.LOTTERY
-            && isCold(demand.headroom(prefix), seats)
-            && HashCommon.murmurHash3(lotterySalt + prefix.hashCode()) % LOTTERY_ODDS != 0);
   }
 
   /** A prefix has at most one step for each confidence. */

@@ -50,13 +50,7 @@ final class Scribe implements Demand {
     this.view = view;
     this.pulse = pulse;
     custodyMillis = cast.custodyMillis(seat);
-    teller =
-        new Teller(
-            this,
-            Rules.DEFAULT.lifeMillis(),
-            cast.seats(),
-            View.WAY,
-            new SplittableRandom(seat).nextLong());
+    teller = new Teller(this, Rules.DEFAULT.lifeMillis(), cast.seats());
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
     random = new SplittableRandom(seat);
     last = Header.origin(seat);

@@ -23,7 +23,6 @@ import repmesh.core.pool.Pool;
 import repmesh.core.pool.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.sync.CatchUp;
-import repmesh.core.telling.Teller;
 import repmesh.core.wire.Message;
 import repmesh.node.store.FileDisk;
 
@@ -33,9 +32,6 @@ import repmesh.node.store.FileDisk;
  * asks of it is copied to a table that any thread may read.
  */
 final class View implements AutoCloseable {
-  static final Teller.Way WAY =
-      Teller.Way.valueOf(System.getProperty("repmesh.rig.telling", "QUIET"));
-
   private static final long TICK_MILLIS = 50;
   private static final int MOST_NOTICES = 1_000;
 
@@ -71,7 +67,6 @@ final class View implements AutoCloseable {
   private final List<Prefix> changed = new ArrayList<>();
 
   private final List<Prefix> wanted = new ArrayList<>();
-  private final List<Prefix> warmed = new ArrayList<>();
   private volatile boolean closed;
   private long askedRequest;
   private byte[] answer = {};
@@ -171,18 +166,11 @@ final class View implements AutoCloseable {
     wanted.forEach(this::publish);
     wanted.forEach(listener::wanted);
     wanted.clear();
-    warmed.forEach(listener::wanted);
-    warmed.clear();
     pool.takeNotices(MOST_NOTICES).forEach(listener::noticed);
   }
 
   private void publish(Prefix prefix) {
     int headroom = pool.headroom(prefix);
-    if (WAY == Teller.Way.LOTTERY
-        && Teller.isCold(headroom(prefix), cast.seats())
-        && !Teller.isCold(headroom, cast.seats())) {
-      warmed.add(prefix);
-    }
     if (headroom == Demand.BLOCKED) {
       headrooms.set(prefix, pool.isSated(prefix) ? SATED : BLOCKED);
     } else {
