@@ -15,6 +15,13 @@ final class Hurry {
   /** How many hurried pages may follow each other closely. */
   private static final int BURST_PAGES = 2;
 
+  /**
+   * Once an urgent verdict has had to wait for the budget, this many pages go at the budget's pace,
+   * urgent or not. They would have been spent anyway, and waiting to see a prefix heat up is
+   * slower.
+   */
+  private static final int STEADY_PAGES = 6;
+
   /** Looking at more verdicts than this would cost more than it could gain. */
   private static final int MOST_WATCHED = 1_000;
 
@@ -29,6 +36,7 @@ final class Hurry {
   private long lookAtMillis;
   private long toldAtMillis = Long.MIN_VALUE / 2;
   private long spentUntilMillis;
+  private long steadyUntilMillis;
 
   /** An accusation that is not told yet, and how its prefix stood when it was posted. */
   private record Waiting(Prefix prefix, int headroom, long sinceMillis) {}
@@ -61,16 +69,21 @@ final class Hurry {
 
   /** The uptime at which a page is due, which may move as the pool hears more. */
   long dueMillis(long uptimeMillis, boolean hasWork, boolean hasUrgentWork) {
-    long usual = toldAtMillis + (hasWork ? pace.idleMillis() : pace.heartbeatMillis());
-    long hurried =
-        Math.max(
-            toldAtMillis + pace.hurryMillis() / 4,
-            spentUntilMillis - (BURST_PAGES - 1) * pace.hurryMillis());
+    long gap = uptimeMillis < steadyUntilMillis ? pace.hurryMillis() : pace.idleMillis();
+    long usual = toldAtMillis + (hasWork ? gap : pace.heartbeatMillis());
+    long earnedMillis = spentUntilMillis - (BURST_PAGES - 1) * pace.hurryMillis();
+    long hurried = Math.max(toldAtMillis + pace.hurryMillis() / 4, earnedMillis);
     if (!urgent && uptimeMillis >= Math.max(lookAtMillis, hurried)) {
       lookAtMillis = uptimeMillis + Math.max(5, pace.idleMillis() / LOOKS_PER_IDLE_GAP);
       urgent = waiting.stream().anyMatch(one -> isHeatingUp(one, uptimeMillis));
     }
-    return urgent || hasUrgentWork ? Math.min(usual, hurried) : usual;
+    if (!urgent && !hasUrgentWork) {
+      return usual;
+    }
+    if (uptimeMillis < earnedMillis) {
+      steadyUntilMillis = uptimeMillis + STEADY_PAGES * pace.hurryMillis();
+    }
+    return Math.min(usual, hurried);
   }
 
   void told(long uptimeMillis) {

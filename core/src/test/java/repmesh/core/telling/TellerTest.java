@@ -89,6 +89,23 @@ class TellerTest {
   }
 
   @Test
+  void aReporterThatUsesAllItsBudgetKeepsASteadyPaceForAWhile() {
+    view.headroom = 0;
+    long now = 10_000;
+    for (int page = 0; page < 5; page++) {
+      teller.posted(List.of(attack(80)), now);
+      now = Math.max(now, teller.dueMillis(now, true));
+      tell(now, attack(80));
+    }
+    view.headroom = 21 * SEATS;
+    teller.posted(List.of(attack(80)), now);
+    assertThat(teller.dueMillis(now, true)).isEqualTo(now + PACE.hurryMillis());
+
+    tell(now + 10_000);
+    assertThat(teller.dueMillis(now + 10_000, true)).isEqualTo(now + 10_000 + PACE.idleMillis());
+  }
+
+  @Test
   void whatWasHeldBackIsToldWithItsAgeOnceItIsWanted() {
     view.sated = true;
     assertThat(tell(100_000, attack(70))).isEmpty();
