@@ -196,7 +196,8 @@ public final class Gossip {
   }
 
   private void accepted(Bulletin bulletin, News news) {
-    if (isFollowing()) {
+    // What is replayed is there already, unless it came from the vault.
+    if (isFollowing() || !recent.has(bulletin.reporter(), bulletin.number())) {
       recent.put(bulletin);
     }
     self.count("pages_followed");

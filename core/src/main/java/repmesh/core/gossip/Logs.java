@@ -30,6 +30,7 @@ public final class Logs {
   /** A page stamped further ahead than this waits: it is left for now, and pulled again. */
   private static final long FUTURE_MILLIS = 2_000;
 
+  private static final long TIME_TO_PULL_MILLIS = 10_000;
   private static final int HASHES_KEPT = 16;
 
   /** What became of a page. */
@@ -116,6 +117,15 @@ public final class Logs {
       }
     }
     return heads;
+  }
+
+  /**
+   * The heads that will not age out before another node has pulled them. One that waited for such a
+   * page would wait in vain, and a liar can backdate a new one for each try.
+   */
+  public List<Header> headsThatCanBePulled() {
+    long oldest = horizonMillis() + TIME_TO_PULL_MILLIS;
+    return headsChangedAfter(0).stream().filter(head -> head.stampMillis() >= oldest).toList();
   }
 
   /** Counts the changes of heads. */

@@ -2,6 +2,8 @@ package repmesh.core.shelf;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -31,13 +33,8 @@ public final class RecentNews {
         ByteWriter.encode(bulletin::write));
   }
 
-  public @Nullable Bulletin get(int reporter, long number) {
-    byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
-    if (bytes != null) {
-      return ByteReader.decode(bytes, Bulletin::read);
-    }
-    Page page = vault.get(reporter, number);
-    return page == null ? null : page.bulletin();
+  public boolean has(int reporter, long number) {
+    return shelf.ceiling(reporter, number) == number;
   }
 
   /** The time since which more than half of these have sealed a page that is on this disk. */
@@ -68,32 +65,53 @@ public final class RecentNews {
   /**
    * The pages in a row from {@code from}, less those stamped before {@code sinceMillis}, until they
    * pass {@code maxBytes} and reach a seal. Empty if the first of them is not here.
+   *
+   * <p>The vault is searched apart, and second: a liar can leave pages there whose stamps are out
+   * of order, and those must not hide what this node has followed.
    */
   public List<Bulletin> run(int reporter, long from, long sinceMillis, int maxBytes) {
-    long number =
-        Bisection.first(
-            Math.max(1, from),
-            highest(reporter),
-            n -> ceiling(reporter, n),
-            held -> {
-              Bulletin bulletin = get(reporter, held);
-              return bulletin != null && bulletin.header().stampMillis() >= sinceMillis;
-            });
-    Bulletin next = get(reporter, number);
-    if (next == null || (number > from && next.header().previousStampMillis() >= sinceMillis)) {
-      return List.of();
+    var followed =
+        new Source(
+            shelf.highest(reporter), n -> shelf.ceiling(reporter, n), n -> followed(reporter, n));
+    List<Bulletin> run = followed.run(from, sinceMillis, maxBytes);
+    if (!run.isEmpty()) {
+      return run;
     }
-    var run = new ArrayList<Bulletin>();
-    int sealed = 0;
-    for (int bytes = 0; next != null; next = get(reporter, ++number)) {
-      run.add(next);
-      bytes += next.weight();
-      sealed = next.isSealed() ? run.size() : sealed;
-      if (next.isSealed() && bytes >= maxBytes) {
-        break;
+    var witnessed =
+        new Source(
+            vault.highest(reporter), n -> vault.ceiling(reporter, n), n -> witnessed(reporter, n));
+    return witnessed.run(from, sinceMillis, maxBytes);
+  }
+
+  /** One log, on one shelf. */
+  private record Source(
+      long highest, LongUnaryOperator ceiling, LongFunction<@Nullable Bulletin> pages) {
+    List<Bulletin> run(long from, long sinceMillis, int maxBytes) {
+      long number =
+          Bisection.first(
+              Math.max(1, from),
+              highest,
+              ceiling,
+              held -> {
+                Bulletin bulletin = pages.apply(held);
+                return bulletin != null && bulletin.header().stampMillis() >= sinceMillis;
+              });
+      Bulletin next = pages.apply(number);
+      if (next == null || (number > from && next.header().previousStampMillis() >= sinceMillis)) {
+        return List.of();
       }
+      var run = new ArrayList<Bulletin>();
+      int sealed = 0;
+      for (int bytes = 0; next != null; next = pages.apply(++number)) {
+        run.add(next);
+        bytes += next.weight();
+        sealed = next.isSealed() ? run.size() : sealed;
+        if (next.isSealed() && bytes >= maxBytes) {
+          break;
+        }
+      }
+      return run.subList(0, sealed);
     }
-    return run.subList(0, sealed);
   }
 
   /** For when the page that vouched for {@code unsealed} was lost. */
@@ -116,9 +134,18 @@ public final class RecentNews {
     return Math.max(shelf.highest(reporter), vault.highest(reporter));
   }
 
-  private long ceiling(int reporter, long from) {
-    long recent = shelf.ceiling(reporter, from);
-    long kept = vault.ceiling(reporter, from);
-    return recent == 0 || kept == 0 ? Math.max(recent, kept) : Math.min(recent, kept);
+  private @Nullable Bulletin get(int reporter, long number) {
+    Bulletin followed = followed(reporter, number);
+    return followed == null ? witnessed(reporter, number) : followed;
+  }
+
+  private @Nullable Bulletin followed(int reporter, long number) {
+    byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
+    return bytes == null ? null : ByteReader.decode(bytes, Bulletin::read);
+  }
+
+  private @Nullable Bulletin witnessed(int reporter, long number) {
+    Page page = vault.get(reporter, number);
+    return page == null ? null : page.bulletin();
   }
 }

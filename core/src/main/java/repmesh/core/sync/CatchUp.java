@@ -93,7 +93,7 @@ public final class CatchUp {
   /** This node's answer for {@link #HEADS}. */
   public static byte[] heads(Logs logs) {
     List<Position> heads =
-        logs.headsChangedAfter(0).stream()
+        logs.headsThatCanBePulled().stream()
             .map(head -> new Position(head.reporter(), head.number()))
             .toList();
     return ByteWriter.encode(out -> out.list(heads, Wire::writePosition));

@@ -38,6 +38,7 @@ final class Follower implements Clock, Links, Registry.Listener {
   final List<Long> heard = new ArrayList<>();
   final List<Message> sent = new ArrayList<>();
   final Self self;
+  final Vault vault;
   final RecentNews recent;
   final Registry registry;
   final Gossip gossip;
@@ -49,7 +50,8 @@ final class Follower implements Clock, Links, Registry.Listener {
     var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
     self = new Self(host, 0, new Directory(ROSTER), _ -> {});
     self.setTimeAtStart(START_MILLIS);
-    recent = new RecentNews(disk, new Vault(disk));
+    vault = new Vault(disk);
+    recent = new RecentNews(disk, vault);
     registry =
         new Registry(self, new Papers(SignedRoster.unsigned(ROSTER), List.of(), List.of()), this);
     gossip = new Gossip(self, recent, registry, 600_000, (page, _) -> heard.add(page.number()));

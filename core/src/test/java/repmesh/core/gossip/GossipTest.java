@@ -13,6 +13,7 @@ import repmesh.core.log.Bulletin;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
+import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
 import repmesh.core.roster.Seats;
@@ -22,11 +23,13 @@ import repmesh.core.wire.Message.Heads;
 import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
+import repmesh.core.wire.Message.Pulled;
 import repmesh.core.wire.Message.Relay;
 
 class GossipTest {
   private static final int AUTHOR = 1;
   private static final int PEER = 2;
+  private static final byte[] NO_BODY = {};
   private static final long OLD_MILLIS = Follower.START_MILLIS - 300_000;
 
   private final Follower node = new Follower();
@@ -131,6 +134,30 @@ class GossipTest {
   }
 
   @Test
+  void pagesThatALiarLeavesInTheVaultDoNotHideThoseThatWereFollowed() {
+    List<Bulletin> expired = grow(List.of(), 20, OLD_MILLIS - 600_000);
+    List<Bulletin> alive = grow(expired, 3, OLD_MILLIS).subList(20, 23);
+    node.takes(PEER, alive);
+    Bulletin future = grow(List.of(), 1, Follower.START_MILLIS + 600_000).getLast();
+    node.vault.put(new Page(future.header(), future.news(), NO_BODY, future.seal()));
+
+    node.gossip.pull(5, new Pull(List.of(new Position(AUTHOR, 1)), OLD_MILLIS - 300_000));
+
+    assertThat(node.sent(Pulled.class).getLast().bulletins())
+        .extracting(Bulletin::number)
+        .containsExactly(21L, 22L, 23L);
+  }
+
+  @Test
+  void aHeadThatIsAboutToAgeOutIsNotShownToANodeThatCatchesUp() {
+    node.takes(PEER, log.subList(0, 1));
+    assertThat(node.gossip.logs().headsThatCanBePulled()).hasSize(1);
+
+    node.uptimeMillis += 299_000;
+    assertThat(node.gossip.logs().headsThatCanBePulled()).isEmpty();
+  }
+
+  @Test
   void aFollowerRebuildsRelayedPagesAndGetsNoneThatWereCaughtUpOn() {
     node.gossip.follow(3, new Follow(List.of(AUTHOR), true));
     node.takes(PEER, log);
@@ -202,7 +229,7 @@ class GossipTest {
               last.nextSeq(),
               1,
               pages.isEmpty() ? Hash.NONE : last.hash(),
-              Hash.NONE,
+              Hash.of(NO_BODY),
               Hash.of(news));
       SealedHeader sealed =
           SealedHeader.sign(header, Follower.ROSTER.meshId(), Seats.signer(AUTHOR));
