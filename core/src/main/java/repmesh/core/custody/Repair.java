@@ -159,7 +159,7 @@ public final class Repair {
 
   private void take(Duty duty, List<Page> pages, long from, int limit) {
     for (Page page : pages) {
-      if (!intake.admits(page.header())) {
+      if (!intake.admits(page)) {
         return;
       }
       if (!vault.has(duty.log, page.header().number())) {

@@ -36,6 +36,9 @@ public final class Witness {
   /** An author that has sent nothing for this long has gone back to its own witness. */
   private static final long PAUSE_MILLIS = 10_000;
 
+  /** Every reporter can leave a draft here, so a larger one is kept on the disk alone. */
+  private static final int LARGEST_DRAFT_IN_MEMORY_BYTES = 8 << 10;
+
   private final Self self;
   private final Vault vault;
   private final RecentNews recent;
@@ -46,9 +49,15 @@ public final class Witness {
   /** What is on the disk for one author, and since when it has been sending drafts. */
   private static final class Service {
     @Nullable Claim claim;
-    @Nullable Draft draft;
+    @Nullable Draft smallDraft;
+    boolean hasLargeDraft;
     long sinceMillis;
     long untilMillis;
+
+    void remember(@Nullable Draft draft) {
+      hasLargeDraft = draft != null && draft.page().weight() > LARGEST_DRAFT_IN_MEMORY_BYTES;
+      smallDraft = hasLargeDraft ? null : draft;
+    }
   }
 
   /** {@code onSealed} gets each page, with its seal checked, as soon as it comes. */
@@ -73,11 +82,12 @@ public final class Witness {
   public void hold(int author, Draft draft) {
     long number = draft.header().number();
     Service service = service(author);
+    Draft held = draftOf(author);
     self.rations().charge(author, SYNC_BYTES + draft.page().weight());
     boolean fenced =
         (service.claim != null && service.claim.incarnation() > draft.incarnation())
-            || isOfALaterLife(service.draft, draft.incarnation());
-    if (draft.header().reporter() != author || (!fenced && isOlder(draft, service.draft))) {
+            || isOfALaterLife(held, draft.incarnation());
+    if (draft.header().reporter() != author || (!fenced && isOlder(draft, held))) {
       return;
     }
     if (fenced || vault.highest(author) >= number) {
@@ -86,7 +96,7 @@ public final class Witness {
       self.send(author, new Lack(number - 1));
     } else {
       noteService(service);
-      service.draft = draft;
+      service.remember(draft);
       self.disk().save(draftName(author), ByteWriter.encode(draft::write));
       self.disk()
           .sync(() -> self.send(author, new Held(number, draft.incarnation(), draft.attempt())));
@@ -94,9 +104,9 @@ public final class Witness {
   }
 
   public void seal(int author, long number, byte[] seal) {
-    Draft draft = service(author).draft;
-    self.rations().charge(author, Rations.SIGNATURE_BYTES);
+    Draft draft = draftOf(author);
     Page page = vault.get(author, number);
+    self.rations().charge(author, Rations.SIGNATURE_BYTES + (page == null ? 0 : page.weight()));
     if (page == null && draft != null && draft.header().number() == number) {
       page = draft.page();
     }
@@ -128,7 +138,7 @@ public final class Witness {
   private void store(Page page) {
     Header header = page.header();
     Page held = vault.get(header.reporter(), header.number());
-    if (held == null && !intake.admits(header)) {
+    if (held == null && !intake.admits(page)) {
       return;
     }
     if (held == null) {
@@ -144,7 +154,7 @@ public final class Witness {
   private void tellTail(int author, long asked) {
     Service service = service(author);
     Bulletin last = recent.last(author);
-    Draft draft = service.draft;
+    Draft draft = draftOf(author);
     boolean shown =
         draft != null
             && (!vault.has(author, draft.header().number()) || isOfALaterLife(draft, asked));
@@ -179,11 +189,24 @@ public final class Witness {
         _ -> {
           var service = new Service();
           byte[] claim = self.disk().load(claimName(author));
-          byte[] draft = self.disk().load(draftName(author));
           service.claim = claim == null ? null : ByteReader.decode(claim, Claim::read);
-          service.draft = draft == null ? null : ByteReader.decode(draft, Draft::read);
+          service.remember(loadDraft(author));
           return service;
         });
+  }
+
+  private @Nullable Draft draftOf(int author) {
+    Service service = service(author);
+    return service.hasLargeDraft ? loadDraft(author) : service.smallDraft;
+  }
+
+  private @Nullable Draft loadDraft(int author) {
+    byte[] bytes = self.disk().load(draftName(author));
+    if (bytes == null) {
+      return null;
+    }
+    self.rations().charge(author, bytes.length);
+    return ByteReader.decode(bytes, Draft::read);
   }
 
   private static String claimName(int author) {
