@@ -22,7 +22,7 @@ import repmesh.node.fuzz.MemoryMesh.Said;
 final class PageTarget implements Target {
   @Override
   public void take(byte[] input) {
-    survivesRewriting(input, News::read, News::write);
+    survivesRewriting(input, PageTarget::readInOneOrder, News::write);
     survivesRewriting(input, Body::read, Body::write);
     survivesRewriting(input, Prefix::read, PageTarget::writeByWayOfText);
   }
@@ -49,6 +49,14 @@ final class PageTarget implements Target {
         })
         .max(Comparator.comparingInt(Page::weight))
         .orElseThrow();
+  }
+
+  /** Items have no order, and a liar may send its groups in any. */
+  private static News readInOneOrder(ByteReader in) {
+    News news = News.read(in);
+    return new News(
+        news.items().stream().sorted(Comparator.comparing(News.Item::toString)).toList(),
+        news.notices());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */
