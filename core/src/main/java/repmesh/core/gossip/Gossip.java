@@ -47,6 +47,7 @@ public final class Gossip {
   private final Sources sources;
   private final Pulls pulls;
   private final Swaps swaps;
+  private final Lateness lateness = new Lateness();
   private final ArrayDeque<Reporter> unreplayed;
 
   public Gossip(
@@ -58,7 +59,7 @@ public final class Gossip {
     this.followers = new Followers(self);
     this.sources = new Sources(self);
     this.pulls = new Pulls(self, logs, recent);
-    this.swaps = new Swaps(self, logs, pulls, registry);
+    this.swaps = new Swaps(self, logs, pulls, registry, lateness);
     this.unreplayed = new ArrayDeque<>(self.directory().reporters());
   }
 
@@ -171,6 +172,7 @@ public final class Gossip {
     if (result == Logs.Result.ACCEPTED) {
       followers.relay(page, peer);
       sources.wasPrompt(page.reporter());
+      lateness.pushed(self.nowMillis() - logs.head(page.reporter()).stampMillis());
       return;
     }
     // Accepted pages are bounded by their authors' allowances, and all others by this.

@@ -42,6 +42,7 @@ public final class Swaps {
   private final Logs logs;
   private final Pulls pulls;
   private final Registry registry;
+  private final Lateness lateness;
 
   /** The partners take turns, so that a withheld page is noticed soonest. */
   private final Every swap = new Every(210 / PARTNERS);
@@ -65,7 +66,8 @@ public final class Swaps {
 
   private record Shown(int peer, Heads heads, long dueMillis) {}
 
-  Swaps(Self self, Logs logs, Pulls pulls, Registry registry) {
+  Swaps(Self self, Logs logs, Pulls pulls, Registry registry, Lateness lateness) {
+    this.lateness = lateness;
     this.self = self;
     this.logs = logs;
     this.pulls = pulls;
@@ -171,7 +173,9 @@ public final class Swaps {
       long number = theirs.heads().brief() ? nearest(head.number(), reached) : head.number();
       Hash ours = logs.hash(head.reporter(), number);
       if (number > reached) {
-        pulls.want(theirs.peer(), head.reporter(), number);
+        if (!lateness.explains(self.nowMillis() - logs.head(head.reporter()).stampMillis())) {
+          pulls.want(theirs.peer(), head.reporter(), number);
+        }
       } else if (number > 0
           && ours != null
           && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
