@@ -20,6 +20,9 @@ were the simulator's own (see the end).
 | A replay weighs old confirmations by today's say, so a wiped node scored other claims than the mesh had, for good: 0.63 where the others had 0.52. | runs of 15 minutes; `CONNECTED_NODES_AGREE` | It takes the counts of the open minutes from peers. My first guess, that a replay only finds *fewer* claims, was wrong: taking the larger count changed nothing. |
 | Opinions depended on the order in which confirmations arrived, and after a restart new ones queued for 30 s behind the replay. Nodes differed by up to 4 errors, a fifth of a weight. | the same seed | Confirmations are heard in the order of their stamps. In that run the spread fell to 1.1 errors. |
 | All nodes showed a block, a seat was added, and the power failed within the 5 s between checkpoints. The replay no longer made a quorum, and one node kept the block alone. | `CONNECTED_NODES_AGREE` | Changed blocks are saved at once, up to 20 kB/s. |
+| A holder that had missed a life's claim but held its draft silently dropped the drafts of a later life with a lower incarnation. The author never wrote again. | two old disks; `A_HEALED_MESH_CONVERGES` | The holder shows the draft, and the author claims above it. |
+| A node that was paused or cut off for under 30 s, or could not write, missed the agreement on a block at the edge and never got it. | `CONNECTED_NODES_AGREE` | Meshes of up to 32 seats compare their blocks every 4 s, or less often if they are many. |
+| A dead peer's last clock reading outvoted a live one, and a page was stamped 10 minutes ahead. | wrong clocks in turn; `A_FRESH_NODE_HOLDS_WHAT_IT_MISSED` | A reading is dropped with its link. |
 
 Seen by reading, while writing the tricks or following a failure. No seed had shown them yet:
 
@@ -28,6 +31,9 @@ Seen by reading, while writing the tricks or following a failure. No seed had sh
 | A liar could show a wiped node a page far past the end of its log. Only that node counted it, and no fork could be proved (`skip-pages`). | Stamps never fall along a log, so such a page and any recent one are a proof. |
 | Votes shown to one node just before they grew too old to pass on could make a block there alone (`last-moment`). | A node finds only such quorums by itself as the others have time to check. |
 | A guest counted itself toward the majority that keeps it fresh. | It does not. |
+
+Still open: see the failing seeds in [docs/testing.md](../docs/testing.md#results). Saving blocks at
+once made one of them likelier, since a block can now outlive a liar's page that nobody had synced.
 
 Left as it is: an invitation is returned before it is on disk, so a sponsor that loses power within
 milliseconds forgets it. The guest stays `syncing`, and the request must be repeated.
@@ -48,3 +54,8 @@ milliseconds forgets it. The guest stays `syncing`, and the request must be repe
   3 that is a wrong majority, and a page was stamped 10 minutes ahead.
 - It was too kind: what a dying process had sent always arrived, and no fault was aimed at a seal.
   The planted `skip-tail-recovery` passed 20 seeds until both were changed.
+- It demanded entries that a retired key had sealed as it left and that were never acknowledged, and
+  an acknowledgement within milliseconds of a heal, before any link was back.
+- It held the majority to verdicts acknowledged on an island of 8 seats in 20. That such an island
+  can acknowledge at all was a surprise: a holder counts for its whole cell. Its verdicts now fall due
+  when it is back.

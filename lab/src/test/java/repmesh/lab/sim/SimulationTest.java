@@ -25,7 +25,7 @@ class SimulationTest {
   @ParameterizedTest
   @EnumSource(names = "RANDOM", mode = EnumSource.Mode.EXCLUDE)
   void theMeshRecoversInTime(Scenario scenario) {
-    int nodes = scenario == Scenario.ROLLING_RESTART ? 8 : 20;
+    int nodes = scenario == Scenario.LATE_WIPE ? 6 : 20;
     assertThat(failures(run(scenario, nodes, "1"))).isEmpty();
   }
 

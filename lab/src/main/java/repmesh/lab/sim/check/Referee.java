@@ -52,7 +52,7 @@ public final class Referee {
   /** To be called whenever a fault begins or ends. */
   public void worldChanged() {
     reach.measure();
-    reference.countSeats();
+    reference.worldChanged();
   }
 
   /** Whether every honest node runs, is fresh, can write and has the newest roster. */

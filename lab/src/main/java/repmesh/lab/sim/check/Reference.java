@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -17,6 +18,7 @@ import repmesh.core.pool.Rules;
 import repmesh.core.trust.Standing;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
+import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -37,13 +39,14 @@ final class Reference implements Clients.Listener {
   private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
   private final Map<Integer, Double> lowestWeights = new HashMap<>();
   private final Set<Integer> blunderers = new HashSet<>();
+  private final Map<Request, Long> islandedUntilMillis = new HashMap<>();
   private int fewestSeats = Integer.MAX_VALUE;
   private int mostSeats;
 
   Reference(World world) {
     this.world = world;
     this.rules = world.rules();
-    countSeats();
+    worldChanged();
   }
 
   @Override
@@ -91,7 +94,24 @@ final class Reference implements Clients.Listener {
     return blunderers.contains(seat);
   }
 
-  void countSeats() {
+  /**
+   * Above 16 seats, a minority island with a node in most cells can acknowledge. The rest cannot be
+   * held to those verdicts until the island is back.
+   */
+  @Override
+  public Clients.Answer reached(Request request) {
+    return outcome -> {
+      if (outcome instanceof Outcome.Acknowledged
+          && request.acknowledgedMillis() == world.nowMillis()
+          && isOnAnIsland(request.machine())) {
+        islandedUntilMillis.put(request, Long.MAX_VALUE);
+      }
+    };
+  }
+
+  void worldChanged() {
+    islandedUntilMillis.replaceAll((request, until) ->
+        isOnAnIsland(request.machine()) ? until : Math.min(until, world.nowMillis()));
     int seats = world.roster().roster().seatCount();
     fewestSeats = Math.min(fewestSeats, seats);
     mostSeats = Math.max(mostSeats, seats);
@@ -109,7 +129,7 @@ final class Reference implements Clients.Listener {
     }
     List<Vote> accusations =
         votesOn(prefix).stream()
-            .filter(vote -> vote.attack && vote.request.acknowledgedMillis() <= acknowledgedMillis)
+            .filter(vote -> vote.attack && inReachMillis(vote.request) <= acknowledgedMillis)
             .filter(vote -> !world.isRetired(vote.request.machine()))
             .toList();
     long lifeMillis = rules.lifeMillis() - slackMillis();
@@ -118,7 +138,7 @@ final class Reference implements Clients.Listener {
       var support = new HashMap<Integer, Double>();
       for (Vote vote : accusations) {
         if (vote.request.postedMillis() >= from
-            && vote.request.acknowledgedMillis() <= from + lifeMillis) {
+            && inReachMillis(vote.request) <= from + lifeMillis) {
           double weight = lowestWeights.getOrDefault(vote.seat, 0.0);
           support.merge(vote.seat, weight * vote.confidence, Math::max);
         }
@@ -139,6 +159,16 @@ final class Reference implements Clients.Listener {
   boolean hasRunOut(Prefix prefix) {
     long told = lastToldMillis.getOrDefault(prefix, world.nowMillis());
     return world.nowMillis() > told + rules.lifeMillis() + rules.holdMillis() + slackMillis();
+  }
+
+  private long inReachMillis(Request request) {
+    return islandedUntilMillis.getOrDefault(request, request.acknowledgedMillis());
+  }
+
+  private boolean isOnAnIsland(Machine machine) {
+    List<Machine> seats = world.seats();
+    return 2 * seats.stream().filter(seat -> world.network().joins(machine, seat)).count()
+        <= seats.size();
   }
 
   private boolean mayBeQuorum(Prefix prefix, boolean attack) {
