@@ -4,7 +4,6 @@ import static repmesh.lab.evidence.Tape.TICKS_PER_PAGE;
 import static repmesh.lab.evidence.Tape.TICK_MILLIS;
 
 import java.io.IOException;
-import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -58,7 +57,6 @@ final class PoolCost {
   private long told;
   private long cpuNanos;
   private long blocks;
-  private long gcMillis;
 
   /** What the colluders do on top of the tape. */
   private enum Abuse {
@@ -103,7 +101,7 @@ final class PoolCost {
     pool.reweigh(new Weights(weights), nowMillis);
     pool.open(nowMillis);
     System.out.println(
-        "    s  told/s  cores  gc cores  ns/item  call p99.99 ms  max ms  peak MiB   blocks");
+        "    s  told/s  cores  ns/item  call p99.99 ms  max ms  live MiB  peak MiB   blocks");
     for (int tick = 0; tick < Tape.SECONDS * 1000 / TICK_MILLIS; tick++) {
       nowMillis += TICK_MILLIS;
       playPages(tick);
@@ -187,27 +185,24 @@ final class PoolCost {
   }
 
   private void report() throws IOException {
-    long gcSoFarMillis =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum();
+    System.gc();
+    long liveBytes = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     long peakKib =
         Files.readAllLines(Path.of("/proc/self/status")).stream()
             .filter(line -> line.startsWith("VmHWM"))
             .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
             .sum();
     System.out.printf(
-        "%5d %7d %6.3f %9.3f %8d %15.1f %7.1f %9d %8d%n",
+        "%5d %7d %6.3f %8d %15.1f %7.1f %9d %9d %8d%n",
         (nowMillis - START_MILLIS) / 1000,
         told / 60,
         cpuNanos / 60e9,
-        (gcSoFarMillis - gcMillis) / 60e3,
         cpuNanos / told,
         callMicros.getValueAtPercentile(99.99) / 1e3,
         callMicros.getMaxValue() / 1e3,
+        liveBytes >> 20,
         peakKib >> 10,
         blocks);
-    gcMillis = gcSoFarMillis;
     told = 0;
     cpuNanos = 0;
     callMicros.reset();
