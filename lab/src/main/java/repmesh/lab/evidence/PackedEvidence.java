@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
+import repmesh.core.log.Prefix;
 
 /**
  * The rival of evidence on the disk: all of it in memory, at three bytes a verdict. It only files
@@ -35,8 +36,8 @@ final class PackedEvidence {
   void count(int seat, long stampMillis, News news) {
     for (News.Item item : news.items()) {
       if (item.kind() != Kind.CONFIRM_ATTACK) {
-        long key = HashCommon.murmurHash3(item.prefix().high()) ^ item.prefix().low();
-        var drawer = drawers.get((int) (key >>> 40) % DRAWERS);
+        long key = keyOf(item.prefix());
+        var drawer = drawerOf(key);
         byte[] held = drawer.get(key);
         int end = HEAD_BYTES + (held == null ? 0 : VERDICT_BYTES * ByteBuffer.wrap(held).getInt(0));
         if (held == null || end + VERDICT_BYTES > held.length) {
@@ -50,6 +51,13 @@ final class PackedEvidence {
         bytes.put(end + 2, (byte) (stance | epochOf(stampMillis)));
       }
     }
+  }
+
+  /** The sum of the prefix's confidences, with repeats. */
+  int bound(Prefix prefix) {
+    long key = keyOf(prefix);
+    byte[] held = drawerOf(key).get(key);
+    return held == null ? 0 : ByteBuffer.wrap(held).getInt(4);
   }
 
   void tick(long nowMillis) {
@@ -73,6 +81,14 @@ final class PackedEvidence {
         bytes.putInt(0, (end - from) / VERDICT_BYTES).putInt(4, bound);
       }
     }
+  }
+
+  private Long2ObjectOpenHashMap<byte[]> drawerOf(long key) {
+    return drawers.get((int) (key >>> 40) % DRAWERS);
+  }
+
+  private static long keyOf(Prefix prefix) {
+    return HashCommon.murmurHash3(prefix.high()) ^ prefix.low();
   }
 
   private static int epochOf(long millis) {

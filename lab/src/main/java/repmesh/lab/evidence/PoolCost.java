@@ -122,7 +122,7 @@ final class PoolCost {
     for (int seat = tick % TICKS_PER_PAGE; seat < tape.seats(); seat += TICKS_PER_PAGE) {
       var items = new ArrayList<News.Item>();
       for (Entry entry : tape.nextPage()) {
-        if (entry.kind() != Kind.ATTACK || !pool.isSated(entry.prefix())) {
+        if (entry.kind() != Kind.ATTACK || !isSated(entry.prefix())) {
           items.add(News.Item.of(entry));
         }
         if (!entry.kind().isVerdict() && confirmed.size() < LOOKS_PER_TICK) {
@@ -136,6 +136,11 @@ final class PoolCost {
     if (packed == null) {
       timed(() -> confirmed.forEach(prefix -> pool.forEachVerdict(prefix, (_, _, _, _) -> {})));
     }
+  }
+
+  /** The rival has no tallies, so its bound stands in. That sates sooner, and spares it work. */
+  private boolean isSated(Prefix prefix) {
+    return packed == null ? pool.isSated(prefix) : packed.bound(prefix) >= 41 * tape.seats();
   }
 
   private void addAbuse(int seat, int tick, List<News.Item> items) {
