@@ -1,0 +1,2 @@
+/** Trials of cheaper ways to check seals. No node uses any of it. */
+package repmesh.lab.seals;
