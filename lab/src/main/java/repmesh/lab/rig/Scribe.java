@@ -15,7 +15,9 @@ import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
+import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.Sequel;
 import repmesh.core.pool.Demand;
 import repmesh.core.pool.Rules;
 import repmesh.core.telling.Teller;
@@ -179,7 +181,9 @@ final class Scribe implements Demand {
     pulse.pages.increment();
     pulse.items.add(news.size());
     pulse.newsBytes.add(newsBytes.length);
-    pulse.headerBytes.add(ByteWriter.encode(page.bulletin()::write).length - newsBytes.length);
+    Sequel relayed = Sequel.of(page.bulletin());
+    pulse.headerBytes.add(
+        ByteWriter.encode(out -> Relayed.write(relayed, out)).length - newsBytes.length);
     return page;
   }
 }
