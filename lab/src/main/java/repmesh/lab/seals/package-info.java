@@ -1,2 +1,0 @@
-/** Trials of cheaper ways to check seals. No node uses any of it. */
-package repmesh.lab.seals;
