@@ -42,6 +42,7 @@ final class Scribe implements Demand {
   private final List<Body.Request> requests = new ArrayList<>();
   private final BitSet refused = new BitSet();
   private int offered;
+  private int offeredAtDraft;
   private Header last;
   private long freeAtMillis;
   private long floodedAtMillis;
@@ -86,9 +87,12 @@ final class Scribe implements Demand {
     if (!request.isEmpty()) {
       takeRequest(uptimeMillis, stampMillis);
     }
+    if (!cast.isAlive(seat)) {
+      loseWhatWaits();
+      return null;
+    }
     if (uptimeMillis < freeAtMillis
-        || uptimeMillis < teller.dueMillis(uptimeMillis, !entries.isEmpty())
-        || !cast.isAlive(seat)) {
+        || uptimeMillis < teller.dueMillis(uptimeMillis, !entries.isEmpty())) {
       return null;
     }
     if (floods) {
@@ -125,7 +129,7 @@ final class Scribe implements Demand {
 
   /** Each request has an idempotency key, as the benchmark's own do. */
   private void takeRequest(long uptimeMillis, long stampMillis) {
-    if (request.size() > spare(stampMillis) || !cast.isAlive(seat)) {
+    if (request.size() > spare(stampMillis)) {
       refused.set(offered, offered + request.size());
       pulse.refused.add(request.size());
     } else {
@@ -136,6 +140,15 @@ final class Scribe implements Demand {
     }
     offered += request.size();
     request.clear();
+  }
+
+  /** It was in no page, so it was never acknowledged, and no block is owed for it. */
+  private void loseWhatWaits() {
+    refused.set(offeredAtDraft, offered);
+    offeredAtDraft = offered;
+    pulse.refused.add(entries.size());
+    entries.clear();
+    requests.clear();
   }
 
   /** Leaves half the allowance for the colluder's part in the trace. */
@@ -175,6 +188,7 @@ final class Scribe implements Demand {
             Hash.of(newsBytes));
     entries.clear();
     requests.clear();
+    offeredAtDraft = offered;
     var page =
         new Page(
             last, newsBytes, body, SealedHeader.sign(last, cast.meshId(), cast.key(seat)).seal());

@@ -3,6 +3,7 @@ package repmesh.lab.rig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
@@ -42,7 +43,7 @@ final class View implements AutoCloseable {
   private static final int SATED = Gauges.MAX_VALUE;
   private static final int BLOCKED = SATED - 1;
 
-  /** Hears what the seats are to say. Called on the view's thread. */
+  /** Hears what the seats are to say. Called on one thread. */
   interface Listener {
     void wanted(Prefix prefix);
 
@@ -56,6 +57,10 @@ final class View implements AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-view").factory());
   private final Strand strand;
+
+  /** The pool's thread is the busiest in the rig, so another decodes for it and copies from it. */
+  private final Strand clerk;
+
   private final FileDisk disk;
   private final Self self;
   private final Judgement judgement;
@@ -75,6 +80,12 @@ final class View implements AutoCloseable {
     this.cast = cast;
     seat = cast.simulated().filter(cast::isHonest).findFirst().orElseThrow();
     strand = new Strand(thread, pulse.viewLate, pulse);
+    clerk =
+        new Strand(
+            Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("rig-clerk").factory()),
+            pulse.viewLate,
+            pulse);
     disk = FileDisk.open(folder, Rules.DEFAULT.memoryMillis(), task -> strand.after(0, task));
     self = cast.self(seat, new NoLinks(), disk, new LuckiestOf(cast.seats()));
     judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
@@ -105,7 +116,7 @@ final class View implements AutoCloseable {
   }
 
   void sealed(Bulletin bulletin) {
-    strand.after(cast.usualHearingMillis(), () -> count(bulletin));
+    clerk.after(cast.usualHearingMillis(), () -> read(bulletin));
   }
 
   int headroom(Prefix prefix) {
@@ -137,6 +148,8 @@ final class View implements AutoCloseable {
     strand.after(0, disk::close);
     strand.after(0, thread::shutdownNow);
     try {
+      clerk.thread().shutdownNow();
+      clerk.thread().awaitTermination(1, TimeUnit.MINUTES);
       thread.awaitTermination(1, TimeUnit.MINUTES);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -144,38 +157,59 @@ final class View implements AutoCloseable {
   }
 
   /** A flood changes nothing that a seat tells, so only the real node has to bear it. */
-  private void count(Bulletin bulletin) {
-    if (closed) {
-      return;
-    }
-    News news = ByteReader.decode(bulletin.news(), News::read);
-    if (cast.floodPerSecond(bulletin.header().reporter()) > 0) {
-      news =
-          new News(
-              news.items().stream().filter(item -> !Flood.contains(item.prefix())).toList(),
-              news.notices());
-    }
-    judgement.count(bulletin.header(), news);
-    news.items().forEach(item -> publish(item.prefix()));
+  private void read(Bulletin bulletin) {
+    News all = ByteReader.decode(bulletin.news(), News::read);
+    News news =
+        cast.floodPerSecond(bulletin.header().reporter()) == 0
+            ? all
+            : new News(
+                all.items().stream().filter(item -> !Flood.contains(item.prefix())).toList(),
+                all.notices());
+    List<Prefix> prefixes = news.items().stream().map(News.Item::prefix).toList();
+    strand.after(
+        0,
+        () -> {
+          if (!closed) {
+            judgement.count(bulletin.header(), news);
+            publish(prefixes);
+          }
+        });
   }
 
   private void tick(Listener listener) {
     judgement.tick();
-    changed.forEach(this::publish);
+    publish(List.copyOf(changed));
     changed.clear();
-    wanted.forEach(this::publish);
-    wanted.forEach(listener::wanted);
+    List<Prefix> nowWanted = List.copyOf(wanted);
     wanted.clear();
-    pool.takeNotices(MOST_NOTICES).forEach(listener::noticed);
+    publish(nowWanted);
+    List<Notice> notices = pool.takeNotices(MOST_NOTICES);
+    clerk.after(
+        0,
+        () -> {
+          nowWanted.forEach(listener::wanted);
+          notices.forEach(listener::noticed);
+        });
   }
 
-  private void publish(Prefix prefix) {
+  private void publish(List<Prefix> prefixes) {
+    int[] values = new int[prefixes.size()];
+    Arrays.setAll(values, i -> gauge(prefixes.get(i)));
+    clerk.after(
+        0,
+        () -> {
+          for (int i = 0; i < values.length; i++) {
+            headrooms.set(prefixes.get(i), values[i]);
+          }
+        });
+  }
+
+  private int gauge(Prefix prefix) {
     int headroom = pool.headroom(prefix);
     if (headroom == Demand.BLOCKED) {
-      headrooms.set(prefix, pool.isSated(prefix) ? SATED : BLOCKED);
-    } else {
-      headrooms.set(prefix, Math.max(0, headroom));
+      return pool.isSated(prefix) ? SATED : BLOCKED;
     }
+    return Math.max(0, headroom);
   }
 
   /** Draws the least of many fractions, so that one pool's lottery turn is the mesh's first. */
