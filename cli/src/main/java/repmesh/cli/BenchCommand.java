@@ -10,6 +10,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import repmesh.lab.bench.Bench;
+import repmesh.lab.bench.GrowthPlot;
 import repmesh.lab.bench.HostRun;
 import repmesh.lab.bench.Merge;
 import repmesh.lab.bench.RigBench;
@@ -99,6 +100,16 @@ final class BenchCommand {
   int rig(@Mixin WorkloadOptions traffic, @Mixin RigOptions rig, @Mixin ReportOptions report)
       throws IOException, InterruptedException {
     return report.show(RigBench.run(rig.plan(traffic), System.err::println));
+  }
+
+  @Command(description = "Plot time and cost against nodes, from the --json output of some runs.")
+  void plot(
+      @Parameters(arity = "1..*", paramLabel = "FILE", description = "One for each run.")
+          List<Path> files,
+      @Option(names = "--out", required = true, paramLabel = "PNG", description = "The plot.")
+          Path png)
+      throws IOException {
+    GrowthPlot.draw(files, png);
   }
 
   @Command(description = "Load and watch one host's share of a mesh that `cluster plan` laid out.")
