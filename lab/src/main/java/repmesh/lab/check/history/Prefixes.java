@@ -10,6 +10,7 @@ import java.util.Optional;
  */
 public record Prefixes(int run) {
   private static final String DOCUMENTATION = "2001:db8:";
+  private static final String HOT = "198.18.0.";
   private static final int GROUP = 0xfff;
 
   /** The first entry of each request, by which it can be found in a log. */
@@ -34,10 +35,10 @@ public record Prefixes(int run) {
 
   /** One that every sensor accuses again and again. */
   public static String hot(int number) {
-    return "198.18.0." + number + "/32";
+    return HOT + number + "/32";
   }
 
-  /** One that only this node's sensor sees. */
+  /** One that only this node's sensor sees, too faintly to make a quorum even with every liar. */
   public static String cold(int node, int number) {
     return (240 + (node >> 8))
         + "."
@@ -49,10 +50,9 @@ public record Prefixes(int run) {
         + "/32";
   }
 
-  /** Whether honest sensors may have accused the prefix without the history listing their votes. */
-  public static boolean isBackground(String prefix) {
-    return prefix.startsWith(DOCUMENTATION + '1')
-        || prefix.matches("(198\\.18\\.0|2[45]\\d)\\..*/32");
+  /** Only on these can honest votes that the history does not list make a quorum. */
+  public static boolean isHot(String prefix) {
+    return prefix.startsWith(HOT) && prefix.endsWith("/32");
   }
 
   private String start(char family) {

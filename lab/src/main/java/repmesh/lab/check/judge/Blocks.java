@@ -78,8 +78,8 @@ final class Blocks {
   private void added(Look look, String prefix, OptionalLong since) {
     Ruling ruling = rulings.get(prefix);
     if (ruling == null) {
-      if (setup.mode() == Setup.Mode.OWNED && !Prefixes.isBackground(prefix)) {
-        expect(Promise.NO_FALSE_BLOCK, false, look, prefix, "blocks what no honest node accused");
+      if (setup.mode() == Setup.Mode.OWNED && !Prefixes.isHot(prefix)) {
+        expect(Promise.NO_FALSE_BLOCK, false, look, prefix, "blocks on the liars' word");
       }
       return;
     }

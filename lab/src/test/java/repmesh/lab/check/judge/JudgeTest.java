@@ -30,6 +30,7 @@ import repmesh.lab.check.history.Event.Occasion;
 import repmesh.lab.check.history.Event.Standing;
 import repmesh.lab.check.history.Harm;
 import repmesh.lab.check.history.History;
+import repmesh.lab.check.history.Prefixes;
 import repmesh.lab.check.history.Recorder;
 import repmesh.lab.check.history.Setup.Mode;
 import repmesh.lab.check.history.Vote;
@@ -202,6 +203,14 @@ class JudgeTest {
   @Test
   void aBlockOnTheLiarsWordAlone() {
     tale.blocks(0, "203.0.113.0/24", 40, 42, true);
+    breaks(Promise.NO_FALSE_BLOCK);
+  }
+
+  @Test
+  void aBlockOnWhatOneSensorSawFaintly() {
+    tale.blocks(0, Prefixes.hot(1), 40, 42, true);
+    breaks();
+    tale.blocks(0, Prefixes.cold(1, 1), 40, 42, true);
     breaks(Promise.NO_FALSE_BLOCK);
   }
 
