@@ -1,0 +1,52 @@
+# A busy mesh must not make itself busier
+
+## The problem
+
+The first runs of 100 nodes on 32 cores did not merely slow down. They collapsed, to a median of 48 s,
+and sent 16 Mbit/s a node instead of 6. Every way of routing around a fault had taken slowness for a
+fault, and answered it with more work.
+
+Profiles (flight recordings of one node, and CPU time by thread) showed five loops and one fixed cost.
+
+| cause | evidence | change |
+|---|---|---|
+| The optimising compiler | 0.10 core a node for over a minute, more than the node's own thread | Less inlining: about 3 CPU-seconds in all instead of over 11 |
+| Once pages were 2 s late, every node won every lottery to call a block | Notices were 35% of the core thread | The lottery stretches with the age of pages |
+| A witness that was 400 ms late got a stand-in | A node witnessed 29% of all pages instead of 16% | The patience stretches with queueing |
+| One late page moved a subscription to whoever had it, so pages took chains of detours | 2,294 detours at one node in 80 s; 17% of pages pulled | Three late pages in a row, and then the next in line in the same cell |
+| The pace ignored load | 1,500 pages a second or more, whatever the machine could bear | The gap is at least six times the queueing delay |
+| A node behind with its own reading pulled what was already in its sockets | Rig, 3,000 seats, on a machine with 41 us seals: 70 Mbit/s in, and 9,893 of 10,339 blocks missing | It does not pull while three pages in four arrive late, unless the log is silent for longer still |
+
+*Queueing* is how much longer than at its best a draft takes to reach a majority. A minority of
+witnesses cannot raise it.
+
+## Measured
+
+Real processes: 100 nodes over eight 8-core machines, `burst`, 50 s of warm-up and 30 s timed, one run
+each. The first is hurry with an idle gap of 67 ms and none of the changes to patience, detours and
+pace; the second is `5d7e2b0`, with them and an idle gap of 250 ms.
+
+| | p50, ms | p99, ms | maximum, ms | cores, mean | Mbit/s in, mean | pages pulled |
+|---|---|---|---|---|---|---|
+| before | 560 | 2,768 | 3,585 | 0.40 | 7.5 | 17% |
+| after | 31 | 126 | 180 | 0.29 | 3.7 | 0.4% |
+
+## Compiler flags
+
+Real processes, 25 nodes on each of four 8-core machines, one choice on each, in the same run. All four
+were saturated, so these show where the time went and not what it would take. Cores a node, over the
+first 48 s of load:
+
+| | compilers | core thread |
+|---|---|---|
+| default (an earlier run) | 0.11 | 0.08 |
+| the quick compiler only | 0.01 | 0.17 |
+| less inlining (**chosen**) | 0.05 | 0.12 |
+| less inlining, and ten times the thresholds | 0.04 | 0.14 |
+| less inlining, and only for the pool and the ciphers | 0.04 | 0.14 |
+
+## Wrong guesses
+
+- That a faster idle pace would be faster. On a shared machine it was the cause of the tail.
+- That following a page from whoever had it first could only help. Each detour adds a hop, and under
+  load every node is late now and then.
