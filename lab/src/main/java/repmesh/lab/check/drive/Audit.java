@@ -73,9 +73,9 @@ final class Audit {
 
   private Event.Copies await(Stretch stretch, Occasion occasion, int wanted, long deadline) {
     while (true) {
-      Event.Copies copies = stretch.findCopies(mesh, occasion, mesh.nowMillis());
-      if (copies.same().stream().filter(readers::contains).count() >= wanted
-          || copies.different().stream().anyMatch(readers::contains)
+      Event.Copies copies = stretch.findCopies(mesh, readers::contains, occasion, mesh.nowMillis());
+      if (copies.same().size() >= wanted
+          || !copies.different().isEmpty()
           || mesh.nowMillis() > deadline) {
         return copies;
       }

@@ -105,7 +105,8 @@ final class Sensor {
         Optional<Stretch> stretch = insist(announce(votes, List.of()), crew::isEnding);
         unanswered.release();
         if (traced && stretch.isPresent()) {
-          mesh.history().add(stretch.get().findCopies(mesh, Event.Occasion.ACKNOWLEDGED, sent));
+          mesh.history()
+              .add(stretch.get().findCopies(mesh, _ -> true, Event.Occasion.ACKNOWLEDGED, sent));
         }
       });
     }

@@ -1,11 +1,12 @@
 package repmesh.lab.check.drive;
 
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import repmesh.lab.check.history.Event;
 import repmesh.lab.check.history.Event.Occasion;
-import repmesh.lab.check.history.Setup;
 import repmesh.lab.cluster.Api;
 import tools.jackson.databind.JsonNode;
 
@@ -20,12 +21,18 @@ record Stretch(int log, long firstSeq, int count, long digest) {
     SILENT
   }
 
-  /** Asks every node for the entries. {@code since} is when they may first have been there. */
-  Event.Copies findCopies(Mesh mesh, Occasion occasion, long since) {
+  /**
+   * Asks nodes for the entries, and counts the rest as silent. {@code since} is when the entries
+   * may first have been there.
+   */
+  Event.Copies findCopies(Mesh mesh, IntPredicate asked, Occasion occasion, long since) {
+    boolean local = occasion != Occasion.FETCHED;
+    Function<Integer, Shown> look =
+        node -> asked.test(node) ? ask(mesh, node, local) : Shown.SILENT;
     List<Shown> shown =
         IntStream.range(0, mesh.size())
             .boxed()
-            .gather(Gatherers.mapConcurrent(READERS_AT_ONCE, node -> ask(mesh, node, occasion)))
+            .gather(Gatherers.mapConcurrent(READERS_AT_ONCE, look))
             .toList();
     return new Event.Copies(
         since,
@@ -38,11 +45,7 @@ record Stretch(int log, long firstSeq, int count, long digest) {
         nodesThat(shown, Shown.SILENT));
   }
 
-  private Shown ask(Mesh mesh, int node, Occasion occasion) {
-    if (occasion != Occasion.ACKNOWLEDGED && mesh.setup().role(node) == Setup.Role.LIAR) {
-      return Shown.SILENT;
-    }
-    boolean local = occasion != Occasion.FETCHED;
+  private Shown ask(Mesh mesh, int node, boolean local) {
     var seen = new Digest();
     while (seen.count() < count) {
       long next = firstSeq + seen.count();
