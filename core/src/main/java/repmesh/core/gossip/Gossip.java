@@ -172,7 +172,8 @@ public final class Gossip {
     if (result == Logs.Result.ACCEPTED) {
       followers.relay(page, peer);
       sources.wasPrompt(page.reporter());
-      lateness.pushed(self.nowMillis() - logs.head(page.reporter()).stampMillis());
+      long ageMillis = self.nowMillis() - logs.head(page.reporter()).stampMillis();
+      lateness.pushed(page.reporter(), ageMillis, self.uptimeMillis());
       return;
     }
     // Accepted pages are bounded by their authors' allowances, and all others by this.

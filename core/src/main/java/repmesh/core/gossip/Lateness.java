@@ -1,5 +1,9 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import repmesh.core.roster.Reporter;
+
 /**
  * How old pages are when they are pushed here. If nearly all are old, this node is behind with its
  * own reading, and pulling them as well would only put it further behind.
@@ -15,10 +19,19 @@ final class Lateness {
    */
   private static final long LONGEST_MILLIS = 6_000;
 
+  /** A liar can seal far more pages than an honest seat does, so each log has a say only so often. */
+  private static final long SAMPLE_MILLIS = 250;
+
+  private final Int2LongMap nextSampleAtMillis = new Int2LongOpenHashMap();
+
   /** Tends to the age that one page in four is under, so liars' late pages cannot raise it. */
   private double lowAgeMillis;
 
-  void pushed(long ageMillis) {
+  void pushed(int log, long ageMillis, long uptimeMillis) {
+    if (Reporter.isGuest(log) || uptimeMillis < nextSampleAtMillis.get(log)) {
+      return;
+    }
+    nextSampleAtMillis.put(log, uptimeMillis + SAMPLE_MILLIS);
     double step = 0.25 + lowAgeMillis / 1_000;
     lowAgeMillis =
         Math.clamp(lowAgeMillis + (ageMillis > lowAgeMillis ? step : -3 * step), 0, LONGEST_MILLIS);

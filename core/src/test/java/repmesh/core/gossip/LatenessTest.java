@@ -4,23 +4,39 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.roster.Reporter;
 
 class LatenessTest {
   private final Lateness lateness = new Lateness();
 
   @Test
   void aNodeThatIsBehindWaitsForWhatIsOnItsWayButNotForASilentLog() {
-    IntStream.range(0, 5_000).forEach(_ -> lateness.pushed(1_000));
+    IntStream.range(0, 5_000).forEach(log -> lateness.pushed(log, 1_000, 0));
     assertThat(lateness.explains(2_000)).isTrue();
     assertThat(lateness.explains(6_000)).isFalse();
 
-    IntStream.range(0, 1_000).forEach(_ -> lateness.pushed(100));
+    IntStream.range(0, 1_000).forEach(log -> lateness.pushed(log, 100, 1_000));
     assertThat(lateness.explains(2_000)).isFalse();
   }
 
   @Test
   void backdatingTwoPagesInThreeExcusesNothing() {
-    IntStream.range(0, 100_000).forEach(page -> lateness.pushed(page % 3 == 0 ? 100 : 60_000));
+    IntStream.range(0, 100_000).forEach(page -> lateness.pushed(0, page % 3 == 0 ? 100 : 60_000, 1_000L * page));
+    assertThat(lateness.explains(0)).isFalse();
+  }
+
+  @Test
+  void aFloodOfBackdatedPagesAmongIdleSeatsExcusesNothing() {
+    for (long now = 0; now < 120_000; now += 5) {
+      for (int seat = 0; seat < 100; seat++) {
+        if (seat < 19) {
+          lateness.pushed(seat, 60_000, now);
+          lateness.pushed(Reporter.FIRST_GUEST + seat, 60_000, now);
+        } else if (now % 2_000 == 20L * seat) {
+          lateness.pushed(seat, 100, now);
+        }
+      }
+    }
     assertThat(lateness.explains(0)).isFalse();
   }
 }
