@@ -19,7 +19,9 @@ final class Lateness {
    */
   private static final long LONGEST_MILLIS = 6_000;
 
-  /** A liar can seal far more pages than an honest seat does, so each log has a say only so often. */
+  /**
+   * A liar can seal far more pages than an honest seat does, so each log has a say only so often.
+   */
   private static final long SAMPLE_MILLIS = 250;
 
   private final Int2LongMap nextSampleAtMillis = new Int2LongOpenHashMap();

@@ -21,7 +21,8 @@ class LatenessTest {
 
   @Test
   void backdatingTwoPagesInThreeExcusesNothing() {
-    IntStream.range(0, 100_000).forEach(page -> lateness.pushed(0, page % 3 == 0 ? 100 : 60_000, 1_000L * page));
+    IntStream.range(0, 100_000)
+        .forEach(page -> lateness.pushed(0, page % 3 == 0 ? 100 : 60_000, 1_000L * page));
     assertThat(lateness.explains(0)).isFalse();
   }
 

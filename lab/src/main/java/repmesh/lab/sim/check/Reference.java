@@ -103,6 +103,7 @@ final class Reference implements Clients.Listener {
     return outcome -> {
       if (outcome instanceof Outcome.Acknowledged
           && request.acknowledgedMillis() == world.nowMillis()
+          && world.witnessesOf(request.machine()).size() < world.seats().size()
           && isOnAnIsland(request.machine())) {
         islandedUntilMillis.put(request, Long.MAX_VALUE);
       }
