@@ -14,7 +14,6 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.Category;
@@ -48,7 +47,6 @@ final class PoolCost {
   private final Tape tape;
   private final Abuse abuse;
   private final Pool pool;
-  private final @Nullable PackedEvidence packed;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Histogram callMicros = new Histogram(2);
   private final List<Prefix> recent = new ArrayList<>();
@@ -81,10 +79,9 @@ final class PoolCost {
             scratch,
             random.split(),
             (_, _, to) -> blocks += to == State.BLOCK ? 1 : 0);
-    packed = store.equals("packed") ? new PackedEvidence(Rules.DEFAULT.memoryMillis()) : null;
   }
 
-  /** Arguments: the tape, a data folder, disk|dossiers|packed, none|flood|warm. */
+  /** Arguments: the tape, a data folder, disk|dossiers, none|flood|warm. */
   static void main(String[] args) throws IOException {
     try (var tape = new Tape(Path.of(args[0]));
         var disk = FileDisk.open(Path.of(args[1]), 0, Runnable::run)) {
@@ -118,64 +115,45 @@ final class PoolCost {
   }
 
   private void playPages(int tick) throws IOException {
+    if (tick % TICKS_PER_PAGE == 0) {
+      recent.subList(0, Math.max(0, recent.size() - extraPerPage)).clear();
+    }
     var confirmed = new ArrayList<Prefix>();
     for (int seat = tick % TICKS_PER_PAGE; seat < tape.seats(); seat += TICKS_PER_PAGE) {
       var items = new ArrayList<News.Item>();
       for (Entry entry : tape.nextPage()) {
-        if (entry.kind() != Kind.ATTACK || !isSated(entry.prefix())) {
+        if (entry.kind() != Kind.ATTACK || !pool.isSated(entry.prefix())) {
           items.add(News.Item.of(entry));
         }
         if (!entry.kind().isVerdict() && confirmed.size() < LOOKS_PER_TICK) {
           confirmed.add(entry.prefix());
         }
       }
-      addAbuse(seat, tick, items);
+      addAbuse(seat, items);
       told += items.size();
       count(seat, new News(items, List.of()));
     }
-    if (packed == null) {
-      timed(() -> confirmed.forEach(prefix -> pool.forEachVerdict(prefix, (_, _, _, _) -> {})));
-    }
+    timed(() -> confirmed.forEach(prefix -> pool.forEachVerdict(prefix, (_, _, _, _) -> {})));
   }
 
-  /** The rival has no tallies, so its bound stands in. That sates sooner, and spares it work. */
-  private boolean isSated(Prefix prefix) {
-    return packed == null ? pool.isSated(prefix) : packed.bound(prefix) >= 41 * tape.seats();
-  }
-
-  private void addAbuse(int seat, int tick, List<News.Item> items) {
-    if (abuse == Abuse.WARM && tick % TICKS_PER_PAGE == 0 && seat == 0) {
-      recent.subList(0, Math.max(0, recent.size() - extraPerPage)).clear();
-    }
+  private void addAbuse(int seat, List<News.Item> items) {
     if (tape.isHonest(seat)) {
-      if (abuse == Abuse.WARM) {
-        items.stream()
-            .limit(Math.max(0, 2 * extraPerPage - recent.size()))
-            .forEach(item -> recent.add(item.prefix()));
-      }
+      int room = abuse == Abuse.WARM ? 2 * extraPerPage - recent.size() : 0;
+      items.stream().limit(room).forEach(item -> recent.add(item.prefix()));
       return;
     }
-    for (int i = 0;
-        i < (abuse == Abuse.WARM ? Math.min(extraPerPage, recent.size()) : extraPerPage);
-        i++) {
+    int count = abuse == Abuse.WARM ? Math.min(extraPerPage, recent.size()) : extraPerPage;
+    for (int i = 0; i < count; i++) {
       Prefix prefix = abuse == Abuse.WARM ? recent.get(i) : Prefix.v4(oneOffs++, 32);
       items.add(News.Item.of(new Entry(Kind.ATTACK, prefix, Category.SCAN, Entry.CERTAIN)));
     }
   }
 
   private void count(int seat, News news) {
-    if (packed == null) {
-      timed(() -> pool.count(seat, nowMillis, news, nowMillis));
-    } else {
-      timed(() -> packed.count(seat, nowMillis, news));
-    }
+    timed(() -> pool.count(seat, nowMillis, news, nowMillis));
   }
 
   private void tick() {
-    if (packed != null) {
-      packed.tick(nowMillis);
-      return;
-    }
     pool.tick(nowMillis);
     pool.count(0, nowMillis, new News(List.of(), pool.takeNotices(News.MAX_ITEMS)), nowMillis);
   }
