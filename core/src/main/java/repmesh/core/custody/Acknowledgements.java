@@ -31,6 +31,9 @@ final class Acknowledgements {
               new Round(self, holders, new Seal(number, sealed.signature())), new ArrayList<>());
       byPage.put(number, waiting);
     }
+    if (!posts.isEmpty()) {
+      waiting.round().alsoAskKeepers(sealed);
+    }
     waiting.posts().addAll(posts);
     answerIfDurable(waiting);
   }

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -8,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
 
 /**
  * Chooses who is sent this node's pages. Each cell's witness always is, so that it is back in use
@@ -16,9 +18,11 @@ import repmesh.core.roster.Cells;
 final class Holders {
   private static final long STAND_IN_MILLIS = 10_000;
   private static final long DISTRUST_MILLIS = 600_000;
+  private static final int MOST_KEEPERS = 15;
 
   private final Self self;
   private final List<Line> lines = new ArrayList<>();
+  private final IntSet keepers = new IntLinkedOpenHashSet();
   private @Nullable Cells cells;
 
   /** One cell's line of stand-ins for this log. */
@@ -80,12 +84,40 @@ final class Holders {
     this.self = self;
   }
 
+  /**
+   * Seats that are sent each sealed page with entries, besides the witnesses. Everyone knows who
+   * the witnesses are, so in a large mesh liars can be all of them. These are drawn in private:
+   * enough to outnumber the liars, or for two to be honest but for odds of about one in a billion.
+   */
+  IntSet keepers() {
+    List<Line> witnessed = lines();
+    List<Reporter> seats = self.roster().seats();
+    int wanted =
+        Math.clamp(
+            (long) Round.COPIES + self.roster().liarsAtMost() - witnessed.size(), 0, MOST_KEEPERS);
+    while (keepers.size() < wanted) {
+      int seat = seats.get(self.random().nextInt(seats.size())).number();
+      if (seat != self.number() && witnessed.stream().noneMatch(line -> line.witness == seat)) {
+        keepers.add(seat);
+      }
+    }
+    return keepers;
+  }
+
+  /** One that is only slow stays, or in time the liars, who need no disk, would be all of them. */
+  void keeperFailed(int seat) {
+    if (!self.isLinked(seat)) {
+      keepers.remove(seat);
+    }
+  }
+
   /** One line for each cell. */
   @SuppressWarnings("ReferenceEquality")
   List<Line> lines() {
     if (cells != self.directory().cells()) {
       cells = self.directory().cells();
       lines.clear();
+      keepers.clear();
       IntStream.range(0, cells.count()).forEach(cell -> lines.add(new Line(cell)));
     }
     return lines;

@@ -1,11 +1,15 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
+import repmesh.core.log.Page;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message;
@@ -13,7 +17,7 @@ import repmesh.core.wire.Message;
 /** One message to the holders of this node's pages, repeated until enough have given a receipt. */
 final class Round {
   /** The fewest nodes that hold a page by the time it is acknowledged. */
-  private static final int COPIES = 3;
+  static final int COPIES = 3;
 
   private static final long PATIENCE_MILLIS = 400;
 
@@ -22,6 +26,8 @@ final class Round {
   private final Message message;
   private final IntSet receipts = new IntOpenHashSet();
   private final List<Ask> asks = new ArrayList<>();
+  private IntList keepers = IntList.of();
+  private @Nullable Message forKeepers;
   private long judgeAtMillis;
   private boolean judged;
 
@@ -32,6 +38,14 @@ final class Round {
     this.holders = holders;
     this.message = message;
     send();
+  }
+
+  /** The keepers hold no draft, so they are sent the whole page. */
+  void alsoAskKeepers(Page sealed) {
+    if (forKeepers == null) {
+      forKeepers = new Message.Keep(sealed);
+      sendToKeepers(forKeepers);
+    }
   }
 
   void receipt(int peer) {
@@ -55,7 +69,7 @@ final class Round {
 
   /**
    * In a large mesh liars can be most of one log's witnesses, and a receipt for nothing comes
-   * first. So unless the receipts are too many to be theirs, every witness gets its time to answer.
+   * first. So unless the receipts are too many to be theirs, every holder gets its time to answer.
    */
   boolean isDurable() {
     long count = seatedHolders().count();
@@ -71,6 +85,7 @@ final class Round {
   /** Passes over those who have not answered. That a majority did is no reason to keep them. */
   void judge() {
     judged = true;
+    keepers.intStream().filter(seat -> !receipts.contains(seat)).forEach(holders::keeperFailed);
     for (Ask ask : asks) {
       if (!receipts.contains(ask.line().witness())) {
         ask.line().witnessFailed();
@@ -84,6 +99,9 @@ final class Round {
   void send() {
     judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS + 2 * self.queueing().millis();
     asks.clear();
+    if (forKeepers != null) {
+      sendToKeepers(forKeepers);
+    }
     sendTo(self.number());
     for (Holders.Line line : holders.lines()) {
       var ask = new Ask(line, line.standIn());
@@ -102,10 +120,20 @@ final class Round {
     }
   }
 
+  private void sendToKeepers(Message keep) {
+    keepers = new IntArrayList(holders.keepers());
+    keepers
+        .intStream()
+        .filter(seat -> !receipts.contains(seat))
+        .forEach(seat -> self.send(seat, keep));
+  }
+
   private boolean allHaveAnswered() {
-    return asks.stream()
-        .mapToInt(ask -> ask.line().witness())
-        .allMatch(witness -> receipts.contains(witness) || !self.isLinked(witness));
+    return receipts.containsAll(keepers)
+        && asks.stream()
+            .allMatch(ask ->
+                receipts.contains(ask.line().witness())
+                    || (!self.isLinked(ask.line().witness()) && receipts.contains(ask.standIn())));
   }
 
   private Stream<Reporter> seatedHolders() {
