@@ -33,20 +33,18 @@ final class Custody {
     this.onSealed = onSealed;
   }
 
-  /** Any thread may call this. */
+  /**
+   * Any thread may call this. The seal is scheduled from the wire's own thread: when that is late,
+   * a timer from outside that is due already overtakes those that it holds.
+   */
   void drafted(Page page, long custodyMillis) {
-    int author = page.header().reporter();
-    if (cast.nodeWitnesses(author)) {
-      int attempt = (int) page.header().number();
-      var hold = new Hold(Draft.sign(page, INCARNATION, attempt, cast.meshId(), cast.key(author)));
-      wire.after(
-          0,
-          () -> {
-            unsealed.put(author, hold);
-            exchange.send(author, hold);
-          });
-    }
-    wire.after(custodyMillis, () -> seal(page));
+    long sealAtMillis = cast.clock.uptimeMillis() + custodyMillis;
+    wire.after(
+        0,
+        () -> {
+          hold(page);
+          wire.after(Math.max(0, sealAtMillis - cast.clock.uptimeMillis()), () -> seal(page));
+        });
   }
 
   /** A seat that starts asks every other for the end of its log. */
@@ -62,6 +60,16 @@ final class Custody {
       if (hold != null && hold.draft().header().number() == number + 1) {
         author.send(hold);
       }
+    }
+  }
+
+  private void hold(Page page) {
+    int author = page.header().reporter();
+    if (cast.nodeWitnesses(author)) {
+      int attempt = (int) page.header().number();
+      var hold = new Hold(Draft.sign(page, INCARNATION, attempt, cast.meshId(), cast.key(author)));
+      unsealed.put(author, hold);
+      exchange.send(author, hold);
     }
   }
 

@@ -37,6 +37,9 @@ final class Library {
     int log = page.header().reporter();
     long now = cast.clock.uptimeMillis();
     List<Sealed> pages = logs.get(log);
+    if (placeOf(log, page.header().number()) != pages.size()) {
+      throw new IllegalStateException("a page of log " + log + " was sealed out of order");
+    }
     pages.add(new Sealed(page, now));
     while (!isWhole(log) && pages.getFirst().atMillis() < now - KEPT_MILLIS) {
       pages.removeFirst();
