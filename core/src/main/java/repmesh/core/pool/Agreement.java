@@ -35,7 +35,10 @@ final class Agreement {
   private static final double LOTTERY_ODDS = 4;
 
   /** How long a node gives the evidence for a called quorum to take it over the threshold. */
-  private static final long GRACE_MILLIS = 1_000;
+  private static final long GRACE_MILLIS = 2_000;
+
+  /** In a slow mesh it waits as long as this many pages take to arrive. */
+  private static final int GRACE_DELAYS = 3;
 
   /** Blocks that end this close together end together. */
   private static final long TOLERANCE_MILLIS = 3_000;
@@ -108,6 +111,18 @@ final class Agreement {
         && open.quorumMillis(CLEAR) == NEVER;
   }
 
+  /**
+   * Whether a second of an uncontested block can be dropped, because this node holds that quorum
+   * and has answered already. One node left behind makes every seat send one, so they must cost
+   * little.
+   */
+  boolean isAnswered(Case open, int seat, long quorumMillis) {
+    return seat != ownSeat
+        && Math.min(open.answeredMillis, open.quorumMillis(ATTACK))
+            >= quorumMillis - TOLERANCE_MILLIS
+        && open.quorumMillis(CLEAR) == NEVER;
+  }
+
   private Side hear(Case open, Dossier dossier, Stance stance, long nowMillis) {
     Hearing heard = Hearing.of(dossier, stance, scales, ownSeat, nowMillis);
     open.raise(stance, heard.carried());
@@ -145,6 +160,9 @@ final class Agreement {
     }
     long backed = Math.max(heard.vouched(), answerMillis <= nowMillis ? answer : NEVER);
     if (backed > heard.own()) {
+      if (side.stance == ATTACK) {
+        open.answeredMillis = Math.max(open.answeredMillis, backed);
+      }
       return outbox.want(topic, backed, 0, nowMillis);
     }
     // An earlier second of its own is not enough: the others may have had reason to pass it over.
@@ -154,7 +172,10 @@ final class Agreement {
             : NOT_DUE;
     if (askMillis <= nowMillis) {
       return outbox.want(
-          topic, side.plausible, Math.max(GRACE_MILLIS, 2 * scales.delayMillis()), nowMillis);
+          topic,
+          side.plausible,
+          Math.max(GRACE_MILLIS, GRACE_DELAYS * scales.delayMillis()),
+          nowMillis);
     }
     outbox.withdraw(topic);
     return Math.min(answerMillis, askMillis);

@@ -37,6 +37,9 @@ final class Case {
   /** Whether any notice was a second. */
   boolean seconded;
 
+  /** The latest attack quorum that this node has decided to second for others' sake. */
+  long answeredMillis = NEVER;
+
   /** Whether it needs no more accusations for now. */
   boolean sated;
 

@@ -60,7 +60,8 @@ final class Intake {
 
   void notice(int seat, Notice notice, long nowMillis) {
     Prefix prefix = notice.prefix();
-    if (isEcho(notice, nowMillis)) {
+    if (notice.attack()
+        && (notice.second() ? isAnswered(seat, notice) : isEcho(notice, nowMillis))) {
       return;
     }
     long mark = Mark.notice(seat, notice);
@@ -103,8 +104,13 @@ final class Intake {
     docket.hasten(open, nowMillis + BEHIND_MILLIS);
   }
 
+  private boolean isAnswered(int seat, Notice second) {
+    Case held = docket.find(second.prefix());
+    return held != null && judge.agreement().isAnswered(held, seat, second.quorumMillis());
+  }
+
   private boolean isEcho(Notice notice, long nowMillis) {
-    Dossier dossier = notice.attack() && !notice.second() ? cabinet.find(notice.prefix()) : null;
+    Dossier dossier = cabinet.find(notice.prefix());
     if (dossier == null || !dossier.settled) {
       return false;
     }
