@@ -40,6 +40,11 @@ These were weighed on paper. Only the chosen one was built.
   others, so it costs nothing.
 - **A wrong guess:** that 70% of the answers must include an honest holder. That holds only where every
   seat is a witness. In a larger mesh it is an assumption, and the README states it.
+- **Liars can be all of a log's witnesses,** since everyone knows who those are. In one of 10,000 seeds, 19
+  of 98 seats gave receipts and stored nothing, and a page was acknowledged on two disks. The first
+  guess, that a witness without a link was being skipped, was wrong: the seed failed just the same. Now
+  each page with entries also goes to up to 15 *keepers* that the author draws in private, enough to
+  make *f* + 3 holders where that is affordable. Meshes under about 70 seats need none.
 - **A read of a silent log ended early.** It trusted the last head heard by gossip, and a retired key's
   last page had never been gossiped. The simulator found it in its first 40 seeds. A log that has been
   silent for 3 s is now asked for at all its witnesses.

@@ -6,7 +6,7 @@ The first runs of 100 nodes on 32 cores did not merely slow down. They collapsed
 and sent 16 Mbit/s a node instead of 6. Every way of routing around a fault had taken slowness for a
 fault, and answered it with more work.
 
-Profiles (flight recordings of one node, and CPU time by thread) showed five loops and one fixed cost.
+Profiles (flight recordings of one node, and CPU time by thread) showed these loops and one fixed cost.
 
 | cause | evidence | change |
 |---|---|---|
@@ -16,6 +16,7 @@ Profiles (flight recordings of one node, and CPU time by thread) showed five loo
 | One late page moved a subscription to whoever had it, so pages took chains of detours | 2,294 detours at one node in 80 s; 17% of pages pulled | Three late pages in a row, and then the next in line in the same cell |
 | The pace ignored load | 1,500 pages a second or more, whatever the machine could bear | The gap is at least six times the queueing delay |
 | A node behind with its own reading pulled what was already in its sockets | Rig, 3,000 seats, on a machine with 41 us seals: 70 Mbit/s in, and 9,893 of 10,339 blocks missing | It does not pull while three pages in four arrive late, unless the log is silent for longer still |
+| One node left behind makes every seat second a block, and each second cost a filing and a review | 300 real nodes on saturated machines: notices were 60% of the core thread, verdicts 4%. The run was stopped | A second that tells a node nothing new is dropped at once, and a node waits 2 s before it asks. The traffic remains, and liars can still cause it |
 
 *Queueing* is how much longer than at its best a draft takes to reach a majority. A minority of
 witnesses cannot raise it.

@@ -12,6 +12,7 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.Sequel;
+import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Relay;
 
@@ -23,6 +24,8 @@ public final class Followers {
 
   /** Nodes of other cells may together take this many times the whole stream. */
   private static final int STREAMS_FOR_STRANGERS = 4;
+
+  private static final int LOGS_FOR_A_STRANGER = 16;
 
   private final Self self;
   private final Int2ObjectMap<IntSet> byLog = new Int2ObjectOpenHashMap<>();
@@ -47,11 +50,7 @@ public final class Followers {
         stranger
             ? ofStrangers.computeIfAbsent(peer, _ -> new IntOpenHashSet())
             : new IntOpenHashSet();
-    int room =
-        stranger
-            ? STREAMS_FOR_STRANGERS * self.directory().reporters().size()
-                - ofStrangers.values().stream().mapToInt(IntSet::size).sum()
-            : Integer.MAX_VALUE;
+    int room = stranger ? roomFor(peer, counted.size()) : Integer.MAX_VALUE;
     for (int log : follow.reporters()) {
       if (self.directory().find(log) == null) {
         continue;
@@ -60,11 +59,19 @@ public final class Followers {
       if (!follow.on()) {
         followers.remove(peer);
         counted.remove(log);
-      } else if (room-- > 0) {
+      } else if (log == self.number() || room-- > 0) {
         followers.add(peer);
         counted.add(log);
       }
     }
+  }
+
+  /** An honest stranger follows a few logs here at most, so no few liars can take all the room. */
+  private int roomFor(int stranger, int held) {
+    int logs = self.directory().reporters().size();
+    int left =
+        STREAMS_FOR_STRANGERS * logs - ofStrangers.values().stream().mapToInt(IntSet::size).sum();
+    return Reporter.isGuest(stranger) ? 0 : Math.min(left, LOGS_FOR_A_STRANGER - held);
   }
 
   void linkDown(int peer) {

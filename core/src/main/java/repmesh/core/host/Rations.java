@@ -2,6 +2,7 @@ package repmesh.core.host;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import repmesh.core.roster.Reporter;
 
 /**
  * Bounds the work that one peer can cause, counted in bytes. A peer that has used half its ration
@@ -24,19 +25,26 @@ public final class Rations {
   }
 
   public void charge(int peer, long bytes) {
-    wholeAt.put(peer, Math.max(wholeAt.get(peer), refilled()) + bytes);
+    wholeAt.put(payer(peer), Math.max(wholeAt.get(payer(peer)), refilled()) + bytes);
   }
 
   public boolean hasAny(int peer) {
-    return wholeAt.get(peer) - refilled() < RATION_BYTES;
+    return wholeAt.get(payer(peer)) - refilled() < RATION_BYTES;
   }
 
   boolean hasPlenty(int peer) {
-    return wholeAt.get(peer) - refilled() < RATION_BYTES / 2;
+    return wholeAt.get(payer(peer)) - refilled() < RATION_BYTES / 2;
   }
 
   void forfeit(int peer) {
-    wholeAt.put(peer, refilled() + 2 * RATION_BYTES);
+    wholeAt.put(payer(peer), refilled() + 2 * RATION_BYTES);
+  }
+
+  /** The guests of a seat share one ration, so that a liar gains little by having many. */
+  private static int payer(int peer) {
+    return Reporter.isGuest(peer)
+        ? peer - (peer - Reporter.FIRST_GUEST) % Reporter.GUESTS_PER_SEAT
+        : peer;
   }
 
   private long refilled() {
