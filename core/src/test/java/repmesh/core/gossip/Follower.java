@@ -30,22 +30,22 @@ import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Wire;
 
 /** One node's gossip, with the test for its peers. All that it sends goes through the wire. */
-final class Follower implements Clock, Links, Registry.Listener {
+public final class Follower implements Clock, Links, Registry.Listener {
   static final Roster ROSTER = Seats.roster(1, 1, 1, 1, 1, 1);
   static final long START_MILLIS = 1_800_000_000_000L;
 
   final MemoryShelf shelf = new MemoryShelf();
   final List<Long> heard = new ArrayList<>();
-  final List<Message> sent = new ArrayList<>();
-  final Self self;
+  public final List<Message> sent = new ArrayList<>();
+  public final Self self;
   final Vault vault;
   final RecentNews recent;
   final Registry registry;
-  final Gossip gossip;
+  public final Gossip gossip;
   int checks;
-  long uptimeMillis;
+  public long uptimeMillis;
 
-  Follower() {
+  public Follower() {
     var disk = new NewsDisk(new MemoryShelf(), shelf, new MemoryScratch(0));
     var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
     self = new Self(host, 0, new Directory(ROSTER), _ -> {});

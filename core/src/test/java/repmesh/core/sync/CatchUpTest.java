@@ -1,0 +1,79 @@
+package repmesh.core.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.gossip.Follower;
+import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.Snapshot;
+
+class CatchUpTest implements CatchUp.Learner {
+  private static final int LAST_PART = 65;
+  private static final List<Integer> ALL_PARTS = IntStream.rangeClosed(1, LAST_PART).boxed().toList();
+
+  private final Follower node = new Follower();
+  private final CatchUp catchUp = new CatchUp(node.self, node.gossip, this, LAST_PART);
+  private final List<Integer> adopted = new ArrayList<>();
+  private int partsAsked;
+  private int adoptions;
+  private int largestBytes;
+
+  @Test
+  void aFewBlocksComeInTwoQuestions() {
+    catchUpOn(_ -> 10);
+
+    assertThat(adopted).isEqualTo(ALL_PARTS);
+    assertThat(adoptions).as("credibility, one slice, and the rest").isEqualTo(3);
+  }
+
+  @Test
+  void everySliceIsAdoptedOnceThoughTheFirstHidesHowLargeTheOthersAre() {
+    catchUpOn(part -> part <= CatchUp.FIRST_SLICE ? 1 : 100_000);
+
+    assertThat(adopted).isEqualTo(ALL_PARTS);
+    assertThat(largestBytes).isLessThanOrEqualTo(2 << 20);
+  }
+
+  private void catchUpOn(IntUnaryOperator bytesOfPart) {
+    for (; !catchUp.advance() && node.uptimeMillis < 5_000; node.uptimeMillis += 50) {
+      if (!node.sent.isEmpty() && node.sent.getLast() instanceof AskSnapshot ask) {
+        partsAsked = ask.parts();
+        int bytes = IntStream.range(ask.part(), ask.part() + ask.parts()).map(bytesOfPart).sum();
+        var answer = new Snapshot(ask.request(), new byte[bytes]);
+        IntStream.range(1, 6).forEach(peer -> catchUp.take(peer, answer));
+      }
+      node.sent.clear();
+    }
+  }
+
+  @Override
+  public void adopt(int part, List<byte[]> snapshots, int liarsAtMost) {
+    adoptions++;
+    IntStream.range(part, part + partsAsked).forEach(adopted::add);
+    largestBytes = Math.max(largestBytes, snapshots.getFirst().length);
+  }
+
+  @Override
+  public int lastPart() {
+    return LAST_PART;
+  }
+
+  @Override
+  public boolean settle() {
+    return true;
+  }
+
+  @Override
+  public boolean isWhole() {
+    return true;
+  }
+
+  @Override
+  public long papersDigest() {
+    return 0;
+  }
+}
