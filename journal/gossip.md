@@ -14,7 +14,7 @@ last eleven minutes of every log.
   missed page, a withheld one, a cut and an empty disk are all the same case. A peer that claims a
   page it does not have wastes only its own turn.
 - **Heads are swapped** with three private partners, in both directions. With pulls alone, a node that
-  nobody had chosen (odds e^-3, 5%) could hold a page that never spread. Each head carries 16 bits of
+  nobody had chosen (odds e^-3, 5%) could hold a page that never spread. Each head carries 8 bits of
   a salted hash, which is how forks are found; without the salt a forker could grind two pages that
   look alike.
 - **Every node writes all the news it accepts to disk,** unsynced and rolling. So any node can serve

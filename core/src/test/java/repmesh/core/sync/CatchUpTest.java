@@ -13,7 +13,8 @@ import repmesh.core.wire.Message.Snapshot;
 
 class CatchUpTest implements CatchUp.Learner {
   private static final int LAST_PART = 65;
-  private static final List<Integer> ALL_PARTS = IntStream.rangeClosed(1, LAST_PART).boxed().toList();
+  private static final List<Integer> ALL_PARTS =
+      IntStream.rangeClosed(1, LAST_PART).boxed().toList();
 
   private final Follower node = new Follower();
   private final CatchUp catchUp = new CatchUp(node.self, node.gossip, this, LAST_PART);
