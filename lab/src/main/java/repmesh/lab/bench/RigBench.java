@@ -98,6 +98,7 @@ public final class RigBench {
             sample::offer);
     CompletableFuture<Timed> timed = started.thenApplyAsync(_ -> time(rig), background);
     CompletableFuture<SupportCheck> support = started.thenApplyAsync(_ -> askSupport(), background);
+    CompletableFuture<Double> wipe = started.thenApplyAsync(_ -> secondsToRecover(), background);
     var problems = new ArrayList<String>();
     Recording recording;
     Optional<SupportCheck> check;
@@ -117,7 +118,8 @@ public final class RigBench {
       Report report =
           Bench.judge(
               Bench.heading(workload).put("scenario", "rig"), logged, terms, List.of(recording), 0);
-      ObjectNode more = figures.of(seen.work(), recording, report, problems).setAll(seen.vitals());
+      ObjectNode more = figures.of(seen.work(), report, problems).setAll(seen.vitals());
+      Report.put(more, "wiped_to_fresh_s", wipe.exceptionally(_ -> Double.POSITIVE_INFINITY).join());
       check.ifPresent(counted -> more.set("support", counted.figures()));
       return report.with(more, problems);
     };
@@ -175,6 +177,20 @@ public final class RigBench {
       cluster.awaitFresh(List.of(node.name()));
     }
     return new SupportCheck(sample, cluster.api(node.name()), cluster.members(), clock, terms);
+  }
+
+  /** Waits for as long as the run goes on. Not a number if there is no wipe. */
+  private double secondsToRecover() {
+    if (plan.wipeAtSeconds() == null) {
+      return Double.NaN;
+    }
+    long wipedMillis = terms.timedFromMillis() + plan.wipeAtSeconds() * 1000L;
+    long pid = cluster.member(node.name()).pid();
+    clock.sleepUntil(wipedMillis);
+    clock.await(() -> cluster.member(node.name()).pid() != pid, READY_MILLIS);
+    var api = cluster.api(node.name());
+    clock.await(() -> api.probe().equals(Optional.of("fresh")), Integer.MAX_VALUE);
+    return (clock.millis() - wipedMillis) / 1000.0;
   }
 
   private Trace withWipe(Trace base) {

@@ -34,7 +34,7 @@ final class RigFigures {
   }
 
   /** Adds to {@code problems} if the rig fell behind. */
-  ObjectNode of(Rig.Work work, Recording recording, Report report, List<String> problems) {
+  ObjectNode of(Rig.Work work, Report report, List<String> problems) {
     Workload workload = plan.workload();
     double seconds = workload.seconds();
     ObjectNode json = JsonNodeFactory.instance.objectNode();
@@ -47,13 +47,6 @@ final class RigFigures {
     json.put("items_per_s", Math.round(work.items() / seconds));
     json.put("peers_refused", work.refused());
     json.put("relay_p99_ms", work.relays().p99Millis());
-    Report.put(
-        json,
-        "wiped_to_fresh_s",
-        recording.outages().stream()
-            .mapToDouble(out -> (out.untilMillis() - out.fromMillis()) / 1000.0)
-            .max()
-            .orElse(Double.NaN));
 
     ObjectNode floor = json.putObject("floor");
     Report.put(floor, "verify_us", verifyMicros);

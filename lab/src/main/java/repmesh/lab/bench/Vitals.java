@@ -49,11 +49,16 @@ final class Vitals {
   ObjectNode watch(long untilMillis) {
     long fromMillis = clock.millis();
     long keptBefore = bytesUnder(node.get().data().toFile(), true);
+    long pid = node.get().pid();
     Map<String, Double> countsBefore = counters();
     ObjectNode json = JsonNodeFactory.instance.objectNode();
     follow(json.putObject("series"), fromMillis, untilMillis);
     long spanMillis = clock.millis() - fromMillis;
 
+    if (node.get().pid() != pid) {
+      // Its disk and its counters began again from nothing.
+      return json;
+    }
     File data = node.get().data().toFile();
     long kept = bytesUnder(data, true);
     ObjectNode disk = json.putObject("disk");
