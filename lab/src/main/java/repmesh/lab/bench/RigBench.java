@@ -119,7 +119,8 @@ public final class RigBench {
           Bench.judge(
               Bench.heading(workload).put("scenario", "rig"), logged, terms, List.of(recording), 0);
       ObjectNode more = figures.of(seen.work(), report, problems).setAll(seen.vitals());
-      Report.put(more, "wiped_to_fresh_s", wipe.exceptionally(_ -> Double.POSITIVE_INFINITY).join());
+      Report.put(
+          more, "wiped_to_fresh_s", wipe.exceptionally(_ -> Double.POSITIVE_INFINITY).join());
       check.ifPresent(counted -> more.set("support", counted.figures()));
       return report.with(more, problems);
     };

@@ -90,6 +90,8 @@ final class Summary {
 
   private static String figure(JsonNode in, String path) {
     JsonNode value = in.at("/" + path);
-    return value.isNull() || value.isMissingNode() ? "-" : value.toString().replace(Report.INFINITE, "infinite");
+    return value.isNull() || value.isMissingNode()
+        ? "-"
+        : value.toString().replace(Report.INFINITE, "infinite");
   }
 }

@@ -1,0 +1,72 @@
+# Measuring one node at 3,000, and what that found
+
+Results are in [docs/rig.md](../docs/rig.md). All figures here are from the rig.
+
+## The problem
+
+3,000 real nodes need over a thousand cores, so they cannot be run after each change. But a node's
+cost depends only on what reaches it, and that can be made by one process.
+
+## How the peers are made
+
+| option | why not, or what it costs |
+|---|---|
+| a real core for each seat | each would count 450,000 verdicts a second: the whole mesh again. Not built |
+| replay a recording | pages carry stamps and answer the node's own drafts, and the policy depends on the pool. Not built |
+| **real senders, one shared pool, and answers written by hand** | 3 cores at the target. Every seat has the same view, and none is ever slow |
+
+The core's own classes do the telling, the pooling, the bundling, the encoding and TLS. The node is
+loaded, metered and judged by the code that serves the other benchmarks.
+
+The shared pool is one thread that does a real node's work, so the rig can go little faster than the
+node. That is its limit, and why it reports its own lateness.
+
+One pool draws one turn in the lottery for calling a block, mostly a late one, so the real node would
+have won half of all lotteries. The rig's pool draws the earliest of as many turns as there are seats.
+
+## What went wrong in the rig
+
+- **It paused.** With ZGC the heap grew for 30 s without a collection, and on a virtual machine the
+  first touch of a page is slow: the wire thread was 108 ms late at p99, with 37% of its samples in
+  one small allocation. Collecting every 3 s made it 35 ms, and the node's p99 fell from 995 to 824 ms
+  (one run each; the second also had other inlining flags, and a faster pool). So the rig's lateness
+  does count against the node.
+- **It counted verdicts that waited inside a dead seat** as due. Two blocks looked 15 s late.
+- **It sealed a log's pages out of order** when its wire thread was 200 ms late: Netty runs a timer
+  from another thread at once if it is due, ahead of those it holds. The node rightly refused the
+  log for good. A wiped node then never became fresh, and a block looked late. I first suspected the
+  node's catch-up and its pool. The library now refuses such a page, which fails the run.
+- **Judging was slower than the run.** The trace is now generated, and the reference worked out, on
+  several cores.
+
+## What it found in the node
+
+`./repmesh bench rig --nodes 3000 --seconds 60 --warmup 30`, so all in the burst; an 8-core AMD EPYC VM.
+
+| | cores | resident MiB |
+|---|---|---|
+| with cold evidence on disk, and evidence read once for many confirmers; under a flight recording | 1.03 | 919 |
+| `668adf4`, the last three changes below | 0.79 | 429 |
+| `68b588e` and later: abridged headers, fewer needless pulls | 0.63 | 412 to 430 |
+
+1. **Each confirmation read its prefix's evidence anew.** The trace has about 7,400 a second, and
+   credibility was sized for 1,000. It took 17% of the core thread and was always over its budget.
+   A reading now serves for up to 0.5 s in a large mesh, and a crowded prefix rests between hearings.
+   It was 10% after that.
+2. **The serial collector never cleared the old heap before it reached `-Xmx`.** 212 MiB were live and
+   919 resident, and any node would have drifted there. A lower maximum would end a node that needs
+   more, so `HeapTrim` collects whenever the old heap has grown by 40 MiB. That is a pause of 0.08 to
+   0.15 s about once a minute, and every 15 to 30 s in the burst. G1 was not tried.
+3. **Too much was promoted.** The young heap went from 16 to 40 MiB, and the list of a prefix's
+   confirmers is no longer copied for each of them (copies of `long[]` were 63% of all allocation).
+4. **The API's thread was woken for every `watch` event**, though no client wanted them: 3% of the core
+   thread, and as much again on its own.
+
+What remained of the core thread, before the last three: the pool 43%, signatures 21%, credibility
+10%, TLS and sockets 8%. The disk's threads took 0.04 core, so the store was left alone.
+
+## Tried, and no gain shown
+
+- Huge pages (`-XX:+UseTransparentHugePages`), on six VMs at once: 0.60, 0.70 and 0.78 cores with;
+  0.63, 0.79 and a collapse without. Like VMs differ by more than the flag does.
+- The JVM's default inlining limits: 0.636 cores against 0.635.
