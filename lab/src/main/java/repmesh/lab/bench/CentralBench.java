@@ -36,7 +36,6 @@ public final class CentralBench {
   private final List<Sensor> seats;
   private final RunClock clock = new RunClock();
   private final Problems problems = new Problems();
-  private final Latencies promptAcks = new Latencies();
   private final Latencies lateness = new Latencies();
   private final Sightings sightings;
   private final List<Courier> couriers = new ArrayList<>();
@@ -65,8 +64,7 @@ public final class CentralBench {
       throws IOException, InterruptedException {
     Sockets.read();
     for (Sensor seat : seats) {
-      couriers.add(
-          new Courier(central.reporter(seat.number()), clock, terms, promptAcks, problems));
+      couriers.add(new Courier(central.reporter(seat.number()), clock, terms, problems));
     }
     for (Sensor seat : seats) {
       central.subscribe(seat.number(), (prefix, blocked) -> saw(seat, prefix, blocked));
@@ -103,6 +101,8 @@ public final class CentralBench {
         threads.shutdownNow();
       }
     }
+    var promptAcks = new Latencies();
+    couriers.forEach(courier -> promptAcks.addAll(courier.promptAcks()));
     return new Recording(
         seats.stream().map(Sensor::number).toList(),
         clock.millis(),

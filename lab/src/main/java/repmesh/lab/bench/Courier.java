@@ -23,22 +23,23 @@ final class Courier {
   private final Reporter reporter;
   private final RunClock clock;
   private final Terms terms;
-  private final Latencies promptAcks;
   private final Problems problems;
 
   /** No longer than the sensor's trace. */
   private final BlockingQueue<Event> waiting = new LinkedBlockingQueue<>();
+
+  /** Not shared: virtual threads that resize one histogram can spin for ever. */
+  private final Latencies promptAcks = new Latencies();
 
   private final List<Setback> setbacks = new ArrayList<>();
   private long added;
   private volatile long verdictsSettled;
   private volatile long confirmationsSettled;
 
-  Courier(Reporter reporter, RunClock clock, Terms terms, Latencies promptAcks, Problems problems) {
+  Courier(Reporter reporter, RunClock clock, Terms terms, Problems problems) {
     this.reporter = reporter;
     this.clock = clock;
     this.terms = terms;
-    this.promptAcks = promptAcks;
     this.problems = problems;
   }
 
@@ -73,6 +74,10 @@ final class Courier {
   /** Once it has stopped running. */
   List<Setback> setbacks() {
     return setbacks;
+  }
+
+  Latencies promptAcks() {
+    return promptAcks;
   }
 
   private Fate post(List<Event> events) throws InterruptedException {
