@@ -1,0 +1,13 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, the choice, and what
+went wrong. Figures say whether they are from real processes, the rig, a simulation or arithmetic.
+
+| subject | entries |
+|---|---|
+| Measuring | [what the benchmark measures](benchmark.md), [the baseline](baseline.md), [the rig](rig.md), [the launcher](launcher.md) |
+| Logs | [drafts, seals and recovery](custody.md), [their model](custody-model.md), [the disk](disk.md), [signatures](signatures.md) |
+| Spreading news | [following logs](gossip.md), [links](links.md), [fresh, stale and the time](freshness.md) |
+| Deciding | [the edge of the threshold](edge-of-the-threshold.md), [credibility](credibility.md) |
+| Speed | [what to tell, and when](telling.md), [cold evidence](cold-evidence.md), [cheaper pages](cheaper-pages.md), [overload](overload.md), [starting a node](node-start.md), [the API's thread](api-thread.md) |
+| Faults | [the bugs that the checks found](bugs-found.md), [fuzzing](fuzzing.md) |
