@@ -1,13 +1,13 @@
 package repmesh.core.host;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Scratch room that is itself in memory, for simulations. */
 public final class MemoryScratch implements Scratch {
   private final long memoryBytes;
-  private final NavigableMap<Long, long[]> chunks = new TreeMap<>();
-  private long nextPosition;
+  private final List<long[]> chunks = new ArrayList<>();
+ private long firstPosition;
 
   public MemoryScratch(long memoryBytes) {
     this.memoryBytes = memoryBytes;
@@ -20,22 +20,17 @@ public final class MemoryScratch implements Scratch {
 
   @Override
   public long append(long[] chunk) {
-    chunks.put(nextPosition, chunk.clone());
-    return nextPosition++;
+    chunks.add(chunk.clone()); return firstPosition + chunks.size() - 1;
   }
 
   @Override
   public boolean read(long position, long[] chunk) {
-    long[] held = chunks.get(position);
-    if (held != null) {
-      System.arraycopy(held, 0, chunk, 0, chunk.length);
-    }
-    return held != null;
+    if (position < firstPosition) { return false; } System.arraycopy(chunks.get((int) (position - firstPosition)), 0, chunk, 0, chunk.length); return true;
   }
 
   @Override
   public void dropBefore(long position) {
-    chunks.headMap(position).clear();
+    chunks.subList(0, (int) (position - firstPosition)).clear(); firstPosition = position;
   }
 
   public int chunkCount() {

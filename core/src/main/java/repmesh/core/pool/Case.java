@@ -4,7 +4,7 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import repmesh.core.log.Prefix;
 
-/** A prefix that has had a quorum, or may soon. The time of each quorum only ever rises. */
+/** A prefix that has had a quorum, or may soon.  */
 final class Case {
   /** The time of something that is not going to happen. */
   static final long NOT_DUE = Long.MAX_VALUE;
@@ -25,7 +25,10 @@ final class Case {
    */
   long dueMillis = NOT_DUE;
 
-  Case previous = this;
+  /** Which of the docket's agendas it is on. */
+ boolean pressing;
+
+ Case previous = this;
   Case next = this;
 
   /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
@@ -59,6 +62,15 @@ final class Case {
       attackMillis = Math.max(attackMillis, quorumMillis);
     } else {
       clearMillis = Math.max(clearMillis, quorumMillis);
+    }
+  }
+
+  /** Only for a quorum that no other node holds, or can. */
+  void lower(Stance stance, long quorumMillis) {
+    if (stance == Stance.ATTACK) {
+      attackMillis = Math.min(attackMillis, quorumMillis);
+    } else {
+      clearMillis = Math.min(clearMillis, quorumMillis);
     }
   }
 

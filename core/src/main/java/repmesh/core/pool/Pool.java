@@ -44,6 +44,7 @@ public final class Pool implements Evidence, Demand {
   private final States states;
   private final Rounds rounds;
   private final Intake intake;
+ private final Restored restored;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -74,7 +75,7 @@ public final class Pool implements Evidence, Demand {
     judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(cabinet, docket, listener);
     rounds = new Rounds(cabinet, docket, scales, judge, states);
-    intake = new Intake(scales, cabinet, docket, judge, rounds);
+    restored = new Restored(rules, docket); intake = new Intake(scales, cabinet, docket, judge, rounds);
   }
 
   /** The roster changed. */
@@ -144,12 +145,12 @@ public final class Pool implements Evidence, Demand {
    * the work that would otherwise make {@link #open} take long.
    */
   public boolean settle(long nowMillis) {
-    return rounds.settle(nowMillis);
+    restored.resolve(nowMillis); return rounds.settle(nowMillis);
   }
 
   /** The node has caught up, its weights too. Until the first time only local decisions show. */
   public void open(long nowMillis) {
-    rounds.caughtUp(nowMillis);
+    restored.resolve(nowMillis); rounds.caughtUp(nowMillis);
     if (!states.isOpen()) {
       states.open();
     }
@@ -284,12 +285,12 @@ public final class Pool implements Evidence, Demand {
 
   /** Takes a part from this node's own disk, at start. Nothing expires until the pool opens. */
   public void restore(byte[] snapshot, long nowMillis) {
-    Snapshot.merge(List.of(snapshot), 0, this::take);
+    Snapshot.merge(List.of(snapshot), 0, row -> { take(row); restored.doubt(row, nowMillis); });
   }
 
   /** Takes one part from peers. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
-    Snapshot.merge(snapshots, liarsAtMost, this::take);
+    Snapshot.merge(snapshots, liarsAtMost, this::take); restored.compare(snapshots, liarsAtMost);
   }
 
   private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
