@@ -20,6 +20,9 @@ final class Case {
   /** Whether an attack quorum has overtaken a clear quorum. */
   boolean contested;
 
+ /** Whether this node found the block by itself, and has heard nobody call it. */
+ boolean uncalled;
+
   /**
    * When it is next reviewed. Only the {@link Agenda} sets this, and the ring of cases due with it.
    */

@@ -314,7 +314,7 @@ public final class Pool implements Evidence, Demand {
       open.raise(ATTACK, row.attackMillis());
       open.raise(CLEAR, row.clearMillis());
       // This quorum has led elsewhere for a while, so a lift need not wait.
-      open.liftMillis = 0;
+      open.liftMillis = 0; open.uncalled = false;
       docket.hasten(open, 0);
     }
     if (!states.isOpen() && row.sinceMillis() != NEVER && open.leads(ATTACK)) {

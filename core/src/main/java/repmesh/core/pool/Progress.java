@@ -81,7 +81,10 @@ final class Progress {
     return delayMillis;
   }
 
-  boolean isCurrent(long nowMillis) {
+  /** Whether the node has missed more news than the news itself can make up for. */
+ boolean hasBeenAway(long nowMillis) { return stale && !isCurrent(nowMillis); }
+
+ boolean isCurrent(long nowMillis) {
     return fromMillis <= nowMillis && nowMillis < untilMillis;
   }
 }

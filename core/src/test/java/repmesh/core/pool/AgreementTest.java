@@ -104,7 +104,23 @@ class AgreementTest {
   }
 
   @Test
-  void aCallIsJudgedByTheRosterOfItsTime() {
+  void nodesThatWereBehindAtAChangeOfRosterStillJudgeByTheOldOne() {
+    List<TestNode> others = mesh.nodes.subList(1, HONEST);
+    others.forEach(node -> node.cutOff = true);
+    mesh.pass(10_000);
+    mesh.tell(ATTACK, 0, 21);
+    mesh.pass(400);
+    assertThat(mesh.blocking()).isOne();
+    for (TestNode node : mesh.nodes) {
+      node.cutOff = false;
+      node.pool.admit(TestNode.roster(110));
+      node.pool.open(node.nowMillis);
+    }
+    mesh.pass(7_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test void aCallIsJudgedByTheRosterOfItsTime() {
     Roster next = TestNode.roster(100).retire("seat-99").retire("seat-98");
     mesh.nodes.stream().skip(1).forEach(node -> node.pool.admit(next));
     mesh.tell(ATTACK, 0, 19);

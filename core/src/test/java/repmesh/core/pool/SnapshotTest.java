@@ -11,6 +11,8 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
@@ -47,8 +49,18 @@ class SnapshotTest {
     assertThat(starting.history()).isEmpty();
   }
 
-  @Test
-  void aLiarCannotBlockEvenByRepeatingARow() {
+  @ParameterizedTest
+  @CsvSource({"0, false, 0", "1, false, 1", "0, true, 1"})
+  void aRecentBlockFromTheDiskNeedsAPeerOrItsEvidence(int holders, boolean hasNews, int blocks) {
+    peer.tell(ATTACK, 0, 3);
+    byte[] saved = peer.pool.snapshot(PART);
+    starting.pool.restore(saved, START_MILLIS);
+    starting.tell(ATTACK, 1, hasNews ? 4 : 2);
+    adopt(holders > 0 ? saved : new byte[0], new byte[0], new byte[0]);
+    assertThat(starting.blocks()).hasSize(blocks);
+  }
+
+  @Test void aLiarCannotBlockEvenByRepeatingARow() {
     var row = new Row(PREFIX, START_MILLIS, Stance.NEVER, START_MILLIS);
     adopt(encode(row, row, row), new byte[0], new byte[0]);
     assertThat(starting.blocks()).isEmpty();
