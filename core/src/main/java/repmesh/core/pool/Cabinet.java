@@ -23,8 +23,8 @@ final class Cabinet {
   /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
   private static final int MANY_SEATS = 300;
 
-  /** More bounds than this that come near the threshold are left to their cases to recount. */
-  private static final int RECOUNTS_PER_TICK = 100;
+  /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
+ private static final int RECOUNT_WORK_PER_TICK = 200_000;
 
   /** More would push the first out of the processor's cache again. */
   private static final int MOST_PREFETCHED = 1_024;
@@ -50,7 +50,7 @@ final class Cabinet {
   private long cachedBytes;
   private int cellars;
   private int nextToAge;
-  private int recountsLeft;
+  private long recountUntilWork;
 
   /** Hears of a watch that has just begun or ended. */
   interface WatchListener {
@@ -106,8 +106,7 @@ final class Cabinet {
       residentBytes += dossier.bytes();
     } else {
       dossier = Dossier.shelved(cellar.bound(prefix, key), cellar.isNoticed(prefix, key));
-      if (recountsLeft > 0 && !Mark.isNotice(mark)) {
-        recountsLeft--;
+      if (work() < recountUntilWork && !Mark.isNotice(mark)) {
         unshelve(prefix, dossier, cellar, nowMillis);
       }
       if (!cellar.isWarm(prefix, key)) {
@@ -269,7 +268,7 @@ final class Cabinet {
   }
 
   void tick(long nowMillis) {
-    recountsLeft = shared.scales().isCurrent(nowMillis) ? RECOUNTS_PER_TICK : 0;
+    recountUntilWork = shared.scales().isCurrent(nowMillis) ? work() + RECOUNT_WORK_PER_TICK : 0;
     if (cellars == 0) {
       return;
     }

@@ -162,8 +162,7 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     states.tick(nowMillis);
     outbox.tick(nowMillis);
-    cabinet.tick(nowMillis);
-    rounds.tick(nowMillis);
+    rounds.tick(nowMillis); cabinet.tick(nowMillis);
     cabinet.trim(nowMillis);
   }
 
