@@ -28,7 +28,7 @@ at 6c3d05c; the first and last rows of "disk" ran on slightly earlier commits, b
 | Zipf 0.7 | packed | 0.06 | 0.08 | 0.08 | 1,160 | 1,602 |
 | | disk | 0.30 | 0.69 | 0.46 | 171 | 345 |
 | flood | packed | | | | over 3,000 after 3 minutes | |
-| | disk | 0.42 | 0.78 | not run | 255 | 428 |
+| | disk | 0.42 | 0.78 | 0.66 | 258 | 429 |
 | keep-warm | disk | 0.75 | 1.81 | 1.12 | | 714 |
 
 Dossiers and disk made the same number of blocks in every minute, 54,925 in all. The longest call with

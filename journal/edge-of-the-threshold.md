@@ -54,3 +54,17 @@ Seeds 409, 447, 639, 901 and 1204 still fail. In the traces that we read, three 
 quorums, each seen by only some nodes, came within 10 s, so that each split began before the last had
 ended. A shorter wait for a lift would help, and would let a contest flap sooner. The everyday suite
 runs the first 40 seeds.
+
+## What the simulator found
+
+Six of 10,000 seeds on 57ed41f ended with a lone block (`./repmesh simulate --seeds N --trace`).
+
+| seeds | cause | now |
+|---|---|---|
+| 1553, 4572, 6203 | One node saved a block, and a power loss everywhere took the liar's deciding vote. | A recent quorum from the node's own disk must be borne out by peers or by the news. |
+| 423 | Nodes that were briefly behind caught up after a change of roster, and threw away the old floor with their history of weights. | Only a node that was stale throws it away. |
+| 7348 | The one node that counted a forker's vote had a full disk, so it could not call. | It takes the block back after 7 s. |
+| 2960 | Under a flood, nodes with 2 KiB for evidence had so many loose bounds to recount that a lift waited behind them. | Cases with a quorum or a notice go first, and reading is bounded by work. |
+
+Taking a block back bends the rule that only expiry or clears lift one. We chose that over an hour of
+disagreement; it needs a proved fork and no call from anyone.

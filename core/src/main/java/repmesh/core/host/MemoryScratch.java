@@ -7,7 +7,7 @@ import java.util.List;
 public final class MemoryScratch implements Scratch {
   private final long memoryBytes;
   private final List<long[]> chunks = new ArrayList<>();
- private long firstPosition;
+  private long firstPosition;
 
   public MemoryScratch(long memoryBytes) {
     this.memoryBytes = memoryBytes;
@@ -20,17 +20,23 @@ public final class MemoryScratch implements Scratch {
 
   @Override
   public long append(long[] chunk) {
-    chunks.add(chunk.clone()); return firstPosition + chunks.size() - 1;
+    chunks.add(chunk.clone());
+    return firstPosition + chunks.size() - 1;
   }
 
   @Override
   public boolean read(long position, long[] chunk) {
-    if (position < firstPosition) { return false; } System.arraycopy(chunks.get((int) (position - firstPosition)), 0, chunk, 0, chunk.length); return true;
+    if (position < firstPosition) {
+      return false;
+    }
+    System.arraycopy(chunks.get((int) (position - firstPosition)), 0, chunk, 0, chunk.length);
+    return true;
   }
 
   @Override
   public void dropBefore(long position) {
-    chunks.subList(0, (int) (position - firstPosition)).clear(); firstPosition = position;
+    chunks.subList(0, (int) (position - firstPosition)).clear();
+    firstPosition = position;
   }
 
   public int chunkCount() {

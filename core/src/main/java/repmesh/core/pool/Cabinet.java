@@ -24,7 +24,7 @@ final class Cabinet {
   private static final int MANY_SEATS = 300;
 
   /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
- private static final int RECOUNT_WORK_PER_TICK = 200_000;
+  private static final int RECOUNT_WORK_PER_TICK = 200_000;
 
   /** More would push the first out of the processor's cache again. */
   private static final int MOST_PREFETCHED = 1_024;

@@ -4,7 +4,7 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import repmesh.core.log.Prefix;
 
-/** A prefix that has had a quorum, or may soon.  */
+/** A prefix that has had a quorum, or may soon. */
 final class Case {
   /** The time of something that is not going to happen. */
   static final long NOT_DUE = Long.MAX_VALUE;
@@ -20,8 +20,8 @@ final class Case {
   /** Whether an attack quorum has overtaken a clear quorum. */
   boolean contested;
 
- /** Whether this node found the block by itself, and has heard nobody call it. */
- boolean uncalled;
+  /** Whether this node found the block by itself, and has heard nobody call it. */
+  boolean uncalled;
 
   /**
    * When it is next reviewed. Only the {@link Agenda} sets this, and the ring of cases due with it.
@@ -29,9 +29,9 @@ final class Case {
   long dueMillis = NOT_DUE;
 
   /** Which of the docket's agendas it is on. */
- boolean pressing;
+  boolean pressing;
 
- Case previous = this;
+  Case previous = this;
   Case next = this;
 
   /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */

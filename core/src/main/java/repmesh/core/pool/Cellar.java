@@ -67,7 +67,9 @@ final class Cellar {
     int slot = tabs.find(prefix, key);
     if (slot == NO_SLOT) {
       if (!isNotice && shared.flooders.covers(seat, nowMillis)) {
-        return isWarm(tab.unpack(0), key); } slot = tabs.weakest(key);
+        return isWarm(tab.unpack(0), key);
+      }
+      slot = tabs.weakest(key);
       if (!tabs.isFree(slot)) {
         shared.flooders.evicted(seat, nowMillis);
       }

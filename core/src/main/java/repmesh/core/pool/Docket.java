@@ -25,10 +25,11 @@ final class Docket {
   private static final int ROWS_PER_PART = (1 << ROW_BITS) / Pool.SNAPSHOT_PARTS;
 
   private final @Nullable Row[] rows = new Row[1 << ROW_BITS];
-  /** Cases with a quorum or a notice never wait behind those that may be only a loose bound. */
- private final Agenda pressing = new Agenda();
 
- private final Agenda others = new Agenda();
+  /** Cases with a quorum or a notice never wait behind those that may be only a loose bound. */
+  private final Agenda pressing = new Agenda();
+
+  private final Agenda others = new Agenda();
   private int patrolledRows;
 
   private record Row(LongArrayList ranks, List<Case> cases) {
@@ -93,8 +94,11 @@ final class Docket {
   }
 
   void schedule(Case open, long dueMillis) {
-    if (!open.pressing && (open.hasQuorum() || open.noticedMillis > 0)) { others.schedule(open, Case.NOT_DUE); open.pressing = true; }
- (open.pressing ? pressing : others).schedule(open, dueMillis);
+    if (!open.pressing && (open.hasQuorum() || open.noticedMillis > 0)) {
+      others.schedule(open, Case.NOT_DUE);
+      open.pressing = true;
+    }
+    (open.pressing ? pressing : others).schedule(open, dueMillis);
   }
 
   /** Has the case reviewed by then at the latest. */
@@ -103,7 +107,8 @@ final class Docket {
   }
 
   @Nullable Case due(long nowMillis) {
-    Case first = pressing.due(nowMillis); return first != null ? first : others.due(nowMillis);
+    Case first = pressing.due(nowMillis);
+    return first != null ? first : others.due(nowMillis);
   }
 
   /** In the {@link #ORDER} of their prefixes. */

@@ -44,7 +44,7 @@ public final class Pool implements Evidence, Demand {
   private final States states;
   private final Rounds rounds;
   private final Intake intake;
- private final Restored restored;
+  private final Restored restored;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -75,7 +75,8 @@ public final class Pool implements Evidence, Demand {
     judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(cabinet, docket, listener);
     rounds = new Rounds(cabinet, docket, scales, judge, states);
-    restored = new Restored(rules, docket); intake = new Intake(scales, cabinet, docket, judge, rounds);
+    restored = new Restored(rules, docket);
+    intake = new Intake(scales, cabinet, docket, judge, rounds);
   }
 
   /** The roster changed. */
@@ -145,12 +146,14 @@ public final class Pool implements Evidence, Demand {
    * the work that would otherwise make {@link #open} take long.
    */
   public boolean settle(long nowMillis) {
-    restored.resolve(nowMillis); return rounds.settle(nowMillis);
+    restored.resolve(nowMillis);
+    return rounds.settle(nowMillis);
   }
 
   /** The node has caught up, its weights too. Until the first time only local decisions show. */
   public void open(long nowMillis) {
-    restored.resolve(nowMillis); rounds.caughtUp(nowMillis);
+    restored.resolve(nowMillis);
+    rounds.caughtUp(nowMillis);
     if (!states.isOpen()) {
       states.open();
     }
@@ -162,7 +165,8 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     states.tick(nowMillis);
     outbox.tick(nowMillis);
-    rounds.tick(nowMillis); cabinet.tick(nowMillis);
+    rounds.tick(nowMillis);
+    cabinet.tick(nowMillis);
     cabinet.trim(nowMillis);
   }
 
@@ -284,12 +288,19 @@ public final class Pool implements Evidence, Demand {
 
   /** Takes a part from this node's own disk, at start. Nothing expires until the pool opens. */
   public void restore(byte[] snapshot, long nowMillis) {
-    Snapshot.merge(List.of(snapshot), 0, row -> { take(row); restored.doubt(row, nowMillis); });
+    Snapshot.merge(
+        List.of(snapshot),
+        0,
+        row -> {
+          take(row);
+          restored.doubt(row, nowMillis);
+        });
   }
 
   /** Takes one part from peers. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
-    Snapshot.merge(snapshots, liarsAtMost, this::take); restored.compare(snapshots, liarsAtMost);
+    Snapshot.merge(snapshots, liarsAtMost, this::take);
+    restored.compare(snapshots, liarsAtMost);
   }
 
   private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
@@ -313,7 +324,8 @@ public final class Pool implements Evidence, Demand {
       open.raise(ATTACK, row.attackMillis());
       open.raise(CLEAR, row.clearMillis());
       // This quorum has led elsewhere for a while, so a lift need not wait.
-      open.liftMillis = 0; open.uncalled = false;
+      open.liftMillis = 0;
+      open.uncalled = false;
       docket.hasten(open, 0);
     }
     if (!states.isOpen() && row.sinceMillis() != NEVER && open.leads(ATTACK)) {

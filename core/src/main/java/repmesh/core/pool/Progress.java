@@ -82,9 +82,11 @@ final class Progress {
   }
 
   /** Whether the node has missed more news than the news itself can make up for. */
- boolean hasBeenAway(long nowMillis) { return stale && !isCurrent(nowMillis); }
+  boolean hasBeenAway(long nowMillis) {
+    return stale && !isCurrent(nowMillis);
+  }
 
- boolean isCurrent(long nowMillis) {
+  boolean isCurrent(long nowMillis) {
     return fromMillis <= nowMillis && nowMillis < untilMillis;
   }
 }

@@ -11,9 +11,9 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
 
 /**
- * The recent quorums from this node's own disk, which it doubts until it has caught up. A power loss
- * everywhere can take a liar's deciding vote with it, and leave the one node that had counted it
- * with a block that no other can follow.
+ * The recent quorums from this node's own disk, which it doubts until it has caught up. A power
+ * loss everywhere can take a liar's deciding vote with it, and leave the one node that had counted
+ * it with a block that no other can follow.
  */
 final class Restored {
   private final Rules rules;

@@ -76,7 +76,9 @@ final class Scales {
 
   /** The tables of a node that was catching up were never those of the mesh. */
   void caughtUp(long nowMillis) {
-    rise += isCurrent(nowMillis) ? 0 : 1; if (progress.hasBeenAway(nowMillis)) { periods.clear();
+    rise += isCurrent(nowMillis) ? 0 : 1;
+    if (progress.hasBeenAway(nowMillis)) {
+      periods.clear();
       startPeriod(nowMillis);
       // Others may hold a quorum that a forker helped to make while this node was away.
       int[] highest = periods.getFirst().highest;

@@ -120,7 +120,8 @@ class AgreementTest {
     assertThat(mesh.blocking()).isEqualTo(HONEST);
   }
 
-  @Test void aCallIsJudgedByTheRosterOfItsTime() {
+  @Test
+  void aCallIsJudgedByTheRosterOfItsTime() {
     Roster next = TestNode.roster(100).retire("seat-99").retire("seat-98");
     mesh.nodes.stream().skip(1).forEach(node -> node.pool.admit(next));
     mesh.tell(ATTACK, 0, 19);

@@ -250,7 +250,8 @@ class PoolTest {
     assertThat(node.heard()).isEqualTo(canWrite ? BLOCK : WATCH);
   }
 
-  @Test void aTieBlocks() {
+  @Test
+  void aTieBlocks() {
     node.tell(CLEAR, 30, 60);
     node.tell(ATTACK, 0, 21);
     node.pass(20_000);

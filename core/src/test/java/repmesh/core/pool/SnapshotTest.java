@@ -60,7 +60,8 @@ class SnapshotTest {
     assertThat(starting.blocks()).hasSize(blocks);
   }
 
-  @Test void aLiarCannotBlockEvenByRepeatingARow() {
+  @Test
+  void aLiarCannotBlockEvenByRepeatingARow() {
     var row = new Row(PREFIX, START_MILLIS, Stance.NEVER, START_MILLIS);
     adopt(encode(row, row, row), new byte[0], new byte[0]);
     assertThat(starting.blocks()).isEmpty();
