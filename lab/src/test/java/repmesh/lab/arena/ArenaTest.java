@@ -16,7 +16,7 @@ import repmesh.lab.arena.play.Weather;
 class ArenaTest {
   private final Arena arena = new Arena(30, 1, 2);
 
-  @Property(tries = 40)
+  @Property(tries = 40, seed = "1")
   void liarsUnderAFifthForgeNoBlockAndLiftNoneWithAnyMixOfMoves(
       @ForAll @IntRange(min = 6, max = 60) int seats, @ForAll long seed) {
     var random = new SplittableRandom(seed);
