@@ -59,3 +59,50 @@ milliseconds forgets it. The guest stays `syncing`, and the request must be repe
 - It held the majority to verdicts acknowledged on an island of 8 seats in 20. That such an island
   can acknowledge at all was a surprise: a holder counts for its whole cell. Its verdicts now fall due
   when it is back.
+
+## By a review
+
+From reading custody, gossip and sync as an attacker, by someone who had not written them.
+
+| bug | shown by | fix |
+|---|---|---|
+| Pulls were served by one search over followed news and the vault together. A liar can leave a page with any number and stamp in any vault, which misleads the search. Honest nodes then could not hand on its real pages, so a catch-up would wait for ever. | `GossipTest`, which failed before the fix | The two are searched apart, followed news first. |
+| A wiped node with an old roster file asked only the old seats for its tail. Its last draft was with two seats added since, and **it forked**. | `simulate --nodes 3 --seeds 157`, on e31d962 with `CLOCK_READING_MILLIS` at 0 | In a mesh of up to 64 rows, the roster goes ahead of each tail. It is still assumed that one of the old seats that answer has the new roster. |
+| A witness kept every reporter's draft on the heap, at up to 1.1 MB each. | reading | Drafts over 8 KiB stay on the disk. |
+| The bound on how fast a log fills a vault counted entries, so pages of junk news were nearly free. | reading | It counts bytes too. |
+| A head about to age out was attested to a node catching up, which could then not pull it. A liar could time one for every try. | reading | Heads within 10 s of that are left out. |
+| A node's own lag was estimated per page, so a flood of backdated pages passed for lag, and withheld pages were not pulled for 6 s. | reading | One sample per seat in 250 ms, and none from guests. |
+
+Left as they are. Each costs time or traffic, not a right answer:
+
+- Rations are per key, with no total, and each guest has a whole one. A few keys can keep a node's
+  core thread busy with signatures.
+- The room for followers from other cells goes to whoever comes first, so four guests can take it all.
+- A liar that keeps a pull open, and answers just before the cell's relay, gets honest sources passed over.
+
+### The changes to fault tests, judged
+
+Every change made to a check, limit, workload or seed after it was first committed, up to e31d962.
+
+| commit | change | verdict |
+|---|---|---|
+| 0491dfa | A seal counts only if the author's own key made it. | The test was wrong. |
+| 2a24f5d | A flooder's claim is half as large. | The test was wrong: it harmed only the liar's own node. |
+| d312cf2 | Cut off means that the *same* majority has been silent for 30 s. | Narrower, and right: a node that hears two minorities in turn has heard a majority. |
+| fa1b934 | Five honest copies became as many as there are honest witnesses. | The old demand could not be met, but the new one could fall to none. It now also demands three disks of any kind. |
+| 68754d9 | A wiped node is no writer until it has its last page. | The test was wrong. The end of each run still demands that every node writes. |
+| 68754d9 | A roster file that names no honest peer is replaced. | **Weaker.** It is a real limit, stated in docs/operating.md. |
+| 68754d9, c4342ea | Runs that outlast the news fell from 1 seed in 8 to about 1 in 150, when the news came to be kept for 11 minutes. | **Weaker**, for time. `last-moment` strikes only in those, so it is barely tested. |
+| af364ba | Meshes of over 30 seats fell from 1 seed in 100 to 1 in 200. | **Weaker**, for time. Two of the seven failing seeds are such meshes, so the rate of failures understates theirs. |
+| d772aee | A wrong clock counts as wrong for 11 s after it is set right. | **Weaker.** It hid a real fault, since mended in part (a3bfbf5), and is a stated assumption. With 0 s, no clock broke anything in 300 seeds of 3 nodes. |
+| e944e14 | A retired key's unacknowledged last pages need not be readable. | The test was wrong, and the demand for repair became stricter. |
+| 57ed41f | The last attack comes 3 s after the heal at the earliest. | The test was wrong: no promise covers an acknowledgement before links are back. The 20 s and the 10 s stand. |
+| fb86296 | Verdicts acknowledged on a minority island fall due when it is back. | Right in that nobody else can know them, and a limit of promise 2. It also excused meshes where no island may acknowledge, and no longer does. |
+| fb86296 | The everyday `late-wipe` went from 20 seats to 6, and `rolling-restart` from 8 to 20. | For time. `late-wipe` at 20 passes with the same seed. |
+| 287aa48 | The checker's audit leaves out liars' copies. | Stricter for copies, and a liar's altered copy is no fault of the mesh. |
+| 287aa48, af101fc | Careless sensors are more and err less; one liar falls silent. | As strict: the limits are the same, and each reaches a case that the old load did not. |
+| fc08807 | The benchmark's warm-up climbs and lasts up to 100 s, after a cold mesh of 100 collapsed. | **Weaker**, before the baseline. Blocks in the warm-up are not timed, and one took 10.5 s ([baseline](baseline.md)). |
+| dd36b8e | The benchmark's judge looks at one view for a prefix that was never allowed or shown. | The same result. |
+| bcba704 | `ClusterCommandIT` numbers its sensors without a gap. | A gap is now refused, as in a trace. No check changed. |
+
+The other changes add checks or faults, or change only the form.

@@ -144,7 +144,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         .toList();
   }
 
-  /** Describes a page with entries that is on fewer than five honest disks, if it can have five, or on fewer than three disks of any kind. */
+  /**
+   * Describes a page with entries that is on fewer than five honest disks, if it can have five, or
+   * on fewer than three disks of any kind.
+   */
   Optional<String> shortOfCopies() {
     List<Machine> keepers = world.honestMembers();
     for (Machine author : logs.keySet()) {
@@ -157,7 +160,8 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         long number = page.header.number();
         List<Machine> found =
             keepers.stream().filter(it -> it.disk().keeps(author.number(), number)).toList();
-        long anywhere = world.members().stream().filter(it -> it.disk().keeps(author.number(), number)).count();
+        long anywhere =
+            world.members().stream().filter(it -> it.disk().keeps(author.number(), number)).count();
         if (found.size() < wanted || anywhere < COPIES) {
           return Optional.of("page %d of %s is kept only by %s".formatted(number, author, found));
         }
