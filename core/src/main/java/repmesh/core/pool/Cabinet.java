@@ -109,7 +109,7 @@ final class Cabinet {
       if (work() < recountUntilWork && !Mark.isNotice(mark)) {
         unshelve(prefix, dossier, cellar, nowMillis);
       }
-      if (!cellar.isWarm(prefix, key)) {
+      if (dossier.isShelved() ? !cellar.isWarm(prefix, key) : !cellar.isNear(prefix, key)) {
         shelve(prefix, dossier);
         return null;
       }

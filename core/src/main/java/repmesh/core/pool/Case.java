@@ -49,6 +49,9 @@ final class Case {
   /** Whether it needs no more accusations for now. */
   boolean sated;
 
+  /** Until the dossier's bound is this high, the case is not likely to be sated. */
+  int satingBound;
+
   private long attackMillis = NEVER;
   private long clearMillis = NEVER;
 

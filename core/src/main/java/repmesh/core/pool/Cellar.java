@@ -142,6 +142,11 @@ final class Cellar {
     return isWarm(look(prefix, key), key);
   }
 
+  /** Whether the prefix is warm, or was nearly so when it was last recounted. */
+  boolean isNear(Prefix prefix, long key) {
+    return look(prefix, key).near || isWarm(prefix, key);
+  }
+
   boolean isNoticed(Prefix prefix, long key) {
     return look(prefix, key).noticed;
   }

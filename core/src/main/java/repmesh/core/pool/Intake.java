@@ -43,8 +43,11 @@ final class Intake {
     boolean adds = cabinet.add(dossier, mark, nowMillis);
     if (attack && dossier.settled) {
       dossier.renewed = true;
-      if (judge.satiety().isWorthReview(dossier, boundBefore) && !docket.open(prefix).sated) {
-        docket.hasten(docket.open(prefix), nowMillis + BATCH_MILLIS);
+      if (judge.satiety().isWorthReview(dossier, boundBefore)) {
+        Case open = docket.open(prefix);
+        if (!open.sated && (!dossier.isShelved() || dossier.bound(ATTACK) >= open.satingBound)) {
+          docket.hasten(open, nowMillis + BATCH_MILLIS);
+        }
       }
     } else if (!judge.deservesCase(dossier)) {
       dossier.tracked = false;

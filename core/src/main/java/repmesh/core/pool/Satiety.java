@@ -56,6 +56,11 @@ final class Satiety {
         isCandidate
             ? tally.quorumMillis(dossier, ATTACK, scales.current(), bar(), afterMillis, nowMillis)
             : Stance.NEVER;
+    if (dossier.spilled) {
+      // Reading it back is dear, and repeats make about half of what comes count for nothing.
+      long missing = bar() - tally.since(dossier, ATTACK, scales.current(), afterMillis, nowMillis);
+      open.satingBound = dossier.bound(ATTACK) + (int) (2 * missing / Weights.FULL);
+    }
     boolean was = open.sated;
     open.sated = quorumMillis != Stance.NEVER;
     if (was && !open.sated) {
