@@ -28,8 +28,8 @@ final class Case {
    */
   long dueMillis = NOT_DUE;
 
-  /** Which of the docket's agendas it is on. */
-  boolean pressing;
+  /** Only the {@link Docket} sets this, and it only ever becomes more pressing. */
+  Docket.Lane lane = Docket.Lane.OTHER;
 
   Case previous = this;
   Case next = this;

@@ -26,11 +26,19 @@ final class Docket {
 
   private final @Nullable Row[] rows = new Row[1 << ROW_BITS];
 
-  /** Cases with a quorum or a notice never wait behind those that may be only a loose bound. */
-  private final Agenda pressing = new Agenda();
-
-  private final Agenda others = new Agenda();
+  private final List<Agenda> agendas = Arrays.stream(Lane.values()).map(_ -> new Agenda()).toList();
   private int patrolledRows;
+
+  /** When reviews back up, those in an earlier lane are done first. */
+  enum Lane {
+    /**
+     * It may be lifted. There are few such, and the upkeep of all the blocks must not delay them.
+     */
+    CLEARED,
+    /** It has had a quorum or a notice. */
+    DECIDED,
+    OTHER
+  }
 
   private record Row(LongArrayList ranks, List<Case> cases) {
     /** Where the prefix is or belongs. */
@@ -94,11 +102,21 @@ final class Docket {
   }
 
   void schedule(Case open, long dueMillis) {
-    if (!open.pressing && (open.hasQuorum() || open.noticedMillis > 0)) {
-      others.schedule(open, Case.NOT_DUE);
-      open.pressing = true;
+    if (open.quorumMillis(Stance.CLEAR) != Stance.NEVER) {
+      promote(open, Lane.CLEARED);
+    } else if (open.hasQuorum() || open.noticedMillis > 0) {
+      promote(open, Lane.DECIDED);
     }
-    (open.pressing ? pressing : others).schedule(open, dueMillis);
+    agendas.get(open.lane.ordinal()).schedule(open, dueMillis);
+  }
+
+  void promote(Case open, Lane lane) {
+    if (lane.compareTo(open.lane) < 0) {
+      long dueMillis = open.dueMillis;
+      agendas.get(open.lane.ordinal()).schedule(open, Case.NOT_DUE);
+      open.lane = lane;
+      agendas.get(lane.ordinal()).schedule(open, dueMillis);
+    }
   }
 
   /** Has the case reviewed by then at the latest. */
@@ -107,8 +125,13 @@ final class Docket {
   }
 
   @Nullable Case due(long nowMillis) {
-    Case first = pressing.due(nowMillis);
-    return first != null ? first : others.due(nowMillis);
+    for (Agenda agenda : agendas) {
+      Case first = agenda.due(nowMillis);
+      if (first != null) {
+        return first;
+      }
+    }
+    return null;
   }
 
   /** In the {@link #ORDER} of their prefixes. */

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
+import repmesh.core.trust.Weights;
 
 /** Files each verdict and notice, and calls for a review only if it could change something. */
 final class Intake {
@@ -90,6 +91,9 @@ final class Intake {
       open.dueRise = 0;
     } else if (adds || open.hasQuorum()) {
       open.dueRise -= (long) scales.current().of(Mark.seat(mark)) * Mark.grade(mark);
+    }
+    if ((long) dossier.bound(Stance.CLEAR) * Weights.FULL >= scales.seats().floor()) {
+      docket.promote(open, Docket.Lane.CLEARED);
     }
     boolean mayCross = scales.rise() >= open.dueRise;
     if (mayCross && Mark.stance(mark) == ATTACK) {
