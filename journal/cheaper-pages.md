@@ -65,10 +65,30 @@ instead of by row took a row from about 320 to 200 ns (a throwaway microbenchmar
 
 ## How long a wiped node takes
 
-**Two minutes at the target is missed.** Signatures are no longer why: they are 7% of a node that is
-catching up, and the pool is 40%, at about 0.55 µs an item, most of it waiting for memory. At best the
-node took 18,000 pages and 1 million items a second, on its one thread, while the mesh went on making
-4,400 pages a second.
+**Two minutes at the target is missed, and so is 512 MiB meanwhile.** In the rig, on 8-core VMs, one run
+each, at 81ec909 or just after:
+
+    ./repmesh bench rig --nodes 3000 --warmup 30 --seconds 240 --wipe-at 90 --traffic steady
+    ./repmesh bench rig --nodes 3000 --warmup 30 --seconds 960 --wipe-at 630 --traffic steady
+
+| news to catch up on | fresh after | pages taken | seals checked | resident |
+|---|---|---|---|---|
+| 2 minutes | 71 s | 850,000 | 211,000 | 613 MiB |
+| 11 minutes | not by 300 s, where the record ends | 3,650,000 | 375,000 | 737 MiB, and rising |
+
+The seals include those of the logs that were followed live by then. In the first 100 s of the long run
+it was one check for 14 pages. The first run kept every promise, but its p99 was 5.1 s, and the pages that
+the node witnesses reached its cell 3.3 s late at p99. So a node that catches up does slow its share of
+the relaying, until its cellmates pull those pages or pass it over.
+
+Signatures are no longer the cause. In profiles of earlier, shorter runs they were 7 to 12% of the node,
+and the pool 40%, at about 0.55 µs an item, half of it waiting for memory. The one thread takes 16,000
+pages a second at first and 10,500 later, while the mesh makes 4,500 more. We guessed that hearing old
+confirmations was what slowed it, but that was only 8 to 15%. Two minutes needs about 29,000 pages a second:
+the pool on several threads, or a way to leave cold evidence with peers. We did not find what the memory
+grows with. Early on, the heap held 50 MiB of confirmations waiting to be heard.
+
+Rations and the size of an answer (64 KiB) were left as they were: the node's thread was busy throughout.
 
 ## Checking a seal only when a decision rests on it
 
