@@ -65,6 +65,14 @@ have won half of all lotteries. The rig's pool draws the earliest of as many tur
 What remained of the core thread, before the last three: the pool 43%, signatures 21%, credibility
 10%, TLS and sockets 8%. The disk's threads took 0.04 core, so the store was left alone.
 
+The rest between hearings costs a little: one caught liar now loses 90% in 1.2 s, where it was 0.85
+(`./repmesh arena --nodes 3000 --study caught --seeds 5`, simulated).
+
+Short runs hid the worst of it. From ten minutes on, when evidence expires, the node's cost rose from
+0.58 core to a whole one. In 7 of 14 stack samples the core thread was reading dossiers back from the
+disk. Lifts were then late while blocks were not; my guess, not checked, is that they wait among the
+reviews that are due, which blocks bypass.
+
 ## Tried, and no gain shown
 
 - Huge pages (`-XX:+UseTransparentHugePages`), on six VMs at once: 0.60, 0.70 and 0.78 cores with;
