@@ -92,7 +92,7 @@ Every change made to a check, limit, workload or seed after it was first committ
 | fa1b934 | Five honest copies became as many as there are honest witnesses. | The old demand could not be met, but the new one could fall to none. It now also demands three disks of any kind. |
 | 68754d9 | A wiped node is no writer until it has its last page. | The test was wrong. The end of each run still demands that every node writes. |
 | 68754d9 | A roster file that names no honest peer is replaced. | **Weaker.** It is a real limit, stated in docs/operating.md. |
-| 68754d9, c4342ea | Runs that outlast the news fell from 1 seed in 8 to about 1 in 150, when the news came to be kept for 11 minutes. | **Weaker**, for time. `last-moment` strikes only in those, so it is barely tested. |
+| 68754d9, c4342ea | Runs that outlast the news fell from 1 seed in 8 to about 1 in 200, when the news came to be kept for 11 minutes. | **Weaker**, for time. `last-moment` strikes only in those, so it is barely tested. |
 | af364ba | Meshes of over 30 seats fell from 1 seed in 100 to 1 in 200. | **Weaker**, for time. Two of the seven failing seeds are such meshes, so the rate of failures understates theirs. |
 | d772aee | A wrong clock counts as wrong for 11 s after it is set right. | **Weaker.** It hid a real fault, since mended in part (a3bfbf5), and is a stated assumption. With 0 s, no clock broke anything in 300 seeds of 3 nodes. |
 | e944e14 | A retired key's unacknowledged last pages need not be readable. | The test was wrong, and the demand for repair became stricter. |
