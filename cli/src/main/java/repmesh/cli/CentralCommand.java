@@ -41,19 +41,19 @@ final class CentralCommand {
       @Option(
               names = "--batch",
               paramLabel = "MS",
-              defaultValue = "400",
+              defaultValue = "150",
               description = "How often a reporter sends.")
           long batchMillis,
       @Option(
               names = "--poll",
               paramLabel = "MS",
-              defaultValue = "400",
+              defaultValue = "550",
               description = "How often a subscriber asks.")
           long pollMillis,
       @Option(
               names = "--connections",
               paramLabel = "N",
-              defaultValue = "1",
+              defaultValue = "12",
               description = "To its database.")
           int connections)
       throws IOException, InterruptedException {
