@@ -106,3 +106,22 @@ Every change made to a check, limit, workload or seed after it was first committ
 | bcba704 | `ClusterCommandIT` numbers its sensors without a gap. | A gap is now refused, as in a trace. No check changed. |
 
 The other changes add checks or faults, or change only the form.
+
+## By the checker
+
+Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` on 287aa48, stopped after
+35 minutes. It found no wrong answer, in this run or in those of [promises.md](../docs/promises.md).
+
+| bug | found by | fix |
+|---|---|---|
+| A node that was started during a cut took 12 to 15 s to turn fresh after it, at a load average of 170 to 520. It began to replay its own disk only once it had reached the mesh. | `returns`, 5 times | It replays at once if its disk vouches for the clock (b8255e6, d44bb84). The next run had no miss, but its machine was also less loaded. |
+| Witnesses went on storing a flooder's pages for good, even after its fork was proved: 366 MiB of one 482 MiB vault after 28 minutes, against 6 MiB for an honest log. No promise was broken, but the disk would have filled. | the size of the run's folder | Not fixed. On 26e2ba3 it was 281 MiB after 40 minutes. |
+
+### Where the checker was wrong
+
+- It excused a block on any prefix of the background load. Only the 100 hot ones can reach a quorum,
+  so a block on any other is now a false block.
+- Its audit waited out a timeout at every liar and every destroyed machine, for each entry it looked
+  for. It now asks only the honest nodes that are still there.
+- Its careless sensors erred by the clock, and would have sunk to nothing within minutes, after which
+  no weight moves. They now err only while they are above 0.5.
