@@ -60,6 +60,16 @@ milliseconds forgets it. The guest stays `syncing`, and the request must be repe
   can acknowledge at all was a surprise: a holder counts for its whole cell. Its verdicts now fall due
   when it is back.
 
+## By the last runs
+
+| bug | shown by | fix |
+|---|---|---|
+| Liars who were all of a log's witnesses got a page acknowledged on two disks. | seed 8548 on `57ed41f`, which passes there with the fix | Private keepers ([custody](custody.md)) |
+| A node took a peer's old clock reading for a majority after that peer had gone down. | seed 117 | Readings are dropped with the link |
+| A node that restarted while cut off began to replay its disk only after the heal, and took up to 15.5 s to be fresh. | the checker, on a starved machine | It replays at once if its disk vouches for its clock |
+| **Open:** five of 10,000 seeds on `ba7d1fc`. | [testing](../docs/testing.md#results) | |
+| **Open:** a node that is short of CPU can lag by tens of seconds and still say fresh, and then shows late blocks and ones that were lifted. | [300 nodes on too few cores](../docs/real-machines.md), and long runs of the rig | |
+
 ## By a review
 
 From reading custody, gossip and sync as an attacker, by someone who had not written them.
@@ -75,9 +85,9 @@ From reading custody, gossip and sync as an attacker, by someone who had not wri
 
 Left as they are. Each costs time or traffic, not a right answer:
 
-- Rations are per key, with no total, and each guest has a whole one. A few keys can keep a node's
-  core thread busy with signatures.
-- The room for followers from other cells goes to whoever comes first, so four guests can take it all.
+- Rations are per seat, with no total, so a few seats can keep a node's core thread busy with
+  signatures. (Each guest had a whole one too, and four guests could take all the room for followers from
+  other cells; `8c2567e` ended both.)
 - A liar that keeps a pull open, and answers just before the cell's relay, gets honest sources passed over.
 
 ### The changes to fault tests, judged
