@@ -36,3 +36,22 @@ benign prefixes. No honest seat lost credibility, and the liars ended at 0.002.
   lifted prefixes shown as blocked. The backlog did not clear while the load lasted.
 - **A cold mesh is slow.** In run 1 a block decided during the warm-up took 10.5 s, which would break
   promise 2 if the warm-up were timed.
+
+## Against the baseline
+
+The same command, on `a9f2c44` and `422e120` in turn, on another 32-core virtual machine. Its host was
+busy at times, and the mesh leaves no slack for that. Every run that reported kept every promise.
+
+| in order | p50 | p99 | max, ms | ack p99, ms | cores, mean | MiB, worst | Mbit/s in, worst | CPU time withheld by the host, s |
+|---|---|---|---|---|---|---|---|---|
+| baseline | 1,937 | 4,157 | 4,815 | 1,483 | 0.297 | 308 | 7.7 | 39 |
+| `422e120` | 580 | 2,048 | 2,656 | 978 | 0.289 | 262 | 5.0 | 28 |
+| baseline | 220 | 364 | 482 | 327 | 0.288 | 275 | 4.2 | 3 |
+| `422e120` | no report in 360 s | | | | | | | 31 |
+| baseline | 277 | 1,181 | 1,946 | 458 | 0.284 | 298 | 6.5 | 14 |
+| `422e120` | no report in 360 s | | | | | | | 5 |
+
+**These runs show no gain over the baseline.** The likely cause of the two with no report is the driver:
+from `dd36b8e` on, its threads share a `PackedConcurrentHistogram`. In a small test, three threads
+that recorded into one deadlocked at the first try, and into the earlier `ConcurrentHistogram` in none
+of 200. No stack was taken from the runs themselves.

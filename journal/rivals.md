@@ -26,8 +26,8 @@ Real processes, on 32-core virtual machines, with `--nodes 100 --sybils 0`.
 | `c20ecb2` | 30,013 | 1,012 | 1,975 | 2,608 | 0 | 29.6 |
 | `a9f2c44`, the baseline | 30,013 | 16,221 | 29,400 | infinite | 7 | 28.1 |
 
-Three runs of `9ba37bf` at `--rate 200` were ended by a limit of 190 s, which was set too tight, before
-they reported. They count for nothing either way.
+Three runs of `9ba37bf` at `--rate 200` were ended by a limit of 190 s, before they reported.
+The limit was tight, and the driver may have hung (see `baseline.md`). They count for nothing either way.
 
 `bench central nats --rate 4800 --warmup 10 --seconds 20`, on `9ba37bf`, beside two runs of CrowdSec:
 
@@ -59,7 +59,7 @@ five, whose output was lost. At least three of those five gave no report within 
 ## What went wrong
 
 - The first runs of NATS, and half of CrowdSec's, spun on all cores until they were ended. A hundred
-  virtual threads shared one packed concurrent histogram. Each now has its own. That cause was
-  inferred, not seen in a stack, and the later runs with no report are unexplained.
+  virtual threads shared one packed concurrent histogram. Each now has its own. A small test
+  later showed that histogram deadlocking. CrowdSec's later runs with no report are unexplained.
 - One connection to SQLite was expected to be best, as there is one writer anyway. It was the worst.
   With four and no immediate transactions, writes failed with "database is locked".
