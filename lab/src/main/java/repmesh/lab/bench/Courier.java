@@ -28,7 +28,6 @@ final class Courier {
   /** No longer than the sensor's trace. */
   private final BlockingQueue<Event> waiting = new LinkedBlockingQueue<>();
 
-  /** Not shared: virtual threads that resize one histogram can spin for ever. */
   private final Latencies promptAcks = new Latencies();
 
   private final List<Setback> setbacks = new ArrayList<>();

@@ -6,20 +6,20 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
-import org.HdrHistogram.PackedConcurrentHistogram;
+import org.HdrHistogram.PackedHistogram;
 
 /** Waits in milliseconds, some of which may never end. Any thread may add to it. */
 public final class Latencies {
   static final long FOREVER = Integer.MAX_VALUE;
 
-  /** Exact up to 32 s, and rounded up beyond. */
-  private final Histogram histogram = new PackedConcurrentHistogram(FOREVER, 4);
+  /** Exact up to 32 s, and rounded up beyond. The concurrent packed kind can deadlock. */
+  private final Histogram histogram = new PackedHistogram(FOREVER, 4);
 
-  void add(long millis) {
+  synchronized void add(long millis) {
     histogram.recordValue(Math.clamp(millis, 0, FOREVER));
   }
 
-  void addAll(Latencies others) {
+  synchronized void addAll(Latencies others) {
     histogram.add(others.histogram);
   }
 
