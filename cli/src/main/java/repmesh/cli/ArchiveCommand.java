@@ -50,7 +50,7 @@ final class ArchiveCommand {
     String target = folder.toAbsolutePath().toString();
     String request =
         json.writeValueAsString(Map.of("folder", target, "older_than_seconds", days * 86_400L));
-    JsonNode moved = json.readTree(node.postAndWait("/v1/archive", request));
+    JsonNode moved = json.readTree(node.client().postAndWait("/v1/archive", request));
     long pages = moved.path("pages").asLong();
     long bytes = moved.path("bytes").asLong();
     result.print(

@@ -1,8 +1,11 @@
 package repmesh.cli;
 
+import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.UnmatchedArgumentException;
 
 /** The entry point. Exit 0 is success, 1 a failure or a broken promise, 2 bad usage. */
 @Command(
@@ -37,7 +40,30 @@ public final class Main {
   static CommandLine commandLine() {
     return new CommandLine(new Main())
         .setCaseInsensitiveEnumValuesAllowed(true)
+        .setParameterExceptionHandler((mistake, _) -> advise(mistake))
         .setExecutionExceptionHandler((failure, command, _) -> report(failure, command));
+  }
+
+  /** One line, unless the mistake is to have named no command: then the list is the help. */
+  private static int advise(ParameterException mistake) {
+    CommandLine command = mistake.getCommandLine();
+    String line = String.valueOf(mistake.getMessage());
+    if (line.startsWith("Missing required subcommand")) {
+      command.usage(command.getErr());
+      return 2;
+    }
+    List<String> alike =
+        mistake instanceof UnmatchedArgumentException unknown
+            ? unknown.getSuggestions()
+            : List.of();
+    command
+        .getErr()
+        .printf(
+            "repmesh: %s.%s See `%s --help`.%n",
+            line.replaceFirst("\\.$", ""),
+            alike.isEmpty() ? "" : " Did you mean " + alike.getFirst() + "?",
+            command.getCommandSpec().qualifiedName());
+    return 2;
   }
 
   /** A user gets one line. REPMESH_DEBUG brings back the stack trace. */

@@ -1,6 +1,5 @@
 package repmesh.cli;
 
-import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -16,7 +15,12 @@ final class Result {
   @Option(names = "--json", description = "Print the result as one JSON object.")
   private boolean json;
 
-  void print(String text, Map<String, ?> fields) {
+  boolean isJson() {
+    return json;
+  }
+
+  /** {@code fields} is a map or a JSON object. */
+  void print(String text, Object fields) {
     command
         .commandLine()
         .getOut()

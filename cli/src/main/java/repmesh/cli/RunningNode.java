@@ -5,27 +5,25 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
-import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Member;
 import repmesh.node.config.Config;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.JsonNode;
 
-/** The options that name a running node, and the calls to its API. */
+/** The options that name a running node. An option outranks a variable, and that the usual file. */
 @Command
 final class RunningNode {
-  private static final Duration PATIENCE = Duration.ofSeconds(15);
+  private static final Path USUAL_CONFIG = Path.of("/etc/repmesh/repmesh.toml");
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -33,11 +31,16 @@ final class RunningNode {
   @Option(
       names = "--config",
       paramLabel = "FILE",
-      description = "The config of a node on this machine, for its API's address and token.")
+      description =
+          "The config of a node on this machine. Default: the variable REPMESH_CONFIG, or"
+              + " /etc/repmesh/repmesh.toml.")
   private @Nullable Path config;
 
-  @Option(names = "--api", paramLabel = "URL", description = "Or else the node's API.")
-  private @Nullable URI api;
+  @Option(
+      names = "--api",
+      paramLabel = "URL",
+      description = "Or the node's API. Default: the variable REPMESH_API.")
+  private @Nullable String api;
 
   @Option(
       names = "--token",
@@ -46,40 +49,102 @@ final class RunningNode {
       description = "The token for --api. Default: the variable REPMESH_TOKEN.")
   private @Nullable String token;
 
+  @Option(names = "--cluster", paramLabel = "DIR", description = "Or a local cluster.")
+  private @Nullable Path cluster;
+
+  @Option(
+      names = "--node",
+      paramLabel = "NAME",
+      description = "Which node of --cluster. Default: the first.")
+  private @Nullable String name;
+
+  private @Nullable NodeClient client;
+
+  /** Where a node's API is, and what opens it. */
+  record Endpoint(URI url, String token) {}
+
+  Endpoint endpoint() {
+    if (Stream.of(config, api, cluster).filter(Objects::nonNull).count() > 1) {
+      throw misuse("Give only one of --config, --api and --cluster.");
+    }
+    if (cluster != null) {
+      return inCluster(Cluster.open(cluster));
+    }
+    if (name != null) {
+      throw misuse("--node names a node of a local cluster, so give --cluster DIR too.");
+    }
+    if (config != null) {
+      return inConfig(config);
+    }
+    return api == null ? byDefault() : at(api);
+  }
+
+  NodeClient client() {
+    if (client == null) {
+      client = new NodeClient(endpoint());
+    }
+    return client;
+  }
+
   String get(String path) throws IOException, InterruptedException {
-    return send(request(path).timeout(PATIENCE).GET().build());
+    return client().get(path);
+  }
+
+  JsonNode getJson(String path) throws IOException, InterruptedException {
+    return client().getJson(path);
   }
 
   String post(String path, String json) throws IOException, InterruptedException {
-    return send(posting(path, json).timeout(PATIENCE).build());
+    return client().post(path, json);
   }
 
-  /** For work that takes as long as it takes. */
-  String postAndWait(String path, String json) throws IOException, InterruptedException {
-    return send(posting(path, json).build());
+  String delete(String path) throws IOException, InterruptedException {
+    return client().delete(path);
   }
 
-  private HttpRequest.Builder posting(String path, String json) {
-    return request(path)
-        .header("Content-Type", "application/json")
-        .POST(BodyPublishers.ofString(json));
-  }
-
-  private HttpRequest.Builder request(String path) {
-    if (config != null && api == null) {
-      Config node = Config.load(config);
-      return request(url(node.apiListen()).resolve(path), node.apiTokens().getFirst());
+  private Endpoint byDefault() {
+    String url = System.getenv("REPMESH_API");
+    String file = System.getenv("REPMESH_CONFIG");
+    if (url != null) {
+      return at(url);
     }
-    if (config != null || api == null || api.getHost() == null || token == null) {
-      throw new ParameterException(
-          command.commandLine(),
-          "Give either --config FILE, or --api http://HOST:PORT and --token.");
+    if (file != null) {
+      return inConfig(Path.of(file));
     }
-    return request(api.resolve(path), token);
+    // A folder that this user may not enter hides the file, and reading it says so.
+    if (!Files.notExists(USUAL_CONFIG)) {
+      return inConfig(USUAL_CONFIG);
+    }
+    throw misuse("Name a node: --config FILE, or --api URL and --token, or --cluster DIR.");
   }
 
-  private static HttpRequest.Builder request(URI url, String token) {
-    return HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token);
+  private Endpoint inCluster(Cluster local) {
+    Member member = name == null ? local.members().getFirst() : local.member(name);
+    return new Endpoint(member.api(), member.token());
+  }
+
+  private static Endpoint inConfig(Path file) {
+    Config node = Config.load(file);
+    return new Endpoint(url(node.apiListen()), node.apiTokens().getFirst());
+  }
+
+  private Endpoint at(String text) {
+    URI url = parse(text);
+    if (url == null || url.getHost() == null || url.getPort() > 65_535) {
+      throw misuse("'%s' is no URL of an API; write it as http://HOST:PORT.".formatted(text));
+    }
+    if (token == null || !token.matches("[!-~]+")) {
+      throw misuse("Give the node's token, with no spaces, as --token or in REPMESH_TOKEN.");
+    }
+    return new Endpoint(url, token);
+  }
+
+  private static @Nullable URI parse(String url) {
+    try {
+      return url.matches("https?://.+") ? new URI(url) : null;
+    } catch (URISyntaxException _) {
+      return null;
+    }
   }
 
   private static URI url(InetSocketAddress listen) {
@@ -94,26 +159,7 @@ final class RunningNode {
     }
   }
 
-  private static String send(HttpRequest request) throws IOException, InterruptedException {
-    HttpResponse<String> answer;
-    try (var client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      answer = client.send(request, BodyHandlers.ofString());
-    } catch (IOException e) {
-      throw new IOException(
-          "no answer from %s; is the node running?".formatted(request.uri().getAuthority()), e);
-    }
-    if (answer.statusCode() != 200) {
-      throw new IOException("the node refused: " + reason(answer));
-    }
-    return answer.body();
-  }
-
-  private static String reason(HttpResponse<String> answer) {
-    String status = "HTTP status " + answer.statusCode();
-    try {
-      return new JsonMapper().readTree(answer.body()).path("detail").stringValue(status);
-    } catch (JacksonException _) {
-      return status;
-    }
+  private ParameterException misuse(String advice) {
+    return new ParameterException(command.commandLine(), advice);
   }
 }

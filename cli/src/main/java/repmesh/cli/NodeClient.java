@@ -1,0 +1,139 @@
+package repmesh.cli;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.HttpTimeoutException;
+import java.nio.channels.UnresolvedAddressException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Calls to one node's API. Whatever goes wrong is an exception whose message says what to do. */
+final class NodeClient {
+  /** Longer than the node takes to give up on fetching a log. */
+  private static final Duration PATIENCE = Duration.ofSeconds(20);
+
+  private static final Duration DIALLING = Duration.ofSeconds(5);
+
+  private final RunningNode.Endpoint endpoint;
+  private final JsonMapper json = new JsonMapper();
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(DIALLING).build();
+
+  /** The node answered, and said no. */
+  static final class Refusal extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private final int status;
+
+    Refusal(int status, String message) {
+      super(message);
+      this.status = status;
+    }
+
+    int status() {
+      return status;
+    }
+  }
+
+  NodeClient(RunningNode.Endpoint endpoint) {
+    this.endpoint = endpoint;
+  }
+
+  String get(String path) throws IOException, InterruptedException {
+    return send(request(path).timeout(PATIENCE).GET());
+  }
+
+  JsonNode getJson(String path) throws IOException, InterruptedException {
+    return parse(get(path));
+  }
+
+  String post(String path, String body) throws IOException, InterruptedException {
+    return send(posting(path, body).timeout(PATIENCE));
+  }
+
+  /** For entries of the log, which a second post with the same key does not log again. */
+  JsonNode postOnce(String path, String body, String key) throws IOException, InterruptedException {
+    return parse(send(posting(path, body).header("Idempotency-Key", key).timeout(PATIENCE)));
+  }
+
+  /** For work that takes as long as it takes. */
+  String postAndWait(String path, String body) throws IOException, InterruptedException {
+    return send(posting(path, body));
+  }
+
+  String delete(String path) throws IOException, InterruptedException {
+    return send(request(path).timeout(PATIENCE).DELETE());
+  }
+
+  private HttpRequest.Builder posting(String path, String body) {
+    return request(path)
+        .header("Content-Type", "application/json")
+        .POST(BodyPublishers.ofString(body));
+  }
+
+  private HttpRequest.Builder request(String path) {
+    return HttpRequest.newBuilder(endpoint.url().resolve(path))
+        .header("Authorization", "Bearer " + endpoint.token());
+  }
+
+  private String send(HttpRequest.Builder request) throws IOException, InterruptedException {
+    HttpResponse<String> answer;
+    try {
+      answer = http.send(request.build(), BodyHandlers.ofString());
+    } catch (IOException e) {
+      throw new IOException(silence(e), e);
+    }
+    if (answer.statusCode() != 200) {
+      String detail = parse(answer.body()).path("detail").stringValue(null);
+      throw detail == null
+          ? noNode()
+          : new Refusal(answer.statusCode(), "the node refused: " + detail);
+    }
+    return answer.body();
+  }
+
+  private JsonNode parse(String body) throws IOException {
+    try {
+      JsonNode parsed = json.readTree(body);
+      if (parsed.isObject()) {
+        return parsed;
+      }
+    } catch (JacksonException _) {
+      // Told below, as any other answer that no node gives.
+    }
+    throw noNode();
+  }
+
+  private IOException noNode() {
+    return new IOException(
+        "what answers at %s is no repmesh node; use the address in its api.listen"
+            .formatted(endpoint.url().getAuthority()));
+  }
+
+  private String silence(IOException failure) {
+    String place = endpoint.url().getAuthority();
+    if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(UnresolvedAddressException.class::isInstance)) {
+      return "no host is called %s; check the address".formatted(endpoint.url().getHost());
+    }
+    return switch (failure) {
+      case HttpConnectTimeoutException _ ->
+          "%s is out of reach; check the address and the firewall".formatted(place);
+      case HttpTimeoutException _ ->
+          "no answer from %s in %d s; is the node paused or overloaded?"
+              .formatted(place, PATIENCE.toSeconds());
+      case SSLException _ -> "TLS with %s failed: %s".formatted(place, failure.getMessage());
+      default -> "no answer from %s; is the node running? Is that its API's port?".formatted(place);
+    };
+  }
+}
