@@ -125,7 +125,7 @@ final class RunningNode {
 
   private static Endpoint inConfig(Path file) {
     Config node = Config.load(file);
-    return new Endpoint(url(node.apiListen()), node.apiTokens().getFirst());
+    return new Endpoint(url(node.apiListen()), node.apiTokens().full().getFirst());
   }
 
   private Endpoint at(String text) {

@@ -65,7 +65,8 @@ public final class Node implements AutoCloseable {
       var events = new Events();
       MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), events));
       var settings =
-          new Api.Settings(config.apiListen(), config.apiTokens(), config.rules().threshold());
+          new Api.Settings(
+              config.apiListen(), config.apiTls(), config.apiTokens(), config.rules().threshold());
       api = Api.start(settings, thread, core, events, network::counts, disk::archive);
       stops.push(() -> save(core, disk));
       stops.push(api::close);

@@ -65,6 +65,10 @@ final class Founding {
       throw new ClusterException("make the folder of " + name, e);
     }
     KeyFile.write(folder.key(name), key);
+    if (!place.host().startsWith("127.")) {
+      // A driver on another host must reach the API, and a cluster has no secrets to keep.
+      settings.override(List.of("api.plain_off_loopback=true"));
+    }
     settings
         .set("key_file", folder.node(name).relativize(folder.key(name)).toString())
         .set("roster_file", folder.node(name).relativize(folder.roster()).toString())

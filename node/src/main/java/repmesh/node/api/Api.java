@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -14,13 +15,19 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import repmesh.core.MeshNode;
 import repmesh.core.Status;
 import repmesh.core.pool.State;
+import repmesh.node.config.ApiTls;
+import repmesh.node.config.Tokens;
 import repmesh.node.store.Archive;
 
 /** A node's HTTP API, listening. */
 public final class Api implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Api.class);
   private static final int KEEP_ALIVE_TICKS = 5;
 
   private final Server server = new Server(Limits.DEFAULT);
@@ -30,18 +37,8 @@ public final class Api implements AutoCloseable {
   private final InetSocketAddress address;
 
   /** Where to listen, the tokens of which a request must carry one, and the threshold to report. */
-  public record Settings(InetSocketAddress address, List<String> tokens, double threshold) {
-    public Settings {
-      if (tokens.stream().anyMatch(String::isBlank)) {
-        throw new IllegalArgumentException("a token of the API must not be empty");
-      }
-    }
-
-    @Override
-    public String toString() {
-      return "API on " + address;
-    }
-  }
+  public record Settings(
+      InetSocketAddress address, @Nullable ApiTls tls, Tokens tokens, double threshold) {}
 
   /** Moves pages older than {@code age} into a folder. It may block for as long as that takes. */
   public interface Archiver {
@@ -71,9 +68,11 @@ public final class Api implements AutoCloseable {
     routes.add(Route.get("/metrics", _ -> scrape(core, gauges)));
     routes.add(Route.get("/openapi.json", _ -> CompletableFuture.completedFuture(description())));
     server.everyTicks(KEEP_ALIVE_TICKS, streams::keepAlive);
-    this.address =
-        server.listen(
-            settings.address(), new Router(settings.tokens(), routes), metrics::statusSent);
+    var router = new Router(settings.tokens(), routes);
+    this.address = server.listen(settings.address(), router, metrics::statusSent);
+    if (settings.tls() != null) {
+      listenWithTls(settings.tls(), router);
+    }
   }
 
   /**
@@ -103,6 +102,16 @@ public final class Api implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+  }
+
+  private void listenWithTls(ApiTls tls, Router router) throws IOException {
+    try {
+      var bound = server.listen(tls.listen(), new Https(tls.read()), router, metrics::statusSent);
+      LOG.info("The API speaks TLS on https://{}", NetUtil.toSocketAddressString(bound));
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw e;
+    }
   }
 
   private CompletableFuture<Answer> scrape(CoreCalls core, Supplier<Map<String, Long>> gauges) {

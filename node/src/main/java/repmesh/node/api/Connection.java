@@ -18,11 +18,13 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -120,7 +122,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (!(cause instanceof IOException)) {
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOG.warn("Closed the API connection from {}: {}", channel.remoteAddress(), cause.toString());
     }
     channel.close();
@@ -149,9 +151,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       throw Problem.badRequest("This is not well-formed HTTP, or its headers are too long.");
     }
     if (part instanceof HttpRequest head) {
-      router.checkToken(head);
+      Access access = router.checkToken(head);
       showedToken = true;
-      exchange.route(router);
+      exchange.route(router, access);
       if (HttpUtil.is100ContinueExpected(head) && unanswered.size() == 1) {
         channel.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -215,7 +217,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (clientFinished) {
       channel.close();
     } else if (!channel.isOutputShutdown()) {
-      channel.shutdownOutput();
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      if (tls == null) {
+        channel.shutdownOutput();
+      } else {
+        tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
+      }
     }
   }
 

@@ -55,8 +55,9 @@ final class Exchange {
     this.last = !HttpUtil.isKeepAlive(head);
   }
 
-  void route(Router router) {
+  void route(Router router, Access access) {
     match = router.match(head);
+    access.checkAllows(match.route());
     checkSize(HttpUtil.getContentLength(head, 0L));
     int bytes = OVERHEAD_BYTES + head.uri().length();
     for (Map.Entry<String, String> header : head.headers()) {

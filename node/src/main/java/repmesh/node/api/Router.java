@@ -9,35 +9,38 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import repmesh.node.config.Tokens;
 
 /** Checks a request's token and finds its route, before any of its body is kept. */
 final class Router {
   private static final String SCHEME = "Bearer ";
 
-  private final List<byte[]> tokens;
+  private final Tokens tokens;
   private final List<Route> routes;
 
   record Match(Route route, String subject, Map<String, List<String>> query) {}
 
-  Router(List<String> tokens, List<Route> routes) {
-    this.tokens = tokens.stream().map(token -> token.getBytes(UTF_8)).toList();
+  Router(Tokens tokens, List<Route> routes) {
+    this.tokens = tokens;
     this.routes = routes;
   }
 
-  void checkToken(HttpRequest head) {
+  Access checkToken(HttpRequest head) {
     String given = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     if (!given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
       throw unauthorized("Send the node's token in the header 'Authorization: Bearer TOKEN'.");
     }
     byte[] shown = given.substring(SCHEME.length()).strip().getBytes(UTF_8);
-    boolean known = false;
-    for (byte[] token : tokens) {
-      // The time that this takes depends only on the length of what was shown.
-      known |= MessageDigest.isEqual(shown, token);
+    if (isAmong(shown, tokens.full())) {
+      return Access.FULL;
     }
-    if (!known) {
-      throw unauthorized("The token is wrong. Use one of api.tokens in this node's config.");
+    if (isAmong(shown, tokens.sensor())) {
+      return Access.SENSOR;
     }
+    if (isAmong(shown, tokens.read())) {
+      return Access.READ;
+    }
+    throw unauthorized("The token is wrong. Use one from [api] in this node's config.");
   }
 
   Match match(HttpRequest head) {
@@ -65,6 +68,11 @@ final class Router {
     }
     throw new Problem(405, Problem.quote(path) + " takes only " + allowed + ".")
         .withHeader("Allow", allowed.toString());
+  }
+
+  /** The time that a miss takes depends only on the length of what was shown. */
+  private static boolean isAmong(byte[] shown, List<String> tokens) {
+    return tokens.stream().anyMatch(token -> MessageDigest.isEqual(shown, token.getBytes(UTF_8)));
   }
 
   private static Problem unauthorized(String detail) {

@@ -22,8 +22,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** The API's thread, its listening socket and its connections. */
+/** The API's thread, its listening sockets and its connections. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers and channels end with the thread.
 final class Server implements Executor, AutoCloseable {
   private final EventLoopGroup group =
@@ -43,6 +44,13 @@ final class Server implements Executor, AutoCloseable {
   /** Returns the address that was bound. If none could be, the server is closed. */
   InetSocketAddress listen(InetSocketAddress address, Router router, IntConsumer statusSent)
       throws IOException {
+    return listen(address, null, router, statusSent);
+  }
+
+  /** The same, with TLS unless {@code https} is null. All listeners share the limits. */
+  InetSocketAddress listen(
+      InetSocketAddress address, @Nullable Https https, Router router, IntConsumer statusSent)
+      throws IOException {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(group)
@@ -55,7 +63,7 @@ final class Server implements Executor, AutoCloseable {
                 new ChannelInitializer<SocketChannel>() {
                   @Override
                   protected void initChannel(SocketChannel channel) {
-                    accept(channel, router, statusSent);
+                    accept(channel, https, router, statusSent);
                   }
                 })
             .bind(address)
@@ -93,14 +101,19 @@ final class Server implements Executor, AutoCloseable {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
-  private void accept(SocketChannel channel, Router router, IntConsumer statusSent) {
-    if (connections.size() >= limits.connections()) {
+  private void accept(
+      SocketChannel channel, @Nullable Https https, Router router, IntConsumer statusSent) {
+    // Half the room is kept from other machines, so that they cannot shut out the local sensor.
+    if (connections.size() >= limits.connections() / (https == null ? 1 : 2)) {
       channel.close();
       return;
     }
     var connection = new Connection(channel, router, limits, requests, statusSent);
     connections.add(connection);
     channel.closeFuture().addListener(_ -> connections.remove(connection));
+    if (https != null) {
+      channel.pipeline().addLast(https.newHandler(channel.alloc()));
+    }
     channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), connection);
   }
 }

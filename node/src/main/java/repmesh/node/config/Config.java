@@ -5,7 +5,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Rules;
 
@@ -14,6 +13,8 @@ import repmesh.core.pool.Rules;
  *
  * @param invitationFile null unless the node is a guest
  * @param peerListen where it listens to peers; it dials from the same host
+ * @param apiListen where the API speaks plain HTTP
+ * @param apiTls null unless the API also speaks TLS
  */
 public record Config(
     Path keyFile,
@@ -22,7 +23,8 @@ public record Config(
     Path dataDir,
     InetSocketAddress peerListen,
     InetSocketAddress apiListen,
-    List<String> apiTokens,
+    @Nullable ApiTls apiTls,
+    Tokens apiTokens,
     Rules rules,
     List<Prefix> allowlist) {
   static final List<String> KEYS =
@@ -37,10 +39,17 @@ public record Config(
           "allowlist",
           "peers.listen",
           "api.listen",
+          "api.plain_off_loopback",
+          "api.tls_listen",
+          "api.tls_certificate_file",
+          "api.tls_key_file",
+          "api.sensor_tokens",
+          "api.read_tokens",
           "api.tokens");
 
   private static final int PEER_PORT = 7300;
   private static final int API_PORT = 7400;
+  private static final int API_TLS_PORT = 7443;
   private static final long DAY_SECONDS = 86_400;
 
   /** Throws {@link ConfigException}. Relative paths are taken from the file's own folder. */
@@ -56,9 +65,9 @@ public record Config(
         in.has("invitation_file") ? path(in, "invitation_file", folder) : null,
         path(in, "data_dir", folder),
         address(in, "peers.listen", new InetSocketAddress(PEER_PORT)),
-        address(
-            in, "api.listen", new InetSocketAddress(InetAddress.getLoopbackAddress(), API_PORT)),
-        tokens(in),
+        apiListen(in),
+        apiTls(in, folder),
+        Tokens.from(in),
         rules(in),
         in.has("allowlist") ? in.texts("allowlist", Prefix::parseAnyLength) : List.of());
   }
@@ -73,18 +82,27 @@ public record Config(
     return in.has(key) ? in.text(key, text -> Address.parse(text).resolve()) : otherwise;
   }
 
-  private static List<String> tokens(Fields in) {
-    List<String> tokens =
-        in.texts(
-            "api.tokens",
-            token -> {
-              ByteReader.require(
-                  token.matches("[!-~]{16,256}"),
-                  "a token is 16 to 256 characters with no spaces; try: openssl rand -hex 16");
-              return token;
-            });
-    in.require(!tokens.isEmpty(), "api.tokens", () -> "needs a token; try: openssl rand -hex 16");
-    return tokens;
+  private static InetSocketAddress apiListen(Fields in) {
+    var usual = new InetSocketAddress(InetAddress.getLoopbackAddress(), API_PORT);
+    InetSocketAddress listen = address(in, "api.listen", usual);
+    boolean anywhere = in.has("api.plain_off_loopback") && in.flag("api.plain_off_loopback");
+    in.require(
+        anywhere || listen.getAddress().isLoopbackAddress(),
+        "api.listen",
+        () ->
+            "is plain HTTP, so keep it on loopback; for other machines, set"
+                + " api.tls_certificate_file and api.tls_key_file");
+    return listen;
+  }
+
+  private static @Nullable ApiTls apiTls(Fields in, Path folder) {
+    if (KEYS.stream().noneMatch(key -> key.startsWith("api.tls_") && in.has(key))) {
+      return null;
+    }
+    return new ApiTls(
+        address(in, "api.tls_listen", new InetSocketAddress(API_TLS_PORT)),
+        path(in, "api.tls_certificate_file", folder),
+        path(in, "api.tls_key_file", folder));
   }
 
   private static Rules rules(Fields in) {

@@ -1,9 +1,6 @@
 package repmesh.node.config;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,15 +16,7 @@ public final class KeyFile {
   private KeyFile() {}
 
   public static Ed25519 read(Path file) {
-    try {
-      if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
-        throw new ConfigException(
-            "the key file %s is open to other users; run: chmod 600 %s".formatted(file, file));
-      }
-    } catch (IOException e) {
-      throw TextFile.failure("read the key file", file, e);
-    }
-    return TextFile.read("key file", file, KeyFile::parse);
+    return TextFile.readSecret("key file", file, KeyFile::parse);
   }
 
   /** Never overwrites a file. */

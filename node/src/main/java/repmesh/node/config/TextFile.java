@@ -29,6 +29,25 @@ public final class TextFile {
     }
   }
 
+  /** Reads a file that none but its owner may have access to. */
+  static <T> T readSecret(String what, Path file, Function<String, T> parse) {
+    try {
+      if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+        throw new ConfigException(
+            "the %s %s is open to other users; run: chmod 600 %s".formatted(what, file, file));
+      }
+      if (!Files.isReadable(file)) {
+        throw new ConfigException(
+            "the %s %s belongs to %s; be that user, or run: chown %s %s"
+                .formatted(
+                    what, file, Files.getOwner(file), System.getProperty("user.name"), file));
+      }
+    } catch (IOException e) {
+      throw failure("read the " + what, file, e);
+    }
+    return read(what, file, parse);
+  }
+
   /** Replaces a file atomically. */
   static void replace(String what, Path file, String text) {
     Path next = file.resolveSibling(file.getFileName() + ".new");

@@ -258,6 +258,25 @@ final class ApiTest {
     }
   }
 
+  @Test
+  void aReadTokenOnlyReadsAndASensorsTokenAlsoReports() throws IOException {
+    CheckedClient client = mesh.client(0);
+    var reports = List.of("POST /v1/verdicts", "POST /v1/confirmations");
+    for (String operation : client.description().operations()) {
+      String[] parts = operation.replaceAll("\\{.*}", "x").split(" ", 2);
+      for (String token : List.of("read-token", "sensor-token")) {
+        boolean allowed =
+            parts[0].equals("GET") || (token.equals("sensor-token") && reports.contains(operation));
+        try (RawClient raw = client.connect()) {
+          raw.send(RawClient.head(parts[0], parts[1]).replace(RawClient.TOKEN, token));
+          int status = raw.replyHead().status();
+          assertThat(status).as("%s with %s", operation, token).isNotEqualTo(401);
+          assertThat(status != 403).as("%s with %s", operation, token).isEqualTo(allowed);
+        }
+      }
+    }
+  }
+
   private void block(String prefix) {
     assertThat(attack(0, prefix, 0.9).status()).isEqualTo(200);
     assertThat(attack(1, prefix, 0.9).status()).isEqualTo(200);

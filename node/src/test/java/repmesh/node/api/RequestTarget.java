@@ -20,7 +20,8 @@ import repmesh.node.fuzz.Target;
 /** A request's body or URL is taken or is a {@link Problem}. What is taken fits in a log. */
 public final class RequestTarget implements Target {
   private final Router router =
-      new Router(List.of(), List.of(Route.get("/v1/prefixes/", _ -> new CompletableFuture<>())));
+      new Router(
+          Served.TOKENS, List.of(Route.get("/v1/prefixes/", _ -> new CompletableFuture<>())));
 
   @Override
   public void take(byte[] input) {

@@ -13,16 +13,23 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import repmesh.node.config.Tokens;
 
 /** A real server on loopback, with routes of a test's choosing. */
 final class Served implements AutoCloseable {
+  static final Tokens TOKENS =
+      new Tokens(
+          List.of(RawClient.TOKEN, "another-token"),
+          List.of("sensor-token"),
+          List.of("read-token"));
+
   private final Server server;
   private final InetSocketAddress address;
   private final List<RawClient> clients = new ArrayList<>();
 
   Served(Server server, List<Route> routes) throws IOException {
     this.server = server;
-    var router = new Router(List.of(RawClient.TOKEN, "another-token"), routes);
+    var router = new Router(TOKENS, routes);
     address =
         server.listen(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), router, _ -> {});
   }

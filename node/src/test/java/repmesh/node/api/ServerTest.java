@@ -238,7 +238,7 @@ final class ServerTest {
   void aPortInUseIsNamed() throws IOException {
     try (Served served = serve(SMALL);
         var second = new Server(SMALL)) {
-      var router = new Router(List.of(), List.of());
+      var router = new Router(Served.TOKENS, List.of());
       assertThatThrownBy(() -> second.listen(served.address(), router, _ -> {}))
           .isInstanceOf(IOException.class)
           .hasMessageContaining(":" + served.address().getPort());

@@ -49,7 +49,8 @@ final class SmallMesh implements AutoCloseable {
               folder.resolve("data-" + i),
               peers,
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              List.of(RawClient.TOKEN),
+              null,
+              Served.TOKENS,
               Rules.DEFAULT,
               List.of()));
     }

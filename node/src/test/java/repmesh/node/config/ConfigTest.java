@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,14 +27,24 @@ class ConfigTest {
     String uncommented = Files.readString(EXAMPLE).replaceAll("(?m)^# (\\w+ = )", "$1");
     Config shown = Settings.parse(uncommented).set("api.tokens", TOKENS).check(folder);
 
-    assertThat(example().set("invitation_file", "invitation.json").check(folder))
+    Settings withoutDefaults =
+        example()
+            .set("invitation_file", "invitation.json")
+            .set("api.tls_certificate_file", "api.crt")
+            .set("api.tls_key_file", "api.key");
+
+    assertThat(withoutDefaults.check(folder))
         .usingRecursiveComparison()
-        .ignoringFields("peerListen")
+        .ignoringFields("peerListen", "apiTls.listen")
         .withEqualsForType(Path::equals, Path.class)
         .isEqualTo(shown);
     assertThat(example().check(folder).peerListen().getAddress().isAnyLocalAddress()).isTrue();
     assertThat(example().check(folder).peerListen().getPort())
         .isEqualTo(shown.peerListen().getPort());
+    assertThat(withoutDefaults.check(folder))
+        .extracting("apiTls.listen.port")
+        .isEqualTo(Objects.requireNonNull(shown.apiTls()).listen().getPort());
+    assertThat(example().check(folder).apiTls()).isNull();
     assertThat(shown.rules()).isEqualTo(Rules.DEFAULT);
     assertThat(shown.apiListen().getAddress().isLoopbackAddress()).isTrue();
     assertThat(Config.KEYS)
@@ -88,6 +99,9 @@ class ConfigTest {
           api.listen=localhost        | api.listen: an address is written host:port
           api.listen=127.0.0.1:70000  | api.listen: a port is at most
           api.tokens=short            | api.tokens: a token is 16 to 256
+          api.listen=0.0.0.0:7400     | api.listen is plain HTTP, so keep it on loopback
+          api.tls_key_file=k          | api.tls_certificate_file is missing
+          api.read_tokens=0123456789abcdef | api.read_tokens: this token is listed twice
           key_file=""                 | key_file must be a path
           """)
   void aBadSettingIsNamedAndNothingIsWritten(String setting, String message) {
