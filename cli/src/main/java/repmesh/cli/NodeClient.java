@@ -1,6 +1,7 @@
 package repmesh.cli;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
 import java.net.http.HttpRequest;
@@ -9,6 +10,10 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -26,8 +31,7 @@ final class NodeClient {
 
   private final RunningNode.Endpoint endpoint;
   private final JsonMapper json = new JsonMapper();
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(DIALLING).build();
+  private final HttpClient http;
 
   /** The node answered, and said no. */
   static final class Refusal extends IOException {
@@ -47,6 +51,9 @@ final class NodeClient {
 
   NodeClient(RunningNode.Endpoint endpoint) {
     this.endpoint = endpoint;
+    var client =
+        HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).connectTimeout(DIALLING);
+    this.http = (endpoint.tls() == null ? client : client.sslContext(endpoint.tls())).build();
   }
 
   String get(String path) throws IOException, InterruptedException {
@@ -122,8 +129,7 @@ final class NodeClient {
 
   private String silence(IOException failure) {
     String place = endpoint.url().getAuthority();
-    if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
-        .anyMatch(UnresolvedAddressException.class::isInstance)) {
+    if (isFrom(failure, UnresolvedAddressException.class)) {
       return "no host is called %s; check the address".formatted(endpoint.url().getHost());
     }
     return switch (failure) {
@@ -132,8 +138,31 @@ final class NodeClient {
       case HttpTimeoutException _ ->
           "no answer from %s in %d s; is the node paused or overloaded?"
               .formatted(place, PATIENCE.toSeconds());
-      case SSLException _ -> "TLS with %s failed: %s".formatted(place, failure.getMessage());
-      default -> "no answer from %s; is the node running? Is that its API's port?".formatted(place);
+      case SSLException _ -> tlsAdvice(failure).formatted(place);
+      case ConnectException _ ->
+          "no answer from %s; is the node running? Is that its API's port?".formatted(place);
+      default ->
+          "%s hung up; is the node running? Is that its API's port, and does it want https?"
+              .formatted(place);
     };
+  }
+
+  private static String tlsAdvice(IOException failure) {
+    if (isFrom(failure, CertificateExpiredException.class)) {
+      return "the certificate of %s has expired; renew it and restart that node";
+    }
+    if (isFrom(failure, CertPathBuilderException.class)
+        || isFrom(failure, CertPathValidatorException.class)) {
+      return "the certificate of %s is not trusted; give its authority's with --ca FILE";
+    }
+    if (isFrom(failure, CertificateException.class)) {
+      return "the certificate of %s is not valid for that name; use a name that it lists";
+    }
+    return "%s does not speak the API's TLS; use the port in the node's api.tls_listen";
+  }
+
+  private static boolean isFrom(Throwable failure, Class<? extends Throwable> kind) {
+    return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+        .anyMatch(kind::isInstance);
   }
 }

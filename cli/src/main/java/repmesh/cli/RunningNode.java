@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -17,6 +18,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Member;
+import repmesh.node.config.CertificateFile;
 import repmesh.node.config.Config;
 import tools.jackson.databind.JsonNode;
 
@@ -24,6 +26,7 @@ import tools.jackson.databind.JsonNode;
 @Command
 final class RunningNode {
   private static final Path USUAL_CONFIG = Path.of("/etc/repmesh/repmesh.toml");
+  private static final String LOOPBACK = "localhost|127\\.[0-9.]+|\\[::1]";
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
@@ -49,6 +52,15 @@ final class RunningNode {
       description = "The token for --api. Default: the variable REPMESH_TOKEN.")
   private @Nullable String token;
 
+  @Option(
+      names = "--ca",
+      paramLabel = "FILE",
+      defaultValue = "${env:REPMESH_CA}",
+      description =
+          "The certificates to trust for an https --api, in PEM. Default: the variable REPMESH_CA,"
+              + " or the public authorities.")
+  private @Nullable Path authorities;
+
   @Option(names = "--cluster", paramLabel = "DIR", description = "Or a local cluster.")
   private @Nullable Path cluster;
 
@@ -60,8 +72,12 @@ final class RunningNode {
 
   private @Nullable NodeClient client;
 
-  /** Where a node's API is, and what opens it. */
-  record Endpoint(URI url, String token) {}
+  /**
+   * Where a node's API is, and what opens it.
+   *
+   * @param tls whom to trust, or null for the public authorities
+   */
+  record Endpoint(URI url, String token, @Nullable SSLContext tls) {}
 
   Endpoint endpoint() {
     if (Stream.of(config, api, cluster).filter(Objects::nonNull).count() > 1) {
@@ -120,23 +136,28 @@ final class RunningNode {
 
   private Endpoint inCluster(Cluster local) {
     Member member = name == null ? local.members().getFirst() : local.member(name);
-    return new Endpoint(member.api(), member.token());
+    return new Endpoint(member.api(), member.token(), null);
   }
 
   private static Endpoint inConfig(Path file) {
     Config node = Config.load(file);
-    return new Endpoint(url(node.apiListen()), node.apiTokens().full().getFirst());
+    return new Endpoint(url(node.apiListen()), node.apiTokens().full().getFirst(), null);
   }
 
   private Endpoint at(String text) {
     URI url = parse(text);
     if (url == null || url.getHost() == null || url.getPort() > 65_535) {
-      throw misuse("'%s' is no URL of an API; write it as http://HOST:PORT.".formatted(text));
+      throw misuse("'%s' is no URL of an API; write it as https://HOST:PORT.".formatted(text));
     }
     if (token == null || !token.matches("[!-~]+")) {
       throw misuse("Give the node's token, with no spaces, as --token or in REPMESH_TOKEN.");
     }
-    return new Endpoint(url, token);
+    if (url.getScheme().equals("http") && !url.getHost().matches(LOOPBACK)) {
+      throw misuse(
+          "Over http the token would cross the network in the clear; use https://HOST:7443.");
+    }
+    return new Endpoint(
+        url, token, authorities == null ? null : CertificateFile.trust(authorities));
   }
 
   private static @Nullable URI parse(String url) {

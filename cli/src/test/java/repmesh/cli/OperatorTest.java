@@ -1,5 +1,6 @@
 package repmesh.cli;
 
+import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -18,6 +19,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.node.Node;
 import repmesh.node.config.Config;
 import repmesh.node.config.RosterFile;
@@ -29,6 +32,7 @@ import tools.jackson.databind.json.JsonMapper;
 class OperatorTest {
   private static final List<String> SEATS = List.of("a", "b", "c");
   private static final String TOKEN = "0123456789abcdef";
+  private static final String READ_TOKEN = "fedcba9876543210";
 
   private final List<Node> nodes = new ArrayList<>();
   private final List<ServerSocket> reserved = new ArrayList<>();
@@ -146,6 +150,67 @@ class OperatorTest {
     assertThatThrownBy(() -> start("thief")).hasMessageContaining("invites the key " + id("guest"));
     start("guest");
     assertThat(versionAt("guest")).isOne();
+  }
+
+  @Test
+  void aClientOnAnotherMachineChecksTheCertificateAndItsTokenLimitsIt() throws IOException {
+    String address = freeAddress();
+    reserved.getLast().close();
+    certify("api", "ec -pkeyopt ec_paramgen_curve:P-256");
+    certify("other", "rsa:2048");
+    sign("roster");
+    change(
+        "a",
+        "api.tls_listen=" + address,
+        "api.read_tokens=" + READ_TOKEN,
+        "api.tls_certificate_file=api.crt",
+        "api.tls_key_file=api.key");
+    start("a");
+    String node = " --token %s --api https://%s".formatted(READ_TOKEN, address);
+    String fetch = "roster fetch ./seen" + node;
+
+    run(fetch + " --ca ./api.crt").succeeds();
+
+    run("roster publish ./roster --ca ./api.crt" + node).failsWith(1, "needs one of api.tokens");
+    run(fetch).failsWith(1, "not trusted", "--ca");
+    run(fetch + " --ca ./other.crt").failsWith(1, "not trusted");
+    run(fetch + " --ca ./roster").failsWith(1, "not a certificate");
+    run(fetch.replace("127.0.0.1", "localhost") + " --ca ./api.crt").failsWith(1, "for that name");
+    run(fetch.replace("https", "http")).failsWith(1, "https");
+    run(fetch.replace("https://127.0.0.1", "http://192.0.2.1")).failsWith(2, "in the clear");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rsa:2048", "ec -pkeyopt ec_paramgen_curve:P-256", "ed25519"})
+  void aNodeTakesOnlyTheKeyOfItsCertificateAndOnlyIfItIsPrivate(String kind) throws IOException {
+    certify("api", kind);
+    certify("other", kind);
+    sign("roster");
+    change(
+        "a",
+        "api.tls_listen=127.0.0.1:0",
+        "api.tls_certificate_file=api.crt",
+        "api.tls_key_file=other.key");
+
+    assertThatThrownBy(() -> start("a")).hasMessageContaining("other.key: not the key of");
+    Files.setPosixFilePermissions(folder.resolve("other.key"), fromString("rw-r-----"));
+    assertThatThrownBy(() -> start("a")).hasMessageContaining("chmod 600");
+    change("a", "api.tls_key_file=api.key");
+    start("a");
+  }
+
+  private void certify(String name, String kind) throws IOException {
+    String command =
+        "openssl req -x509 -nodes -newkey %s -keyout %s.key -out %<s.crt -subj /CN=%<s"
+                .formatted(kind, name)
+            + " -addext subjectAltName=IP:127.0.0.1";
+    Run.finish(new ProcessBuilder(command.split(" ", -1)).directory(folder.toFile()).start())
+        .succeeds();
+  }
+
+  private void change(String name, String... settings) throws IOException {
+    Path file = folder.resolve(name + ".toml");
+    Settings.parse(Files.readString(file)).override(List.of(settings)).write(file);
   }
 
   /** Writes a key and a config, and returns the address for the roster. */
