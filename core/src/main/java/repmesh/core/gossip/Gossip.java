@@ -42,6 +42,7 @@ public final class Gossip {
   private final Self self;
   private final RecentNews recent;
   private final Listener listener;
+  private final Retirements retirements;
   private final Logs logs;
   private final Followers followers;
   private final Sources sources;
@@ -50,12 +51,16 @@ public final class Gossip {
   private final Lateness lateness = new Lateness();
   private final ArrayDeque<Reporter> unreplayed;
 
+  /** Retired keys' logs whose end has just become known. The vault may hold more of them. */
+  private final ArrayDeque<Integer> ended = new ArrayDeque<>();
+
   public Gossip(
       Self self, RecentNews recent, Registry registry, long memoryMillis, Listener listener) {
     this.self = self;
     this.recent = recent;
     this.listener = listener;
-    this.logs = new Logs(self, recent, registry, memoryMillis, this::accepted);
+    this.retirements = new Retirements(self);
+    this.logs = new Logs(self, recent, registry, retirements, memoryMillis, this::accepted);
     this.followers = new Followers(self);
     this.sources = new Sources(self);
     this.pulls = new Pulls(self, logs, recent);
@@ -149,6 +154,9 @@ public final class Gossip {
     if (!isFollowing()) {
       return self.knowsTheTimeRoughly() ? replaySome() : nextSwap;
     }
+    if (!ended.isEmpty() && !replayStep(ended.getFirst())) {
+      ended.removeFirst();
+    }
     pulls.flush();
     return Math.min(nextSwap, followers.flush());
   }
@@ -206,17 +214,25 @@ public final class Gossip {
     self.count("pages_followed");
     self.count("news_items", news.size());
     listener.heard(bulletin.header(), news);
+    if (bulletin.number() == 1) {
+      retirements.begun(bulletin.header()).ifPresent(ended::add);
+    }
   }
 
   private long replaySome() {
     int log = unreplayed.getFirst().number();
-    long before = logs.head(log).number();
     logs.vouchFor(log, self.disk().recent().highest(log));
-    Run.among(recent.run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
-        .forEach(run -> logs.offer(run, self.number()));
-    if (logs.head(log).number() == before) {
+    if (!replayStep(log)) {
       unreplayed.removeFirst();
     }
     return self.uptimeMillis();
+  }
+
+  /** Follows the log a little further from this node's own disk, and tells whether it could. */
+  private boolean replayStep(int log) {
+    long before = logs.head(log).number();
+    Run.among(recent.run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
+        .forEach(run -> logs.offer(run, self.number()));
+    return logs.head(log).number() > before;
   }
 }

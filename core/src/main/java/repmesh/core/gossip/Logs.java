@@ -1,7 +1,5 @@
 package repmesh.core.gossip;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -69,10 +67,17 @@ public final class Logs {
   private final long memoryMillis;
   private final Listener listener;
   private final Int2ObjectMap<Track> tracks = new Int2ObjectLinkedOpenHashMap<>();
-  private final Int2LongMap vouchedEnds = new Int2LongOpenHashMap();
+  private final Retirements retirements;
   private long serial;
 
-  Logs(Self self, RecentNews recent, Registry registry, long memoryMillis, Listener listener) {
+  Logs(
+      Self self,
+      RecentNews recent,
+      Registry registry,
+      Retirements retirements,
+      long memoryMillis,
+      Listener listener) {
+    this.retirements = retirements;
     this.self = self;
     this.recent = recent;
     this.registry = registry;
@@ -88,9 +93,11 @@ public final class Logs {
 
   /** Whether this node takes the next page of the log. */
   public boolean isFollowed(int reporter) {
-    return counts(reporter)
-        && (!self.directory().get(reporter).retired()
-            || head(reporter).number() < vouchedEnds.get(reporter));
+    if (!counts(reporter)) {
+      return false;
+    }
+    Header head = head(reporter);
+    return retirements.mayGoOn(head, head.stampMillis());
   }
 
   /** Whether the log is a known reporter's, and has not forked. */
@@ -98,12 +105,9 @@ public final class Logs {
     return self.directory().find(reporter) != null && !registry.hasForked(reporter);
   }
 
-  /**
-   * An honest node has followed the log this far. A retired key may be stolen, so its log is taken
-   * no further, yet what some have counted of it must reach all.
-   */
+  /** An honest node has followed the log this far, so it is taken even if its key is retired. */
   public void vouchFor(int reporter, long number) {
-    vouchedEnds.mergeLong(reporter, number, Math::max);
+    retirements.vouchFor(reporter, number);
   }
 
   /** The heads whose news is young enough to matter, and changed after {@code serial}. */
@@ -162,6 +166,9 @@ public final class Logs {
     long horizon = Math.min(horizonMillis(), last.stampMillis());
     Run rest = run.from(page -> page.number() > head.number() && page.stampMillis() >= horizon);
     Header next = rest.first();
+    if (!retirements.mayGoOn(head, next.stampMillis())) {
+      return Result.REFUSED;
+    }
     if (next.number() > head.number() + 1 && !ForkProof.conflict(head, next)) {
       if (head.stampMillis() >= horizon || next.previousStampMillis() >= horizon) {
         return Result.AFTER_A_GAP;
@@ -189,7 +196,10 @@ public final class Logs {
       return sequel.number() <= head.number() ? Result.KNOWN : Result.AFTER_A_GAP;
     }
     Run run = Run.of(sequel.after(head, track.headHash()));
-    List<News> news = run.first().isInRange() && isTimely(run.first()) ? admit(head, run) : null;
+    Header next = run.first();
+    boolean fits =
+        next.isInRange() && isTimely(next) && retirements.mayGoOn(head, next.stampMillis());
+    List<News> news = fits ? admit(head, run) : null;
     if (news == null) {
       return Result.REFUSED;
     }
@@ -233,13 +243,12 @@ public final class Logs {
     track.head = run.last().sealed();
     track.serial = ++serial;
     self.count("seals_followed");
-    // The seal that vouches for the end of a retired key's log may lie beyond that end.
-    long end =
-        self.directory().get(reporter).retired() ? vouchedEnds.get(reporter) : Long.MAX_VALUE;
     for (int i = 0; i < news.size(); i++) {
       Bulletin page = run.pages().get(i);
       track.hashes[slot(page.number())] = run.hashes().get(i);
-      listener.accepted(page, page.number() <= end ? news.get(i) : News.NONE);
+      // The seal that vouches for the end of a retired key's log may lie beyond that end.
+      boolean counts = retirements.counts(reporter, page.number(), page.header().stampMillis());
+      listener.accepted(page, counts ? news.get(i) : News.NONE);
     }
     return Result.ACCEPTED;
   }

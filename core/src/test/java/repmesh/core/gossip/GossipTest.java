@@ -6,15 +6,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
-import repmesh.core.log.Allowance;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
-import repmesh.core.log.News;
 import repmesh.core.log.Page;
-import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.Follow;
@@ -29,7 +24,6 @@ import repmesh.core.wire.Message.Relay;
 class GossipTest {
   private static final int AUTHOR = 1;
   private static final int PEER = 2;
-  private static final byte[] NO_BODY = {};
   private static final long OLD_MILLIS = Follower.START_MILLIS - 300_000;
 
   private final Follower node = new Follower();
@@ -139,7 +133,7 @@ class GossipTest {
     List<Bulletin> alive = grow(expired, 3, OLD_MILLIS).subList(20, 23);
     node.takes(PEER, alive);
     Bulletin future = grow(List.of(), 1, Follower.START_MILLIS + 600_000).getLast();
-    node.vault.put(new Page(future.header(), future.news(), NO_BODY, future.seal()));
+    node.vault.put(new Page(future.header(), future.news(), EmptyPages.NO_BODY, future.seal()));
 
     node.gossip.pull(5, new Pull(List.of(new Position(AUTHOR, 1)), OLD_MILLIS - 300_000));
 
@@ -212,29 +206,7 @@ class GossipTest {
     return new Bulletin(page.header(), page.news(), new byte[page.seal().length]);
   }
 
-  /** Adds empty pages, 100 ms apart. */
   private static List<Bulletin> grow(List<Bulletin> start, int more, long fromMillis) {
-    var pages = new ArrayList<>(start);
-    byte[] news = ByteWriter.encode(News.NONE::write);
-    Allowance allowance = Allowance.toWrite(Follower.ROSTER, AUTHOR);
-    for (long stamp = fromMillis; pages.size() < start.size() + more; stamp += 100) {
-      Header last = pages.isEmpty() ? Header.origin(AUTHOR) : pages.getLast().header();
-      var header =
-          new Header(
-              AUTHOR,
-              last.number() + 1,
-              last.stampMillis(),
-              stamp,
-              allowance.paidUntil(last.paidUntilMillis(), stamp, 1),
-              last.nextSeq(),
-              1,
-              pages.isEmpty() ? Hash.NONE : last.hash(),
-              Hash.of(NO_BODY),
-              Hash.of(news));
-      SealedHeader sealed =
-          SealedHeader.sign(header, Follower.ROSTER.meshId(), Seats.signer(AUTHOR));
-      pages.add(new Bulletin(header, news, sealed.seal()));
-    }
-    return pages;
+    return EmptyPages.grow(AUTHOR, start, more, fromMillis);
   }
 }

@@ -1,0 +1,94 @@
+package repmesh.core.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Page;
+import repmesh.core.log.Sequel;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Seats;
+import repmesh.core.wire.Message.Head;
+import repmesh.core.wire.Message.Heads;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Message.Pull;
+import repmesh.core.wire.Message.Relay;
+
+class RetirementsTest {
+  private static final int OLD_KEY = 1;
+  private static final int NEW_KEY = 6;
+  private static final int PEER = 2;
+  private static final long ROTATED_MILLIS = Follower.START_MILLIS - 60_000;
+
+  private final Follower node = new Follower();
+  private final List<Bulletin> oldLog =
+      EmptyPages.grow(OLD_KEY, List.of(), 3, ROTATED_MILLIS - 1_000);
+
+  @BeforeEach
+  void rotateAfterTwoPages() {
+    node.takes(PEER, oldLog.subList(0, 2));
+    rotateTo(NEW_KEY);
+  }
+
+  @Test
+  void theLastPageOfARotatedKeyIsPulledThoughOnlyOnePeerHasIt() {
+    begin(NEW_KEY, ROTATED_MILLIS);
+    node.gossip.heads(PEER, new Heads(0, List.of(new Head(OLD_KEY, 3, 0)), false, 0, false));
+    node.uptimeMillis += 500;
+
+    assertThat(node.sent(Pull.class))
+        .flatExtracting(Pull::from)
+        .containsExactly(new Position(OLD_KEY, 3));
+    node.takes(PEER, oldLog.subList(2, 3));
+    assertThat(followed()).isEqualTo(3);
+  }
+
+  @Test
+  void theLastPageOfARotatedKeyIsFollowedThoughOnlyTheVaultHasIt() {
+    Bulletin last = oldLog.getLast();
+    node.vault.put(new Page(last.header(), last.news(), EmptyPages.NO_BODY, last.seal()));
+    begin(NEW_KEY, ROTATED_MILLIS);
+    node.gossip.poll();
+
+    assertThat(followed()).isEqualTo(3);
+  }
+
+  @Test
+  void aThiefsPageFromAfterTheNewKeyBeganIsRefusedAlsoWhenAThirdKeyBegins() {
+    Bulletin stolen = EmptyPages.grow(OLD_KEY, oldLog, 1, ROTATED_MILLIS + 10_000).getLast();
+    begin(NEW_KEY, ROTATED_MILLIS);
+    rotateTo(NEW_KEY + 1);
+    begin(NEW_KEY + 1, ROTATED_MILLIS + 20_000);
+    node.takes(PEER, oldLog);
+
+    node.takes(PEER, List.of(stolen));
+    node.gossip.relay(PEER, new Relay(List.of(Sequel.of(stolen))));
+
+    assertThat(followed()).isEqualTo(3);
+  }
+
+  @Test
+  void untilANewKeyBeginsOnlyWhatIsVouchedForIsTaken() {
+    node.takes(PEER, oldLog);
+    assertThat(followed()).isEqualTo(2);
+
+    node.gossip.logs().vouchFor(OLD_KEY, 3);
+    node.takes(PEER, oldLog);
+    assertThat(followed()).isEqualTo(3);
+  }
+
+  private void rotateTo(int key) {
+    Roster next = node.self.roster().rotate("s" + OLD_KEY, Seats.signer(key).key());
+    node.self.know(node.self.directory().with(next));
+  }
+
+  private void begin(int key, long stampMillis) {
+    node.takes(PEER, EmptyPages.grow(key, List.of(), 1, stampMillis));
+  }
+
+  private long followed() {
+    return node.gossip.logs().head(OLD_KEY).number();
+  }
+}
