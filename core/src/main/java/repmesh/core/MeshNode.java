@@ -194,6 +194,17 @@ public final class MeshNode {
     return judgement.pool().blocks(self.nowMillis());
   }
 
+  /** Those of {@code count} of the {@link Pool#SLICES}, for a walk in short steps. */
+  public List<Block> blocksIn(int firstSlice, int count) {
+    return judgement.pool().blocks(firstSlice, count, self.nowMillis());
+  }
+
+  /** The age of the reporter's last page here, or {@link Long#MAX_VALUE} if there is none. */
+  public long silenceMillis(int reporter) {
+    long stampMillis = gossip.logs().head(reporter).stampMillis();
+    return stampMillis == 0 ? Long.MAX_VALUE : Math.max(0, self.nowMillis() - stampMillis);
+  }
+
   /** Visits every prefix whose state is not NONE. */
   public void forEachDecided(BiConsumer<Prefix, State> visitor) {
     judgement.pool().forEachDecided(visitor);

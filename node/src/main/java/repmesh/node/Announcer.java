@@ -1,19 +1,17 @@
 package repmesh.node;
 
-import java.util.Locale;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import repmesh.core.MeshNode;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.api.Events;
+import repmesh.node.logbook.Logbook;
 
 /**
  * Passes what the core decides to the API's clients, and what an operator should know to the log.
  */
 record Announcer(Events events) implements MeshNode.Listener {
-  private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
+  private static final Logbook LOG = Logbook.of(Announcer.class);
 
   @Override
   public void changed(Prefix prefix, State from, State to) {
@@ -23,11 +21,18 @@ record Announcer(Events events) implements MeshNode.Listener {
   @Override
   public void conditionChanged(Condition condition) {
     events.conditionChanged(condition);
-    LOG.info("the node is {}", condition.name().toLowerCase(Locale.ROOT));
+    switch (condition) {
+      case SYNCING -> LOG.info("the node is syncing");
+      case FRESH -> LOG.info("the node is fresh");
+      case STALE ->
+          LOG.warn(
+              "the node is stale: it is out of touch with the mesh, or has lost evidence. It marks"
+                  + " its answers, and refuses confirmations until it has caught up");
+    }
   }
 
   @Override
   public void warn(String message) {
-    LOG.warn(message);
+    LOG.warn("{}", message);
   }
 }

@@ -1,11 +1,15 @@
 package repmesh.node;
 
 import io.netty.util.NetUtil;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -67,7 +71,7 @@ public final class Node implements AutoCloseable {
       var settings =
           new Api.Settings(
               config.apiListen(), config.apiTls(), config.apiTokens(), config.rules().threshold());
-      api = Api.start(settings, thread, core, events, network::counts, disk::archive);
+      api = Api.start(settings, thread, core, events, () -> gauges(config), disk::archive);
       stops.push(() -> save(core, disk));
       stops.push(api::close);
       LOG.info(
@@ -99,6 +103,11 @@ public final class Node implements AutoCloseable {
     return api.address();
   }
 
+  /** What the API serves, such as {@code GET /v1/blocks}. */
+  public List<String> apiOperations() {
+    return api.operations();
+  }
+
   /** Waits until the node is closed. Throws if it fails first, and the process should then end. */
   public void awaitEnd() {
     try {
@@ -127,6 +136,14 @@ public final class Node implements AutoCloseable {
         new MeshNode(host, config.rules(), own.roster(), own.invitation(), new Announcer(events));
     core.allow(config.allowlist());
     return core;
+  }
+
+  private Map<String, Long> gauges(Config config) {
+    var gauges = new HashMap<>(network.counts());
+    File data = config.dataDir().toFile();
+    gauges.put("disk_free_bytes", data.getUsableSpace());
+    gauges.put("disk_size_bytes", data.getTotalSpace());
+    return gauges;
   }
 
   private void save(MeshNode core, FileDisk disk) {

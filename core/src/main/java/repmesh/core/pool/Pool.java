@@ -237,10 +237,15 @@ public final class Pool implements Evidence, Demand {
    * pieces that are left.
    */
   public List<Block> blocks(long nowMillis) {
+    return blocks(0, SLICES, nowMillis);
+  }
+
+  /** Those of {@code count} of the {@link #SLICES}. */
+  public List<Block> blocks(int firstSlice, int count, long nowMillis) {
     var blocks = new ArrayList<Block>();
     if (states.isOpen()) {
       docket
-          .all()
+          .slices(firstSlice, count)
           .filter(open -> open.isBlocked() && nowMillis < judge.untilMillis(open))
           .forEach(open -> {
             for (Prefix piece : states.allowlist().subtractFrom(open.prefix)) {

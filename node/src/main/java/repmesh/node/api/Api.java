@@ -2,25 +2,18 @@ package repmesh.node.api;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import repmesh.core.MeshNode;
-import repmesh.core.Status;
-import repmesh.core.pool.State;
 import repmesh.node.config.ApiTls;
 import repmesh.node.config.Tokens;
 import repmesh.node.store.Archive;
@@ -32,9 +25,9 @@ public final class Api implements AutoCloseable {
 
   private final Server server = new Server(Limits.DEFAULT);
   private final Metrics metrics = new Metrics();
-  private final Events events;
   private final EventStreams streams;
   private final InetSocketAddress address;
+  private final List<String> operations;
 
   /** Where to listen, the tokens of which a request must carry one, and the threshold to report. */
   public record Settings(
@@ -44,8 +37,6 @@ public final class Api implements AutoCloseable {
   public interface Archiver {
     Archive.Moved archive(Path folder, Duration age) throws IOException;
   }
-
-  private record Scrape(Status status, Map<String, Long> gauges) {}
 
   private Api(
       Settings settings,
@@ -57,7 +48,7 @@ public final class Api implements AutoCloseable {
       throws IOException {
     var core = new CoreCalls(node, coreThread, server);
     var answers = new Budget(Limits.DEFAULT.answerBytes());
-    this.events = events;
+    var surveyor = new Surveyor(core, events);
     this.streams = new EventStreams(events, server, answers);
     List<Route> routes = new ArrayList<>();
     routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
@@ -65,8 +56,16 @@ public final class Api implements AutoCloseable {
     routes.addAll(new StatusRoutes(core, settings.threshold(), answers).routes());
     routes.addAll(new RosterRoutes(core).routes());
     routes.add(new ArchiveRoute(archiver, server).route());
-    routes.add(Route.get("/metrics", _ -> scrape(core, gauges)));
-    routes.add(Route.get("/openapi.json", _ -> CompletableFuture.completedFuture(description())));
+    routes.addAll(new MeshRoutes(surveyor, events).routes());
+    routes.addAll(
+        new HealthRoutes(() -> events.census().condition(), surveyor::coreSilenceMillis).routes());
+    routes.add(
+        new MetricsRoute(core, events, surveyor, metrics)
+            .route(gauges, out -> putGauges(settings.threshold(), out)));
+    routes.addAll(new StaticRoutes().routes());
+    operations = routes.stream().map(route -> route.method() + " " + route.path()).toList();
+    server.execute(surveyor::survey);
+    server.everyTicks(1, surveyor::survey);
     server.everyTicks(KEEP_ALIVE_TICKS, streams::keepAlive);
     var router = new Router(settings.tokens(), routes);
     this.address = server.listen(settings.address(), router, metrics::statusSent);
@@ -99,6 +98,11 @@ public final class Api implements AutoCloseable {
     return address;
   }
 
+  /** Such as {@code GET /v1/blocks}. */
+  public List<String> operations() {
+    return operations;
+  }
+
   @Override
   public void close() {
     server.close();
@@ -114,23 +118,9 @@ public final class Api implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<Answer> scrape(CoreCalls core, Supplier<Map<String, Long>> gauges) {
-    return core.ask(node -> new Scrape(node.status(), new HashMap<>(gauges.get())))
-        .thenApply(scrape -> {
-          scrape.gauges.put("blocks", events.prefixesIn(State.BLOCK));
-          scrape.gauges.put("local_prefixes", events.prefixesIn(State.LOCAL));
-          scrape.gauges.put("watched_prefixes", events.prefixesIn(State.WATCH));
-          scrape.gauges.put("http_connections", (long) server.connectionCount());
-          scrape.gauges.put("event_streams", (long) streams.count());
-          return metrics.render(scrape.status, scrape.gauges);
-        });
-  }
-
-  private static Answer description() {
-    try (InputStream in = Api.class.getResourceAsStream("openapi.json")) {
-      return Answer.ok(Answer.JSON, Objects.requireNonNull(in).readAllBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+  private void putGauges(double threshold, Exposition out) {
+    out.put("threshold", threshold);
+    out.put("http_connections", server.connectionCount());
+    out.put("event_streams", streams.count());
   }
 }

@@ -24,7 +24,7 @@ final class ArchiveRoute {
   }
 
   Route route() {
-    return new Route("POST", "/v1/archive", this::start, /* lengthy= */ true);
+    return new Route("POST", "/v1/archive", this::start, /* lengthy= */ true, /* open= */ false);
   }
 
   private CompletableFuture<Answer> start(Request request) {

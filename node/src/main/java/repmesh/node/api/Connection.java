@@ -26,8 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /**
  * One client's requests, answered in the order they came.
@@ -37,7 +36,7 @@ import org.slf4j.LoggerFactory;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which we hear.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
-  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final Logbook LOG = Logbook.of(Connection.class);
 
   private final SocketChannel channel;
   private final Router router;
@@ -151,9 +150,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       throw Problem.badRequest("This is not well-formed HTTP, or its headers are too long.");
     }
     if (part instanceof HttpRequest head) {
-      Access access = router.checkToken(head);
-      showedToken = true;
-      exchange.route(router, access);
+      exchange.route(router, admit(exchange, head));
       if (HttpUtil.is100ContinueExpected(head) && unanswered.size() == 1) {
         channel.writeAndFlush(
             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -162,6 +159,19 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (part instanceof HttpContent content) {
       exchange.append(content.content());
     }
+  }
+
+  /** Without a token, a connection is good for one request to an open route. */
+  private Access admit(Exchange exchange, HttpRequest head) {
+    if (!router.isOpen(head)) {
+      Access access = router.checkToken(head);
+      showedToken = true;
+      return access;
+    }
+    if (!showedToken) {
+      exchange.makeLast();
+    }
+    return Access.READ;
   }
 
   /** A client that is not taking its answers may ask no more. After the last, input is drained. */

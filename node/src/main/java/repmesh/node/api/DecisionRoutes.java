@@ -14,6 +14,7 @@ import repmesh.core.MeshNode;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Block;
 import repmesh.core.pool.Decision;
+import repmesh.core.pool.Pool;
 import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import tools.jackson.core.JsonGenerator;
@@ -21,9 +22,16 @@ import tools.jackson.core.JsonGenerator;
 /** What the node has decided. None of it is shown while syncing, and all says if it is stale. */
 final class DecisionRoutes {
   private static final Map<String, State> STATES = Json.words(State.values());
+  private static final int USUAL_NEWEST = 100;
+  private static final int MOST_NEWEST = 1_000;
+
+  /** About 6,000 blocks of 400,000. */
+  private static final int SLICES_PER_STEP = 4;
 
   /** One walk of the pool at a time, so that the core sees to its peers between them. */
   private final Gate wholePool = new Gate(1);
+
+  private final Gate slicedPool = new Gate(1);
 
   private final CoreCalls core;
   private final Events events;
@@ -43,6 +51,7 @@ final class DecisionRoutes {
     return List.of(
         Route.get("/v1/prefixes/{prefix}", this::prefix),
         Route.get("/v1/blocks", _ -> blocks()),
+        Route.get("/v1/blocks/newest", this::newestBlocks),
         Route.get("/v1/events", this::events));
   }
 
@@ -62,6 +71,37 @@ final class DecisionRoutes {
                 "blocks",
                 blocks.value,
                 DecisionRoutes::write));
+  }
+
+  private CompletableFuture<Answer> newestBlocks(Request request) {
+    int limit = (int) Math.min(request.positiveNumber("limit", USUAL_NEWEST), MOST_NEWEST);
+    String within = request.parameter("within");
+    var newest =
+        new NewestBlocks(
+            limit, within == null ? null : Fields.parse("within", within, Prefix::parseAnyLength));
+    return slicedPool
+        .pass(1, () -> walk(0, newest))
+        .thenApply(_ ->
+            Listing.answer(
+                answers,
+                out ->
+                    out.writeBooleanProperty("stale", newest.isStale())
+                        .writeNumberProperty("total", newest.total()),
+                "blocks",
+                newest.newestFirst(),
+                DecisionRoutes::write));
+  }
+
+  /** The core sees to its peers between the steps. */
+  private CompletableFuture<Void> walk(int firstSlice, NewestBlocks newest) {
+    if (firstSlice == Pool.SLICES) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return decided(node -> node.blocksIn(firstSlice, SLICES_PER_STEP))
+        .thenCompose(step -> {
+          newest.add(step.value, step.stale);
+          return walk(firstSlice + SLICES_PER_STEP, newest);
+        });
   }
 
   private CompletableFuture<Answer> events(Request request) {

@@ -27,9 +27,17 @@ public final class Events implements Pool.Listener {
 
   private final ChangeRing ring;
   private final long[] prefixesByState = new long[State.values().length];
-  private boolean stale;
+  private long blocksBegun;
+  private Condition condition = Condition.SYNCING;
   private Set<State> awaited = Set.of();
   private @Nullable Runnable waiting;
+
+  /** The node's state, and how many prefixes are in each, at one moment. */
+  record Census(Condition condition, long[] prefixesByState, long blocksBegun) {
+    long prefixesIn(State state) {
+      return prefixesByState[state.ordinal()];
+    }
+  }
 
   public Events() {
     this(CAPACITY);
@@ -41,10 +49,11 @@ public final class Events implements Pool.Listener {
 
   @Override
   public synchronized void changed(Prefix prefix, State from, State to) {
-    var change = new Change(prefix, from, to, stale);
+    var change = new Change(prefix, from, to, isStale());
     ring.add(change);
     prefixesByState[from.ordinal()]--;
     prefixesByState[to.ordinal()]++;
+    blocksBegun += to == State.BLOCK ? 1 : 0;
     Runnable wake = waiting;
     if (wake != null && (change.entersOrLeaves(awaited) || ring.end() % MOST_UNREAD == 0)) {
       waiting = null;
@@ -53,7 +62,7 @@ public final class Events implements Pool.Listener {
   }
 
   public synchronized void conditionChanged(Condition condition) {
-    stale = condition == Condition.STALE;
+    this.condition = condition;
   }
 
   /**
@@ -66,11 +75,11 @@ public final class Events implements Pool.Listener {
   }
 
   synchronized boolean isStale() {
-    return stale;
+    return condition == Condition.STALE;
   }
 
-  synchronized long prefixesIn(State state) {
-    return prefixesByState[state.ordinal()];
+  synchronized Census census() {
+    return new Census(condition, prefixesByState.clone(), blocksBegun);
   }
 
   /** The position after the latest change. */

@@ -10,8 +10,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /**
  * One request on its way to an answer.
@@ -24,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * </pre>
  */
 final class Exchange {
-  private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
+  private static final Logbook LOG = Logbook.of(Exchange.class);
 
   /** What a request costs beyond its text, so that many small ones are bounded too. */
   private static final int OVERHEAD_BYTES = 1_024;

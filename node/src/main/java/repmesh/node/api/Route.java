@@ -8,19 +8,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path as OpenAPI writes it. A parameter in braces comes last and takes the rest.
  * @param lengthy whether it may take any time to answer
+ * @param open whether it needs no token
  */
-record Route(String method, String path, Handler handler, boolean lengthy) {
+record Route(String method, String path, Handler handler, boolean lengthy, boolean open) {
   /** Runs on the API's thread and completes there. It refuses by throwing a {@link Problem}. */
   interface Handler {
     CompletableFuture<Answer> handle(Request request);
   }
 
   static Route get(String path, Handler handler) {
-    return new Route("GET", path, handler, false);
+    return new Route("GET", path, handler, false, false);
+  }
+
+  /** A GET for anyone who can connect. */
+  static Route open(String path, Handler handler) {
+    return new Route("GET", path, handler, false, true);
   }
 
   static Route post(String path, Handler handler) {
-    return new Route("POST", path, handler, false);
+    return new Route("POST", path, handler, false, false);
   }
 
   /** What stands for the parameter in a path of this route, or null if the path is another's. */

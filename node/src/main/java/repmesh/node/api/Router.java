@@ -3,7 +3,9 @@ package repmesh.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.security.MessageDigest;
 import java.util.List;
@@ -41,6 +43,17 @@ final class Router {
       return Access.READ;
     }
     throw unauthorized("The token is wrong. Use one from [api] in this node's config.");
+  }
+
+  /** A body would be kept while it comes, which only a client with a token may cause. */
+  boolean isOpen(HttpRequest head) {
+    if (!head.method().equals(HttpMethod.GET)
+        || HttpUtil.isTransferEncodingChunked(head)
+        || HttpUtil.getContentLength(head, 0L) > 0) {
+      return false;
+    }
+    String path = new QueryStringDecoder(head.uri()).rawPath();
+    return routes.stream().anyMatch(route -> route.open() && route.subjectOf(path) != null);
   }
 
   Match match(HttpRequest head) {

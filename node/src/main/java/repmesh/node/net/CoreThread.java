@@ -9,15 +9,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /**
  * The one thread that owns the core and its links. It takes a turn after each batch of work, and
  * otherwise sleeps until the time that the last turn asked for.
  */
 public final class CoreThread implements Executor, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(CoreThread.class);
+  private static final Logbook LOG = Logbook.of(CoreThread.class);
 
   private static final long RETRY_MILLIS = 100;
 
@@ -28,7 +27,6 @@ public final class CoreThread implements Executor, AutoCloseable {
   private final EventLoop loop = group.next();
   private final long startNanos = System.nanoTime();
   private final Consumer<Throwable> fatal;
-  private final Seldom complaints = new Seldom();
 
   private LongSupplier turn = () -> Long.MAX_VALUE;
   private boolean turnIsDue;
@@ -89,7 +87,7 @@ public final class CoreThread implements Executor, AutoCloseable {
       work.run();
       return true;
     } catch (RuntimeException | Error e) {
-      if (!endsNode(e) && complaints.isDue()) {
+      if (!endsNode(e)) {
         LOG.error("a bug: {} failed", what, e);
       }
       return false;

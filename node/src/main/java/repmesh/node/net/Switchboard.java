@@ -15,13 +15,12 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.logbook.Logbook;
 import repmesh.node.net.Link.Stage;
 
 /**
@@ -35,7 +34,7 @@ import repmesh.node.net.Link.Stage;
  * </pre>
  */
 final class Switchboard implements Link.Owner, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Switchboard.class);
+  private static final Logbook LOG = Logbook.of(Switchboard.class);
 
   /** Hears of the links that are up. */
   interface Listener {
@@ -58,8 +57,6 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   private final Lobby<Link> lobby = new Lobby<>(link -> link.ageTicks() * Link.TICK_MILLIS > 2000);
   private final Set<Link> links = new LinkedHashSet<>();
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
-  private final Seldom refusals = new Seldom();
-  private final Seldom offences = new Seldom();
   private long lastSerial;
 
   /** Read by the threads that do handshakes. */
@@ -147,7 +144,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   /** Closes the link of a peer that broke the rules. */
   void dismiss(Link link, String offence) {
     traffic.linksClosedForCause++;
-    if (link.peer != null && offences.isDue()) {
+    if (link.peer != null) {
       LOG.warn("closed the link to {}: {}", directory.get(link.peer.number).name(), offence);
     }
     drop(link);
@@ -203,7 +200,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
       dismiss(link, String.valueOf(cause.getMessage()));
       return;
     }
-    if (cause instanceof SSLHandshakeException && refusals.isDue()) {
+    if (cause instanceof SSLHandshakeException) {
       LOG.warn(
           "no link with {}: {}. Do both have the same mesh, roster and version?",
           link.channel().remoteAddress(),

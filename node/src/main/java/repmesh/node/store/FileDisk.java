@@ -17,15 +17,14 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Scratch;
 import repmesh.core.host.Shelf;
+import repmesh.node.logbook.Logbook;
 
 /** A node's data folder. It keeps the arrays that it is given, so they must not change. */
 public final class FileDisk implements Disk, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(FileDisk.class);
+  private static final Logbook LOG = Logbook.of(FileDisk.class);
   private static final long SOON_MILLIS = 25;
   private static final long FLUSH_MILLIS = 250;
   private static final long UPKEEP_MILLIS = 5_000;
@@ -217,7 +216,7 @@ public final class FileDisk implements Disk, AutoCloseable {
       try {
         coreThread.execute(this::callBack);
       } catch (RejectedExecutionException _) {
-        LOG.debug("the core has stopped, so nobody waits");
+        // The core has stopped, so nobody waits.
       }
     }
   }

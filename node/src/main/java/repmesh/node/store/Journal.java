@@ -10,8 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /**
  * Group commit. A put only notes the item; the thread in {@link #commitUntilStopped} writes all
@@ -19,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * be made again in a new file. No write or sync happens under the lock.
  */
 final class Journal {
-  private static final Logger LOG = LoggerFactory.getLogger(Journal.class);
+  private static final Logbook LOG = Logbook.of(Journal.class);
 
   /** What nobody syncs is still written within this time. */
   private static final long UNASKED_MILLIS = 1000;
@@ -210,7 +209,7 @@ final class Journal {
       failure =
           "cannot write to %s: %s. Free some space or mend the disk; the node keeps trying."
               .formatted(root, cause.getMessage());
-      LOG.error(failure);
+      LOG.error("{}", failure);
     }
     dueNanos = nowNanos() + MILLISECONDS.toNanos(sizes.retryMillis());
     notifyAll();
@@ -223,7 +222,7 @@ final class Journal {
       failure =
           "more waits to be written to %s than fits in memory. Mend the disk, and restart the node."
               .formatted(root);
-      LOG.error(failure);
+      LOG.error("{}", failure);
       notifyAll();
     }
   }

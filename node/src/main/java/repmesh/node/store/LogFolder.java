@@ -8,12 +8,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /** What the names in one log's folder say about its volumes. {@link Volumes} guards it. */
 final class LogFolder {
-  private static final Logger LOG = LoggerFactory.getLogger(LogFolder.class);
+  private static final Logbook LOG = Logbook.of(LogFolder.class);
   private static final String PART = ".part";
   private static final String FULL = ".full";
   private static final Pattern ARCHIVED =

@@ -15,9 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import repmesh.core.host.Shelf;
+import repmesh.node.logbook.Logbook;
 
 /**
  * The news of every log, in order of arrival, in segments that are dropped whole when old. A put
@@ -27,7 +26,7 @@ import repmesh.core.host.Shelf;
  * for the running time at which it began. A position counts bytes through all segments.
  */
 final class Recent implements Shelf, AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(Recent.class);
+  private static final Logbook LOG = Logbook.of(Recent.class);
   private static final String SUFFIX = ".news";
   private static final Label RUNNING_TIME = Label.value("running");
   private static final int SEGMENTS_PER_LIFE = 8;

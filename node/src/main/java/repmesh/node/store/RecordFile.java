@@ -7,12 +7,11 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /** An open file of {@link Item}s. Any thread may read while one writes. */
 final class RecordFile implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(RecordFile.class);
+  private static final Logbook LOG = Logbook.of(RecordFile.class);
 
   /** The JDK keeps a native buffer per thread, as big as the biggest read or write. */
   private static final int CALL_BYTES = 128 << 10;

@@ -13,8 +13,7 @@ import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import repmesh.node.logbook.Logbook;
 
 /**
  * Pages at rest. Each log has a folder, and in it a file, a volume, for each stretch of page
@@ -22,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * the places within a few of them. Any thread may read; one at a time may change.
  */
 final class Volumes {
-  private static final Logger LOG = LoggerFactory.getLogger(Volumes.class);
+  private static final Logbook LOG = Logbook.of(Volumes.class);
   private static final int MAX_INDEXED = 512;
 
   /** Volumes are numbered from 1. */

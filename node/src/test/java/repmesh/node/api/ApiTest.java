@@ -243,18 +243,29 @@ final class ApiTest {
   }
 
   @Test
-  void everyDocumentedOperationExistsAndNeedsTheToken() throws IOException {
+  void everyRouteIsDocumentedAndEveryDocumentedOperationIsARoute() {
+    assertThat(mesh.client(0).description().operations())
+        .isNotEmpty()
+        .containsExactlyInAnyOrderElementsOf(mesh.operations(0));
+  }
+
+  @Test
+  void everyOperationAnswersAsDocumentedAndNeedsTheTokenUnlessItSaysNot() throws IOException {
     CheckedClient client = mesh.client(0);
-    assertThat(client.description().operations()).isNotEmpty();
-    for (String operation : client.description().operations()) {
+    Description description = client.description();
+    for (String operation : description.operations()) {
       String[] parts = operation.replaceAll("\\{.*}", "x").split(" ", 2);
       String request = RawClient.head(parts[0], parts[1]);
-      try (RawClient raw = client.connect()) {
-        assertThat(raw.send(request).replyHead().status()).as(operation).isIn(200, 400);
+      if (operation.equals("GET /v1/events")) {
+        client.subscribe(parts[1]).close();
+      } else {
+        description.check(parts[0], parts[1], "", client.send(request));
       }
-      Reply refusal = client.send(request.replace(RawClient.TOKEN, "wrong"));
-      assertThat(refusal.status()).isEqualTo(401);
-      client.description().check(parts[0], parts[1], "", refusal);
+      Reply stranger = client.send(request.replace(RawClient.TOKEN, "wrong"));
+      assertThat(stranger.status() == 401)
+          .as(operation)
+          .isEqualTo(description.needsToken(parts[0], parts[1]));
+      description.check(parts[0], parts[1], "", stranger);
     }
   }
 

@@ -39,6 +39,11 @@ final class Description {
     return all;
   }
 
+  boolean needsToken(String method, String path) {
+    JsonNode security = operation(method, path).path("security");
+    return security.isMissingNode() || security.findValue("token") != null;
+  }
+
   void check(String method, String target, String body, Reply reply) {
     JsonNode operation = operation(method, target.split("\\?", 2)[0]);
     JsonNode response = resolve(operation.path("responses").path("" + reply.status()));

@@ -79,6 +79,23 @@ final class ServerTest {
   }
 
   @Test
+  void anOpenRouteGivesAStrangerOneAnswerAndTakesNoBody() throws IOException {
+    String request = "GET /open HTTP/1.1\r\n\r\n";
+    try (Served served = serve(SMALL)) {
+      RawClient stranger = served.connect().send(request.repeat(2));
+      assertThat(stranger.reply().body()).isEqualTo("open");
+      assertThat(stranger.rest()).isEmpty();
+      for (String body : List.of("Content-Length: 5", "Transfer-Encoding: chunked")) {
+        stranger = served.connect().send("GET /open HTTP/1.1\r\n" + body + "\r\n\r\n");
+        assertThat(stranger.reply().status()).isEqualTo(401);
+      }
+      RawClient known = served.connect().send(head("GET", "/say/a") + request.repeat(2));
+      assertThat(known.reply().body() + known.reply().body() + known.reply().body())
+          .isEqualTo("aopenopen");
+    }
+  }
+
+  @Test
   void aWrongMethodIsToldTheRightOneAndHeadGetsNoBody() throws IOException {
     try (Served served = serve(SMALL)) {
       RawClient client = served.connect().send(head("HEAD", "/echo") + head("GET", "/say/a%2Fb"));
@@ -253,6 +270,7 @@ final class ServerTest {
             Route.post("/echo", request -> completedFuture(take(request))),
             Route.post("/hold", this::hold),
             Route.get("/say/{word}", request -> completedFuture(text(request.subject()))),
+            Route.open("/open", _ -> completedFuture(text("open"))),
             Route.get("/list", _ -> completedFuture(longList(answers))),
             Route.get(
                 "/bug", _ -> CompletableFuture.failedFuture(new ArithmeticException("secret")))));

@@ -87,6 +87,10 @@ final class SmallMesh implements AutoCloseable {
     return new CheckedClient(Objects.requireNonNull(running.get(seat)).apiAddress());
   }
 
+  List<String> operations(int seat) {
+    return Objects.requireNonNull(running.get(seat)).apiOperations();
+  }
+
   void awaitFresh(int seat) {
     CheckedClient client = client(seat);
     Served.await(

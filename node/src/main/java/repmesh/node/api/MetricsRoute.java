@@ -1,0 +1,97 @@
+package repmesh.node.api;
+
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import repmesh.core.Status;
+import repmesh.core.pool.State;
+import repmesh.core.sync.Condition;
+import repmesh.node.monitor.Group;
+import repmesh.node.monitor.Survey;
+
+/** Gathers the node's numbers for Prometheus. */
+final class MetricsRoute {
+  private final CoreCalls core;
+  private final Events events;
+  private final Surveyor surveyor;
+  private final Metrics metrics;
+
+  private record Glance(Status status, long rosterVersion, Map<String, Long> gauges) {}
+
+  MetricsRoute(CoreCalls core, Events events, Surveyor surveyor, Metrics metrics) {
+    this.core = core;
+    this.events = events;
+    this.surveyor = surveyor;
+    this.metrics = metrics;
+  }
+
+  /**
+   * @param gauges called on the core's thread
+   * @param more called on the API's
+   */
+  Route route(Supplier<Map<String, Long>> gauges, Consumer<Exposition> more) {
+    return Route.get("/metrics", _ -> scrape(gauges, more));
+  }
+
+  private CompletableFuture<Answer> scrape(
+      Supplier<Map<String, Long>> gauges, Consumer<Exposition> more) {
+    return core.ask(node ->
+            new Glance(
+                node.status(), node.directory().roster().version(), Map.copyOf(gauges.get())))
+        .thenCombine(
+            surveyor.latest(),
+            (glance, survey) -> {
+              var out = new Exposition();
+              putNode(glance, out);
+              putDecisions(events.census(), out);
+              putMesh(survey, glance.status.self().seat(), out);
+              more.accept(out);
+              return out.render(metrics.collect());
+            });
+  }
+
+  private void putNode(Glance glance, Exposition out) {
+    Status status = glance.status;
+    glance.gauges.forEach(out::put);
+    status.counts().forEach((name, count) -> out.put(name + "_total", count));
+    for (Condition condition : Condition.values()) {
+      out.put("state", "state", Json.word(condition), condition == status.condition() ? 1 : 0);
+    }
+    out.put("writable", status.writable());
+    out.put("disk_failed", status.diskFailure() != null);
+    out.put("forked_reporters", status.forked().size());
+    out.put("clock_error_seconds", status.clockErrorMillis() / 1e3);
+    out.put("core_wait_seconds", surveyor.coreWaitMillis() / 1e3);
+    out.put("roster_version", (double) glance.rosterVersion);
+  }
+
+  private static void putDecisions(Events.Census census, Exposition out) {
+    out.put("blocks", (double) census.prefixesIn(State.BLOCK));
+    out.put("blocks_begun_total", (double) census.blocksBegun());
+    out.put("local_prefixes", (double) census.prefixesIn(State.LOCAL));
+    out.put("watched_prefixes", (double) census.prefixesIn(State.WATCH));
+  }
+
+  private static void putMesh(Survey survey, int ownSeat, Exposition out) {
+    Group all = survey.all();
+    out.put("seats", all.seats());
+    out.put("seats_heard", all.heard());
+    out.put("seats_on_probation", all.onProbation());
+    out.put("credibility", all.credibility());
+    out.put("heard_credibility", all.heardCredibility());
+    long ageMillis = all.newsAgeMillis();
+    out.put(
+        "news_age_seconds",
+        ageMillis == Long.MAX_VALUE ? Double.POSITIVE_INFINITY : ageMillis / 1e3);
+    survey.roll().seats().stream()
+        .filter(seat -> seat.standing().reporter().seat() == ownSeat)
+        .forEach(own -> out.put("own_credibility", own.standing().credibility()));
+    survey
+        .sites()
+        .forEach((name, site) -> {
+          out.put("site_credibility", "site", name, site.credibility());
+          out.put("site_heard_ratio", "site", name, (double) site.heard() / site.seats());
+        });
+  }
+}

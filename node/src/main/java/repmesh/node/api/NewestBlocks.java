@@ -1,0 +1,57 @@
+package repmesh.node.api;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Block;
+
+/** Keeps the newest few of the blocks that touch a network, and counts them all. */
+final class NewestBlocks {
+  private static final Comparator<Block> OLDEST_FIRST =
+      Comparator.comparingLong(Block::sinceMillis)
+          .thenComparing(Block::prefix, Comparator.reverseOrder());
+
+  private final PriorityQueue<Block> kept = new PriorityQueue<>(OLDEST_FIRST);
+  private final int limit;
+  private final @Nullable Prefix network;
+  private long total;
+  private boolean stale;
+
+  NewestBlocks(int limit, @Nullable Prefix network) {
+    this.limit = limit;
+    this.network = network;
+  }
+
+  void add(List<Block> blocks, boolean fromStaleNode) {
+    stale |= fromStaleNode;
+    for (Block block : blocks) {
+      if (network == null || network.contains(block.prefix()) || block.prefix().contains(network)) {
+        total++;
+        keep(block);
+      }
+    }
+  }
+
+  List<Block> newestFirst() {
+    return kept.stream().sorted(OLDEST_FIRST.reversed()).toList();
+  }
+
+  long total() {
+    return total;
+  }
+
+  boolean isStale() {
+    return stale;
+  }
+
+  private void keep(Block block) {
+    if (kept.size() < limit) {
+      kept.add(block);
+    } else if (OLDEST_FIRST.compare(block, kept.element()) > 0) {
+      kept.remove();
+      kept.add(block);
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package repmesh.node.api;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import repmesh.core.pool.State;
+import repmesh.core.sync.Condition;
+import repmesh.node.logbook.Logbook;
+import repmesh.node.monitor.Chronicle;
+import repmesh.node.monitor.History;
+import repmesh.node.monitor.Roll;
+import repmesh.node.monitor.Survey;
+
+/**
+ * Surveys the mesh at a steady pace, and answers from the last survey. So the core does the same
+ * work however many consoles, scrapers and probes are asking. For the API's thread only.
+ */
+final class Surveyor {
+  private final CoreCalls core;
+  private final Events events;
+  private final History history = new History();
+  private final Chronicle chronicle = new Chronicle(Logbook.of(Chronicle.class));
+  private CompletableFuture<Survey> latest = new CompletableFuture<>();
+  private boolean waiting;
+  private long askedNanos = System.nanoTime();
+  private long answeredNanos = askedNanos;
+
+  Surveyor(CoreCalls core, Events events) {
+    this.core = core;
+    this.events = events;
+  }
+
+  /** Starts a survey, unless the core still owes one. */
+  void survey() {
+    if (!waiting) {
+      waiting = true;
+      askedNanos = System.nanoTime();
+      var _ = core.ask(Roll::call).thenAccept(this::take).whenComplete((_, _) -> waiting = false);
+    }
+  }
+
+  /** Completes at once, except just after the start. */
+  CompletableFuture<Survey> latest() {
+    return latest;
+  }
+
+  History history() {
+    return history;
+  }
+
+  /** How long the last survey waited for the core's thread, or has waited so far. */
+  long coreWaitMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(
+        Math.max(0, (waiting ? System.nanoTime() : answeredNanos) - askedNanos));
+  }
+
+  /** Unlike the wait, this counts the time for which the whole process was paused. */
+  long coreSilenceMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - answeredNanos);
+  }
+
+  private void take(Roll roll) {
+    answeredNanos = System.nanoTime();
+    Events.Census census = events.census();
+    Survey survey = Survey.of(System.currentTimeMillis(), roll, census.prefixesIn(State.BLOCK));
+    if (census.condition() != Condition.SYNCING) {
+      history.add(survey);
+    }
+    if (census.condition() == Condition.FRESH) {
+      chronicle.note(survey, census.blocksBegun());
+    }
+    latest.complete(survey);
+    latest = CompletableFuture.completedFuture(survey);
+  }
+}

@@ -1,0 +1,37 @@
+package repmesh.node.monitor;
+
+import java.util.List;
+import repmesh.core.MeshNode;
+import repmesh.core.trust.Standing;
+
+/** The seats as a node sees them at one moment. Summing them up is left to another thread. */
+public record Roll(String mesh, List<Seat> seats, long newsItems) {
+  /** Several heartbeats, and the time within which a block must have reached everyone. */
+  private static final long HEARD_MILLIS = 10_000;
+
+  /** Its silence is the age of its last page here, or {@link Long#MAX_VALUE} if there is none. */
+  public record Seat(Standing standing, long silenceMillis) {
+    String name() {
+      return standing.reporter().name();
+    }
+
+    String site() {
+      return standing.reporter().site();
+    }
+
+    boolean isHeard() {
+      return silenceMillis <= HEARD_MILLIS;
+    }
+  }
+
+  /** On the core's thread. */
+  public static Roll call(MeshNode node) {
+    return new Roll(
+        node.directory().roster().charter().name(),
+        node.standings().stream()
+            .filter(standing -> !standing.reporter().isGuest())
+            .map(standing -> new Seat(standing, node.silenceMillis(standing.reporter().number())))
+            .toList(),
+        node.status().counts().getOrDefault("news_items", 0L));
+  }
+}
