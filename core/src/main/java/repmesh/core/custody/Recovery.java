@@ -1,5 +1,10 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.stream.IntStream;
+import repmesh.core.host.Every;
+import repmesh.core.wire.Message.AskRoster;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
@@ -24,6 +29,9 @@ import repmesh.core.wire.Message.Tail;
  * the mesh after every start, and its own disk is one answer among the others.
  *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
+ *
+ * <p>The newest roster may have gone with the disk, and seats added since may be the only holders
+ * of the last page. So an answer counts only once this node has the roster of the one who gave it.
  */
 final class Recovery {
   private static final long ASK_AGAIN_MILLIS = 1_000;
@@ -35,7 +43,13 @@ final class Recovery {
   private static final long LOST_DISK_GRACE_MILLIS = 3_000;
 
   private final Self self;
-  private final IntSet answered = new IntOpenHashSet();
+  
+/** The version of the roster at each peer that has answered. */
+private final Int2LongMap answered = new Int2LongOpenHashMap();
+
+/** A roster is large, so one peer at a time is asked for it. */
+private final Every askForRoster = new Every(200);
+
   private final Map<Hash, Draft> drafts = new LinkedHashMap<>();
   private Claim claim;
   private @Nullable SealedHeader sealed;
@@ -95,7 +109,7 @@ final class Recovery {
       askAtMillis = 0;
       enoughAtMillis = Long.MAX_VALUE;
     } else if (tail.asked() == claim.incarnation()) {
-      answered.add(peer);
+      answered.put(peer, tail.rosterVersion());
     }
   }
 
@@ -119,11 +133,13 @@ final class Recovery {
         }
       }
     }
-    long others =
-        seats.stream()
-            .filter(seat -> seat.number() != self.number() && answered.contains(seat.number()))
-            .count();
-    if (others < answersNeeded(self.roster()) || !answered.contains(self.number())) {
+    int[] ahead = answering().filter(seat -> answered.get(seat) > self.roster().version()).toArray();
+if (ahead.length > 0 && askForRoster.isDue(now)) {
+self.send(ahead[self.random().nextInt(ahead.length)], new AskRoster());
+}
+long others = answering().count() - ahead.length;
+if (others < answersNeeded(self.roster()) || !answered.containsKey(self.number())) {
+enoughAtMillis = Long.MAX_VALUE;
       return false;
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
@@ -157,12 +173,17 @@ final class Recovery {
         .orElse(null);
   }
 
-  private boolean diskIsBehind() {
+  /** The other seats that have answered. */
+private IntStream answering() {
+return self.roster().seats().stream().mapToInt(Reporter::number).filter(seat -> seat != self.number() && answered.containsKey(seat));
+}
+
+private boolean diskIsBehind() {
     return highestOnDisk < last().number();
   }
 
   private void ask(int peer) {
-    if (!answered.contains(peer) && (peer == self.number() || !Reporter.isGuest(peer))) {
+    if (!answered.containsKey(peer) && (peer == self.number() || !Reporter.isGuest(peer))) {
       self.send(peer, new AskTail(claim));
     }
   }

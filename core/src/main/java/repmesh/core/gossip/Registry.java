@@ -26,9 +26,6 @@ import repmesh.core.wire.Wire;
 public final class Registry {
   private static final String NAME = "papers";
 
-  /** Every seat sends it, and in a larger mesh no count of answers proves the end of a log. */
-  private static final int MOST_ROWS_SENT_AHEAD = 64;
-
   /** Hears what is new. */
   public interface Listener {
     void directoryChanged();
@@ -136,13 +133,9 @@ public final class Registry {
     }
   }
 
-  /**
-   * For a starting node, ahead of the end of its log. It may have lost the newest roster with its
-   * disk, and would then not ask the new seats, who may be the only holders of its last page.
-   */
-  public void sendRosterAhead(int peer) {
-    int rows = roster.roster().rows().size();
-    if (peer != self.number() && roster.roster().version() > 1 && rows <= MOST_ROWS_SENT_AHEAD) {
+  public void sendRoster(int peer) {
+    if (self.mayServe(peer)) {
+      self.rations().charge(peer, 200L * roster.roster().rows().size());
       self.send(peer, new Papers(roster, List.of(), List.of()));
     }
   }

@@ -1,5 +1,6 @@
 package repmesh.core.wire;
 
+import repmesh.core.wire.Message.AskRoster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -44,7 +45,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/2";
+  public static final String PROTOCOL = "repmesh/3";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -68,13 +69,13 @@ public final class Wire {
           new Form<>(
               Tail.class,
               in ->
-                  new Tail(
-                      in.number(),
+                  new Tail(in.number(), in.number(),
                       in.optional(Claim::read),
                       in.optional(SealedHeader::read),
                       in.optional(Draft::read)),
               (m, out) -> {
                 out.number(m.asked());
+out.number(m.rosterVersion());
                 out.optional(m.claim(), Claim::write);
                 out.optional(m.sealed(), SealedHeader::write);
                 out.optional(m.draft(), Draft::write);
@@ -188,7 +189,8 @@ public final class Wire {
               (m, out) -> {
                 out.fixed64(m.request());
                 out.bytes(m.content());
-              }));
+}),
+new Form<>(AskRoster.class, _ -> new AskRoster(), (_, _) -> {}));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 

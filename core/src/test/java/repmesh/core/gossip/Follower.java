@@ -1,5 +1,8 @@
 package repmesh.core.gossip;
 
+import java.util.Set;
+import java.util.HashSet;
+import repmesh.core.host.MemoryDisk;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,28 +35,32 @@ import repmesh.core.wire.Wire;
 /** One node's gossip, with the test for its peers. All that it sends goes through the wire. */
 public final class Follower implements Clock, Links, Registry.Listener {
   static final Roster ROSTER = Seats.roster(1, 1, 1, 1, 1, 1);
-  static final long START_MILLIS = 1_800_000_000_000L;
+  public static final long START_MILLIS = 1_800_000_000_000L;
 
-  final MemoryShelf shelf = new MemoryShelf();
+  public final MemoryDisk disk = new MemoryDisk();
   final List<Long> heard = new ArrayList<>();
   public final List<Message> sent = new ArrayList<>();
-  public final Self self;
-  final Vault vault;
-  final RecentNews recent;
-  final Registry registry;
+  public final Set<Integer> unlinked = new HashSet<>();
+public final Self self;
+  public final Vault vault;
+public final RecentNews recent;
+public final Registry registry;
   public final Gossip gossip;
   int checks;
   public long uptimeMillis;
 
   public Follower() {
-    var disk = new NewsDisk(new MemoryShelf(), shelf, new MemoryScratch(0));
+this(ROSTER);
+}
+
+public Follower(Roster roster) {
     var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
-    self = new Self(host, 0, new Directory(ROSTER), _ -> {});
+    self = new Self(host, 0, new Directory(roster), _ -> {});
     self.setTimeAtStart(START_MILLIS);
     vault = new Vault(disk);
     recent = new RecentNews(disk, vault);
     registry =
-        new Registry(self, new Papers(SignedRoster.unsigned(ROSTER), List.of(), List.of()), this);
+        new Registry(self, new Papers(SignedRoster.unsigned(roster), List.of(), List.of()), this);
     gossip = new Gossip(self, recent, registry, 600_000, (page, _) -> heard.add(page.number()));
     while (!gossip.isFollowing()) {
       gossip.poll();
@@ -70,7 +77,7 @@ public final class Follower implements Clock, Links, Registry.Listener {
   }
 
   /** Lets what is due be sent first. */
-  <M extends Message> List<M> sent(Class<M> type) {
+  public <M extends Message> List<M> sent(Class<M> type) {
     gossip.poll();
     return sent.stream().filter(type::isInstance).map(type::cast).toList();
   }
@@ -100,8 +107,7 @@ public final class Follower implements Clock, Links, Registry.Listener {
   }
 
   @Override
-  public boolean isUp(int peer) {
-    return true;
+  public boolean isUp(int peer) { return !unlinked.contains(peer);
   }
 
   @Override
@@ -121,60 +127,5 @@ public final class Follower implements Clock, Links, Registry.Listener {
   @Override
   public void spread(Papers papers) {
     send(5, papers);
-  }
-
-  static final class MemoryShelf implements Shelf {
-    private final Map<Integer, TreeMap<Long, byte[]>> logs = new HashMap<>();
-
-    NavigableMap<Long, byte[]> of(int reporter) {
-      return logs.computeIfAbsent(reporter, _ -> new TreeMap<>());
-    }
-
-    @Override
-    public void put(int reporter, long number, byte[] page) {
-      of(reporter).put(number, page);
-    }
-
-    @Override
-    public byte @Nullable [] get(int reporter, long number) {
-      return of(reporter).get(number);
-    }
-
-    @Override
-    public long highest(int reporter) {
-      return of(reporter).isEmpty() ? 0 : of(reporter).lastKey();
-    }
-
-    @Override
-    public long ceiling(int reporter, long from) {
-      Long number = of(reporter).ceilingKey(from);
-      return number == null ? 0 : number;
-    }
-
-    @Override
-    public long firstMissing(int reporter, long from) {
-      return of(reporter).containsKey(from) ? firstMissing(reporter, from + 1) : from;
-    }
-  }
-
-  private record NewsDisk(Shelf vault, Shelf recent, Scratch scratch) implements Disk {
-    @Override
-    public void save(String name, byte[] value) {}
-
-    @Override
-    public byte @Nullable [] load(String name) {
-      return null;
-    }
-
-    @Override
-    public void sync(Runnable done) {}
-
-    @Override
-    public void syncSoon(Runnable done) {}
-
-    @Override
-    public @Nullable String failure() {
-      return null;
-    }
   }
 }

@@ -121,7 +121,7 @@ class GossipTest {
   @Test
   void pagesWhoseSealWasLostAreNeitherServedNorShownAsTheTail() {
     node.takes(PEER, log);
-    node.shelf.of(AUTHOR).remove(40L);
+    node.disk.recent().of(AUTHOR).remove(40L);
 
     assertThat(node.serves(AUTHOR, 1)).hasSize(32);
     assertThat(node.recent.last(AUTHOR)).extracting(Bulletin::number).isEqualTo(32L);

@@ -35,7 +35,7 @@ public final class Seats {
     return new HashSigner(key(number));
   }
 
-  static Applicant applicant(int number, String site) {
+  public static Applicant applicant(int number, String site) {
     return new Applicant(key(number), "s" + number, site, "host:" + number);
   }
 

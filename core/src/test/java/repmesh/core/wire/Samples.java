@@ -73,8 +73,9 @@ final class Samples {
     Draft draft = Draft.sign(page, 70_000, 3, MESH, AUTHOR);
     return List.of(
         new Message.AskTail(claim),
-        new Message.Tail(69_000, claim, page.sealed(), draft),
-        new Message.Tail(69_000, null, null, null),
+        new Message.Tail(69_000, 4, claim, page.sealed(), draft),
+        new Message.Tail(69_000, 4, null, null, null),
+new Message.AskRoster(),
         new Message.Hold(draft),
         new Message.Held(300, 70_000, 3),
         new Message.Seal(300, page.signature()),

@@ -50,9 +50,10 @@ final class FalseWitness {
               peer,
               means.anyOf(
                   List.of(
-                      new Tail(asked, ask.claim(), null, null),
-                      new Tail(asked, ask.claim(), null, older),
-                      new Tail(asked, ask.claim(), unsealed, null))));
+                      new Tail(asked, 1, ask.claim(), null, null),
+new Tail(asked, Integer.MAX_VALUE, ask.claim(), null, null),
+                      new Tail(asked, 1, ask.claim(), null, older),
+                      new Tail(asked, 1, ask.claim(), unsealed, null))));
         } else {
           onward.pass(peer, message);
         }
