@@ -1,5 +1,6 @@
 package repmesh.core.sync;
 
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -34,6 +35,10 @@ public final class Probes {
   private final Every readTheTime = new Every(250);
   private long rosterVersion;
   private boolean warnedOfClock;
+private @Nullable Step step;
+
+/** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
+private record Step(long timeAtStart, long sinceMillis) {}
 
   private static final class Contact {
     /** An answer counts as of when it was asked for, so the last few questions are remembered. */
@@ -68,7 +73,7 @@ public final class Probes {
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
     if (now - asked <= SLOW_MILLIS) {
       contact.timeAtStart = echo.wallMillis() - (asked + now) / 2;
-      contact.readAtMillis = now;
+      contact.readAtMillis = asked;
     }
   }
 
@@ -100,7 +105,7 @@ public final class Probes {
         ask(entry.getIntKey(), entry.getValue(), now);
       }
     }
-    if (readTheTime.isDue(now) || !self.knowsTheTime()) {
+    if (readTheTime.isDue(now) || !self.knowsTheTime() || step != null) {
       setTheTime(now);
     }
   }
@@ -139,11 +144,12 @@ public final class Probes {
 
   private void setTheTime(long now) {
     long own = self.wallTimeAtStart();
+long oldest = Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
     long[] readings =
         LongStream.concat(
                 LongStream.of(own),
                 contacts.values().stream()
-                    .filter(contact -> now - contact.readAtMillis <= READING_LIFE_MILLIS)
+                    .filter(contact -> contact.readAtMillis >= oldest)
                     .mapToLong(contact -> contact.timeAtStart))
             .sorted()
             .toArray();
@@ -153,7 +159,11 @@ public final class Probes {
         || (evenlySplit && readings.length <= contacts.size())) {
       return;
     }
-    self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
+    if (!isBorneOut(median, now)) {
+return;
+}
+step = null;
+self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
     boolean wrong = Math.abs(own - median) > 2 * AGREEMENT_MILLIS;
     if (wrong && !warnedOfClock) {
       self.warn(
@@ -163,7 +173,21 @@ public final class Probes {
     warnedOfClock = wrong;
   }
 
-  private long periodMillis() {
+  /**
+ * Clocks that were wrong one after the other look like a majority until they are read again. So
+ * the time jumps only when two rounds of readings say the same.
+ */
+private boolean isBorneOut(long timeAtStart, long now) {
+if (Math.abs(timeAtStart - (self.nowMillis() - now)) <= AGREEMENT_MILLIS
+ || (step != null && Math.abs(timeAtStart - step.timeAtStart()) <= AGREEMENT_MILLIS)) {
+return true;
+}
+step = new Step(timeAtStart, now);
+contacts.values().forEach(contact -> contact.dueMillis = 0);
+return false;
+}
+
+private long periodMillis() {
     return contacts.size() < 32 ? 1_000 : 3_000;
   }
 }

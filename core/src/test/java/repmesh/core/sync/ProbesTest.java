@@ -1,0 +1,48 @@
+package repmesh.core.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.gossip.Follower;
+import repmesh.core.roster.Seats;
+import repmesh.core.wire.Message.Echo;
+import repmesh.core.wire.Message.Probe;
+
+class ProbesTest {
+  private static final long WRONG_MILLIS = 600_000;
+
+  private final Follower node = new Follower(Seats.roster(1, 1, 1));
+  private final Probes probes = new Probes(node.self);
+
+  @Test
+  void twoClocksThatAreWrongOneAfterTheOtherDoNotMoveTheTime() {
+    answerForASecond(1, WRONG_MILLIS);
+    for (int second = 0; second < 12; second++) {
+      answerForASecond(2, WRONG_MILLIS);
+      assertThat(node.self.clockErrorMillis()).isZero();
+      answerForASecond(1, 0);
+    }
+  }
+
+  @Test
+  void aMajorityThatKeepsSayingSoMovesTheTime() {
+    for (int peer : List.of(1, 2, 1, 2)) {
+      answerForASecond(peer, WRONG_MILLIS);
+    }
+
+    assertThat(node.self.clockErrorMillis()).isEqualTo(-WRONG_MILLIS);
+  }
+
+  /** The peer answers every probe, and only its own count. */
+  private void answerForASecond(int peer, long errorMillis) {
+    for (int tick = 0; tick < 20; tick++) {
+      node.uptimeMillis += 50;
+      node.sent.clear();
+      probes.tick();
+      for (Probe probe : node.sent(Probe.class)) {
+        probes.echo(peer, new Echo(probe.nonce(), node.wallMillis() + errorMillis));
+      }
+    }
+  }
+}
