@@ -267,7 +267,7 @@ public final class MeshNode {
   private void dispatch(int peer, Message message) {
     switch (message) {
       case Message.AskTail ask -> witness.askTail(peer, ask.claim());
-case Message.AskRoster _ -> registry.sendRoster(peer);
+      case Message.AskRoster _ -> registry.sendRoster(peer);
       case Message.Hold hold -> witness.hold(peer, hold.draft());
       case Message.Seal seal -> witness.seal(peer, seal.number(), seal.seal());
       case Message.Keep keep -> witness.keep(peer, keep.page());

@@ -2,16 +2,13 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.stream.IntStream;
-import repmesh.core.host.Every;
-import repmesh.core.wire.Message.AskRoster;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
@@ -21,6 +18,7 @@ import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Tail;
 
@@ -43,12 +41,12 @@ final class Recovery {
   private static final long LOST_DISK_GRACE_MILLIS = 3_000;
 
   private final Self self;
-  
-/** The version of the roster at each peer that has answered. */
-private final Int2LongMap answered = new Int2LongOpenHashMap();
 
-/** A roster is large, so one peer at a time is asked for it. */
-private final Every askForRoster = new Every(200);
+  /** The version of the roster at each peer that has answered. */
+  private final Int2LongMap answered = new Int2LongOpenHashMap();
+
+  /** A roster is large, so one peer at a time is asked for it. */
+  private final Every askForRoster = new Every(200);
 
   private final Map<Hash, Draft> drafts = new LinkedHashMap<>();
   private Claim claim;
@@ -133,13 +131,14 @@ private final Every askForRoster = new Every(200);
         }
       }
     }
-    int[] ahead = answering().filter(seat -> answered.get(seat) > self.roster().version()).toArray();
-if (ahead.length > 0 && askForRoster.isDue(now)) {
-self.send(ahead[self.random().nextInt(ahead.length)], new AskRoster());
-}
-long others = answering().count() - ahead.length;
-if (others < answersNeeded(self.roster()) || !answered.containsKey(self.number())) {
-enoughAtMillis = Long.MAX_VALUE;
+    int[] ahead =
+        answering().filter(seat -> answered.get(seat) > self.roster().version()).toArray();
+    if (ahead.length > 0 && askForRoster.isDue(now)) {
+      self.send(ahead[self.random().nextInt(ahead.length)], new AskRoster());
+    }
+    long others = answering().count() - ahead.length;
+    if (others < answersNeeded(self.roster()) || !answered.containsKey(self.number())) {
+      enoughAtMillis = Long.MAX_VALUE;
       return false;
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
@@ -174,11 +173,13 @@ enoughAtMillis = Long.MAX_VALUE;
   }
 
   /** The other seats that have answered. */
-private IntStream answering() {
-return self.roster().seats().stream().mapToInt(Reporter::number).filter(seat -> seat != self.number() && answered.containsKey(seat));
-}
+  private IntStream answering() {
+    return self.roster().seats().stream()
+        .mapToInt(Reporter::number)
+        .filter(seat -> seat != self.number() && answered.containsKey(seat));
+  }
 
-private boolean diskIsBehind() {
+  private boolean diskIsBehind() {
     return highestOnDisk < last().number();
   }
 

@@ -161,7 +161,12 @@ public final class Witness {
     self.rations().charge(author, shown && draft != null ? draft.page().weight() : 0);
     self.send(
         author,
-        new Tail(asked, self.roster().version(), service.claim, last == null ? null : last.sealed(), shown ? draft : null));
+        new Tail(
+            asked,
+            self.roster().version(),
+            service.claim,
+            last == null ? null : last.sealed(),
+            shown ? draft : null));
   }
 
   private void noteService(Service service) {

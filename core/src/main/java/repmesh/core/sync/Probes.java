@@ -1,11 +1,11 @@
 package repmesh.core.sync;
 
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
@@ -35,10 +35,10 @@ public final class Probes {
   private final Every readTheTime = new Every(250);
   private long rosterVersion;
   private boolean warnedOfClock;
-private @Nullable Step step;
+  private @Nullable Step step;
 
-/** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
-private record Step(long timeAtStart, long sinceMillis) {}
+  /** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
+  private record Step(long timeAtStart, long sinceMillis) {}
 
   private static final class Contact {
     /** An answer counts as of when it was asked for, so the last few questions are remembered. */
@@ -144,7 +144,8 @@ private record Step(long timeAtStart, long sinceMillis) {}
 
   private void setTheTime(long now) {
     long own = self.wallTimeAtStart();
-long oldest = Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
+    long oldest =
+        Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
     long[] readings =
         LongStream.concat(
                 LongStream.of(own),
@@ -160,10 +161,10 @@ long oldest = Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE 
       return;
     }
     if (!isBorneOut(median, now)) {
-return;
-}
-step = null;
-self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
+      return;
+    }
+    step = null;
+    self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
     boolean wrong = Math.abs(own - median) > 2 * AGREEMENT_MILLIS;
     if (wrong && !warnedOfClock) {
       self.warn(
@@ -174,20 +175,20 @@ self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : media
   }
 
   /**
- * Clocks that were wrong one after the other look like a majority until they are read again. So
- * the time jumps only when two rounds of readings say the same.
- */
-private boolean isBorneOut(long timeAtStart, long now) {
-if (Math.abs(timeAtStart - (self.nowMillis() - now)) <= AGREEMENT_MILLIS
- || (step != null && Math.abs(timeAtStart - step.timeAtStart()) <= AGREEMENT_MILLIS)) {
-return true;
-}
-step = new Step(timeAtStart, now);
-contacts.values().forEach(contact -> contact.dueMillis = 0);
-return false;
-}
+   * Clocks that were wrong one after the other look like a majority until they are read again. So
+   * the time jumps only when two rounds of readings say the same.
+   */
+  private boolean isBorneOut(long timeAtStart, long now) {
+    if (Math.abs(timeAtStart - (self.nowMillis() - now)) <= AGREEMENT_MILLIS
+        || (step != null && Math.abs(timeAtStart - step.timeAtStart()) <= AGREEMENT_MILLIS)) {
+      return true;
+    }
+    step = new Step(timeAtStart, now);
+    contacts.values().forEach(contact -> contact.dueMillis = 0);
+    return false;
+  }
 
-private long periodMillis() {
+  private long periodMillis() {
     return contacts.size() < 32 ? 1_000 : 3_000;
   }
 }

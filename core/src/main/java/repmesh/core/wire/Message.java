@@ -21,7 +21,11 @@ public sealed interface Message {
 
   /** Answers the claim of incarnation {@code asked} with the highest of each that is held. */
   record Tail(
-      long asked, long rosterVersion, @Nullable Claim claim, @Nullable SealedHeader sealed, @Nullable Draft draft)
+      long asked,
+      long rosterVersion,
+      @Nullable Claim claim,
+      @Nullable SealedHeader sealed,
+      @Nullable Draft draft)
       implements Message {}
 
   /** From a starting author: send me {@link Papers} with the roster that your tail names. */

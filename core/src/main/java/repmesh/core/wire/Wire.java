@@ -1,6 +1,5 @@
 package repmesh.core.wire;
 
-import repmesh.core.wire.Message.AskRoster;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +18,7 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Echo;
@@ -69,13 +69,15 @@ public final class Wire {
           new Form<>(
               Tail.class,
               in ->
-                  new Tail(in.number(), in.number(),
+                  new Tail(
+                      in.number(),
+                      in.number(),
                       in.optional(Claim::read),
                       in.optional(SealedHeader::read),
                       in.optional(Draft::read)),
               (m, out) -> {
                 out.number(m.asked());
-out.number(m.rosterVersion());
+                out.number(m.rosterVersion());
                 out.optional(m.claim(), Claim::write);
                 out.optional(m.sealed(), SealedHeader::write);
                 out.optional(m.draft(), Draft::write);
@@ -189,8 +191,8 @@ out.number(m.rosterVersion());
               (m, out) -> {
                 out.fixed64(m.request());
                 out.bytes(m.content());
-}),
-new Form<>(AskRoster.class, _ -> new AskRoster(), (_, _) -> {}));
+              }),
+          new Form<>(AskRoster.class, _ -> new AskRoster(), (_, _) -> {}));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 

@@ -1,24 +1,15 @@
 package repmesh.core.gossip;
 
-import java.util.Set;
-import java.util.HashSet;
-import repmesh.core.host.MemoryDisk;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
+import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
-import repmesh.core.host.Disk;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
-import repmesh.core.host.MemoryScratch;
-import repmesh.core.host.Scratch;
+import repmesh.core.host.MemoryDisk;
 import repmesh.core.host.Self;
-import repmesh.core.host.Shelf;
 import repmesh.core.log.Bulletin;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
@@ -41,19 +32,19 @@ public final class Follower implements Clock, Links, Registry.Listener {
   final List<Long> heard = new ArrayList<>();
   public final List<Message> sent = new ArrayList<>();
   public final Set<Integer> unlinked = new HashSet<>();
-public final Self self;
+  public final Self self;
   public final Vault vault;
-public final RecentNews recent;
-public final Registry registry;
+  public final RecentNews recent;
+  public final Registry registry;
   public final Gossip gossip;
   int checks;
   public long uptimeMillis;
 
   public Follower() {
-this(ROSTER);
-}
+    this(ROSTER);
+  }
 
-public Follower(Roster roster) {
+  public Follower(Roster roster) {
     var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
     self = new Self(host, 0, new Directory(roster), _ -> {});
     self.setTimeAtStart(START_MILLIS);
@@ -107,7 +98,8 @@ public Follower(Roster roster) {
   }
 
   @Override
-  public boolean isUp(int peer) { return !unlinked.contains(peer);
+  public boolean isUp(int peer) {
+    return !unlinked.contains(peer);
   }
 
   @Override

@@ -23,21 +23,46 @@ public final class MemoryDisk implements Disk {
     due.forEach(Runnable::run);
   }
 
-  @Override public Shelf vault() { return vault; }
+  @Override
+  public Shelf vault() {
+    return vault;
+  }
 
-  @Override public MemoryShelf recent() { return recent; }
+  @Override
+  public MemoryShelf recent() {
+    return recent;
+  }
 
-  @Override public Scratch scratch() { return scratch; }
+  @Override
+  public Scratch scratch() {
+    return scratch;
+  }
 
-  @Override public void save(String name, byte[] value) { values.put(name, value); }
+  @Override
+  public void save(String name, byte[] value) {
+    values.put(name, value);
+  }
 
-  @Override public byte @Nullable [] load(String name) { loads++; return values.get(name); }
+  @Override
+  public byte @Nullable [] load(String name) {
+    loads++;
+    return values.get(name);
+  }
 
-  @Override public void sync(Runnable done) { syncs.add(done); }
+  @Override
+  public void sync(Runnable done) {
+    syncs.add(done);
+  }
 
-  @Override public void syncSoon(Runnable done) { sync(done); }
+  @Override
+  public void syncSoon(Runnable done) {
+    sync(done);
+  }
 
-  @Override public @Nullable String failure() { return null; }
+  @Override
+  public @Nullable String failure() {
+    return null;
+  }
 
   public static final class MemoryShelf implements Shelf {
     private final Map<Integer, TreeMap<Long, byte[]>> logs = new HashMap<>();
@@ -72,5 +97,4 @@ public final class MemoryDisk implements Disk {
       return of(reporter).containsKey(from) ? firstMissing(reporter, from + 1) : from;
     }
   }
-
 }

@@ -75,7 +75,7 @@ final class Samples {
         new Message.AskTail(claim),
         new Message.Tail(69_000, 4, claim, page.sealed(), draft),
         new Message.Tail(69_000, 4, null, null, null),
-new Message.AskRoster(),
+        new Message.AskRoster(),
         new Message.Hold(draft),
         new Message.Held(300, 70_000, 3),
         new Message.Seal(300, page.signature()),

@@ -51,7 +51,7 @@ final class FalseWitness {
               means.anyOf(
                   List.of(
                       new Tail(asked, 1, ask.claim(), null, null),
-new Tail(asked, Integer.MAX_VALUE, ask.claim(), null, null),
+                      new Tail(asked, Integer.MAX_VALUE, ask.claim(), null, null),
                       new Tail(asked, 1, ask.claim(), null, older),
                       new Tail(asked, 1, ask.claim(), unsealed, null))));
         } else {

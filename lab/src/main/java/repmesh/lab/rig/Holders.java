@@ -36,7 +36,9 @@ final class Holders {
     boolean unsealed = draft != null && draft.header().number() > highest();
     afterSync(
         holder,
-        new Tail(claim.incarnation(), cast.directory.roster().version(),
+        new Tail(
+            claim.incarnation(),
+            cast.directory.roster().version(),
             claim,
             last == null ? null : last.sealed(),
             unsealed ? draft : null));

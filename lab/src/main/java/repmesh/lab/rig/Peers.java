@@ -104,7 +104,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis()));
       case AskSnapshot ask -> showSnapshot(line, ask);
       case Message.Tail _,
-Message.AskRoster _,
+          Message.AskRoster _,
           Message.Held _,
           Message.Kept _,
           Message.Fetched _,

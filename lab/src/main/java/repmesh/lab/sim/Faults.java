@@ -21,9 +21,6 @@ import repmesh.lab.sim.world.World;
 final class Faults {
   private static final int FEWEST = 10;
 
-  /** For so long, others may go by what a wrong clock last told them. */
-  private static final int CLOCK_READING_MILLIS = 11_000;
-
   private final Run run;
   private final World world;
   private final RandomGenerator random;
@@ -210,7 +207,7 @@ final class Faults {
         "sets the clock of " + target,
         () -> {
           target.setClockError(0);
-          world.timeline().after(CLOCK_READING_MILLIS, () -> wrongClocks.remove(target));
+          wrongClocks.remove(target);
         });
   }
 

@@ -11,11 +11,11 @@ import repmesh.lab.sim.world.Physics;
 record Plan(List<Integer> sites, Rules rules, Physics physics) {
   /** Mostly small meshes: a run's cost grows with the square of its size. */
   static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario) {
-    int luck = random.nextInt(200);
+    int luck = random.nextInt(100);
     int drawn =
-        luck < 180
+        luck < 88
             ? random.nextInt(3, 13)
-            : luck < 199 ? random.nextInt(13, 31) : random.nextInt(31, 101);
+            : luck < 99 ? random.nextInt(13, 31) : random.nextInt(31, 101);
     int size = nodes.orElse(drawn);
     int siteCount = random.nextInt(2, Math.min(size, 12) + 1);
     List<Integer> sites =
