@@ -10,6 +10,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpTimeoutException;
 import java.nio.channels.UnresolvedAddressException;
+import java.security.InvalidAlgorithmParameterException;
 import java.security.cert.CertPathBuilderException;
 import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
@@ -152,7 +153,8 @@ final class NodeClient {
       return "the certificate of %s has expired; renew it and restart that node";
     }
     if (isFrom(failure, CertPathBuilderException.class)
-        || isFrom(failure, CertPathValidatorException.class)) {
+        || isFrom(failure, CertPathValidatorException.class)
+        || isFrom(failure, InvalidAlgorithmParameterException.class)) {
       return "the certificate of %s is not trusted; give its authority's with --ca FILE";
     }
     if (isFrom(failure, CertificateException.class)) {

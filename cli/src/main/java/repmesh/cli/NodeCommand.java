@@ -24,12 +24,21 @@ final class NodeCommand implements Callable<Integer> {
       description = "The node's settings; see deploy/repmesh.toml.")
   private Path config;
 
+  @Option(
+      names = "--check",
+      description = "Only read the config and the files that it names, and say what is wrong.")
+  private boolean checkOnly;
+
   @Option(names = "--hostile", hidden = true, split = ",", paramLabel = "TRICK")
   private List<Trick> tricks = new ArrayList<>();
 
   @Override
   public Integer call() throws IOException {
     Config loaded = Config.load(config);
+    if (checkOnly) {
+      Node.check(loaded);
+      return 0;
+    }
     Node node = Node.start(loaded, tricks.isEmpty() ? Tap.NONE : new HostileTap(loaded, tricks));
     HeapTrim.start();
     // Without the halt, the JVM would report a clean stop as death by a signal.

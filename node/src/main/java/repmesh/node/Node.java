@@ -95,6 +95,14 @@ public final class Node implements AutoCloseable {
     return new Node(config, tap);
   }
 
+  /** Throws as a start would for a bad file. It opens no port and no data, so the node may run. */
+  public static void check(Config config) {
+    Credentials.read(config, Ed25519.verifier());
+    if (config.apiTls() != null) {
+      config.apiTls().read();
+    }
+  }
+
   public InetSocketAddress peerAddress() {
     return network.address();
   }
