@@ -28,15 +28,19 @@ final class Docket {
 
   private final List<Agenda> agendas = Arrays.stream(Lane.values()).map(_ -> new Agenda()).toList();
   private int patrolledRows;
+  private int nextLane;
 
-  /** When reviews back up, those in an earlier lane are done first. */
+  /**
+   * When reviews back up, the lanes take turns, so a flood delays only its own. A case only ever
+   * moves up this list.
+   */
   enum Lane {
-    /**
-     * It may be lifted. There are few such, and the upkeep of all the blocks must not delay them.
-     */
+    /** It has had a quorum, and may be lifted. */
     CLEARED,
-    /** It has had a quorum or a notice. */
+    /** It has had a quorum. */
     DECIDED,
+    /** It has had a notice. */
+    CALLED,
     OTHER
   }
 
@@ -104,8 +108,10 @@ final class Docket {
   void schedule(Case open, long dueMillis) {
     if (open.quorumMillis(Stance.CLEAR) != Stance.NEVER) {
       promote(open, Lane.CLEARED);
-    } else if (open.hasQuorum() || open.noticedMillis > 0) {
+    } else if (open.hasQuorum()) {
       promote(open, Lane.DECIDED);
+    } else if (open.noticedMillis > 0) {
+      promote(open, Lane.CALLED);
     }
     agendas.get(open.lane.ordinal()).schedule(open, dueMillis);
   }
@@ -124,9 +130,15 @@ final class Docket {
     schedule(open, Math.min(open.dueMillis, dueMillis));
   }
 
+  boolean hasDue(long nowMillis) {
+    return agendas.stream().anyMatch(agenda -> agenda.due(nowMillis) != null);
+  }
+
+  /** The case that has waited longest in the lane whose turn it is. */
   @Nullable Case due(long nowMillis) {
-    for (Agenda agenda : agendas) {
-      Case first = agenda.due(nowMillis);
+    for (int tried = 0; tried < agendas.size(); tried++) {
+      Case first = agendas.get(nextLane).due(nowMillis);
+      nextLane = (nextLane + 1) % agendas.size();
       if (first != null) {
         return first;
       }

@@ -92,7 +92,8 @@ final class Intake {
     } else if (adds || open.hasQuorum()) {
       open.dueRise -= (long) scales.current().of(Mark.seat(mark)) * Mark.grade(mark);
     }
-    if ((long) dossier.bound(Stance.CLEAR) * Weights.FULL >= scales.seats().floor()) {
+    if (open.hasQuorum()
+        && (long) dossier.bound(Stance.CLEAR) * Weights.FULL >= scales.seats().floor()) {
       docket.promote(open, Docket.Lane.CLEARED);
     }
     boolean mayCross = scales.rise() >= open.dueRise;

@@ -91,7 +91,7 @@ final class Rounds {
       takeStock(nowMillis);
     }
     reviewDue(WORK_PER_SETTLING, nowMillis);
-    return docket.due(settlingFromMillis) == null;
+    return !docket.hasDue(settlingFromMillis);
   }
 
   /** Does all that is left, since the node is about to vouch for its answers. */
