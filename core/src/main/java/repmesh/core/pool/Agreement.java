@@ -99,15 +99,15 @@ final class Agreement {
 
   /**
    * Whether a call of an uncontested block only says what this node holds and has heard called, so
-   * that it can be dropped. Should the earlier caller fork, this node will call for itself.
+   * that it can be dropped. Should the earlier caller fork, this node will call for itself. A time
+   * that is only a little later is news: a clear quorum may yet turn up between the two.
    */
   boolean isEcho(Case open, Dossier dossier, long quorumMillis, long nowMillis) {
     Dossier.Range calls = dossier.notices(ATTACK);
-    long nearMillis = quorumMillis - TOLERANCE_MILLIS;
     return !calls.isEmpty()
         && !scales.hasForked(dossier.seat(calls.from()))
-        && dossier.millis(calls.from(), nowMillis) >= nearMillis
-        && open.quorumMillis(ATTACK) >= nearMillis
+        && dossier.millis(calls.from(), nowMillis) >= quorumMillis
+        && open.quorumMillis(ATTACK) >= quorumMillis
         && open.quorumMillis(CLEAR) == NEVER;
   }
 
@@ -118,8 +118,7 @@ final class Agreement {
    */
   boolean isAnswered(Case open, int seat, long quorumMillis) {
     return seat != ownSeat
-        && Math.min(open.answeredMillis, open.quorumMillis(ATTACK))
-            >= quorumMillis - TOLERANCE_MILLIS
+        && Math.min(open.answeredMillis, open.quorumMillis(ATTACK)) >= quorumMillis
         && open.quorumMillis(CLEAR) == NEVER;
   }
 
@@ -143,7 +142,8 @@ final class Agreement {
       outbox.withdraw(topic);
       return dueMillis;
     }
-    return outbox.want(topic, side.held, drawLotMillis(), nowMillis);
+    long waitMillis = isContest(open, side, rival) ? 0 : drawLotMillis();
+    return outbox.want(topic, side.held, waitMillis, nowMillis);
   }
 
   private long second(Case open, Dossier dossier, Side side, Side rival, long nowMillis) {
@@ -171,14 +171,24 @@ final class Agreement {
             ? mattersFrom(side.stance, side.plausible, side.held, rival, nowMillis)
             : NOT_DUE;
     if (askMillis <= nowMillis) {
-      return outbox.want(
-          topic,
-          side.plausible,
-          Math.max(GRACE_MILLIS, GRACE_DELAYS * scales.delayMillis()),
-          nowMillis);
+      long waitMillis = isContest(open, side, rival) ? 0 : graceMillis();
+      return outbox.want(topic, side.plausible, waitMillis, nowMillis);
     }
     outbox.withdraw(topic);
     return Math.min(answerMillis, askMillis);
+  }
+
+  /**
+   * Whether the prefix is past its first block and its first lift. Nobody waits to speak then, or
+   * one disagreement would run into the next.
+   */
+  private static boolean isContest(Case open, Side side, Side rival) {
+    boolean isFirstLift = side.stance == CLEAR && open.isBlocked() && !open.contested;
+    return rival.known() != NEVER && !isFirstLift;
+  }
+
+  private long graceMillis() {
+    return Math.max(GRACE_MILLIS, GRACE_DELAYS * scales.delayMillis());
   }
 
   /** From when a node that holds the later quorum would part from one that holds the earlier. */

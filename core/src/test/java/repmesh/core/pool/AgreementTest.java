@@ -218,6 +218,32 @@ class AgreementTest {
   }
 
   @Test
+  void aRenewalIsHeardThoughTheClearsThatMakeItMatterComeLater() {
+    weighSeat(20, node -> node == 0 ? Weights.FULL : 0);
+    mesh.tell(ATTACK, 30, 60);
+    mesh.pass(2_000);
+    mesh.tell(ATTACK, 0, 21);
+    mesh.pass(5_000);
+    mesh.nodes.getFirst().tell(CLEAR, PREFIX, 30, 60, START_MILLIS + 1_000);
+    mesh.pass(3_000);
+    mesh.nodes.forEach(node -> node.tell(CLEAR, PREFIX, 30, 60, START_MILLIS + 1_000));
+    mesh.pass(15_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test
+  void aBlockAtTheEdgeThatFollowsALiftSpreadsWithoutWaiting() {
+    weighSeat(20, node -> node == 0 ? Weights.FULL : 0);
+    mesh.tell(ATTACK, 30, 60);
+    mesh.pass(1_000);
+    mesh.tell(CLEAR, 30, 60);
+    mesh.pass(10_000);
+    mesh.tell(ATTACK, 0, 21);
+    mesh.pass(2_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test
   void aBlockThatOneNodeKeepsRenewingEndsEverywhereAtOnce() {
     weighSeat(20, node -> node == 0 ? Weights.FULL : 0);
     mesh.tell(ATTACK, 30, 60);
