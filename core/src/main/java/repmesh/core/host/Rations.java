@@ -2,42 +2,99 @@ package repmesh.core.host;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.Arrays;
 import repmesh.core.roster.Reporter;
 
 /**
- * Bounds the work that one peer can cause, counted in bytes. A peer that has used half its ration
- * gets no large answers, and one that has used it all is not heard.
+ * Bounds the work that one peer can cause, and all together, counted in bytes. A peer that has used
+ * half its ration gets no large answers, and one that has used it all is not heard.
+ *
+ * <p>Rations refill from one budget. A modest peer gets back all that it has used, and the greedy
+ * ones share the rest.
  */
 public final class Rations {
   /** What checking one signature is worth. */
   public static final int SIGNATURE_BYTES = 1_000;
 
-  private static final long BYTES_PER_MILLI = 8_000;
-  private static final long RATION_BYTES = 32 << 20;
+  private static final long TOTAL_BYTES_PER_MILLI = 16_000;
+  private static final long MOST_BYTES_PER_MILLI = 8_000;
+
+  /** What an author needs of its witness in the largest mesh, however many others are greedy. */
+  private static final long LEAST_BYTES_PER_MILLI = 64;
+
+  private static final long TOTAL_RATION_BYTES = 256 << 20;
+  private static final long MOST_RATION_BYTES = 32 << 20;
+  private static final long LEAST_RATION_BYTES = 4 << 20;
+  private static final long REFILL_MILLIS = 50;
+  private static final long FORFEIT_MILLIS = 4_000;
 
   private final Clock clock;
-
-  /** For each peer, the uptime times the refill rate at which its ration will be whole again. */
-  private final Int2LongMap wholeAt = new Int2LongOpenHashMap();
+  private final Int2LongOpenHashMap usedBytes = new Int2LongOpenHashMap();
+  private final Int2LongMap forfeitUntilMillis = new Int2LongOpenHashMap();
+  private long rationBytes = MOST_RATION_BYTES;
+  private long refilledMillis;
 
   Rations(Clock clock) {
     this.clock = clock;
   }
 
   public void charge(int peer, long bytes) {
-    wholeAt.put(payer(peer), Math.max(wholeAt.get(payer(peer)), refilled()) + bytes);
+    refill();
+    usedBytes.addTo(payer(peer), bytes);
   }
 
   public boolean hasAny(int peer) {
-    return wholeAt.get(payer(peer)) - refilled() < RATION_BYTES;
+    return used(peer) < rationBytes;
   }
 
   boolean hasPlenty(int peer) {
-    return wholeAt.get(payer(peer)) - refilled() < RATION_BYTES / 2;
+    return used(peer) < rationBytes / 2;
   }
 
   void forfeit(int peer) {
-    wholeAt.put(payer(peer), refilled() + 2 * RATION_BYTES);
+    forfeitUntilMillis.put(payer(peer), clock.uptimeMillis() + FORFEIT_MILLIS);
+  }
+
+  private long used(int peer) {
+    refill();
+    return refilledMillis < forfeitUntilMillis.get(payer(peer))
+        ? Long.MAX_VALUE
+        : usedBytes.get(payer(peer));
+  }
+
+  private void refill() {
+    long millis = clock.uptimeMillis() - refilledMillis;
+    if (millis < REFILL_MILLIS) {
+      return;
+    }
+    refilledMillis += millis;
+    long share =
+        Math.clamp(
+            fairShare(TOTAL_BYTES_PER_MILLI * millis),
+            LEAST_BYTES_PER_MILLI * millis,
+            MOST_BYTES_PER_MILLI * millis);
+    usedBytes.int2LongEntrySet().forEach(used -> used.setValue(used.getLongValue() - share));
+    usedBytes.values().removeIf((long used) -> used <= 0);
+    rationBytes =
+        Math.clamp(
+            TOTAL_RATION_BYTES / Math.max(1, usedBytes.size()),
+            LEAST_RATION_BYTES,
+            MOST_RATION_BYTES);
+  }
+
+  /** The most that any one peer may get back, if all together get no more than the budget. */
+  private long fairShare(long budgetBytes) {
+    long[] used = usedBytes.values().toLongArray();
+    Arrays.sort(used);
+    long left = budgetBytes;
+    for (int i = 0; i < used.length; i++) {
+      long share = left / (used.length - i);
+      if (used[i] > share) {
+        return share;
+      }
+      left -= used[i];
+    }
+    return budgetBytes;
   }
 
   /** The guests of a seat share one ration, so that a liar gains little by having many. */
@@ -45,9 +102,5 @@ public final class Rations {
     return Reporter.isGuest(peer)
         ? peer - (peer - Reporter.FIRST_GUEST) % Reporter.GUESTS_PER_SEAT
         : peer;
-  }
-
-  private long refilled() {
-    return clock.uptimeMillis() * BYTES_PER_MILLI;
   }
 }

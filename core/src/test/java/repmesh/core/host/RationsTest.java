@@ -1,0 +1,52 @@
+package repmesh.core.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import repmesh.core.gossip.Follower;
+
+class RationsTest {
+  private static final int HONEST = 0;
+
+  private final Follower clock = new Follower();
+  private final Rations rations = new Rations(clock);
+
+  @Test
+  void twentyFloodersGetNoMoreThanTwoDo() {
+    flood(20, 10);
+
+    assertThat(flood(20, 10)).isLessThanOrEqualTo(10 * 16_500_000L);
+  }
+
+  @Test
+  void aModestPeerIsAlwaysHeardAmongHundredsOfFlooders() {
+    for (int second = 0; second < 300; second++) {
+      flood(600, 1);
+      rations.charge(HONEST, 60_000);
+      assertThat(rations.hasPlenty(HONEST)).isTrue();
+    }
+  }
+
+  @Test
+  void aForgerIsNotHeardForAWhile() {
+    rations.forfeit(1);
+    clock.uptimeMillis += 3_900;
+    assertThat(rations.hasAny(1)).isFalse();
+    clock.uptimeMillis += 200;
+    assertThat(rations.hasAny(1)).isTrue();
+  }
+
+  /** Returns the bytes of work that the flooders got done. */
+  private long flood(int flooders, int seconds) {
+    long bytes = 0;
+    for (int step = 0; step < 10 * seconds; step++) {
+      clock.uptimeMillis += 100;
+      for (int peer = 1; peer <= flooders; peer++) {
+        for (; rations.hasAny(peer); bytes += 10_000) {
+          rations.charge(peer, 10_000);
+        }
+      }
+    }
+    return bytes;
+  }
+}
