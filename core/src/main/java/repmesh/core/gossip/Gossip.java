@@ -114,7 +114,7 @@ public final class Gossip {
         followers.relay(run.last(), peer);
       }
       if (awaited && last.reporter() != log && isYoungerThan(LATE_MILLIS, last)) {
-        sources.wasLate(last.reporter(), peer);
+        sources.pulled(run.last(), peer);
       }
       log = last.reporter();
     }
@@ -184,7 +184,10 @@ public final class Gossip {
       lateness.pushed(page.reporter(), ageMillis, self.uptimeMillis());
       return;
     }
-    // Accepted pages are bounded by their authors' allowances, and all others by this.
+    if (result == Logs.Result.KNOWN) {
+sources.cameAgain(page, peer);
+}
+// Accepted pages are bounded by their authors' allowances, and all others by this.
     self.rations()
         .charge(peer, page.weight() + (result == Logs.Result.ILL_FITTING ? ILL_FITTING_BYTES : 0));
     if (result == Logs.Result.AFTER_A_GAP || result == Logs.Result.ILL_FITTING) {

@@ -1,5 +1,8 @@
 package repmesh.core.gossip;
 
+import java.util.Arrays;
+import repmesh.core.log.Relayed;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
@@ -40,12 +43,17 @@ final class Sources {
   private final Int2IntMap current = new Int2IntOpenHashMap();
   private final Int2ObjectMap<Grievance> grievances = new Int2ObjectOpenHashMap<>();
   private final Int2IntMap lateInARow = new Int2IntOpenHashMap();
-  private final IntSet unsettled = new IntLinkedOpenHashSet();
+  private final Int2ObjectMap<Overtaken> overtaken = new Int2ObjectLinkedOpenHashMap<>();
+private final IntSet unsettled = new IntLinkedOpenHashSet();
   private final Every dial = new Every(1_000);
   private final Every renew = new Every(10_000);
   private boolean changed = true;
 
-  /** What has gone wrong with following one log. */
+  /** A page that was pulled from {@code peer}, and that its source still has a moment to bring. */
+
+private record Overtaken(byte[] seal, int peer, long dueMillis) {}
+
+/** What has gone wrong with following one log. */
   private static final class Grievance {
     final IntSet passedOver = new IntOpenHashSet();
     int detour = -1;
@@ -81,8 +89,27 @@ final class Sources {
     }
   }
 
-  /** A new page of the log had to be pulled from {@code peer}. */
-  void wasLate(int log, int peer) {
+  /**
+   * A new page was pulled before it came unasked. That alone proves nothing: a liar can claim a
+   * page before it exists, and answer the pull a moment ahead of the source.
+   */
+  void pulled(Relayed page, int peer) {
+    overtaken.putIfAbsent(page.reporter(), new Overtaken(page.seal(), peer, self.uptimeMillis() + Swaps.graceMillis(self)));
+  }
+
+  /** A page that this node has already came unasked. */
+  void cameAgain(Relayed page, int peer) {
+    int log = page.reporter();
+    Overtaken awaited = overtaken.get(log);
+    if (awaited != null
+        && (peer == current.get(log) || peer == self.number())
+        && Arrays.equals(page.seal(), awaited.seal())) {
+      overtaken.remove(log);
+      wasPrompt(log);
+    }
+  }
+
+  private void wasLate(int log, int peer) {
     int source = current.get(log);
     if (source == peer
         || peer == self.number()
@@ -108,7 +135,12 @@ final class Sources {
 
   void tick() {
     long now = self.uptimeMillis();
-    if (dial.isDue(now)) {
+    for (int log : overtaken.keySet().toIntArray()) {
+if (now >= overtaken.get(log).dueMillis()) {
+wasLate(log, overtaken.remove(log).peer());
+}
+}
+if (dial.isDue(now)) {
       cellmates()
           .intStream()
           .filter(member -> !self.isLinked(member))

@@ -83,10 +83,7 @@ public final class Swaps {
         new Shown(
             peer,
             heads,
-            now
-                + GRACE_MILLIS
-                + 2 * self.queueing().millis()
-                + Followers.bundleMillis(self.directory().cells().members(self.cell()).size())));
+            now + graceMillis(self)));
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
@@ -98,7 +95,12 @@ public final class Swaps {
     }
   }
 
-  void linkDown(int peer) {
+  /** How far behind the quickest peer an honest source may be with a page. */
+static long graceMillis(Self self) {
+return GRACE_MILLIS + 2 * self.queueing().millis() + Followers.bundleMillis(self.directory().cells().members(self.cell()).size());
+}
+
+void linkDown(int peer) {
     partners.remove(peer);
   }
 

@@ -12,7 +12,9 @@ public sealed interface Relayed permits Bulletin, Sequel {
   /** An encoded News. */
   byte[] news();
 
-  /** About how many bytes this takes on the wire. */
+  byte[] seal();
+
+/** About how many bytes this takes on the wire. */
   default int weight() {
     return news().length + 160;
   }

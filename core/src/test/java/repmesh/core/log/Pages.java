@@ -1,0 +1,32 @@
+package repmesh.core.log;
+
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Seats;
+
+/** Logs for tests. */
+public final class Pages {
+  private Pages() {}
+
+  /** Sealed pages of one entry, 100 ms apart, each with so many bytes of junk after its news. */
+  public static List<Page> of(Roster roster, int author, int count, long fromMillis, int junkBytes) {
+    var pages = new ArrayList<Page>();
+    byte[] none = ByteWriter.encode(News.NONE::write);
+byte[] news = Arrays.copyOf(none, none.length + junkBytes);
+byte[] body = {};
+    Allowance allowance = Allowance.toWrite(roster, author);
+    Header last = Header.origin(author);
+    for (long stamp = fromMillis; pages.size() < count; stamp += 100) {
+      last = new Header(author, last.number() + 1, last.stampMillis(), stamp,
+              allowance.paidUntil(last.paidUntilMillis(), stamp, 1), last.nextSeq(), 1,
+              pages.isEmpty() ? Hash.NONE : last.hash(), Hash.of(body), Hash.of(news));
+      byte[] seal = SealedHeader.sign(last, roster.meshId(), Seats.signer(author)).seal();
+      pages.add(new Page(last, news, body, seal));
+    }
+    return pages;
+  }
+}
