@@ -1,5 +1,6 @@
 package repmesh.core;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -34,7 +35,8 @@ public final class Judgement implements CatchUp.Learner {
   private final Trust trust;
   private final Every checkpoint = new Every(CHECKPOINT_MILLIS / LAST_PART);
   private final @Nullable Hash[] saved = new Hash[LAST_PART + 1];
-  private Weights weights;
+  private final List<Reporter> forkers = new ArrayList<>();
+private Weights weights;
   private int checkpoints;
   private boolean restored;
   private boolean fresh;
@@ -92,12 +94,22 @@ public final class Judgement implements CatchUp.Learner {
   void directoryChanged() {
     trust.admit(self.directory());
     pool.admit(self.roster());
+for (Reporter forker : List.copyOf(forkers)) {
+if (self.roster().hasReplaced(forker)) {
+forkers.remove(forker);
+pool.rekeyed(forker.seat());
+}
+}
     reweigh();
   }
 
-  void forked(Reporter reporter) {
-    pool.forked(reporter.seat(), self.nowMillis());
-    trust.forked(reporter.seat());
+  /** A fork is held against the key, since whoever has stolen an old one can make it at any time. */
+void forked(Reporter reporter) {
+    if (!self.roster().hasReplaced(reporter)) {
+forkers.add(reporter);
+pool.forked(reporter.seat(), self.nowMillis());
+}
+trust.forked(reporter.number());
     reweigh();
   }
 

@@ -128,7 +128,12 @@ public final class Pool implements Evidence, Demand {
     rounds.forked();
   }
 
-  /** Replaces the allowlist. */
+  /** The key that forked has been replaced, and the seat counts again. */
+public void rekeyed(int seat) {
+scales.rekeyed(seat);
+}
+
+/** Replaces the allowlist. */
   public void allow(List<Prefix> allowlist, long nowMillis) {
     states.allow(new Allowlist(allowlist));
   }

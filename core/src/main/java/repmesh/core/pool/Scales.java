@@ -62,7 +62,12 @@ final class Scales {
     update();
   }
 
-  void heard(int seat, long stampMillis, long nowMillis) {
+  void rekeyed(int seat) {
+forkers.clear(seat);
+update();
+}
+
+void heard(int seat, long stampMillis, long nowMillis) {
     progress.heard(seat, stampMillis, nowMillis);
   }
 

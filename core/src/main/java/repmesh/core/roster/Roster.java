@@ -113,7 +113,12 @@ public final class Roster {
     return seats.size();
   }
 
-  /** How many seats had been made by that time, retired ones too. No later roster lowers it. */
+  /** Whether the reporter's seat has been given a newer key. */
+public boolean hasReplaced(Reporter reporter) {
+return rows.stream().anyMatch(row -> row.seat() == reporter.seat() && row.number() > reporter.number());
+}
+
+/** How many seats had been made by that time, retired ones too. No later roster lowers it. */
   public int seatsMadeBy(long millis) {
     int made = founders;
     for (long enrolled : enrolments) {

@@ -83,9 +83,9 @@ public final class Trust {
     }
   }
 
-  /** From now on the seat's weight is 0. */
-  public void forked(int seat) {
-    if (forks.add(seat)) {
+  /** From now on the reporter's weight is 0. Its seat has its record back under a new key. */
+  public void forked(int reporter) {
+    if (forks.add(reporter)) {
       publish();
     }
   }
@@ -116,7 +116,7 @@ public final class Trust {
     var standings = new ArrayList<Standing>();
     for (Reporter reporter : directory.reporters()) {
       if (!reporter.retired()) {
-        int credibility = credibility(reporter.seat());
+        int credibility = credibility(reporter);
         standings.add(
             new Standing(
                 reporter,
@@ -132,7 +132,7 @@ public final class Trust {
   public byte[] checkpoint() {
     var out = new ByteWriter();
     out.flag(isInformed);
-    out.list(forks, (seat, to) -> to.number(seat));
+    out.list(forks, (reporter, to) -> to.number(reporter));
     verdicts.write(out);
     confirmations.write(out);
     charges.write(out);
@@ -217,7 +217,7 @@ public final class Trust {
     int seatCount = directory.roster().seatCount();
     int[] bySeat = new int[rows()];
     for (Reporter reporter : directory.roster().seats()) {
-      bySeat[reporter.seat()] = credibility(reporter.seat());
+      bySeat[reporter.seat()] = credibility(reporter);
     }
     Weights next = Probation.weigh(bySeat, seatCount);
     weights = next.equals(weights) ? weights : next;
@@ -229,8 +229,9 @@ public final class Trust {
     say = new Say(new Weights(bySeat), seatCount);
   }
 
-  private int credibility(int seat) {
-    return forks.contains(seat)
+  private int credibility(Reporter reporter) {
+int seat = reporter.seat();
+return forks.contains(reporter.number())
         ? 0
         : verdicts.debt(seat).withErrorsAtLeast(charges.of(seat)).credibility();
   }
