@@ -36,7 +36,7 @@ public final class Judgement implements CatchUp.Learner {
   private final Every checkpoint = new Every(CHECKPOINT_MILLIS / LAST_PART);
   private final @Nullable Hash[] saved = new Hash[LAST_PART + 1];
   private final List<Reporter> forkers = new ArrayList<>();
-private Weights weights;
+  private Weights weights;
   private int checkpoints;
   private boolean restored;
   private boolean fresh;
@@ -94,22 +94,24 @@ private Weights weights;
   void directoryChanged() {
     trust.admit(self.directory());
     pool.admit(self.roster());
-for (Reporter forker : List.copyOf(forkers)) {
-if (self.roster().hasReplaced(forker)) {
-forkers.remove(forker);
-pool.rekeyed(forker.seat());
-}
-}
+    for (Reporter forker : List.copyOf(forkers)) {
+      if (self.roster().hasReplaced(forker)) {
+        forkers.remove(forker);
+        pool.rekeyed(forker.seat());
+      }
+    }
     reweigh();
   }
 
-  /** A fork is held against the key, since whoever has stolen an old one can make it at any time. */
-void forked(Reporter reporter) {
+  /**
+   * A fork is held against the key, since whoever has stolen an old one can make it at any time.
+   */
+  void forked(Reporter reporter) {
     if (!self.roster().hasReplaced(reporter)) {
-forkers.add(reporter);
-pool.forked(reporter.seat(), self.nowMillis());
-}
-trust.forked(reporter.number());
+      forkers.add(reporter);
+      pool.forked(reporter.seat(), self.nowMillis());
+    }
+    trust.forked(reporter.number());
     reweigh();
   }
 

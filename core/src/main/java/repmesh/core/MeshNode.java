@@ -101,10 +101,17 @@ public final class MeshNode {
     this.probes = new Probes(self);
     this.freshness = new Freshness(self, gossip, probes, judgement, this::conditionChanged);
     this.fetcher = new Fetcher(self, vault);
-    this.witness = new Witness(self, vault, recent, gossip::witnessed);
+    this.witness = new Witness(self, vault, recent, gossip::witnessed, gossip.logs()::counts);
     this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
     judgement.pool().onWanted(teller::wanted);
-    this.author = new Author(self, vault, fetcher, teller, () -> condition() == Condition.FRESH);
+    this.author =
+        new Author(
+            self,
+            vault,
+            fetcher,
+            teller,
+            () -> condition() == Condition.FRESH,
+            probes::isOnAnIsland);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
@@ -227,20 +234,27 @@ public final class MeshNode {
     judgement.pool().allow(allowlist, self.nowMillis());
   }
 
-  /** Takes a newer roster and spreads it, or throws {@link RefusedException}. */
-  public void enrol(SignedRoster next) {
+  /**
+   * Takes a newer roster and spreads it, or throws {@link RefusedException}. Answers once it is on
+   * the disk.
+   */
+  public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
     registry.enrol(next);
     registry.save();
+    self.disk().sync(() -> done.accept(next));
   }
 
-  /** Sponsors a guest and spreads the word, or throws {@link RefusedException}. */
-  public Invitation invite(Key guest, String name) {
+  /**
+   * Sponsors a guest and spreads the word, or throws {@link RefusedException}. Answers once the
+   * invitation is on the disk, since a sponsor that forgot it would give the place away again.
+   */
+  public void invite(Key guest, String name, Consumer<Invitation> done) {
     if (condition() != Condition.FRESH) {
       throw new RefusedException("this node is not fresh, so it may not know all its guests yet");
     }
     Invitation invitation = registry.invite(guest, name);
     registry.save();
-    return invitation;
+    self.disk().sync(() -> done.accept(invitation));
   }
 
   /** Saves blocks and credibility now, as before a clean stop. */
@@ -336,7 +350,10 @@ public final class MeshNode {
 
     @Override
     public void forked(Reporter reporter) {
-      self.warn(reporter.name() + " has sealed two different logs; its weight is 0 from now on");
+      self.warn(
+          reporter.retired()
+              ? "a retired key of " + reporter.name() + " has sealed two different logs"
+              : reporter.name() + " has sealed two different logs; its weight is 0 from now on");
       judgement.forked(reporter);
     }
 

@@ -2,26 +2,24 @@ package repmesh.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
 import repmesh.core.pool.Rules;
-import repmesh.core.pool.State;
 import repmesh.core.roster.Seats;
-import repmesh.core.roster.Reporter;
 
 class JudgementTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
   private static final int SEAT = 1;
 
   private final Follower node = new Follower();
-  private final Judgement judgement = new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
+  private final Judgement judgement =
+      new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
 
   @Test
   void aForkTakesAllOfASeatsWeight() {
@@ -51,7 +49,8 @@ class JudgementTest {
   }
 
   private void rotate() {
-    node.self.know(node.self.directory().with(node.self.roster().rotate("s1", Seats.signer(9).key())));
+    node.self.know(
+        node.self.directory().with(node.self.roster().rotate("s1", Seats.signer(9).key())));
     judgement.directoryChanged();
   }
 
@@ -59,7 +58,7 @@ class JudgementTest {
     var verdict = new Entry(Kind.ATTACK, PREFIX, Category.SCAN, Entry.CERTAIN);
     long now = node.self.nowMillis();
     judgement.setFresh(true);
-judgement.pool().count(SEAT, now, new News(List.of(News.Item.of(verdict)), List.of()), now);
+    judgement.pool().count(SEAT, now, new News(List.of(News.Item.of(verdict)), List.of()), now);
     return judgement.pool().decide(PREFIX, now).support();
   }
 }

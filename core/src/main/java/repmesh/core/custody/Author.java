@@ -43,6 +43,7 @@ public final class Author {
   private final Fetcher fetcher;
   private final Telling telling;
   private final BooleanSupplier isFresh;
+  private final BooleanSupplier isOnAnIsland;
   private final Holders holders;
   private final Acknowledgements acknowledgements;
   private final SpotChecks spotChecks;
@@ -60,12 +61,19 @@ public final class Author {
 
   private record Drafting(Draft draft, Round round, List<Post> posts, long sinceMillis) {}
 
-  public Author(Self self, Vault vault, Fetcher fetcher, Telling telling, BooleanSupplier isFresh) {
+  public Author(
+      Self self,
+      Vault vault,
+      Fetcher fetcher,
+      Telling telling,
+      BooleanSupplier isFresh,
+      BooleanSupplier isOnAnIsland) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
     this.telling = telling;
     this.isFresh = isFresh;
+    this.isOnAnIsland = isOnAnIsland;
     this.holders = new Holders(self);
     this.acknowledgements = new Acknowledgements(self, holders);
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
@@ -107,7 +115,8 @@ public final class Author {
 
   /** Drafts a page if one is due, and returns the uptime at which the next may be. */
   public long poll() {
-    if (drafting != null || !isWritable()) {
+    // An island can have a member in most cells, but a recovery need not hear from any of it.
+    if (drafting != null || !isWritable() || isOnAnIsland.getAsBoolean()) {
       return Long.MAX_VALUE;
     }
     boolean hasEntries = outbox.entries() > 0;

@@ -121,6 +121,9 @@ public final class Repair {
   }
 
   private boolean hasGap(Duty duty) {
+    if (witness.isBarred(duty.log)) {
+      return false;
+    }
     Header head = heads.apply(duty.log);
     boolean endUnknown = duty.checkedEnd != head.number() && fetcher.mayGoOn(head);
     return endUnknown

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -15,6 +16,7 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Held;
@@ -23,8 +25,8 @@ import repmesh.core.wire.Message.Lack;
 import repmesh.core.wire.Message.Tail;
 
 /**
- * Holds drafts and pages for any author that asks, in every state of this node. Each answer waits
- * until what it vouches for is on the disk.
+ * Holds drafts and pages for any author that asks and has not forked, in every state of this node.
+ * Each answer waits until what it vouches for is on the disk.
  *
  * <p>A draft is held only on top of the sealed page before it, so whoever shows a draft can also
  * show that page.
@@ -43,6 +45,7 @@ public final class Witness {
   private final Vault vault;
   private final RecentNews recent;
   private final Consumer<Page> onSealed;
+  private final IntPredicate counts;
   private final Intake intake;
   private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
 
@@ -60,8 +63,13 @@ public final class Witness {
     }
   }
 
-  /** {@code onSealed} gets each page, with its seal checked, as soon as it comes. */
-  public Witness(Self self, Vault vault, RecentNews recent, Consumer<Page> onSealed) {
+  /**
+   * {@code onSealed} gets each page, with its seal checked, as soon as it comes. {@code counts} is
+   * false for a log that has forked.
+   */
+  public Witness(
+      Self self, Vault vault, RecentNews recent, Consumer<Page> onSealed, IntPredicate counts) {
+    this.counts = counts;
     this.self = self;
     this.vault = vault;
     this.recent = recent;
@@ -87,7 +95,9 @@ public final class Witness {
     boolean fenced =
         (service.claim != null && service.claim.incarnation() > draft.incarnation())
             || isOfALaterLife(held, draft.incarnation());
-    if (draft.header().reporter() != author || (!fenced && isOlder(draft, held))) {
+    if (draft.header().reporter() != author
+        || isBarred(author)
+        || (!fenced && isOlder(draft, held))) {
       return;
     }
     if (fenced || vault.highest(author) >= number) {
@@ -135,10 +145,19 @@ public final class Witness {
     return service == null || now > service.untilMillis ? 0 : now - service.sinceMillis;
   }
 
+  /**
+   * A forker and its guests get no more of this disk. A retired key's log is still its seat's
+   * history, whoever has forked it.
+   */
+  boolean isBarred(int log) {
+    Reporter author = self.directory().get(log);
+    return !author.retired() && !(counts.test(log) && counts.test(author.sponsor()));
+  }
+
   private void store(Page page) {
     Header header = page.header();
     Page held = vault.get(header.reporter(), header.number());
-    if (held == null && !intake.admits(page)) {
+    if (held == null && (isBarred(header.reporter()) || !intake.admits(page))) {
       return;
     }
     if (held == null) {

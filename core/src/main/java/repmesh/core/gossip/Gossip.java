@@ -185,9 +185,9 @@ public final class Gossip {
       return;
     }
     if (result == Logs.Result.KNOWN) {
-sources.cameAgain(page, peer);
-}
-// Accepted pages are bounded by their authors' allowances, and all others by this.
+      sources.cameAgain(page, peer);
+    }
+    // Accepted pages are bounded by their authors' allowances, and all others by this.
     self.rations()
         .charge(peer, page.weight() + (result == Logs.Result.ILL_FITTING ? ILL_FITTING_BYTES : 0));
     if (result == Logs.Result.AFTER_A_GAP || result == Logs.Result.ILL_FITTING) {

@@ -1,10 +1,8 @@
 package repmesh.core.gossip;
 
-import java.util.Arrays;
-import repmesh.core.log.Relayed;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -12,11 +10,13 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
+import repmesh.core.log.Relayed;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.Follow;
 
@@ -44,16 +44,15 @@ final class Sources {
   private final Int2ObjectMap<Grievance> grievances = new Int2ObjectOpenHashMap<>();
   private final Int2IntMap lateInARow = new Int2IntOpenHashMap();
   private final Int2ObjectMap<Overtaken> overtaken = new Int2ObjectLinkedOpenHashMap<>();
-private final IntSet unsettled = new IntLinkedOpenHashSet();
+  private final IntSet unsettled = new IntLinkedOpenHashSet();
   private final Every dial = new Every(1_000);
   private final Every renew = new Every(10_000);
   private boolean changed = true;
 
   /** A page that was pulled from {@code peer}, and that its source still has a moment to bring. */
+  private record Overtaken(byte[] seal, int peer, long dueMillis) {}
 
-private record Overtaken(byte[] seal, int peer, long dueMillis) {}
-
-/** What has gone wrong with following one log. */
+  /** What has gone wrong with following one log. */
   private static final class Grievance {
     final IntSet passedOver = new IntOpenHashSet();
     int detour = -1;
@@ -94,7 +93,9 @@ private record Overtaken(byte[] seal, int peer, long dueMillis) {}
    * page before it exists, and answer the pull a moment ahead of the source.
    */
   void pulled(Relayed page, int peer) {
-    overtaken.putIfAbsent(page.reporter(), new Overtaken(page.seal(), peer, self.uptimeMillis() + Swaps.graceMillis(self)));
+    overtaken.putIfAbsent(
+        page.reporter(),
+        new Overtaken(page.seal(), peer, self.uptimeMillis() + Swaps.graceMillis(self)));
   }
 
   /** A page that this node has already came unasked. */
@@ -136,11 +137,11 @@ private record Overtaken(byte[] seal, int peer, long dueMillis) {}
   void tick() {
     long now = self.uptimeMillis();
     for (int log : overtaken.keySet().toIntArray()) {
-if (now >= overtaken.get(log).dueMillis()) {
-wasLate(log, overtaken.remove(log).peer());
-}
-}
-if (dial.isDue(now)) {
+      if (now >= overtaken.get(log).dueMillis()) {
+        wasLate(log, overtaken.remove(log).peer());
+      }
+    }
+    if (dial.isDue(now)) {
       cellmates()
           .intStream()
           .filter(member -> !self.isLinked(member))

@@ -79,11 +79,7 @@ public final class Swaps {
     Partner partner = partner(peer);
     partner.heardAtMillis = now;
     self.rations().charge(peer, 20L * (heads.heads().size() + self.directory().reporters().size()));
-    shown.add(
-        new Shown(
-            peer,
-            heads,
-            now + graceMillis(self)));
+    shown.add(new Shown(peer, heads, now + graceMillis(self)));
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
@@ -96,11 +92,13 @@ public final class Swaps {
   }
 
   /** How far behind the quickest peer an honest source may be with a page. */
-static long graceMillis(Self self) {
-return GRACE_MILLIS + 2 * self.queueing().millis() + Followers.bundleMillis(self.directory().cells().members(self.cell()).size());
-}
+  static long graceMillis(Self self) {
+    return GRACE_MILLIS
+        + 2 * self.queueing().millis()
+        + Followers.bundleMillis(self.directory().cells().members(self.cell()).size());
+  }
 
-void linkDown(int peer) {
+  void linkDown(int peer) {
     partners.remove(peer);
   }
 

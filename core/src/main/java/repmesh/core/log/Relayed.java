@@ -14,7 +14,7 @@ public sealed interface Relayed permits Bulletin, Sequel {
 
   byte[] seal();
 
-/** About how many bytes this takes on the wire. */
+  /** About how many bytes this takes on the wire. */
   default int weight() {
     return news().length + 160;
   }

@@ -129,11 +129,11 @@ public final class Pool implements Evidence, Demand {
   }
 
   /** The key that forked has been replaced, and the seat counts again. */
-public void rekeyed(int seat) {
-scales.rekeyed(seat);
-}
+  public void rekeyed(int seat) {
+    scales.rekeyed(seat);
+  }
 
-/** Replaces the allowlist. */
+  /** Replaces the allowlist. */
   public void allow(List<Prefix> allowlist, long nowMillis) {
     states.allow(new Allowlist(allowlist));
   }

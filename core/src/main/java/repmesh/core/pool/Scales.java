@@ -63,11 +63,11 @@ final class Scales {
   }
 
   void rekeyed(int seat) {
-forkers.clear(seat);
-update();
-}
+    forkers.clear(seat);
+    update();
+  }
 
-void heard(int seat, long stampMillis, long nowMillis) {
+  void heard(int seat, long stampMillis, long nowMillis) {
     progress.heard(seat, stampMillis, nowMillis);
   }
 

@@ -114,11 +114,12 @@ public final class Roster {
   }
 
   /** Whether the reporter's seat has been given a newer key. */
-public boolean hasReplaced(Reporter reporter) {
-return rows.stream().anyMatch(row -> row.seat() == reporter.seat() && row.number() > reporter.number());
-}
+  public boolean hasReplaced(Reporter reporter) {
+    return rows.stream()
+        .anyMatch(row -> row.seat() == reporter.seat() && row.number() > reporter.number());
+  }
 
-/** How many seats had been made by that time, retired ones too. No later roster lowers it. */
+  /** How many seats had been made by that time, retired ones too. No later roster lowers it. */
   public int seatsMadeBy(long millis) {
     int made = founders;
     for (long enrolled : enrolments) {

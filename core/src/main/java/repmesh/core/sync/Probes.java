@@ -29,11 +29,18 @@ public final class Probes {
 
   private static final long AGREEMENT_MILLIS = 1_000;
 
+  /** Under half, so that a sample's bad luck does not stop a node that reaches 60% of the seats. */
+  private static final double ISLAND_SHARE = 0.45;
+
+  /** Time to dial a new sample. */
+  private static final long ISLAND_MILLIS = 2_000;
+
   private final Self self;
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectLinkedOpenHashMap<>();
   private final Every redraw = new Every(5_000);
   private final Every readTheTime = new Every(250);
   private long rosterVersion;
+  private long inReachMillis;
   private boolean warnedOfClock;
   private @Nullable Step step;
 
@@ -105,9 +112,18 @@ public final class Probes {
         ask(entry.getIntKey(), entry.getValue(), now);
       }
     }
+    long linked = contacts.keySet().intStream().filter(self::isLinked).count();
+    if (linked + 1 > ISLAND_SHARE * (contacts.size() + 1)) {
+      inReachMillis = now;
+    }
     if (readTheTime.isDue(now) || !self.knowsTheTime() || step != null) {
       setTheTime(now);
     }
+  }
+
+  /** Whether this node has had links to only a minority for a while. */
+  public boolean isOnAnIsland() {
+    return self.uptimeMillis() - inReachMillis > ISLAND_MILLIS;
   }
 
   /**

@@ -230,8 +230,8 @@ public final class Trust {
   }
 
   private int credibility(Reporter reporter) {
-int seat = reporter.seat();
-return forks.contains(reporter.number())
+    int seat = reporter.seat();
+    return forks.contains(reporter.number())
         ? 0
         : verdicts.debt(seat).withErrorsAtLeast(charges.of(seat)).credibility();
   }

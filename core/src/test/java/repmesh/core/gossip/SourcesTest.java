@@ -2,10 +2,10 @@ package repmesh.core.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
@@ -18,7 +18,8 @@ class SourcesTest {
   private static final int PARTNER = 63;
 
   private final Follower node = new Follower(ROSTER);
-  private final int author = IntStream.range(32, PARTNER).filter(log -> witnessOf(log) != 0).findFirst().orElseThrow();
+  private final int author =
+      IntStream.range(32, PARTNER).filter(log -> witnessOf(log) != 0).findFirst().orElseThrow();
 
   @Test
   void aLiarThatAnswersAPullJustAheadOfTheSourceDoesNotGetItPassedOver() {
@@ -32,7 +33,10 @@ class SourcesTest {
 
   @Test
   void aSourceCannotExcuseItselfWithAPageThatIsNotTheOne() {
-    assertThat(passedOverWhenTheSourceLags(50, page -> new Bulletin(page.header(), page.news(), new byte[page.seal().length]))).isOne();
+    assertThat(
+            passedOverWhenTheSourceLags(
+                50, page -> new Bulletin(page.header(), page.news(), new byte[page.seal().length])))
+        .isOne();
   }
 
   private long passedOverWhenTheSourceLags(int millis, UnaryOperator<Bulletin> relayed) {

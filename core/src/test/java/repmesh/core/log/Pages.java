@@ -1,7 +1,7 @@
 package repmesh.core.log;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -13,17 +13,27 @@ public final class Pages {
   private Pages() {}
 
   /** Sealed pages of one entry, 100 ms apart, each with so many bytes of junk after its news. */
-  public static List<Page> of(Roster roster, int author, int count, long fromMillis, int junkBytes) {
+  public static List<Page> of(
+      Roster roster, int author, int count, long fromMillis, int junkBytes) {
     var pages = new ArrayList<Page>();
     byte[] none = ByteWriter.encode(News.NONE::write);
-byte[] news = Arrays.copyOf(none, none.length + junkBytes);
-byte[] body = {};
+    byte[] news = Arrays.copyOf(none, none.length + junkBytes);
+    byte[] body = {};
     Allowance allowance = Allowance.toWrite(roster, author);
     Header last = Header.origin(author);
     for (long stamp = fromMillis; pages.size() < count; stamp += 100) {
-      last = new Header(author, last.number() + 1, last.stampMillis(), stamp,
-              allowance.paidUntil(last.paidUntilMillis(), stamp, 1), last.nextSeq(), 1,
-              pages.isEmpty() ? Hash.NONE : last.hash(), Hash.of(body), Hash.of(news));
+      last =
+          new Header(
+              author,
+              last.number() + 1,
+              last.stampMillis(),
+              stamp,
+              allowance.paidUntil(last.paidUntilMillis(), stamp, 1),
+              last.nextSeq(),
+              1,
+              pages.isEmpty() ? Hash.NONE : last.hash(),
+              Hash.of(body),
+              Hash.of(news));
       byte[] seal = SealedHeader.sign(last, roster.meshId(), Seats.signer(author)).seal();
       pages.add(new Page(last, news, body, seal));
     }

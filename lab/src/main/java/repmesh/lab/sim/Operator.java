@@ -52,7 +52,7 @@ final class Operator {
       return;
     }
     if (sponsor.isRunning() && sponsor.node().condition() == Condition.FRESH) {
-      sponsor.call(node -> node.invite(guest.key(), World.GUEST_NAME));
+      sponsor.call(node -> node.invite(guest.key(), World.GUEST_NAME, _ -> {}));
     }
     world.timeline().after(LOOK_AGAIN_MILLIS, () -> invite(guest, sponsor));
   }
@@ -68,7 +68,7 @@ final class Operator {
             .filter(seat -> seat.isRunning() && !hasIt.test(seat.node()))
             .toList();
     if (!behind.isEmpty()) {
-      behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster));
+      behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster, _ -> {}));
     }
     world.timeline().after(LOOK_AGAIN_MILLIS, () -> enrol(roster));
   }

@@ -3,6 +3,7 @@ package repmesh.node.api;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -11,6 +12,8 @@ import repmesh.core.roster.RefusedException;
 
 /** Carries a call to the core's thread, and its result back to the API's. */
 final class CoreCalls {
+  private static final int DISK_SECONDS = 5;
+
   private final MeshNode node;
   private final Executor coreThread;
   private final Executor apiThread;
@@ -34,6 +37,17 @@ final class CoreCalls {
     } catch (RejectedExecutionException _) {
       throw Problem.unavailable("The node is busy or stopping, and did not take this request.");
     }
+    return result;
+  }
+
+  /** For a call that the node answers after a sync, which a failed disk never completes. */
+  <T> CompletableFuture<T> awaitDisk(BiConsumer<MeshNode, Consumer<T>> call) {
+    CompletableFuture<T> result = await(call);
+    CompletableFuture.delayedExecutor(DISK_SECONDS, TimeUnit.SECONDS, apiThread)
+        .execute(() ->
+            result.completeExceptionally(
+                Problem.unavailable(
+                    "The node could not save this in time. Look at its disk, and try again.")));
     return result;
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import repmesh.core.MeshNode;
+import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.SignedRoster;
 import repmesh.node.config.ConfigException;
@@ -28,11 +29,7 @@ final class RosterRoutes {
 
   private CompletableFuture<Answer> enrol(Request request) {
     SignedRoster next = roster(request.body());
-    return core.ask(
-            node -> {
-              node.enrol(next);
-              return node.roster();
-            })
+    return core.<SignedRoster>awaitDisk((node, done) -> node.enrol(next, done))
         .thenApply(RosterRoutes::answer);
   }
 
@@ -40,7 +37,7 @@ final class RosterRoutes {
     Fields fields = Fields.of(request.body(), List.of("key", "name"));
     Key key = fields.parsed("key", Key::parse);
     String name = fields.text("name");
-    return core.ask(node -> node.invite(key, name))
+    return core.<Invitation>awaitDisk((node, done) -> node.invite(key, name, done))
         .thenApply(invitation ->
             Answer.ok(Answer.JSON, InvitationFile.format(invitation).getBytes(UTF_8)));
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ public final class World {
   public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
   public static final String GUEST_NAME = "guest";
+
+  private static final int INVITATION_MILLIS = 5_000;
 
   private final Timeline timeline = new Timeline();
   private final Map<Integer, Machine> machines = new LinkedHashMap<>();
@@ -163,7 +166,10 @@ public final class World {
   /** Has a running seat sponsor a guest, and returns the guest's machine. */
   public Machine addGuest(Machine sponsor) {
     Signer signer = keys.create(this::signed);
-    Invitation invitation = sponsor.node().invite(signer.key(), GUEST_NAME);
+    var answer = new AtomicReference<Invitation>();
+    sponsor.call(node -> node.invite(signer.key(), GUEST_NAME, answer::set));
+    timeline.runUntil(() -> answer.get() != null, INVITATION_MILLIS);
+    Invitation invitation = Objects.requireNonNull(answer.get(), "the sponsor gave no invitation");
     return build(invitation.number(), sponsor.site(), signer, invitation);
   }
 

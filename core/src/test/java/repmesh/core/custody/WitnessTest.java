@@ -1,0 +1,84 @@
+package repmesh.core.custody;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.gossip.Follower;
+import repmesh.core.log.Claim;
+import repmesh.core.log.Draft;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Page;
+import repmesh.core.log.Pages;
+import repmesh.core.roster.Seats;
+import repmesh.core.wire.Message.Held;
+import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Message.Tail;
+
+class WitnessTest {
+  private static final int AUTHOR = 1;
+
+  private final Follower node = new Follower();
+  private final Witness witness =
+      new Witness(node.self, node.vault, node.recent, _ -> {}, node.gossip.logs()::counts);
+
+  @Test
+  void nothingMoreIsStoredForAForker() {
+    List<Page> log = log(2, 0);
+    witness.keep(AUTHOR, log.getFirst());
+    proveFork();
+
+    witness.hold(AUTHOR, draft(log.getLast()));
+    witness.keep(AUTHOR, log.getLast());
+    node.disk.completeSyncs();
+
+    assertThat(node.sent(Held.class)).isEmpty();
+    assertThat(node.vault.highest(AUTHOR)).isEqualTo(1);
+  }
+
+  @Test
+  void theLogOfARetiredKeyIsStillRepairedThoughAThiefForksIt() {
+    proveFork();
+    assertThat(witness.isBarred(AUTHOR)).isTrue();
+
+    node.self.know(
+        node.self.directory().with(node.self.roster().rotate("s1", Seats.signer(9).key())));
+    assertThat(witness.isBarred(AUTHOR)).isFalse();
+  }
+
+  @Test
+  void aLargeDraftIsKeptOnTheDiskAloneAndIsStillShown() {
+    Page large = log(1, 100_000).getFirst();
+    witness.hold(AUTHOR, draft(large));
+    node.disk.loads = 0;
+
+    witness.askTail(AUTHOR, Claim.sign(2, node.self.roster().meshId(), Seats.signer(AUTHOR)));
+    node.disk.completeSyncs();
+
+    assertThat(node.disk.loads).isEqualTo(1);
+    assertThat(node.sent).last().isInstanceOf(Tail.class);
+    assertThat(node.sent(Tail.class).getLast().draft())
+        .extracting(Draft::header)
+        .isEqualTo(large.header());
+  }
+
+  @Test
+  void largePagesWithFewEntriesCannotFillTheVault() {
+    log(500, 100_000).forEach(page -> witness.keep(AUTHOR, page));
+
+    assertThat(node.vault.highest(AUTHOR)).isBetween(1L, 400L);
+  }
+
+  private void proveFork() {
+    var proof = new ForkProof(log(1, 0).getFirst().sealed(), log(1, 1).getFirst().sealed());
+    node.registry.take(2, new Papers(null, List.of(), List.of(proof)));
+  }
+
+  private List<Page> log(int pages, int junkBytes) {
+    return Pages.of(node.self.roster(), AUTHOR, pages, Follower.START_MILLIS, junkBytes);
+  }
+
+  private Draft draft(Page page) {
+    return Draft.sign(page, 1, 1, node.self.roster().meshId(), Seats.signer(AUTHOR));
+  }
+}

@@ -1,0 +1,107 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Rules;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.World;
+
+/** Faults that are aimed too precisely for a seed to draw them often. */
+class CustodyTest {
+  private static final List<Entry> VERDICT =
+      List.of(new Entry(Kind.ATTACK, Prefix.parse("198.51.100.0/24"), Category.SCAN, 80));
+
+  @Test
+  void aSponsorThatLosesPowerAsItAnswersRemembersItsGuest() {
+    World world = started(3);
+    Machine sponsor = world.machine(0);
+    for (int guests = 1; guests <= 8; guests++) {
+      Runnable heal = world.network().cut(List.of(sponsor), Way.OUT);
+      world.addGuest(sponsor);
+      sponsor.losePower();
+      sponsor.start();
+
+      assertThat(sponsor.node().directory().invitations()).hasSize(guests);
+      heal.run();
+      world.timeline().runFor(5_000);
+    }
+  }
+
+  @Test
+  void aWipedNodeFindsItsLastPageAtSeatsThatItsRosterFileLacks() {
+    World world = started(3);
+    Machine author = world.machine(0);
+    List<Machine> added = IntStream.range(0, 4).mapToObj(_ -> world.addSeat(0)).toList();
+    added.forEach(Machine::start);
+    author.call(node -> node.enrol(world.roster(), _ -> {}));
+    world.timeline().runFor(8_000);
+    List<Machine> founders = List.of(world.machine(1), world.machine(2));
+    founders.forEach(Machine::kill);
+    Outcome first = post(world, author);
+
+    author.losePower();
+    author.disk().damage(1);
+    added.forEach(Machine::pause);
+    founders.forEach(Machine::start);
+    author.start();
+    world.timeline().runFor(10_000);
+    assertThat(author.node().status().writable()).isFalse();
+    added.forEach(Machine::resume);
+    world.timeline().runFor(10_000);
+
+    assertThat(List.of(first, post(world, author)))
+        .containsExactly(new Outcome.Acknowledged(1, 1), new Outcome.Acknowledged(2, 2));
+  }
+
+  @Test
+  void anIslandWithAMemberInMostCellsSoonStopsAcknowledging() {
+    World world = started(32);
+    Cells cells = new Directory(world.roster().roster()).cells();
+    List<Machine> island =
+        IntStream.rangeClosed(0, cells.count() / 2)
+            .mapToObj(cell -> world.machine(cells.members(cell).getInt(0)))
+            .toList();
+
+    Runnable heal = world.network().cut(island, Way.BOTH);
+    world.timeline().runFor(7_000);
+    assertThat(post(world, island.getFirst())).isInstanceOf(Outcome.NotDurable.class);
+
+    heal.run();
+    assertThat(post(world, island.getFirst())).isInstanceOf(Outcome.Acknowledged.class);
+  }
+
+  private static World started(int seats) {
+    var world =
+        new World(
+            IntStream.range(0, seats).map(seat -> seat % 4).boxed().toList(),
+            Rules.DEFAULT,
+            Physics.TYPICAL,
+            new SplittableRandom(1),
+            Trace.NONE);
+    world.members().forEach(Machine::start);
+    world.timeline().runFor(4_000);
+    return world;
+  }
+
+  private static Outcome post(World world, Machine author) {
+    var outcomes = new ArrayList<Outcome>();
+    author.call(node -> node.post(VERDICT, null, outcomes::add));
+    world.timeline().runUntil(() -> !outcomes.isEmpty(), 6_000);
+    return outcomes.getFirst();
+  }
+}
