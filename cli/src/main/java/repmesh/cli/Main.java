@@ -16,6 +16,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
     version = "repmesh 0.1.0",
     subcommands = {
       NodeCommand.class,
+      AllowCommand.class,
       KeyCommand.class,
       RosterCommand.class,
       GuestCommand.class,

@@ -24,7 +24,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Calls to one node's API. Whatever goes wrong is an exception whose message says what to do. */
-final class NodeClient {
+final class NodeClient implements AutoCloseable {
   /** Longer than the node takes to give up on fetching a log. */
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
@@ -81,6 +81,11 @@ final class NodeClient {
 
   String delete(String path) throws IOException, InterruptedException {
     return send(request(path).timeout(PATIENCE).DELETE());
+  }
+
+  @Override
+  public void close() {
+    http.shutdownNow();
   }
 
   private HttpRequest.Builder posting(String path, String body) {

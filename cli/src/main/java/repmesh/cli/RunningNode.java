@@ -92,7 +92,15 @@ final class RunningNode {
     if (config != null) {
       return inConfig(config);
     }
-    return api == null ? byDefault() : at(api);
+    return api == null ? byDefault() : at(api, token);
+  }
+
+  /** One node of a fleet, which may have a token of its own. */
+  Endpoint inFleet(String url, @Nullable String ownToken) {
+    if (Stream.of(config, api, cluster, name).anyMatch(Objects::nonNull)) {
+      throw misuse("--fleet names the nodes, so leave out --config, --api, --cluster and --node.");
+    }
+    return at(url, ownToken == null ? token : ownToken);
   }
 
   NodeClient client() {
@@ -122,7 +130,7 @@ final class RunningNode {
     String url = System.getenv("REPMESH_API");
     String file = System.getenv("REPMESH_CONFIG");
     if (url != null) {
-      return at(url);
+      return at(url, token);
     }
     if (file != null) {
       return inConfig(Path.of(file));
@@ -144,7 +152,7 @@ final class RunningNode {
     return new Endpoint(url(node.apiListen()), node.apiTokens().full().getFirst(), null);
   }
 
-  private Endpoint at(String text) {
+  private Endpoint at(String text, @Nullable String token) {
     URI url = parse(text);
     if (url == null || url.getHost() == null || url.getPort() > 65_535) {
       throw misuse("'%s' is no URL of an API; write it as https://HOST:PORT.".formatted(text));

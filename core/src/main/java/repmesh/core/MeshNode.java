@@ -212,6 +212,11 @@ public final class MeshNode {
     return stampMillis == 0 ? Long.MAX_VALUE : Math.max(0, self.nowMillis() - stampMillis);
   }
 
+  /** For ranking prefixes: it may be too high, but it costs little. */
+  public double supportInMemory(Prefix prefix) {
+    return judgement.pool().supportInMemory(prefix, self.nowMillis());
+  }
+
   /** Visits every prefix whose state is not NONE. */
   public void forEachDecided(BiConsumer<Prefix, State> visitor) {
     judgement.pool().forEachDecided(visitor);

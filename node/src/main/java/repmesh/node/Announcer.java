@@ -5,21 +5,25 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.api.Events;
+import repmesh.node.enforce.Enforcement;
 import repmesh.node.logbook.Logbook;
 
 /**
- * Passes what the core decides to the API's clients, and what an operator should know to the log.
+ * Passes what the core decides to the enforcers and the API's clients, and what an operator should
+ * know to the log.
  */
-record Announcer(Events events) implements MeshNode.Listener {
+record Announcer(Events events, Enforcement enforcement) implements MeshNode.Listener {
   private static final Logbook LOG = Logbook.of(Announcer.class);
 
   @Override
   public void changed(Prefix prefix, State from, State to) {
+    enforcement.changed(prefix, from, to);
     events.changed(prefix, from, to);
   }
 
   @Override
   public void conditionChanged(Condition condition) {
+    enforcement.conditionChanged(condition);
     events.conditionChanged(condition);
     switch (condition) {
       case SYNCING -> LOG.info("the node is syncing");

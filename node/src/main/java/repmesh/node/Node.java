@@ -26,6 +26,7 @@ import repmesh.node.api.Api;
 import repmesh.node.api.Events;
 import repmesh.node.config.Config;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
 import repmesh.node.net.Inbox;
 import repmesh.node.net.Network;
@@ -67,11 +68,17 @@ public final class Node implements AutoCloseable {
           new Host(
               new MachineClock(thread), network, disk, own.key(), verifier, new SecureRandom());
       var events = new Events();
-      MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), events));
+      var enforcement = new Enforcement(config, thread);
+      stops.push(enforcement::close);
+      var announcer = new Announcer(events, enforcement);
+      MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), announcer));
+      enforcement.start(core);
       var settings =
           new Api.Settings(
               config.apiListen(), config.apiTls(), config.apiTokens(), config.rules().threshold());
-      api = Api.start(settings, thread, core, events, () -> gauges(config), disk::archive);
+      api =
+          Api.start(
+              settings, thread, core, events, () -> gauges(config), disk::archive, enforcement);
       stops.push(() -> save(core, disk));
       stops.push(api::close);
       LOG.info(
@@ -139,11 +146,8 @@ public final class Node implements AutoCloseable {
     ended.complete(null);
   }
 
-  private static MeshNode newCore(Config config, Credentials own, Host host, Events events) {
-    var core =
-        new MeshNode(host, config.rules(), own.roster(), own.invitation(), new Announcer(events));
-    core.allow(config.allowlist());
-    return core;
+  private static MeshNode newCore(Config config, Credentials own, Host host, Announcer announcer) {
+    return new MeshNode(host, config.rules(), own.roster(), own.invitation(), announcer);
   }
 
   private Map<String, Long> gauges(Config config) {

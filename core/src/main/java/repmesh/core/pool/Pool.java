@@ -238,6 +238,20 @@ public final class Pool implements Evidence, Demand {
   }
 
   /**
+   * The support, at little cost and with no effect. Where the evidence is on the disk, it is the
+   * upper bound instead.
+   */
+  public double supportInMemory(Prefix prefix, long nowMillis) {
+    Dossier dossier = cabinet.find(prefix);
+    return scales
+        .seats()
+        .share(
+            dossier == null || dossier.isShelved()
+                ? (long) cabinet.attackBound(prefix) * Weights.FULL
+                : tally.live(dossier, ATTACK, nowMillis));
+  }
+
+  /**
    * The pooled blocks, less the allowlist: a block with an allowed network inside it comes as the
    * pieces that are left.
    */

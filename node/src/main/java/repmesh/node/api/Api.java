@@ -16,6 +16,7 @@ import org.slf4j.LoggerFactory;
 import repmesh.core.MeshNode;
 import repmesh.node.config.ApiTls;
 import repmesh.node.config.Tokens;
+import repmesh.node.enforce.Enforcement;
 import repmesh.node.store.Archive;
 
 /** A node's HTTP API, listening. */
@@ -26,6 +27,7 @@ public final class Api implements AutoCloseable {
   private final Server server = new Server(Limits.DEFAULT);
   private final Metrics metrics = new Metrics();
   private final EventStreams streams;
+  private final EnforcerRoutes enforcers;
   private final InetSocketAddress address;
   private final List<String> operations;
 
@@ -44,17 +46,22 @@ public final class Api implements AutoCloseable {
       MeshNode node,
       Events events,
       Supplier<Map<String, Long>> gauges,
-      Archiver archiver)
+      Archiver archiver,
+      Enforcement enforcement)
       throws IOException {
     var core = new CoreCalls(node, coreThread, server);
     var answers = new Budget(Limits.DEFAULT.answerBytes());
     var surveyor = new Surveyor(core, events);
     this.streams = new EventStreams(events, server, answers);
+    this.enforcers = new EnforcerRoutes(enforcement, server, answers);
     List<Route> routes = new ArrayList<>();
     routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
     routes.addAll(new DecisionRoutes(core, events, streams, answers).routes());
-    routes.addAll(new StatusRoutes(core, settings.threshold(), answers).routes());
+    routes.addAll(new StatusRoutes(core, settings.threshold(), enforcers, answers).routes());
     routes.addAll(new RosterRoutes(core).routes());
+    routes.add(enforcers.route());
+    routes.addAll(new AllowlistRoutes(enforcement.allowlist(), server, answers).routes());
+    routes.addAll(new BouncerRoutes(enforcement.bouncers(), answers).routes());
     routes.add(new ArchiveRoute(archiver, server).route());
     routes.addAll(new MeshRoutes(surveyor, events).routes());
     routes.addAll(
@@ -88,9 +95,10 @@ public final class Api implements AutoCloseable {
       MeshNode node,
       Events events,
       Supplier<Map<String, Long>> gauges,
-      Archiver archiver)
+      Archiver archiver,
+      Enforcement enforcement)
       throws IOException {
-    return new Api(settings, coreThread, node, events, gauges, archiver);
+    return new Api(settings, coreThread, node, events, gauges, archiver, enforcement);
   }
 
   /** The address that was bound, with the port that was chosen if 0 was asked for. */
@@ -122,5 +130,6 @@ public final class Api implements AutoCloseable {
     out.put("threshold", threshold);
     out.put("http_connections", server.connectionCount());
     out.put("event_streams", streams.count());
+    enforcers.putGauges(out);
   }
 }

@@ -73,6 +73,10 @@ final class Fields {
     return choice;
   }
 
+  boolean has(String name) {
+    return values[names.indexOf(name)] != null;
+  }
+
   String text(String name) {
     if (value(name) instanceof String text) {
       return text;

@@ -45,11 +45,17 @@ final class Json {
   }
 
   static byte[] object(Consumer<JsonGenerator> fields) {
-    var bytes = new ByteArrayOutputStream(128);
-    try (JsonGenerator out = generator(bytes)) {
+    return value(out -> {
       out.writeStartObject();
       fields.accept(out);
       out.writeEndObject();
+    });
+  }
+
+  static byte[] value(Consumer<JsonGenerator> value) {
+    var bytes = new ByteArrayOutputStream(128);
+    try (JsonGenerator out = generator(bytes)) {
+      value.accept(out);
     }
     return bytes.toByteArray();
   }

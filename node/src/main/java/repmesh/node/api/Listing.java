@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import tools.jackson.core.JsonGenerator;
 
-/** A JSON object that ends in a list of any length, rendered a piece at a time. */
+/** A JSON object that ends in lists of any length, rendered a piece at a time. */
 final class Listing<T> implements Source {
   /**
    * The most that a listed item keeps on the heap: itself, its prefix and its place in the list.
@@ -19,14 +19,18 @@ final class Listing<T> implements Source {
 
   private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
   private final JsonGenerator out = Json.generator(piece);
-  private final Iterator<T> items;
-  private final BiConsumer<T, JsonGenerator> itemFields;
+  private final Iterator<Part<T>> parts;
   private final Runnable release;
+  private Part<T> part;
+  private Iterator<T> items;
 
-  private Listing(List<T> items, BiConsumer<T, JsonGenerator> itemFields, Runnable release) {
-    this.items = items.iterator();
-    this.itemFields = itemFields;
+  record Part<T>(String name, List<T> items, BiConsumer<T, JsonGenerator> itemFields) {}
+
+  private Listing(List<Part<T>> parts, Runnable release) {
+    this.parts = parts.iterator();
     this.release = release;
+    this.part = this.parts.next();
+    this.items = part.items.iterator();
   }
 
   /** An object of the fields that {@code head} writes, and then the list under {@code name}. */
@@ -36,14 +40,19 @@ final class Listing<T> implements Source {
       String name,
       List<T> items,
       BiConsumer<T, JsonGenerator> itemFields) {
-    long bytes = items.size() <= SHORT_LIST ? 0 : (long) items.size() * ITEM_BYTES;
+    return answer(budget, head, List.of(new Part<>(name, items, itemFields)));
+  }
+
+  static <T> Answer answer(Budget budget, Consumer<JsonGenerator> head, List<Part<T>> parts) {
+    long count = parts.stream().mapToLong(part -> part.items.size()).sum();
+    long bytes = count <= SHORT_LIST ? 0 : count * ITEM_BYTES;
     if (bytes > 0) {
       budget.take(bytes);
     }
-    var listing = new Listing<>(items, itemFields, () -> budget.giveBack(bytes));
+    var listing = new Listing<>(parts, () -> budget.giveBack(bytes));
     listing.out.writeStartObject();
     head.accept(listing.out);
-    listing.out.writeArrayPropertyStart(name);
+    listing.out.writeArrayPropertyStart(listing.part.name);
     return bytes == 0
         ? Answer.ok(Answer.JSON, listing.render(Integer.MAX_VALUE))
         : new Answer.Streamed(Answer.JSON, Map.of(), listing);
@@ -65,18 +74,29 @@ final class Listing<T> implements Source {
   }
 
   private byte[] render(int enoughBytes) {
-    while (items.hasNext() && piece.size() < enoughBytes) {
-      out.writeStartObject();
-      itemFields.accept(items.next(), out);
-      out.writeEndObject();
-    }
-    if (!items.hasNext()) {
-      out.writeEndArray();
-      out.writeEndObject();
-      out.close();
+    while (!out.isClosed() && piece.size() < enoughBytes) {
+      if (items.hasNext()) {
+        out.writeStartObject();
+        part.itemFields.accept(items.next(), out);
+        out.writeEndObject();
+      } else {
+        endPart();
+      }
     }
     byte[] bytes = piece.toByteArray();
     piece.reset();
     return bytes;
+  }
+
+  private void endPart() {
+    out.writeEndArray();
+    if (parts.hasNext()) {
+      part = parts.next();
+      items = part.items.iterator();
+      out.writeArrayPropertyStart(part.name);
+    } else {
+      out.writeEndObject();
+      out.close();
+    }
   }
 }

@@ -29,6 +29,10 @@ record Route(String method, String path, Handler handler, boolean lengthy, boole
     return new Route("POST", path, handler, false, false);
   }
 
+  static Route delete(String path, Handler handler) {
+    return new Route("DELETE", path, handler, false, false);
+  }
+
   /** What stands for the parameter in a path of this route, or null if the path is another's. */
   @Nullable String subjectOf(String requested) {
     int brace = path.indexOf('{');

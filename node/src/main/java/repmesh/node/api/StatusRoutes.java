@@ -17,13 +17,15 @@ final class StatusRoutes {
 
   private final CoreCalls core;
   private final double threshold;
+  private final EnforcerRoutes enforcers;
   private final Budget answers;
 
   private record Glance(Status status, Directory directory) {}
 
   private record Standings(List<Standing> all, Set<Integer> forked) {}
 
-  StatusRoutes(CoreCalls core, double threshold, Budget answers) {
+  StatusRoutes(CoreCalls core, double threshold, EnforcerRoutes enforcers, Budget answers) {
+    this.enforcers = enforcers;
     this.core = core;
     this.threshold = threshold;
     this.answers = answers;
@@ -52,7 +54,9 @@ final class StatusRoutes {
     out.writeArrayPropertyStart("forked");
     status.forked().forEach(number -> out.writeString(directory.get(number).key().toString()));
     out.writeEndArray();
+    enforcers.writeStatus(out);
     out.writeArrayPropertyStart("warnings");
+    enforcers.warnings().forEach(out::writeString);
     warnings(status, seats).forEach(out::writeString);
     out.writeEndArray();
   }

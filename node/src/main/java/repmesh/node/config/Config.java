@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Rules;
@@ -26,8 +27,10 @@ public record Config(
     @Nullable ApiTls apiTls,
     Tokens apiTokens,
     Rules rules,
-    List<Prefix> allowlist) {
-  static final List<String> KEYS =
+    List<Prefix> allowlist,
+    Path allowlistFile,
+    Enforcing enforcing) {
+  private static final List<String> OWN_KEYS =
       List.of(
           "key_file",
           "roster_file",
@@ -37,6 +40,7 @@ public record Config(
           "verdict_life_seconds",
           "block_hold_seconds",
           "allowlist",
+          "allowlist_file",
           "peers.listen",
           "api.listen",
           "api.plain_off_loopback",
@@ -46,6 +50,9 @@ public record Config(
           "api.sensor_tokens",
           "api.read_tokens",
           "api.tokens");
+
+  static final List<String> KEYS =
+      Stream.concat(OWN_KEYS.stream(), Enforcing.KEYS.stream()).toList();
 
   private static final int PEER_PORT = 7300;
   private static final int API_PORT = 7400;
@@ -69,7 +76,13 @@ public record Config(
         apiTls(in, folder),
         Tokens.from(in),
         rules(in),
-        in.has("allowlist") ? in.texts("allowlist", Prefix::parseAnyLength) : List.of());
+        in.has("allowlist") ? in.texts("allowlist", Prefix::parseAnyLength) : List.of(),
+        pathOrInData(in, "allowlist_file", folder, "allowlist.txt"),
+        Enforcing.read(in, folder, rules(in).holdMillis()));
+  }
+
+  static Path pathOrInData(Fields in, String key, Path folder, String name) {
+    return in.has(key) ? path(in, key, folder) : path(in, "data_dir", folder).resolve(name);
   }
 
   private static Path path(Fields in, String key, Path folder) {
@@ -78,7 +91,7 @@ public record Config(
     return folder.resolve(path);
   }
 
-  private static InetSocketAddress address(Fields in, String key, InetSocketAddress otherwise) {
+  static InetSocketAddress address(Fields in, String key, InetSocketAddress otherwise) {
     return in.has(key) ? in.text(key, text -> Address.parse(text).resolve()) : otherwise;
   }
 

@@ -70,7 +70,8 @@ public final class TextFile {
     }
   }
 
-  static ConfigException failure(String action, Path file, IOException cause) {
+  /** Such as "cannot write the list FILE: permission denied". */
+  public static ConfigException failure(String action, Path file, IOException cause) {
     String reason =
         switch (cause) {
           case NoSuchFileException _ -> "no such file or folder";

@@ -275,6 +275,10 @@ final class ApiTest {
     var reports = List.of("POST /v1/verdicts", "POST /v1/confirmations");
     for (String operation : client.description().operations()) {
       String[] parts = operation.replaceAll("\\{.*}", "x").split(" ", 2);
+      if (parts[1].startsWith("/v1/decisions")) {
+        // They take a bouncer's key, and no token.
+        continue;
+      }
       for (String token : List.of("read-token", "sensor-token")) {
         boolean allowed =
             parts[0].equals("GET") || (token.equals("sensor-token") && reports.contains(operation));

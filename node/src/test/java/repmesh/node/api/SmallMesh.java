@@ -21,6 +21,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.node.Node;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
+import repmesh.node.config.Enforcing;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
@@ -34,6 +35,10 @@ final class SmallMesh implements AutoCloseable {
   private final Roster roster;
 
   SmallMesh(Path folder, int seats) throws IOException {
+    this(folder, seats, new Enforcing(Rules.DEFAULT.holdMillis(), List.of()));
+  }
+
+  SmallMesh(Path folder, int seats, Enforcing enforcing) throws IOException {
     var founders = new ArrayList<Roster.Applicant>();
     for (int i = 0; i < seats; i++) {
       Ed25519 key = Ed25519.generate();
@@ -52,7 +57,9 @@ final class SmallMesh implements AutoCloseable {
               null,
               Served.TOKENS,
               Rules.DEFAULT,
-              List.of()));
+              List.of(),
+              folder.resolve("allowlist-" + i),
+              enforcing));
     }
     roster = Roster.found(new Charter("test", List.of(enrolmentKey.key()), 1), founders);
     RosterFile.write(folder.resolve("roster"), sign(roster));

@@ -1,0 +1,102 @@
+package repmesh.node.api;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.log.Prefix;
+import repmesh.node.config.ConfigException;
+import repmesh.node.enforce.Allowed;
+import repmesh.node.enforce.LiveAllowlist;
+import tools.jackson.core.JsonGenerator;
+
+/** This node's allowlist, which can be changed in every condition. */
+final class AllowlistRoutes {
+  private static final int LONGEST_NOTE = 200;
+
+  private final LiveAllowlist allowlist;
+  private final Executor apiThread;
+  private final Budget answers;
+
+  AllowlistRoutes(LiveAllowlist allowlist, Executor apiThread, Budget answers) {
+    this.allowlist = allowlist;
+    this.apiThread = apiThread;
+    this.answers = answers;
+  }
+
+  List<Route> routes() {
+    return List.of(
+        Route.get("/v1/allowlist", _ -> CompletableFuture.completedFuture(list())),
+        Route.post("/v1/allowlist", this::add),
+        Route.delete("/v1/allowlist/{prefix}", this::remove));
+  }
+
+  private Answer list() {
+    return Listing.answer(
+        answers,
+        out -> out.writeStringProperty("problem", allowlist.problem()),
+        "allowlist",
+        allowlist.entries(),
+        AllowlistRoutes::write);
+  }
+
+  private CompletableFuture<Answer> add(Request request) {
+    Fields fields = Fields.of(request.body(), List.of("prefix", "note"));
+    Prefix network = fields.parsed("prefix", Allowed::parse);
+    String note = fields.has("note") ? fields.parsed("note", AllowlistRoutes::note) : "";
+    return then(allowlist.add(network, note), _ -> outcome(network));
+  }
+
+  private CompletableFuture<Answer> remove(Request request) {
+    Prefix network = Fields.parse("prefix", request.subject(), Allowed::parse);
+    return then(
+        allowlist.remove(network),
+        removed -> {
+          if (removed) {
+            return outcome(network);
+          }
+          if (allowlist.entries().contains(new Allowed(network, "", true))) {
+            throw new Problem(
+                409, network + " is in the config's allowlist. Take it out there, and restart.");
+          }
+          throw new Problem(404, network + " is not on the allowlist. Name it exactly as listed.");
+        });
+  }
+
+  /** A network that was removed may still lie within another. */
+  private Answer outcome(Prefix network) {
+    boolean allowed = allowlist.entries().stream().anyMatch(on -> on.network().contains(network));
+    return Answer.object(out -> {
+      out.writeStringProperty("prefix", network.toString());
+      out.writeBooleanProperty("allowed", allowed);
+    });
+  }
+
+  private <T> CompletableFuture<Answer> then(CompletableFuture<T> change, Function<T, Answer> say) {
+    return change.handleAsync(
+        (result, failure) -> {
+          if (failure == null) {
+            return say.apply(result);
+          }
+          throw failure.getCause() instanceof ConfigException bad
+              ? new Problem(409, "The allowlist is as it was: " + bad.getMessage() + ".")
+              : new CompletionException(failure);
+        },
+        apiThread);
+  }
+
+  private static String note(String text) {
+    ByteReader.require(
+        text.length() <= LONGEST_NOTE && !text.matches("(?s).*[\\p{Cc}\\p{Cs}].*"),
+        "a note is one line of at most " + LONGEST_NOTE + " characters");
+    return text;
+  }
+
+  private static void write(Allowed entry, JsonGenerator out) {
+    out.writeStringProperty("prefix", entry.network().toString());
+    out.writeStringProperty("note", entry.note());
+    out.writeStringProperty("source", entry.fixed() ? "config" : "file");
+  }
+}

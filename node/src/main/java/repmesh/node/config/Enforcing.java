@@ -1,0 +1,148 @@
+package repmesh.node.config;
+
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.pool.State;
+
+/**
+ * The enforcers that are switched on.
+ *
+ * @param leaseMillis how long a device keeps a prefix that the node does not renew
+ */
+public record Enforcing(long leaseMillis, List<Plan> plans) {
+  public static final int NO_CAP = 0;
+
+  static final List<String> KEYS =
+      Stream.of(
+              Stream.of("enforce.lease_seconds"),
+              keys("nftables", "table"),
+              keys("bird", "address", "as"),
+              keys("crowdsec", "keys"),
+              keys("list", "file", "line", "reload"))
+          .flatMap(keys -> keys)
+          .toList();
+
+  private static final long LEAST_LEASE_SECONDS = 6;
+
+  /** A bouncer that uses ipset can take no more than 24 days. */
+  private static final long MOST_LEASE_SECONDS = 7 * 86_400;
+
+  private static final int BIRD_PORT = 1179;
+  private static final long PRIVATE_AS = 64_666;
+
+  /** One enforcer. {@code cap} is the most prefixes that its device gets, or {@link #NO_CAP}. */
+  public record Plan(String name, boolean shadow, Set<State> states, int cap, Target target) {}
+
+  /** What one kind of device needs to know. */
+  public sealed interface Target {}
+
+  public record ToNftables(String table) implements Target {}
+
+  public record ToBird(InetSocketAddress address, long as) implements Target {}
+
+  public record ToBouncers(List<String> keys) implements Target {}
+
+  /** {@code line} has {@code {}} in the place of the prefix. {@code reload} may be empty. */
+  public record ToList(Path file, String line, List<String> reload) implements Target {}
+
+  static Enforcing read(Fields in, Path folder, long holdMillis) {
+    var plans = new ArrayList<Plan>();
+    plan(in, "nftables", key -> nftables(in, key), plans);
+    plan(in, "bird", key -> bird(in, key), plans);
+    plan(in, "crowdsec", key -> bouncers(in, key), plans);
+    plan(in, "list", key -> list(in, key, folder), plans);
+    long leaseSeconds =
+        in.has("enforce.lease_seconds")
+            ? in.whole("enforce.lease_seconds", LEAST_LEASE_SECONDS, MOST_LEASE_SECONDS)
+            : Math.clamp(holdMillis / 1000, LEAST_LEASE_SECONDS, MOST_LEASE_SECONDS);
+    return new Enforcing(leaseSeconds * 1000, List.copyOf(plans));
+  }
+
+  private static void plan(Fields in, String name, Function<String, Target> read, List<Plan> on) {
+    String table = "enforce." + name + ".";
+    if (KEYS.stream().noneMatch(key -> key.startsWith(table) && in.has(key))) {
+      return;
+    }
+    String mode = in.has(table + "mode") ? in.text(table + "mode") : "";
+    in.require(
+        List.of("enforce", "shadow", "off").contains(mode),
+        table + "mode",
+        () -> "must be \"enforce\", \"shadow\" or \"off\"");
+    Set<State> states =
+        in.has(table + "states")
+            ? Set.copyOf(in.texts(table + "states", Enforcing::state))
+            : Set.of(State.BLOCK, State.LOCAL);
+    in.require(!states.isEmpty(), table + "states", () -> "needs a state, such as \"block\"");
+    long cap = in.has(table + "cap") ? in.whole(table + "cap", 0, Integer.MAX_VALUE) : NO_CAP;
+    Target target = read.apply(table);
+    if (!mode.equals("off")) {
+      in.require(
+          !(target instanceof ToBouncers bouncers && bouncers.keys().isEmpty()),
+          table + "keys",
+          () -> "needs a key for each bouncer; try: openssl rand -hex 16");
+      on.add(new Plan(name, mode.equals("shadow"), states, (int) cap, target));
+    }
+  }
+
+  private static Target nftables(Fields in, String table) {
+    String name = in.has(table + "table") ? in.text(table + "table") : "repmesh";
+    in.require(
+        name.matches("[a-z][a-z0-9_]{0,30}"),
+        table + "table",
+        () -> "must be a short name of small letters, digits and _");
+    return new ToNftables(name);
+  }
+
+  private static Target bird(Fields in, String table) {
+    return new ToBird(
+        Config.address(
+            in,
+            table + "address",
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), BIRD_PORT)),
+        in.has(table + "as") ? in.whole(table + "as", 1, 0xffff_fffeL) : PRIVATE_AS);
+  }
+
+  private static Target bouncers(Fields in, String table) {
+    return new ToBouncers(
+        in.has(table + "keys") ? in.texts(table + "keys", Enforcing::bouncerKey) : List.of());
+  }
+
+  private static Target list(Fields in, String table, Path folder) {
+    Path file = Config.pathOrInData(in, table + "file", folder, "blocklist.txt");
+    String line = in.has(table + "line") ? in.text(table + "line") : "{}";
+    in.require(
+        line.split("\\{}", -1).length == 2 && line.lines().count() == 1 && !line.endsWith("\n"),
+        table + "line",
+        () -> "must be one line with one {} for the prefix, such as \"deny {};\"");
+    return new ToList(
+        file, line, in.has(table + "reload") ? in.texts(table + "reload", w -> w) : List.of());
+  }
+
+  private static String bouncerKey(String key) {
+    ByteReader.require(
+        key.matches("[!-~]{16,256}"),
+        "a key is 16 to 256 characters with no spaces; try: openssl rand -hex 16");
+    return key;
+  }
+
+  private static State state(String word) {
+    return Stream.of(State.BLOCK, State.LOCAL, State.WATCH)
+        .filter(state -> state.name().toLowerCase(Locale.ROOT).equals(word))
+        .findAny()
+        .orElseThrow(() -> new MalformedException("a state is block, local or watch"));
+  }
+
+  private static Stream<String> keys(String enforcer, String... own) {
+    return Stream.concat(Stream.of("mode", "states", "cap"), Stream.of(own))
+        .map(key -> "enforce." + enforcer + "." + key);
+  }
+}

@@ -1,0 +1,116 @@
+package repmesh.node.enforce;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.MeshNode;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Allowlist;
+import repmesh.core.pool.State;
+import repmesh.core.sync.Condition;
+import repmesh.node.config.Config;
+import repmesh.node.config.Enforcing;
+
+/** A node's enforcers and its allowlist. It must hear the core from the core's start. */
+public final class Enforcement implements AutoCloseable {
+  private final Executor coreThread;
+  private final LiveAllowlist allowlist;
+  private final List<Enforcer> enforcers = new ArrayList<>();
+  private @Nullable Bouncers bouncers;
+  private @Nullable MeshNode core;
+
+  /** Reads the allowlist and what the last run enforced. Touches no device yet. */
+  public Enforcement(Config config, Executor coreThread) {
+    this.coreThread = coreThread;
+    this.allowlist = new LiveAllowlist(config.allowlist(), config.allowlistFile());
+    long leaseMillis = config.enforcing().leaseMillis();
+    var scales = new Weigher.Scales(coreThread, prefix -> core().supportInMemory(prefix));
+    for (Enforcing.Plan plan : config.enforcing().plans()) {
+      var ledger = new Ledger(config.dataDir().resolve("enforced-" + plan.name()));
+      enforcers.add(
+          new Enforcer(plan, device(plan.target(), leaseMillis), ledger, leaseMillis, scales));
+    }
+  }
+
+  /** Call off the core's thread. Returns once the core has the allowlist. */
+  public void start(MeshNode core) {
+    this.core = core;
+    allowlist.follow(this::allow);
+    enforcers.forEach(Enforcer::start);
+  }
+
+  /** On the core's thread. */
+  public void changed(Prefix prefix, State from, State to) {
+    for (int i = 0; i < enforcers.size(); i++) {
+      enforcers.get(i).changed(prefix, from, to);
+    }
+  }
+
+  /** On the core's thread. */
+  public void conditionChanged(Condition condition) {
+    if (condition == Condition.FRESH) {
+      enforcers.forEach(Enforcer::caughtUp);
+    }
+  }
+
+  public LiveAllowlist allowlist() {
+    return allowlist;
+  }
+
+  /** Null unless bouncers are configured. */
+  public @Nullable Bouncers bouncers() {
+    return bouncers;
+  }
+
+  public List<Health> health() {
+    return enforcers.stream().map(Enforcer::health).toList();
+  }
+
+  /** What the device of that name is to hold, or would be but for shadow mode, in order. */
+  public Optional<CompletableFuture<List<Prefix>>> prefixesOf(String name) {
+    return enforcers.stream()
+        .filter(one -> one.name().equals(name))
+        .findAny()
+        .map(Enforcer::pieces);
+  }
+
+  /** Leaves in force whatever is enforced. */
+  @Override
+  public void close() {
+    allowlist.close();
+    try {
+      for (Enforcer enforcer : enforcers) {
+        enforcer.stop();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private MeshNode core() {
+    return Objects.requireNonNull(core);
+  }
+
+  /** The enforcers first, so that a busy core does not keep a partner out. */
+  private void allow(List<Prefix> networks) {
+    var next = new Allowlist(networks);
+    enforcers.forEach(enforcer -> enforcer.allow(next));
+    CompletableFuture.runAsync(() -> core().allow(networks), coreThread).join();
+  }
+
+  private Device device(Enforcing.Target target, long leaseMillis) {
+    return switch (target) {
+      case Enforcing.ToNftables nftables -> new Nftables(nftables.table(), leaseMillis, true);
+      case Enforcing.ToBird bird -> new Bird(bird, leaseMillis);
+      case Enforcing.ToList list -> new CidrList(list);
+      case Enforcing.ToBouncers crowdsec -> {
+        bouncers = new Bouncers(crowdsec.keys(), leaseMillis);
+        yield bouncers;
+      }
+    };
+  }
+}

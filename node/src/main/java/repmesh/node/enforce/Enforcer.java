@@ -1,0 +1,152 @@
+package repmesh.node.enforce;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Allowlist;
+import repmesh.core.pool.State;
+import repmesh.node.config.Enforcing;
+
+/**
+ * One enforcer and its thread. It starts from what the last run enforced, and takes nothing back
+ * but what is allowed until it is <em>sure</em>: the node has been fresh, or a lease has passed
+ * since it last was.
+ */
+final class Enforcer {
+  /** A burst goes to the device in batches, while a lone block goes at once. */
+  private static final Duration BREATH = Duration.ofMillis(2);
+
+  private static final long LONGEST_SLEEP_MILLIS = 1_000;
+  private static final Duration LAST_WORK = Duration.ofSeconds(2);
+
+  private final Enforcing.Plan plan;
+  private final Mailbox mailbox = new Mailbox();
+  private final Selection selection;
+  private final Supply supply;
+  private final @Nullable Weigher weigher;
+  private final Thread thread;
+  private final long sureAtMillis;
+  private boolean sure;
+  private volatile Health health;
+
+  Enforcer(
+      Enforcing.Plan plan, Device device, Ledger ledger, long leaseMillis, Weigher.Scales scales) {
+    long wallMillis = System.currentTimeMillis();
+    Ledger.Legacy legacy = ledger.read(wallMillis);
+    this.plan = plan;
+    this.sureAtMillis = Uptime.millis() + legacy.vouchedMillis() + leaseMillis - wallMillis;
+    this.selection = new Selection(plan.cap(), legacy.held());
+    this.supply =
+        new Supply(
+            plan.name(),
+            plan.shadow() ? device.inShadow(legacy.held()) : device,
+            selection,
+            ledger,
+            leaseMillis,
+            legacy.lifted());
+    this.weigher =
+        plan.cap() == Enforcing.NO_CAP ? null : new Weigher(selection, scales, mailbox::send);
+    this.health = new Health(plan.name(), plan.shadow(), 0, 0, null, 0);
+    this.thread = Thread.ofPlatform().daemon().name("enforce-" + plan.name()).unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  String name() {
+    return plan.name();
+  }
+
+  Health health() {
+    return health;
+  }
+
+  /** On the core's thread. */
+  void changed(Prefix prefix, State from, State to) {
+    if (chosen(from) != chosen(to)) {
+      mailbox.changed(prefix, chosen(from), chosen(to));
+    }
+  }
+
+  /** The node has caught up, and has told of all that it has decided. */
+  void caughtUp() {
+    mailbox.send(this::becomeSure);
+  }
+
+  void allow(Allowlist allowlist) {
+    mailbox.send(() -> selection.allow(allowlist));
+  }
+
+  /** What the device is to hold, in order. */
+  CompletableFuture<List<Prefix>> pieces() {
+    return CompletableFuture.supplyAsync(() -> List.copyOf(selection.pieces()), mailbox::send)
+        .thenApplyAsync(pieces -> pieces.stream().sorted().toList());
+  }
+
+  /** Sends what is still in the mail, if that is quick. */
+  void stop() throws InterruptedException {
+    mailbox.close();
+    if (thread.isAlive() && !thread.join(LAST_WORK)) {
+      thread.interrupt();
+    }
+  }
+
+  private State chosen(State state) {
+    return plan.states().contains(state) ? state : State.NONE;
+  }
+
+  private void run() {
+    try {
+      long dueMillis = 0;
+      for (boolean last = false; !last; ) {
+        Mailbox.Mail mail =
+            mailbox.take(Math.min(dueMillis - Uptime.millis(), LONGEST_SLEEP_MILLIS));
+        mail.moves().forEach((prefix, move) -> decide(prefix, move.to()));
+        mail.errands().forEach(Runnable::run);
+        dueMillis = work(Uptime.millis());
+        last = mail.last();
+        Thread.sleep(BREATH);
+      }
+    } catch (InterruptedException _) {
+      // The node is stopping.
+    } finally {
+      supply.close();
+      health = measure("it has stopped; restart the node");
+    }
+  }
+
+  private void decide(Prefix prefix, State state) {
+    selection.decide(prefix, state);
+    if (weigher != null) {
+      weigher.decided(prefix, state);
+    }
+  }
+
+  private long work(long nowMillis) {
+    if (!sure && nowMillis >= sureAtMillis) {
+      becomeSure();
+    }
+    long weighAtMillis = weigher == null ? Long.MAX_VALUE : weigher.poll(nowMillis);
+    long supplyAtMillis = supply.poll(sure, nowMillis);
+    health = measure(supply.problem(nowMillis));
+    return Math.min(weighAtMillis, supplyAtMillis);
+  }
+
+  private void becomeSure() {
+    sure = true;
+    selection.disinherit();
+  }
+
+  private Health measure(@Nullable String problem) {
+    return new Health(
+        plan.name(),
+        plan.shadow(),
+        selection.pieces().size(),
+        selection.leftOut(),
+        problem,
+        supply.failures());
+  }
+}

@@ -1,0 +1,126 @@
+package repmesh.node.enforce;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+
+import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Collection;
+import java.util.Set;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+import repmesh.node.config.TextFile;
+import repmesh.node.logbook.Logbook;
+
+/**
+ * What a device has been given, in a file, so that the next run can keep it in force and take it
+ * back. A line is {@code +PREFIX;}, {@code -PREFIX;}, or {@code @MILLIS;} for a time at which the
+ * node stood behind all of it. Nothing is synced, and a failure stops no enforcing: without a
+ * ledger, the next run leaves the device as it is until it can sweep.
+ */
+final class Ledger {
+  private static final Logbook LOG = Logbook.of(Ledger.class);
+  private static final int SPARE_LINES = 10_000;
+  private static final long VOUCH_MILLIS = 2_000;
+  private static final long RETRY_MILLIS = 10_000;
+
+  private final Path file;
+  private long vouchedMillis;
+  private long lines;
+  private boolean appendable;
+  private long retryAtMillis;
+
+  /** {@code lifted} was taken back lately, which the device may not have seen. */
+  record Legacy(Set<Prefix> held, Set<Prefix> lifted, long vouchedMillis) {}
+
+  Ledger(Path file) {
+    this.file = file;
+  }
+
+  /** With no ledger, whatever the device holds may be as new as {@code wallMillis}. */
+  Legacy read(long wallMillis) {
+    var held = new ObjectOpenHashSet<Prefix>();
+    var lifted = new ObjectOpenHashSet<Prefix>();
+    vouchedMillis = wallMillis;
+    try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
+      for (String line = in.readLine(); line != null; line = in.readLine()) {
+        // A line that was cut short could name a far wider prefix.
+        if (line.length() < 2 || !line.endsWith(";")) {
+          break;
+        }
+        String value = line.substring(1, line.length() - 1);
+        if (line.startsWith("@")) {
+          vouchedMillis = Math.min(Long.parseLong(value), wallMillis);
+        } else {
+          Prefix prefix = Prefix.parse(value);
+          (line.startsWith("+") ? lifted : held).remove(prefix);
+          (line.startsWith("+") ? held : lifted).add(prefix);
+        }
+      }
+    } catch (IOException | MalformedException | NumberFormatException _) {
+      // Missing or damaged. What was read so far was true once.
+    }
+    return new Legacy(held, lifted, vouchedMillis);
+  }
+
+  /** {@code all} is what the device is to hold after the difference. */
+  void note(Selection.Difference difference, Collection<Prefix> all) {
+    if (!difference.isEmpty()) {
+      write(difference, all);
+    }
+  }
+
+  /** The node has checked all of it against the mesh. */
+  void vouch(Collection<Prefix> all, long wallMillis) {
+    if (Math.abs(wallMillis - vouchedMillis) >= VOUCH_MILLIS) {
+      vouchedMillis = wallMillis;
+      write(Selection.Difference.NONE, all);
+    }
+  }
+
+  private void write(Selection.Difference difference, Collection<Prefix> all) {
+    if (Uptime.millis() < retryAtMillis) {
+      return;
+    }
+    try {
+      if (appendable && lines < 2L * all.size() + SPARE_LINES) {
+        try (Writer out = Files.newBufferedWriter(file, ISO_8859_1, APPEND)) {
+          print(difference.added(), difference.removed(), out);
+        }
+      } else {
+        rewrite(all, difference.removed());
+      }
+      appendable = true;
+    } catch (IOException e) {
+      LOG.warn("{}, which a restart needs", TextFile.failure("write", file, e).getMessage());
+      appendable = false;
+      retryAtMillis = Uptime.millis() + RETRY_MILLIS;
+    }
+  }
+
+  private void rewrite(Collection<Prefix> held, Collection<Prefix> lifted) throws IOException {
+    Path next = file.resolveSibling(file.getFileName() + ".new");
+    lines = 0;
+    try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
+      print(held, lifted, out);
+    }
+    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private void print(Collection<Prefix> held, Collection<Prefix> lifted, Writer out)
+      throws IOException {
+    out.write("@" + vouchedMillis + ";\n");
+    for (Prefix prefix : lifted) {
+      out.write("-" + prefix + ";\n");
+    }
+    for (Prefix prefix : held) {
+      out.write("+" + prefix + ";\n");
+    }
+    lines += 1L + held.size() + lifted.size();
+  }
+}

@@ -1,0 +1,177 @@
+package repmesh.node.enforce;
+
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.node.logbook.Logbook;
+
+/**
+ * Keeps one device in step with its selection.
+ *
+ * <pre>
+ * closed   the retry is due, and it opens       loading
+ * loading  all is added, and the node is sure   swept
+ * any      the device fails                     closed
+ * </pre>
+ *
+ * <p>Loading is a renewal of every lease, a slice at a time, so new blocks go ahead of it.
+ */
+final class Supply {
+  private static final Logbook LOG = Logbook.of(Supply.class);
+  private static final int RENEWALS_PER_STEP = 1_000;
+  private static final int RENEWALS_PER_LEASE = 3;
+  private static final long FIRST_RETRY_MILLIS = 250;
+  private static final long LONGEST_RETRY_MILLIS = 5_000;
+
+  private enum Step {
+    CLOSED,
+    LOADING,
+    SWEPT
+  }
+
+  private final String name;
+  private final Device device;
+  private final Selection selection;
+  private final Ledger ledger;
+  private final long leaseMillis;
+  private final ArrayDeque<Prefix> renewals = new ArrayDeque<>();
+
+  /** Removals that the device may not have made. */
+  private Collection<Prefix> doubtful;
+
+  private Step step = Step.CLOSED;
+  private long renewAtMillis;
+  private long retryAtMillis;
+  private long retryMillis = FIRST_RETRY_MILLIS;
+  private @Nullable String problem;
+  private long failures;
+
+  Supply(
+      String name,
+      Device device,
+      Selection selection,
+      Ledger ledger,
+      long leaseMillis,
+      Collection<Prefix> doubtful) {
+    this.name = name;
+    this.device = device;
+    this.selection = selection;
+    this.ledger = ledger;
+    this.leaseMillis = leaseMillis;
+    this.doubtful = doubtful;
+  }
+
+  /**
+   * Returns when to call again at the latest.
+   *
+   * @param sure whether the selection is complete, so that all else may go
+   */
+  long poll(boolean sure, long nowMillis) {
+    if (nowMillis < retryAtMillis) {
+      return retryAtMillis;
+    }
+    try {
+      return advance(sure, nowMillis);
+    } catch (IOException e) {
+      return fail(Objects.requireNonNullElse(e.getMessage(), e.toString()), nowMillis);
+    } catch (RuntimeException e) {
+      if (problem == null) {
+        LOG.error("a bug: the {} enforcer failed", name, e);
+      }
+      return fail("a bug, which the log shows: " + e, nowMillis);
+    }
+  }
+
+  @Nullable String problem(long nowMillis) {
+    return problem != null ? problem : device.complaint(nowMillis);
+  }
+
+  long failures() {
+    return failures;
+  }
+
+  void close() {
+    step = Step.CLOSED;
+    device.close();
+  }
+
+  private long advance(boolean sure, long nowMillis) throws IOException {
+    if (step == Step.CLOSED) {
+      device.open(nowMillis);
+      remove(doubtful, nowMillis);
+      step = Step.LOADING;
+      renewals.clear();
+      renewAtMillis = nowMillis;
+    }
+    sendDifference(nowMillis);
+    renew(nowMillis);
+    if (!renewals.isEmpty()) {
+      return Math.min(nowMillis, device.tend(nowMillis));
+    }
+    if (sure && step == Step.LOADING) {
+      device.sweep(selection.pieces());
+      step = Step.SWEPT;
+    }
+    if (sure) {
+      ledger.vouch(selection.pieces(), System.currentTimeMillis());
+    }
+    long dueMillis = Math.min(renewAtMillis, device.tend(nowMillis));
+    if (problem != null) {
+      LOG.info("the {} enforcer works again", name);
+      problem = null;
+      retryMillis = FIRST_RETRY_MILLIS;
+    }
+    return dueMillis;
+  }
+
+  private void remove(Collection<Prefix> lifted, long nowMillis) throws IOException {
+    Set<Prefix> wanted = selection.pieces();
+    device.change(
+        List.of(), lifted.stream().filter(piece -> !wanted.contains(piece)).toList(), nowMillis);
+  }
+
+  private void sendDifference(long nowMillis) throws IOException {
+    Selection.Difference difference = selection.takeDifference();
+    doubtful = difference.removed();
+    if (!difference.isEmpty()) {
+      ledger.note(difference, selection.pieces());
+      device.change(difference.added(), difference.removed(), nowMillis);
+    }
+  }
+
+  private void renew(long nowMillis) throws IOException {
+    Set<Prefix> wanted = selection.pieces();
+    if (renewals.isEmpty() && nowMillis >= renewAtMillis) {
+      renewals.addAll(wanted);
+      renewAtMillis = nowMillis + leaseMillis / RENEWALS_PER_LEASE;
+    }
+    var slice = new ArrayList<Prefix>();
+    while (slice.size() < RENEWALS_PER_STEP && !renewals.isEmpty()) {
+      Prefix piece = renewals.remove();
+      if (wanted.contains(piece)) {
+        slice.add(piece);
+      }
+    }
+    if (!slice.isEmpty()) {
+      device.change(slice, List.of(), nowMillis);
+    }
+  }
+
+  private long fail(String reason, long nowMillis) {
+    if (!reason.equals(problem)) {
+      LOG.warn("the {} enforcer is broken, and will be retried: {}", name, reason);
+    }
+    close();
+    problem = reason;
+    failures++;
+    retryAtMillis = nowMillis + retryMillis;
+    retryMillis = Math.min(2 * retryMillis, LONGEST_RETRY_MILLIS);
+    return retryAtMillis;
+  }
+}

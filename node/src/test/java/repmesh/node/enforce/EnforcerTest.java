@@ -1,0 +1,249 @@
+package repmesh.node.enforce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.pool.State.BLOCK;
+import static repmesh.core.pool.State.LOCAL;
+import static repmesh.core.pool.State.NONE;
+import static repmesh.core.pool.State.WATCH;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.awaitility.Awaitility;
+import org.awaitility.core.ThrowingRunnable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Allowlist;
+import repmesh.node.config.Enforcing;
+
+/** An enforcer and its thread, with a device in memory. */
+final class EnforcerTest {
+  private static final Prefix A = Prefix.parse("10.0.1.0/24");
+  private static final Prefix B = Prefix.parse("10.0.2.0/24");
+  private static final Prefix C = Prefix.parse("2001:db8::/48");
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final Memory device = new Memory();
+  private final Map<Prefix, Double> supports = new ConcurrentHashMap<>();
+  private final List<Enforcer> started = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    for (Enforcer enforcer : started) {
+      enforcer.stop();
+    }
+  }
+
+  @Test
+  void onlyTheChosenStatesReachTheDevice() {
+    Enforcer enforcer = start();
+    enforcer.changed(A, NONE, WATCH);
+    enforcer.changed(B, NONE, LOCAL);
+    enforcer.changed(C, WATCH, BLOCK);
+    soonHolds(B, C);
+    enforcer.changed(B, LOCAL, WATCH);
+    soonHolds(C);
+  }
+
+  @Test
+  void aRestartTakesNothingBackUntilTheNodeHasCaughtUp() throws InterruptedException {
+    leaveEnforced(A, B);
+    Enforcer next = start();
+    next.changed(C, NONE, LOCAL);
+    soonHolds(A, B, C);
+    assertThat(device.removals).hasValue(0);
+
+    next.changed(A, NONE, BLOCK);
+    next.caughtUp();
+    soonHolds(A, C);
+    assertThat(device.removals).hasValue(1);
+  }
+
+  @Test
+  void theAllowlistAppliesToWhatIsInheritedEvenIfTheNodeNeverCatchesUp()
+      throws InterruptedException {
+    leaveEnforced(A, B);
+    start().allow(new Allowlist(List.of(Prefix.parse("10.0.1.0/25"), B)));
+    soonHolds(Prefix.parse("10.0.1.128/25"));
+  }
+
+  @Test
+  void whatIsInheritedLapsesWithItsLease() throws InterruptedException {
+    leaveEnforced(A);
+    start(false, Enforcing.NO_CAP, 300);
+    soonHolds();
+  }
+
+  @Test
+  void withNoLedgerStraysStayUntilTheNodeHasCaughtUp() {
+    device.held.add(A);
+    Enforcer enforcer = start();
+    enforcer.changed(B, NONE, LOCAL);
+    soonHolds(A, B);
+    enforcer.caughtUp();
+    soonHolds(B);
+  }
+
+  @Test
+  void aLineOfTheLedgerThatWasCutShortIsNotTakenForAWiderPrefix() throws IOException {
+    Files.writeString(folder.resolve("ledger"), "+10.0.1.0/24;\n+2001:db8::/112;\n+2001:db8::/64");
+    start();
+    soonHolds(A, Prefix.parse("2001:db8::/112"));
+  }
+
+  @Test
+  void aBrokenDeviceShowsAndGetsWhatItMissedOnceItWorks() {
+    Enforcer enforcer = start();
+    enforcer.changed(A, NONE, BLOCK);
+    soonHolds(A);
+
+    device.broken = true;
+    enforcer.changed(A, BLOCK, NONE);
+    soon(() -> assertThat(enforcer.health().problem()).isEqualTo("it is unplugged"));
+    enforcer.changed(B, NONE, BLOCK);
+    soon(() -> assertThat(enforcer.health().failures()).isGreaterThan(1));
+
+    device.broken = false;
+    soonHolds(B);
+    soon(() -> assertThat(enforcer.health().problem()).isNull());
+  }
+
+  @Test
+  void aDeviceThatHangsDoesNotHoldUpWhoeverTellsOfChanges() {
+    Enforcer enforcer = start();
+    device.turn.acquireUninterruptibly();
+    enforcer.changed(A, NONE, BLOCK);
+    soon(() -> assertThat(device.turn.hasQueuedThreads()).isTrue());
+    for (int i = 0; i < 100_000; i++) {
+      enforcer.changed(Prefix.v4(i, 32), NONE, BLOCK);
+      enforcer.changed(Prefix.v4(i, 32), BLOCK, NONE);
+    }
+    enforcer.changed(B, NONE, BLOCK);
+    device.turn.release();
+    soonHolds(A, B);
+    assertThat(device.removals).hasValue(0);
+  }
+
+  @Test
+  void leasesAreRenewed() {
+    start(false, Enforcing.NO_CAP, 150).changed(A, NONE, BLOCK);
+    soon(() -> assertThat(device.additions).hasValueGreaterThan(4));
+  }
+
+  @Test
+  void aCapFollowsSupportAsItChanges() {
+    supports.putAll(Map.of(A, 0.25, B, 0.6, C, 0.4));
+    Enforcer enforcer = start(false, 2, HOUR_MILLIS);
+    List.of(A, B, C).forEach(prefix -> enforcer.changed(prefix, NONE, BLOCK));
+    soonHolds(B, C);
+    supports.put(A, 0.9);
+    soonHolds(A, B);
+    soon(() -> assertThat(enforcer.health().overCap()).isEqualTo(1));
+  }
+
+  @Test
+  void inShadowTheDeviceIsEmptiedAndTheSelectionCanStillBeSeen() throws InterruptedException {
+    leaveEnforced(A);
+    Enforcer enforcer = start(true, Enforcing.NO_CAP, HOUR_MILLIS);
+    enforcer.changed(B, NONE, BLOCK);
+    enforcer.caughtUp();
+    assertThat(enforcer.pieces().join()).containsExactly(B);
+    enforcer.stop();
+    assertThat(device.held).isEmpty();
+  }
+
+  private void leaveEnforced(Prefix... prefixes) throws InterruptedException {
+    Enforcer first = start();
+    List.of(prefixes).forEach(prefix -> first.changed(prefix, NONE, BLOCK));
+    first.caughtUp();
+    first.stop();
+    assertThat(device.held).containsOnly(prefixes);
+  }
+
+  private Enforcer start() {
+    return start(false, Enforcing.NO_CAP, HOUR_MILLIS);
+  }
+
+  private Enforcer start(boolean shadow, int cap, long leaseMillis) {
+    var plan =
+        new Enforcing.Plan("test", shadow, Set.of(BLOCK, LOCAL), cap, new Enforcing.ToNftables(""));
+    var scales = new Weigher.Scales(Runnable::run, prefix -> supports.getOrDefault(prefix, 0.0));
+    var enforcer =
+        new Enforcer(plan, device, new Ledger(folder.resolve("ledger")), leaseMillis, scales);
+    started.add(enforcer);
+    enforcer.start();
+    return enforcer;
+  }
+
+  private void soonHolds(Prefix... prefixes) {
+    soon(() -> assertThat(Set.copyOf(device.held)).isEqualTo(Set.of(prefixes)));
+  }
+
+  static void soon(ThrowingRunnable assertion) {
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(20))
+        .pollInterval(Duration.ofMillis(10))
+        .untilAsserted(assertion);
+  }
+
+  private static final class Memory implements Device {
+    final Set<Prefix> held = ConcurrentHashMap.newKeySet();
+    final AtomicInteger additions = new AtomicInteger();
+    final AtomicInteger removals = new AtomicInteger();
+    final Semaphore turn = new Semaphore(1);
+    volatile boolean broken;
+
+    @Override
+    public void open(long nowMillis) throws IOException {
+      check();
+    }
+
+    @Override
+    public void change(List<Prefix> added, List<Prefix> removed, long nowMillis)
+        throws IOException {
+      check();
+      turn.acquireUninterruptibly();
+      turn.release();
+      additions.addAndGet(added.size());
+      held.addAll(added);
+      drop(removed);
+    }
+
+    @Override
+    public void sweep(Collection<Prefix> wanted) {
+      drop(held.stream().filter(prefix -> !wanted.contains(prefix)).toList());
+    }
+
+    @Override
+    public long tend(long nowMillis) {
+      return Long.MAX_VALUE;
+    }
+
+    @Override
+    public void close() {}
+
+    private void drop(List<Prefix> prefixes) {
+      removals.addAndGet(prefixes.size());
+      prefixes.forEach(held::remove);
+    }
+
+    private void check() throws IOException {
+      if (broken) {
+        throw new IOException("it is unplugged");
+      }
+    }
+  }
+}

@@ -1,0 +1,74 @@
+package repmesh.node.enforce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.node.enforce.EnforcerTest.soon;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.log.Prefix;
+
+final class LiveAllowlistTest {
+  private static final Prefix OWN = Prefix.parse("192.0.2.0/24");
+  private static final Prefix PARTNER = Prefix.parse("198.51.100.7/32");
+
+  private final AtomicReference<List<Prefix>> applied = new AtomicReference<>(List.of());
+  private final List<LiveAllowlist> opened = new ArrayList<>();
+
+  @TempDir Path folder;
+
+  @AfterEach
+  void close() {
+    opened.forEach(LiveAllowlist::close);
+  }
+
+  @Test
+  void aChangeIsInForceWhenItIsAnsweredAndSurvivesARestart() {
+    open().add(PARTNER, "ticket #7").join();
+    assertThat(applied.get()).containsExactly(OWN, PARTNER);
+    assertThat(open().entries()).contains(new Allowed(PARTNER, "ticket #7", false));
+  }
+
+  @Test
+  void aChangeLeavesTheLinesThatPeopleWrote() throws IOException {
+    Files.writeString(file(), "# ours\n10.0.0.0/8 # office\n\n198.51.100.7\n");
+    LiveAllowlist allowlist = open();
+    assertThat(allowlist.remove(PARTNER).join()).isTrue();
+    assertThat(allowlist.remove(OWN).join()).isFalse();
+    assertThat(Files.readString(file())).isEqualTo("# ours\n10.0.0.0/8 # office\n\n");
+  }
+
+  @Test
+  void anEditIsPickedUpAndABadOneLeavesTheLastGoodList() throws IOException {
+    LiveAllowlist allowlist = open();
+    Files.writeString(file(), "198.51.100.7\n");
+    soon(() -> assertThat(applied.get()).containsExactly(OWN, PARTNER));
+
+    Files.writeString(file(), "\n198.51.100.7/24\n");
+    soon(() -> assertThat(allowlist.problem()).endsWith("line 2: host bits are set"));
+    assertThat(applied.get()).containsExactly(OWN, PARTNER);
+    assertThatThrownBy(this::open).hasMessageContaining("line 2");
+
+    Files.delete(file());
+    soon(() -> assertThat(applied.get()).containsExactly(OWN));
+    assertThat(allowlist.problem()).isNull();
+  }
+
+  private Path file() {
+    return folder.resolve("allowlist.txt");
+  }
+
+  private LiveAllowlist open() {
+    var allowlist = new LiveAllowlist(List.of(OWN), file());
+    opened.add(allowlist);
+    allowlist.follow(applied::set);
+    return allowlist;
+  }
+}

@@ -1,0 +1,143 @@
+package repmesh.node.enforce;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Allowlist;
+import repmesh.core.pool.State;
+import repmesh.node.config.Enforcing;
+
+final class SelectionTest {
+  private static final Prefix A = Prefix.parse("10.0.1.0/24");
+  private static final Prefix B = Prefix.parse("10.0.2.0/24");
+  private static final Prefix C = Prefix.parse("10.0.3.0/24");
+
+  @Test
+  void underACapABlockOutranksALocalDecisionAndThenSupportCounts() {
+    var selection = new Selection(1, List.of());
+    selection.decide(A, State.LOCAL);
+    selection.weigh(A, 90);
+    selection.decide(B, State.BLOCK);
+    selection.decide(C, State.BLOCK);
+    assertThat(selection.pieces()).containsExactly(B);
+
+    selection.weigh(C, 30);
+    assertThat(selection.pieces()).containsExactly(C);
+    assertThat(selection.leftOut()).isEqualTo(2);
+  }
+
+  @Test
+  void aPieceStaysWhileAnotherBlockWantsIt() {
+    Prefix half = Prefix.parse("10.0.1.128/25");
+    var selection = new Selection(Enforcing.NO_CAP, List.of());
+    selection.allow(new Allowlist(List.of(Prefix.parse("10.0.1.0/25"))));
+    selection.decide(A, State.BLOCK);
+    selection.decide(half, State.BLOCK);
+    selection.decide(A, State.NONE);
+    assertThat(selection.pieces()).containsExactly(half);
+  }
+
+  @Test
+  void whatIsInheritedAndThenDecidedIsNeverTakenBack() {
+    var selection = new Selection(Enforcing.NO_CAP, List.of(A, B));
+    selection.decide(A, State.BLOCK);
+    selection.decide(B, State.LOCAL);
+    selection.decide(B, State.NONE);
+    assertThat(selection.takeDifference().isEmpty()).isTrue();
+
+    selection.disinherit();
+    assertThat(selection.takeDifference())
+        .isEqualTo(new Selection.Difference(List.of(), List.of(B)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Enforcing.NO_CAP, 1, 5, 20})
+  void itsDifferencesAddUpToWhatSortingEverythingGives(int cap) {
+    var random = new Random(cap);
+    var plain = new Plain(cap);
+    var selection = new Selection(cap, List.of());
+    var device = new HashSet<Prefix>();
+    for (int step = 0; step < 5_000; step++) {
+      change(random, selection, plain);
+      if (random.nextInt(3) == 0) {
+        Selection.Difference difference = selection.takeDifference();
+        assertThat(difference.added()).allMatch(device::add);
+        assertThat(difference.removed()).allMatch(device::remove);
+        assertThat(device).as("step %d", step).isEqualTo(plain.pieces());
+      }
+    }
+  }
+
+  private static void change(Random random, Selection selection, Plain plain) {
+    Prefix prefix = draw(random);
+    int choice = random.nextInt(20);
+    if (choice == 0) {
+      plain.allowlist = new Allowlist(List.of(prefix, draw(random)));
+      selection.allow(plain.allowlist);
+    } else if (choice < 6) {
+      int support = random.nextInt(4);
+      plain.supports.computeIfPresent(prefix, (_, _) -> support);
+      selection.weigh(prefix, support);
+    } else {
+      State state = State.values()[random.nextInt(4)];
+      plain.decide(prefix, state);
+      selection.decide(prefix, state);
+    }
+  }
+
+  private static Prefix draw(Random random) {
+    return Addresses.widen(Prefix.v4(10 << 24 | random.nextInt(32), 32), 27 + random.nextInt(6));
+  }
+
+  private static final class Plain {
+    final int cap;
+    final Map<Prefix, State> inOrderOfArrival = new LinkedHashMap<>();
+    final Map<Prefix, Integer> supports = new HashMap<>();
+    Allowlist allowlist = new Allowlist(List.of());
+
+    Plain(int cap) {
+      this.cap = cap == Enforcing.NO_CAP ? Integer.MAX_VALUE : cap;
+    }
+
+    void decide(Prefix prefix, State state) {
+      if (state == State.NONE) {
+        inOrderOfArrival.remove(prefix);
+        supports.remove(prefix);
+      } else {
+        inOrderOfArrival.put(prefix, state);
+        supports.putIfAbsent(prefix, 0);
+      }
+    }
+
+    Set<Prefix> pieces() {
+      var ranking = new ArrayList<>(inOrderOfArrival.keySet());
+      ranking.sort(
+          Comparator.<Prefix, State>comparing(p -> inOrderOfArrival.getOrDefault(p, State.NONE))
+              .thenComparingInt(p -> supports.getOrDefault(p, 0))
+              .reversed());
+      var pieces = new ArrayList<Prefix>();
+      for (Prefix prefix : ranking) {
+        List<Prefix> own = allowlist.subtractFrom(prefix);
+        if (own.size() <= cap) {
+          if (own.size() > cap - pieces.size()) {
+            break;
+          }
+          pieces.addAll(own);
+        }
+      }
+      return Set.copyOf(pieces);
+    }
+  }
+}
