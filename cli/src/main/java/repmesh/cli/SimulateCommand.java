@@ -1,6 +1,7 @@
 package repmesh.cli;
 
 import java.io.PrintWriter;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.Callable;
@@ -16,6 +17,7 @@ import repmesh.lab.sim.Scenario;
 import repmesh.lab.sim.Seeds;
 import repmesh.lab.sim.Simulation;
 import repmesh.lab.sim.Summary;
+import repmesh.lab.sim.Watchdog;
 import repmesh.lab.sim.world.Trace;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
@@ -61,6 +63,13 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Tell the story of one seed.")
   @Nullable Detail detail;
 
+  @Option(
+      names = "--cpu-seconds",
+      paramLabel = "S",
+      defaultValue = "" + Watchdog.USUAL_SECONDS,
+      description = "Fail a seed that has not ended by then (default: ${DEFAULT-VALUE}).")
+  int cpuSeconds;
+
   @Option(names = "--json", description = "End with the summary as one JSON object.")
   boolean json;
 
@@ -72,7 +81,7 @@ final class SimulateCommand implements Callable<Integer> {
         new Simulation(
             scenario,
             nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
-            detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES));
+            detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES), new Watchdog(Duration.ofSeconds(cpuSeconds)));
     List<Result> results;
     if (seeds.count() == 1) {
       results = List.of(simulation.run(seeds.first()));
@@ -111,6 +120,9 @@ final class SimulateCommand implements Callable<Integer> {
   private Seeds seeds() {
     if (nodes != null && (nodes < 3 || nodes > MOST_NODES)) {
       throw new ParameterException(spec.commandLine(), "--nodes must be from 3 to " + MOST_NODES);
+    }
+    if (cpuSeconds < 1) {
+      throw new ParameterException(spec.commandLine(), "--cpu-seconds must be at least 1");
     }
     Seeds seeds;
     try {

@@ -14,7 +14,11 @@ import repmesh.lab.sim.world.Timeline;
 import repmesh.lab.sim.world.Trace;
 
 /** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
-public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
+public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watchdog watchdog) {
+  public Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
+    this(scenario, nodes, trace, Watchdog.USUAL);
+  }
+
   /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
   public List<Result> runAll(Seeds seeds, Consumer<Result> afterEach) {
     try (var threads = Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
@@ -33,12 +37,7 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
     Run run = Run.of(plan, random, trace);
     Result.Failure failure = null;
     try {
-      if (scenario == Scenario.RANDOM) {
-        Liars.recruit(run.world(), random.split());
-      }
-      run.start();
-      scenario.play(run);
-      run.converge();
+      watchdog.watch(() -> play(run));
     } catch (Violation e) {
       failure = new Result.Failure(e.invariant(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -56,5 +55,14 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
         timeline.digest(),
         run.figures(),
         failure);
+  }
+
+  private void play(Run run) {
+    if (scenario == Scenario.RANDOM) {
+      Liars.recruit(run.world(), run.random().split());
+    }
+    run.start();
+    scenario.play(run);
+    run.converge();
   }
 }

@@ -3,6 +3,7 @@ package repmesh.lab.sim.check;
 /** What must hold in every run. docs/testing.md says what each one means. */
 public enum Invariant {
   NO_NODE_THROWS,
+  EVERY_RUN_ENDS,
   ACKNOWLEDGED_MEANS_ON_THREE_DISKS,
   ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED,
   LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE,

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 
 /** Simulated time. Events of one millisecond run in the order in which they were scheduled. */
@@ -42,6 +43,9 @@ public final class Timeline {
 
   public void runFor(long millis) {
     for (long end = nowMillis + millis; nowMillis < end; nowMillis++) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw new CancellationException();
+      }
       Queue<Runnable> batch = due.get(nowMillis);
       while (batch != null && !batch.isEmpty()) {
         events++;
