@@ -300,6 +300,11 @@ public final class Pool implements Evidence, Demand {
     }
   }
 
+  @Override
+  public long diskWork() {
+    return cabinet.work();
+  }
+
   /** The held blocks and lifts of one part, for this node's disk. */
   public byte[] snapshot(int part) {
     return Snapshot.write(docket.part(part));

@@ -27,7 +27,7 @@ final class Opinions {
   private char[] found = {};
   private Stakes stakes = Stakes.of(0);
   private long sweptMillis;
-  private int work;
+  private long work;
 
   Opinions(Docket docket, Evidence evidence) {
     this.docket = docket;
@@ -76,9 +76,9 @@ final class Opinions {
     int minute = Minutes.of(Math.min(confirmation.stampMillis(), nowMillis));
     if (minute >= Minutes.firstOpen(nowMillis)) {
       var hearing = new Hearing(confirmation, say, minute);
-      long readBefore = transcripts.verdictsRead();
+      long workBefore = transcripts.work();
       Transcript transcript = transcripts.of(confirmation.prefix(), nowMillis);
-      work += (int) (transcripts.verdictsRead() - readBefore);
+      work += transcripts.work() - workBefore;
       hearing.hold(transcript.attacks(), true);
       hearing.hold(transcript.clears(), false);
       if (hearing.hasFinds) {

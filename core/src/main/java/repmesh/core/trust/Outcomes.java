@@ -21,6 +21,9 @@ final class Outcomes {
   private static final int REHEARING_WORK_PER_TICK = 2_000;
   private static final int WORK_PER_HEARING = 30;
 
+  /** Weights are published less often than this. */
+  private static final long REHEARING_MILLIS = 200;
+
   /** A hearing costs as much as there are claims, so a crowded prefix rests between two. */
   private static final int CONFIRMERS_PER_MILLI_OF_REST = 2;
 
@@ -70,7 +73,8 @@ final class Outcomes {
   private final ObjectLinkedOpenHashSet<Prefix> resting = new ObjectLinkedOpenHashSet<>();
   private final Object2ObjectLinkedOpenHashMap<Prefix, Case> cases =
       new Object2ObjectLinkedOpenHashMap<>();
-  private int work;
+  private long work;
+  private long rehearingCredit;
 
   Outcomes(Docket docket, Evidence evidence, Ledger verdicts, Ledger confirmations) {
     this.docket = docket;
@@ -98,9 +102,7 @@ final class Outcomes {
 
   void tick(Say say, long nowMillis) {
     work = 0;
-    for (int left = cases.size(); left > 0 && work < REHEARING_WORK_PER_TICK; left--) {
-      hear(cases.firstKey(), say, nowMillis);
-    }
+    rehear(say, nowMillis);
     waiting.addAll(resting);
     resting.clear();
     while (!waiting.isEmpty() && work < WORK_PER_TICK) {
@@ -112,6 +114,17 @@ final class Outcomes {
         hear(prefix, say, nowMillis);
       }
     }
+  }
+
+  /** The case that was heard longest ago comes first. What one overspends, later ticks pay. */
+  private void rehear(Say say, long nowMillis) {
+    rehearingCredit = Math.min(rehearingCredit, 0) + REHEARING_WORK_PER_TICK;
+    while (work < rehearingCredit
+        && !cases.isEmpty()
+        && Math.abs(nowMillis - cases.firstEntry().getValue().heardMillis) >= REHEARING_MILLIS) {
+      hear(cases.firstKey(), say, nowMillis);
+    }
+    rehearingCredit -= work;
   }
 
   private void hear(Prefix prefix, Say say, long nowMillis) {
@@ -137,6 +150,7 @@ final class Outcomes {
       return;
     }
     var ofVerdicts = new Marks.Findings(Minutes.firstOpen(nowMillis));
+    long diskWorkBefore = evidence.diskWork();
     evidence.forEachVerdict(
         prefix,
         (seat, attack, confidence, stampMillis) -> {
@@ -145,6 +159,7 @@ final class Outcomes {
             quorums.judge(seat, attack, stampMillis, ofVerdicts);
           }
         });
+    work += evidence.diskWork() - diskWorkBefore;
     heard.verdicts.enter(ofVerdicts, verdicts);
     var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis));
     for (int i = 0; i < count; i++) {

@@ -56,9 +56,9 @@ final class Transcripts {
     return transcript;
   }
 
-  /** In all. */
-  long verdictsRead() {
-    return verdictsRead;
+  /** Only grows: the verdicts read, and what it took to find them on the disk. */
+  long work() {
+    return verdictsRead + evidence.diskWork();
   }
 
   /** Whatever is asked for next is read afresh. */

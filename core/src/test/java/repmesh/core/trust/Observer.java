@@ -25,6 +25,7 @@ final class Observer implements Evidence {
   final List<Told> heard = new ArrayList<>();
   long nowMillis;
   int evidenceReads;
+  long diskWorkPerRead;
   private final Map<Prefix, List<Told>> verdicts = new HashMap<>();
 
   Observer(int seats) {
@@ -96,7 +97,12 @@ final class Observer implements Evidence {
     }
   }
 
-  private void pass(int ticks, long tickMillis) {
+  @Override
+  public long diskWork() {
+    return evidenceReads * diskWorkPerRead;
+  }
+
+  void pass(int ticks, long tickMillis) {
     for (int i = 0; i < ticks; i++) {
       nowMillis += tickMillis;
       trust.tick(nowMillis);

@@ -47,6 +47,21 @@ class TrustTest {
   }
 
   @Test
+  void aTickMakesFewReadingsThatAreDearAndLaterTicksMakeTheRest() {
+    var mesh = new Observer(11);
+    mesh.diskWorkPerRead = 100_000;
+    mesh.tell(0, ATTACK, 0, 100);
+    mesh.tellAll(6, 11, CONFIRM_BENIGN, 0, 100);
+
+    for (int tick = 0; tick < 200; tick++) {
+      int before = mesh.evidenceReads;
+      mesh.pass(1, 50);
+      assertThat(mesh.evidenceReads - before).isLessThanOrEqualTo(5);
+    }
+    assertThat(mesh.trust.weights().of(0)).isLessThan(Weights.FULL / 10);
+  }
+
+  @Test
   void aLiarIsAlsoCaughtWhenEachOutcomeHasOneConfirmer() {
     node.tell(0, ATTACK, 0, 100);
     for (int prefix = 0; prefix < 100; prefix++) {
