@@ -81,7 +81,8 @@ final class SimulateCommand implements Callable<Integer> {
         new Simulation(
             scenario,
             nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
-            detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES), new Watchdog(Duration.ofSeconds(cpuSeconds)));
+            detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES),
+            new Watchdog(Duration.ofSeconds(cpuSeconds)));
     List<Result> results;
     if (seeds.count() == 1) {
       results = List.of(simulation.run(seeds.first()));

@@ -4,10 +4,12 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.News;
@@ -157,6 +159,30 @@ final class Cabinet {
     return cellar == null || find(prefix) != null || cellar.isWarm(prefix, keyOf(prefix))
         ? read(prefix, nowMillis)
         : new Dossier();
+  }
+
+  /**
+   * Makes exact the bounds of those suspects that are shelved in the prefix's bucket, and returns
+   * them.
+   */
+  Map<Prefix, Dossier> screenBeside(Prefix prefix, Predicate<Dossier> isSuspect, long nowMillis) {
+    long key = keyOf(prefix);
+    Drawer drawer = open(key, nowMillis);
+    var screening = new Screening();
+    var suspects = new LinkedHashMap<Prefix, Dossier>();
+    drawer.forEach((other, dossier) -> {
+      if (dossier.isShelved()
+          && isSuspect.test(dossier)
+          && Spill.bucketOf(keyOf(other)) == Spill.bucketOf(key)) {
+        screening.suspect(keyOf(other), dossier);
+        suspects.put(other, dossier);
+      }
+    });
+    if (drawer.cellar != null && !suspects.isEmpty()) {
+      drawer.cellar.screen(key, screening, nowMillis);
+      screening.finish();
+    }
+    return suspects;
   }
 
   /** Lets go of the marks of a dossier that was read back. */

@@ -110,6 +110,10 @@ final class Cellar {
     spill.collect(key, marks, nowMillis);
   }
 
+  void screen(long key, Screening screening, long nowMillis) {
+    spill.screen(key, screening, nowMillis);
+  }
+
   /** Makes the tab say just what the dossier does. */
   void recounted(Prefix prefix, long key, Dossier dossier, long nowMillis) {
     if (dossier.size() == 0 && tabs.find(prefix, key) == NO_SLOT && !isDue(tab.unpack(0), key)) {

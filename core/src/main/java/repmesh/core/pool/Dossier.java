@@ -1,5 +1,6 @@
 package repmesh.core.pool;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import repmesh.core.roster.Reporter;
 
@@ -104,6 +105,14 @@ final class Dossier {
       add(read.getLong(i), lifeMillis, nowMillis, spares);
     }
     shrink(spares);
+  }
+
+  /** Replaces the bounds of a shelved dossier, given the highest confidence of each run. */
+  void rebound(Int2IntMap highestByRun) {
+    attackBound = 0;
+    clearBound = 0;
+    highestByRun.forEach(
+        (run, highest) -> raiseBound(Mark.stanceOfRun(run), Mark.seatOfRun(run), highest));
   }
 
   boolean isShelved() {

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
@@ -74,6 +75,12 @@ final class Drawer {
 
   int size() {
     return packed.size() + others.size();
+  }
+
+  void forEach(BiConsumer<Prefix, Dossier> visitor) {
+    Long2ObjectMaps.fastForEach(
+        packed, entry -> visitor.accept(unpack(entry.getLongKey()), entry.getValue()));
+    others.forEach(visitor);
   }
 
   /** Visits every dossier, and keeps those that the visitor accepts. */

@@ -47,11 +47,19 @@ final class Mark {
   }
 
   static Stance stance(long mark) {
-    return Stance.of((run(mark) >> SEAT_BITS & 1) == Stance.ATTACK.ordinal());
+    return stanceOfRun(run(mark));
+  }
+
+  static Stance stanceOfRun(int run) {
+    return Stance.of((run >> SEAT_BITS & 1) == Stance.ATTACK.ordinal());
   }
 
   static int seat(long mark) {
-    return run(mark) & ((1 << SEAT_BITS) - 1);
+    return seatOfRun(run(mark));
+  }
+
+  static int seatOfRun(int run) {
+    return run & ((1 << SEAT_BITS) - 1);
   }
 
   static int grade(long mark) {

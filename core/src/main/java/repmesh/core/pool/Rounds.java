@@ -27,6 +27,9 @@ final class Rounds {
   private static final int SWEEP_WORK_PER_TICK = 4_000;
   private static final int SWEEP_WORK_PER_DOSSIER = 10;
 
+  /** More dossiers than this fit in a drawer only if they are shelved. */
+  private static final int FULL_DRAWER = 2_000;
+
   /** With this, a sweep of a small pool takes about a second. */
   private static final int SWEEP_TICKS = 20;
 
@@ -55,7 +58,8 @@ final class Rounds {
   }
 
   void tick(long nowMillis) {
-    workSinceTick = 0;
+    // One reading can cost more than a tick allows, and is paid for by the next.
+    workSinceTick = Math.max(0, workSinceTick - WORK_BETWEEN_TICKS);
     sweep(nowMillis);
     search(nowMillis);
     // Until the pool opens the clock may be wrong, and must not end the blocks from the disk.
@@ -106,7 +110,13 @@ final class Rounds {
     long before = cabinet.work();
     Dossier dossier = cabinet.readIfWarm(open.prefix, nowMillis);
     long readWork = cabinet.work() - before;
-    long work = REVIEW_WORK + dossier.size() + readWork;
+    if (readWork > 0 && !open.hasQuorum() && !judge.deservesCase(dossier)) {
+      // A false alarm seldom comes alone.
+      cabinet
+          .screenBeside(open.prefix, this::mayBeAFalseAlarm, nowMillis)
+          .forEach(this::dismissIfFalse);
+    }
+    long work = REVIEW_WORK + dossier.size() + cabinet.work() - before;
     boolean wasBlocked = open.isBlocked();
     judge.review(open, dossier, nowMillis);
     if (open.isBlocked() != wasBlocked) {
@@ -115,6 +125,20 @@ final class Rounds {
       cabinet.shelve(open.prefix, dossier);
     }
     return work;
+  }
+
+  /** Closes a case whose shelved dossier is known to be too small for any quorum. */
+  private void dismissIfFalse(Prefix prefix, Dossier screened) {
+    Case open = docket.find(prefix);
+    if (open != null && !open.hasQuorum() && !open.isBlocked() && !judge.deservesCase(screened)) {
+      screened.renewed = false;
+      screened.tracked = false;
+      docket.close(open);
+    }
+  }
+
+  private boolean mayBeAFalseAlarm(Dossier dossier) {
+    return !dossier.settled && !dossier.hasNotices() && judge.deservesCase(dossier);
   }
 
   private void takeStock(long nowMillis) {
@@ -171,16 +195,16 @@ final class Rounds {
     }
   }
 
-  /** At least one drawer a tick, unless the sweep has had to review dossiers from the disk. */
+  /** At least one drawer a tick, unless the last was flooded or sent the sweep to the disk. */
   private void sweep(long nowMillis) {
     sweepCredit = Math.min(sweepCredit, 0) + SWEEP_WORK_PER_TICK;
     int most = Math.ceilDiv(cabinet.drawerCount(), SWEEP_TICKS);
     for (int i = 0, swept = 0; i < most && swept < sweepCredit; i++) {
-      swept +=
-          SWEEP_WORK_PER_DOSSIER
-              * cabinet.sweep(
-                  nextToSweep, nowMillis, (prefix, dossier) -> tidy(prefix, dossier, nowMillis));
-
+      int dossiers =
+          cabinet.sweep(
+              nextToSweep, nowMillis, (prefix, dossier) -> tidy(prefix, dossier, nowMillis));
+      swept += SWEEP_WORK_PER_DOSSIER * dossiers;
+      sweepCredit -= (long) SWEEP_WORK_PER_DOSSIER * Math.max(0, dossiers - FULL_DRAWER);
       nextToSweep = (nextToSweep + 1) % cabinet.drawerCount();
     }
   }

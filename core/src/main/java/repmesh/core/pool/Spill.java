@@ -19,6 +19,10 @@ final class Spill {
   private final int[] filled = new int[BUCKETS];
   private long appendedMillis;
 
+  private interface ChunkVisitor {
+    void visit(long[] words, int start, int length);
+  }
+
   Spill(Spool spool, Layout layout) {
     this.spool = spool;
     this.chunkWords = layout.chunkWords();
@@ -52,16 +56,32 @@ final class Spill {
 
   /** Adds the marks of a key to the list, the last to arrive first. */
   void collect(long key, LongArrayList marks, long nowMillis) {
+    read(key, (words, start, length) -> collect(key, words, start, length, marks), nowMillis);
+  }
+
+  /** Shows the screening every mark of the key's bucket. */
+  void screen(long key, Screening screening, long nowMillis) {
+    read(
+        key,
+        (words, start, length) -> {
+          for (int i = start + LINK_WORDS; i < start + length; i += 2) {
+            screening.take(words[i], words[i + 1]);
+          }
+        },
+        nowMillis);
+  }
+
+  private void read(long key, ChunkVisitor visitor, long nowMillis) {
     if (spool.isOver(appendedMillis, nowMillis)) {
       return;
     }
     int bucket = bucketOf(key);
     int start = bucket * chunkWords;
-    collect(key, buffers, start, filled[bucket], marks);
+    visitor.visit(buffers, start, filled[bucket]);
     long[] chunk = spool.chunk();
     boolean more = spool.read(buffers[start], buffers[start + 1], nowMillis);
     for (; more; more = spool.read(chunk[0], chunk[1], nowMillis)) {
-      collect(key, chunk, 0, chunkWords, marks);
+      visitor.visit(chunk, 0, chunkWords);
     }
   }
 
@@ -73,7 +93,7 @@ final class Spill {
     }
   }
 
-  private static int bucketOf(long key) {
+  static int bucketOf(long key) {
     return Layout.place(key, 1, BUCKETS);
   }
 }

@@ -32,15 +32,19 @@ class CabinetTest {
 
   private static final long LIFE = Rules.DEFAULT.lifeMillis();
 
-  private final CountingScratch scratch = new CountingScratch();
+  private final CountingScratch scratch = new CountingScratch(1 << 20);
 
   /** A mesh of this size starts with its evidence on the disk. */
   private final TestNode node = TestNode.open(Rules.DEFAULT, 400, scratch);
 
   private static final class CountingScratch implements Scratch {
-    final MemoryScratch chunks = new MemoryScratch(1 << 20);
+    final MemoryScratch chunks;
     int reads;
     boolean damaged;
+
+    CountingScratch(long memoryBytes) {
+      chunks = new MemoryScratch(memoryBytes);
+    }
 
     @Override
     public long memoryBytes() {
@@ -119,6 +123,22 @@ class CabinetTest {
     assertThat(node.heard()).isEqualTo(WATCH);
     node.tell(ATTACK, 84, 85);
     assertThat(node.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void aFloodByNearlyAQuorumCostsAStartingNodeAFewReadingsOfItsDiskAndHidesNoBlock() {
+    var small = new CountingScratch(2 << 10);
+    var starting = new TestNode(Rules.DEFAULT, TestNode.roster(11), 10, 1, small);
+    for (int n = 0; n < 4_000; n++) {
+      starting.tell(ATTACK, prefix(n), 0, n % 100 == 0 ? 3 : 2, starting.nowMillis);
+    }
+    while (!starting.pool.settle(starting.nowMillis)) {
+      starting.pass(TestNode.TICK_MILLIS);
+    }
+    starting.pool.open(starting.nowMillis);
+
+    assertThat(starting.blocks()).hasSize(40);
+    assertThat(small.reads).isLessThan(10 * small.chunks.chunkCount());
   }
 
   @Test
