@@ -1,5 +1,6 @@
 package repmesh.node.config;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.regex.Matcher;
@@ -16,6 +17,10 @@ public final class KeyFile {
   private KeyFile() {}
 
   public static Ed25519 read(Path file) {
+    if (Files.notExists(file)) {
+      throw new ConfigException(
+          "%s: no such file; check the name, or make a key with: repmesh key new %<s".formatted(file));
+    }
     return TextFile.readSecret("key file", file, KeyFile::parse);
   }
 
