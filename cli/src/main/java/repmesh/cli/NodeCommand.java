@@ -1,7 +1,9 @@
 package repmesh.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -13,10 +15,13 @@ import repmesh.node.HeapTrim;
 import repmesh.node.Node;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
+import repmesh.node.logbook.Logbook;
 
 /** {@code repmesh node}: one node, in the foreground. */
 @Command(name = "node", description = "Run one node, until SIGTERM or Ctrl-C.")
 final class NodeCommand implements Callable<Integer> {
+  private static final Logbook LOG = Logbook.of(NodeCommand.class);
+
   @Option(
       names = "--config",
       required = true,
@@ -40,6 +45,9 @@ final class NodeCommand implements Callable<Integer> {
       return 0;
     }
     Node node = Node.start(loaded, tricks.isEmpty() ? Tap.NONE : new HostileTap(loaded, tricks));
+    if (Files.getPosixFilePermissions(config).contains(PosixFilePermission.OTHERS_READ)) {
+      LOG.warn("every user can read the tokens in the config; run: chmod o-r {}", config);
+    }
     HeapTrim.start();
     // Without the halt, the JVM would report a clean stop as death by a signal.
     var stop =

@@ -3,6 +3,7 @@ package repmesh.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
@@ -12,6 +13,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Roster.Applicant;
 import repmesh.core.roster.SignedRoster;
@@ -96,7 +98,7 @@ final class RosterCommand {
       throw new ConfigException(target.file + " exists already; remove it or choose another name");
     }
     var charter = new Charter(mesh, enrolmentKeys, needed);
-    write(target, SignedRoster.unsigned(Roster.found(charter, SeatsFile.read(seats))));
+    write(target, unsigned(Roster.found(charter, SeatsFile.read(seats))));
   }
 
   @Command(description = "Add the signature of one enrolment key.")
@@ -163,12 +165,35 @@ final class RosterCommand {
   }
 
   private static void change(Target target, UnaryOperator<Roster> change) {
-    write(target, SignedRoster.unsigned(change.apply(RosterFile.read(target.file).roster())));
+    write(target, unsigned(change.apply(RosterFile.read(target.file).roster())));
+  }
+
+  /** The core takes any addresses, but no mesh works with these. */
+  private static SignedRoster unsigned(Roster roster) {
+    var names = new HashMap<String, String>();
+    for (Reporter seat : roster.seats()) {
+      String other = names.put(seat.address(), seat.name());
+      if (other != null) {
+        throw new ConfigException(
+            "%s and %s are both at %s; give each its own address"
+                .formatted(other, seat.name(), seat.address()));
+      }
+      if (seat.address().matches("(0\\.0\\.0\\.0|\\[::]):.*|.*:0")) {
+        throw new ConfigException(
+            "%s cannot be dialled at %s; give the address at which its peers reach it"
+                .formatted(seat.name(), seat.address()));
+      }
+    }
+    return SignedRoster.unsigned(roster);
   }
 
   private static void write(Target target, SignedRoster signed) {
     RosterFile.write(target.file, signed);
     var report = new RosterReport(signed);
-    target.result.print(report.summary(), report.fields());
+    boolean isShort = signed.approvals().size() < signed.roster().charter().needed();
+    String next =
+        ".%nNext, with an enrolment key that has not signed: repmesh roster sign %s --with KEYFILE"
+            .formatted(target.file);
+    target.result.print(report.summary() + (isShort ? next : ""), report.fields());
   }
 }

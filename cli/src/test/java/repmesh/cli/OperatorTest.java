@@ -41,7 +41,7 @@ class OperatorTest {
 
   @BeforeEach
   void foundAMesh() throws IOException {
-    var seats = new StringBuilder("name,site,address,key\n");
+    var seats = new StringBuilder("\uFEFFname,site,address,key\n");
     for (String name : SEATS) {
       seats.append("%s, \"a, site\",%s,%s%n".formatted(name, prepare(name), id(name)));
     }
@@ -94,6 +94,9 @@ class OperatorTest {
     run("roster retire ./roster --name z").failsWith(1, "no seat named z");
     run("roster retire ./roster --name a").failsWith(1, "at least 3 seats");
     run("roster move ./roster --name a --address nowhere").failsWith(1, "host:port");
+    run("roster move ./roster --name a --address 0.0.0.0:1").failsWith(1, "cannot be dialled");
+    run("roster move ./roster --name a --address 127.0.0.1:" + reserved.get(2).getLocalPort())
+        .failsWith(1, "a and b are both at");
     run("roster rotate ./roster --name a --key " + id("b")).failsWith(1, "listed twice");
     run("roster rotate ./roster --name a --key " + "0".repeat(64)).failsWith(2, "no Ed25519 key");
     run("roster fetch ./roster").failsWith(2, "--config");
@@ -112,6 +115,9 @@ class OperatorTest {
 
     // The same refusal again shows that the first let go of the port and the folder.
     assertThatThrownBy(() -> start("stranger")).hasMessageContaining("unknown key");
+
+    change("a", "key_file=b.key");
+    assertThatThrownBy(() -> start("a")).hasMessageContaining("holds the key of b");
   }
 
   @Test

@@ -20,6 +20,7 @@ import repmesh.core.MeshNode;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
 import repmesh.core.wire.Message;
 import repmesh.node.api.Api;
@@ -72,6 +73,8 @@ public final class Node implements AutoCloseable {
       stops.push(enforcement::close);
       var announcer = new Announcer(events, enforcement);
       MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), announcer));
+      var whereabouts = Whereabouts.of(config.peerListen());
+      runOnCore(() -> checkPlace(whereabouts, core));
       enforcement.start(core);
       var settings =
           new Api.Settings(
@@ -156,6 +159,12 @@ public final class Node implements AutoCloseable {
     gauges.put("disk_free_bytes", data.getUsableSpace());
     gauges.put("disk_size_bytes", data.getTotalSpace());
     return gauges;
+  }
+
+  private static void checkPlace(Whereabouts whereabouts, MeshNode core) {
+    Reporter self = core.status().self();
+    whereabouts.checkKey(self, core.directory().roster().seats());
+    whereabouts.doubt(self).ifPresent(doubt -> LOG.warn("{}", doubt));
   }
 
   private void save(MeshNode core, FileDisk disk) {

@@ -19,7 +19,8 @@ public final class KeyFile {
   public static Ed25519 read(Path file) {
     if (Files.notExists(file)) {
       throw new ConfigException(
-          "%s: no such file; check the name, or make a key with: repmesh key new %<s".formatted(file));
+          "%s: no such file; check the name, or make a key with: repmesh key new %<s"
+              .formatted(file));
     }
     return TextFile.readSecret("key file", file, KeyFile::parse);
   }
