@@ -14,6 +14,7 @@ import repmesh.core.wire.Message;
  * syncing, stale  in touch, and caught up   fresh
  * syncing, fresh  cut off for 30 s          stale
  * syncing, fresh  evidence lost on the disk stale
+ * fresh           reading, but 7 s behind   stale
  * </pre>
  *
  * <p>It counts seats, not links: a site that hears only itself is cut off.
@@ -36,10 +37,11 @@ public final class Freshness {
   private final CatchUp.Learner learner;
   private final Consumer<Condition> onChange;
   private final Every review = new Every(200);
+ private final Backlog backlog = new Backlog();
   private Condition condition = Condition.SYNCING;
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
-  private long reachedStampMillis;
+  
   private int retiredKeys;
   private long snapshotBytes;
   private long recheckAtMillis = Long.MAX_VALUE;
@@ -69,8 +71,7 @@ public final class Freshness {
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
     if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS
-        || !learner.isWhole()) {
-      become(Condition.STALE);
+        || (condition == Condition.FRESH && backlog.isTooLong()) || !learner.isWhole()) { become(Condition.STALE);
     }
   }
 
@@ -107,11 +108,12 @@ public final class Freshness {
       if (gossip.isFollowing() && self.knowsTheTime()) {
         heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
       }
-      // A node that works through a backlog has no recent pages yet, but is not cut off.
-      if (condition == Condition.SYNCING && stamp > reachedStampMillis) {
+      backlog.reached(stamp, self.nowMillis() - stamp, now);
+// A node that works through a backlog has no recent pages yet, but is not cut off.
+      if (condition == Condition.SYNCING && backlog.hasMovedAt(now)) {
         startedMillis = Math.max(startedMillis, answered);
       }
-      reachedStampMillis = stamp;
+      
     }
     if ((fresh && now < recheckAtMillis)
         || now - heardMillis > IN_TOUCH_MILLIS

@@ -1,0 +1,43 @@
+package repmesh.core.sync;
+
+/**
+ * Tells a node that cannot keep up from one that is cut off. Both hold old pages, but this one
+ * keeps taking newer ones. It is connected, so it owes each block within 10 s, and may not wait for
+ * 30 before it says that it is behind.
+ */
+final class Backlog {
+  private static final long OLD_MILLIS = 7_000;
+
+  /** A short cut or pause is made up for in less. */
+  private static final long LASTING_MILLIS = 2_000;
+
+  /** With no newer page for this long, the node is cut off instead. */
+  private static final long STILL_MILLIS = 3_000;
+
+  private long stampMillis;
+  private long movedMillis = Long.MIN_VALUE / 2;
+  private long sinceMillis;
+  private boolean isOld;
+
+  /** Most seats have a page here from {@code stampMillis} or later, which was so long ago. */
+  void reached(long stampMillis, long ageMillis, long uptimeMillis) {
+    if (stampMillis <= this.stampMillis) {
+      return;
+    }
+    if (!isOld || uptimeMillis - movedMillis > STILL_MILLIS) {
+      sinceMillis = uptimeMillis;
+    }
+    isOld = ageMillis > OLD_MILLIS;
+    movedMillis = uptimeMillis;
+    this.stampMillis = stampMillis;
+  }
+
+  /** Whether the node took newer pages when it was last told of any. */
+  boolean hasMovedAt(long uptimeMillis) {
+    return movedMillis == uptimeMillis;
+  }
+
+  boolean isTooLong() {
+    return isOld && movedMillis - sinceMillis >= LASTING_MILLIS;
+  }
+}
