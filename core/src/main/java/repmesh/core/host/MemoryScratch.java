@@ -1,5 +1,6 @@
 package repmesh.core.host;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,17 +20,16 @@ public final class MemoryScratch implements Scratch {
   }
 
   @Override
-  public long append(long[] chunk) {
-    chunks.add(chunk.clone());
+  public long append(long[] words, int length) { chunks.add(Arrays.copyOf(words, length));
     return firstPosition + chunks.size() - 1;
   }
 
   @Override
-  public boolean read(long position, long[] chunk) {
+  public boolean read(long position, long[] words, int length) {
     if (position < firstPosition) {
       return false;
     }
-    System.arraycopy(chunks.get((int) (position - firstPosition)), 0, chunk, 0, chunk.length);
+    System.arraycopy(chunks.get((int) (position - firstPosition)), 0, words, 0, length);
     return true;
   }
 

@@ -11,11 +11,11 @@ public interface Scratch {
   /** How much memory the evidence may take. The rest of it comes here. */
   long memoryBytes();
 
-  /** Copies a chunk, and returns its position. Positions only rise. */
-  long append(long[] chunk);
+  /** Copies the first words as a chunk, and returns its position. Positions only rise. */
+  long append(long[] words, int length);
 
-  /** Fills {@code chunk}, of the length that was appended. False if it is damaged or lost. */
-  boolean read(long position, long[] chunk);
+  /** Reads a chunk of the length that was appended. False if it is damaged or lost. */
+  boolean read(long position, long[] words, int length);
 
   /** What lies before the position will not be read again. */
   void dropBefore(long position);

@@ -19,7 +19,8 @@ import repmesh.core.trust.Weights;
 /**
  * The evidence store. While memory lasts, every prefix has a dossier in a {@link Drawer}. After
  * that the drawers get {@link Cellar}s one by one, for good, and keep only the dossiers that are
- * warm or were just read. Those that do not fit in the cache are shelved.
+ * warm or were just read. Those that do not fit in the cache are shelved. One that is found near
+ * the threshold moves from the cellar to a {@link Folder} of its own, until it cools.
  */
 final class Cabinet {
   /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
@@ -28,10 +29,9 @@ final class Cabinet {
   /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
   private static final int RECOUNT_WORK_PER_TICK = 200_000;
 
-  /** More would push the first out of the processor's cache again. */
-  private static final int MOST_PREFETCHED = 1_024;
+  
 
-  private static final int AGINGS_PER_TICK = 4;
+  
 
   /** Reading a chunk is about as much work as tallying this many marks. */
   private static final int CHUNK_WORK = 30;
@@ -40,15 +40,14 @@ final class Cabinet {
   private final Layout layout;
   private final long lifeMillis;
   private final @Nullable Drawer[] drawers;
-  private final long[] keys = new long[MOST_PREFETCHED];
-  private final Spares spares;
+  private final Prefetch prefetch; private final Spares spares;
   private final RadixSort sorter = new RadixSort();
   private final LongArrayList marks = new LongArrayList();
 
   /** The dossiers that were read back, the one used longest ago first. */
   private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
 
-  private long residentBytes;
+private long residentBytes;
   private long cachedBytes;
   private int cellars;
   private int nextToAge;
@@ -64,42 +63,25 @@ final class Cabinet {
     layout = Layout.of(scratch.memoryBytes());
     lifeMillis = rules.lifeMillis();
     spares = new Spares(layout.cacheBytes() / 4);
-    drawers = new Drawer[layout.drawers()];
-    var spool = new Spool(scratch, rules, layout);
+    drawers = new Drawer[layout.drawers()]; prefetch = new Prefetch(salt);
+    var spool = new Spool(scratch, rules);
     var flooders = new Flooders(scales, rules, layout);
     shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
     int seats = scales.seats().count();
     cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
   }
 
-  /**
-   * Touches the memory that these items will need. Loads that do not wait for each other overlap,
-   * and waiting for memory is most of what a cold verdict costs.
-   */
-  void prefetch(List<News.Item> items) {
-    if (cellars == 0) {
-      return;
-    }
-    int count = Math.min(items.size(), MOST_PREFETCHED);
-    for (int i = 0; i < count; i++) {
-      keys[i] = keyOf(items.get(i).prefix());
-    }
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      Drawer drawer = drawers[indexOf(keys[i])];
-      sum += drawer == null || drawer.cellar == null ? 0 : drawer.cellar.touch(keys[i]);
-    }
-    // Storing the sum keeps the loads from being compiled away.
-    keys[0] = sum;
-  }
+/** Makes these items quicker to file. */
+void prefetch(List<News.Item> items) { if (cellars == drawers.length) { prefetch.touch(items, drawers); } }
 
-  /** Files a mark in the cellar, if there is one, and returns the dossier to {@link #add} it to. */
+  /** Files a mark on the disk, if need be, and returns the dossier to {@link #add} it to. */
   @Nullable Dossier admit(Prefix prefix, long mark, long nowMillis) {
     long key = keyOf(prefix);
     Drawer drawer = open(key, nowMillis);
     Cellar cellar = drawer.cellar;
-    boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
     Dossier dossier = drawer.mayHold(key) ? drawer.find(prefix) : null;
+if (dossier != null && dossier.folder != null) { dossier.folder.append(mark, shared.spool(), nowMillis); return dossier; }
+boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
     if (dossier != null || !isDue) {
       return dossier;
     }
@@ -111,7 +93,7 @@ final class Cabinet {
       if (work() < recountUntilWork && !Mark.isNotice(mark)) {
         unshelve(prefix, dossier, cellar, nowMillis);
       }
-      if (dossier.isShelved() ? !cellar.isWarm(prefix, key) : !cellar.isNear(prefix, key)) {
+      if (dossier.isInCellar() && (dossier.isShelved() ? !cellar.isWarm(prefix, key) : !cellar.isNear(prefix, key))) {
         shelve(prefix, dossier);
         return null;
       }
@@ -171,9 +153,7 @@ final class Cabinet {
     var screening = new Screening();
     var suspects = new LinkedHashMap<Prefix, Dossier>();
     drawer.forEach((other, dossier) -> {
-      if (dossier.isShelved()
-          && isSuspect.test(dossier)
-          && Spill.bucketOf(keyOf(other)) == Spill.bucketOf(key)) {
+      if (layout.bucketOf(keyOf(other)) == layout.bucketOf(key) && dossier.isInCellar() && dossier.isShelved() && isSuspect.test(dossier)) {
         screening.suspect(keyOf(other), dossier);
         suspects.put(other, dossier);
       }
@@ -204,8 +184,7 @@ final class Cabinet {
 
   boolean isWatched(Prefix prefix) {
     Dossier dossier = find(prefix);
-    if (dossier != null && !dossier.spilled) {
-      return dossier.watched;
+    if (dossier != null && !dossier.isInCellar()) { return dossier.watched;
     }
     Cellar cellar = cellarOf(prefix);
     return cellar != null && cellar.isWatched(prefix, keyOf(prefix));
@@ -213,8 +192,7 @@ final class Cabinet {
 
   /** Makes the watch exact. The dossier must not be shelved. */
   void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
-    if (dossier.spilled) {
-      Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
+    if (dossier.isInCellar()) { Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
       return;
     }
     boolean watched =
@@ -229,10 +207,7 @@ final class Cabinet {
   void forEachWatched(Consumer<Prefix> visitor) {
     for (Drawer drawer : drawers) {
       if (drawer != null && drawer.cellar != null) {
-        drawer.cellar.forEachWatched(visitor);
-      } else if (drawer != null) {
-        drawer.retain((prefix, dossier) -> {
-          if (dossier.watched) {
+        drawer.cellar.forEachWatched(visitor); } if (drawer != null) { drawer.retain((prefix, dossier) -> { if (dossier.watched && !dossier.isInCellar()) {
             visitor.accept(prefix);
           }
           return true;
@@ -263,9 +238,8 @@ final class Cabinet {
       long before = dossier.bytes();
       dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis, spares);
       account(dossier, dossier.bytes() - before);
-      if (dossier.spilled) {
-        return !dossier.isShelved() || isWarm(drawer, prefix);
-      }
+      if (dossier.folder != null && nowMillis >= checkAtMillis(dossier, dossier.folder)) { read(prefix, dossier, Objects.requireNonNull(drawer.cellar), nowMillis); }
+if (dossier.spilled) { return !dossier.isShelved() || isKept(drawer, prefix, dossier); }
       checkWatch(prefix, dossier, nowMillis);
       residentBytes -= dossier.size() == 0 ? dossier.bytes() : 0;
       return dossier.size() > 0;
@@ -287,8 +261,7 @@ final class Cabinet {
       Prefix prefix = oldest.getKey();
       shelve(prefix, oldest.getValue());
       Drawer drawer = open(keyOf(prefix), nowMillis);
-      if (!isWarm(drawer, prefix)) {
-        drawer.remove(prefix);
+      if (!isKept(drawer, prefix, oldest.getValue())) { drawer.remove(prefix);
       }
     }
   }
@@ -303,13 +276,7 @@ final class Cabinet {
     }
     shared.spool().tick(nowMillis);
     shared.flooders().tick(nowMillis);
-    for (int i = 0; i < AGINGS_PER_TICK; i++) {
-      Drawer drawer = drawers[nextToAge];
-      if (drawer != null && drawer.cellar != null && !drawer.cellar.age(nowMillis)) {
-        break;
-      }
-      nextToAge = (nextToAge + 1) % drawers.length;
-    }
+    Drawer drawer = drawers[nextToAge]; if (drawer == null || drawer.cellar == null || drawer.cellar.age(nowMillis)) { nextToAge = (nextToAge + 1) % drawers.length; }
   }
 
   boolean isWhole(long nowMillis) {
@@ -332,13 +299,12 @@ final class Cabinet {
       residentBytes -= dossier.bytes();
       cellar.takeOver(prefix, keyOf(prefix), dossier, nowMillis);
       dossier.shelve(spares);
-      return isWarm(drawer, prefix);
-    });
+      return isKept(drawer, prefix, dossier); });
   }
 
   private void unshelve(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
     marks.clear();
-    cellar.collect(keyOf(prefix), marks, nowMillis);
+    if (dossier.folder == null) { cellar.collect(keyOf(prefix), marks, nowMillis); } else { dossier.folder.collect(marks, shared.spool(), nowMillis); }
     long horizonMillis = nowMillis - shared.rules().memoryMillis();
     marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
     LongArrays.reverse(marks.elements(), 0, marks.size());
@@ -346,16 +312,51 @@ final class Cabinet {
     dossier.unshelve(marks, lifeMillis, nowMillis, spares);
     cache.putLast(prefix, dossier);
     cachedBytes += dossier.bytes();
-    cellar.recounted(prefix, keyOf(prefix), dossier, nowMillis);
-  }
+    refile(prefix, dossier, cellar, nowMillis); }
 
-  private void account(Dossier dossier, long bytes) {
+private void read(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
+ if (dossier.isShelved()) { unshelve(prefix, dossier, cellar, nowMillis); } else { refile(prefix, dossier, cellar, nowMillis); }
+}
+
+/** Moves a dossier that was just read to where it now belongs, and makes its watch exact. */
+private void refile(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
+  long key = keyOf(prefix);
+  checkWatch(prefix, dossier, nowMillis);
+  Folder folder = dossier.folder;
+  if (folder == null) {
+    if (dossier.size() < layout.looseWords() || !cellar.isNear(prefix, key) || !cellar.isWatched(prefix, key)) { return; }
+    cellar.handOver(prefix, key);
+    dossier.watched = true;
+    folder = new Folder(layout.looseWords());
+    dossier.folder = folder;
+    folder.rewrite(dossier, shared.spool(), nowMillis);
+  } else if (hasCooled(dossier)) {
+    dossier.folder = null;
+    cellar.takeOver(prefix, key, dossier, nowMillis);
+    return;
+  } else if (folder.isScattered()) {
+    folder.rewrite(dossier, shared.spool(), nowMillis);
+  }
+  folder.checkAtMillis = shared.tally().watchedUntilMillis(dossier, nowMillis);
+}
+
+private boolean hasCooled(Dossier dossier) {
+  long bound = (long) Math.max(dossier.bound(Stance.ATTACK), dossier.bound(Stance.CLEAR)) * Weights.FULL;
+  return 2 * bound < shared.scales().seats().floor() || !(dossier.watched || dossier.settled);
+}
+
+/** A block hides its watch, so that may end late. */
+private long checkAtMillis(Dossier dossier, Folder folder) {
+  return folder.checkAtMillis + (dossier.settled ? shared.rules().memoryMillis() : 0);
+}
+
+private void account(Dossier dossier, long bytes) {
     cachedBytes += dossier.spilled ? bytes : 0;
     residentBytes += dossier.spilled ? 0 : bytes;
   }
 
-  private boolean isWarm(Drawer drawer, Prefix prefix) {
-    return drawer.cellar != null && drawer.cellar.isWarm(prefix, keyOf(prefix));
+  /** Whether a shelved dossier stays in its drawer. */
+private boolean isKept(Drawer drawer, Prefix prefix, Dossier dossier) { return dossier.folder != null || (drawer.cellar != null && drawer.cellar.isWarm(prefix, keyOf(prefix)));
   }
 
   private Drawer open(long key, long nowMillis) {

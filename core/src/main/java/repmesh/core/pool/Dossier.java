@@ -1,6 +1,7 @@
 package repmesh.core.pool;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import repmesh.core.roster.Reporter;
 
@@ -19,8 +20,10 @@ final class Dossier {
 
   private static final long[] NO_MARKS = {};
 
-  /** Whether its marks are on the disk, and its watch is kept by a {@link Tab}. */
-  boolean spilled;
+  /** Whether its marks are on the disk. */ boolean spilled;
+
+/** Where on the disk they are, or null for a {@link Cellar}, which then keeps its watch too. */
+@Nullable Folder folder;
 
   /** Whether the prefix shows as watched. */
   boolean watched;
@@ -124,7 +127,11 @@ final class Dossier {
     return shelved ? 0 : OVERHEAD_BYTES + (long) Long.BYTES * marks.length;
   }
 
-  long mark(int index) {
+  boolean isInCellar() { return spilled && folder == null; }
+
+void copy(int from, long[] into, int at, int count) { System.arraycopy(marks, from, into, at, count); }
+
+long mark(int index) {
     return marks[index];
   }
 
@@ -296,9 +303,8 @@ final class Dossier {
   }
 
   private int firstOf(int run) {
-    if (size == 0 || runAt(size - 1) < run) {
-      return size;
-    }
+    // Marks that are read back come in order, so their run is the last or a new one.
+if (size == 0 || runAt(size - 1) <= run) { int first = size; while (first > 0 && runAt(first - 1) == run) { first--; } return first; }
     int low = 0;
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;

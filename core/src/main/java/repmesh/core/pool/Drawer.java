@@ -1,7 +1,6 @@
 package repmesh.core.pool;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
@@ -17,13 +16,13 @@ final class Drawer {
   /** A prefix up to this length shares one {@code long} with its length and family. */
   private static final int PACKED_LENGTH = 56;
 
-  private static final int FILTER_BITS = 1024;
+  private static final int FILTER_BITS = 8_192;
 
   /** Where the rest of its evidence is, once it no longer holds all of it. */
   @Nullable Cellar cellar;
 
   private final long salt;
-  private Long2ObjectMap<Dossier> packed = new Long2ObjectOpenHashMap<>(2);
+  private Table packed = new Table(2);
   private Map<Prefix, Dossier> others = new HashMap<>();
 
   /**
@@ -31,7 +30,13 @@ final class Drawer {
    */
   private final long[] present = new long[FILTER_BITS / Long.SIZE];
 
-  Drawer(long salt) {
+  @SuppressWarnings("serial")
+private static final class Table extends Long2ObjectOpenHashMap<Dossier> {
+ Table(int expected) { super(expected); }
+ long touch(long packedKey) { int home = (int) HashCommon.mix(packedKey) & mask; return key[home] + (((Object[]) value)[home] == null ? 0 : 1); }
+}
+
+Drawer(long salt) {
     this.salt = salt;
   }
 
@@ -52,7 +57,9 @@ final class Drawer {
     return cellar == null || (present[bit / Long.SIZE] & (1L << bit)) != 0;
   }
 
-  @Nullable Dossier find(Prefix prefix) {
+  /** Loads the place where a search for the prefix starts. */ long touch(Prefix prefix) { return packed.touch(pack(prefix, salt)); }
+
+@Nullable Dossier find(Prefix prefix) {
     return prefix.length() <= PACKED_LENGTH ? packed.get(pack(prefix, salt)) : others.get(prefix);
   }
 
@@ -99,7 +106,7 @@ final class Drawer {
       others.keySet().forEach(this::note);
     }
     if (size() < before / 2) {
-      packed = new Long2ObjectOpenHashMap<>(packed);
+      var smaller = new Table(packed.size()); smaller.putAll(packed); packed = smaller;
       others = new HashMap<>(others);
     }
   }

@@ -9,14 +9,14 @@ import java.util.Arrays;
  * index. Pairs of a key and a mark follow.
  */
 final class Spill {
-  static final int BUCKETS = 16;
+  
 
   private static final int LINK_WORDS = 2;
 
-  private final Spool spool;
+  private final Spool spool; private final Layout layout;
   private final int chunkWords;
   private final long[] buffers;
-  private final int[] filled = new int[BUCKETS];
+  private final int[] filled;
   private long appendedMillis;
 
   private interface ChunkVisitor {
@@ -24,9 +24,9 @@ final class Spill {
   }
 
   Spill(Spool spool, Layout layout) {
-    this.spool = spool;
+    this.spool = spool; this.layout = layout;
     this.chunkWords = layout.chunkWords();
-    this.buffers = new long[BUCKETS * chunkWords];
+    this.filled = new int[layout.buckets()]; this.buffers = new long[filled.length * chunkWords];
     Arrays.fill(filled, LINK_WORDS);
   }
 
@@ -42,7 +42,7 @@ final class Spill {
     buffers[start + filled[bucket]++] = mark;
     if (filled[bucket] == chunkWords) {
       System.arraycopy(buffers, start, spool.chunk(), 0, chunkWords);
-      buffers[start] = spool.write();
+      buffers[start] = spool.write(spool.chunk(), chunkWords);
       buffers[start + 1] = nowMillis;
       filled[bucket] = LINK_WORDS;
     }
@@ -79,8 +79,8 @@ final class Spill {
     int start = bucket * chunkWords;
     visitor.visit(buffers, start, filled[bucket]);
     long[] chunk = spool.chunk();
-    boolean more = spool.read(buffers[start], buffers[start + 1], nowMillis);
-    for (; more; more = spool.read(chunk[0], chunk[1], nowMillis)) {
+    boolean more = spool.read(buffers[start], chunkWords, buffers[start + 1], nowMillis);
+    for (; more; more = spool.read(chunk[0], chunkWords, chunk[1], nowMillis)) {
       visitor.visit(chunk, 0, chunkWords);
     }
   }
@@ -93,7 +93,6 @@ final class Spill {
     }
   }
 
-  static int bucketOf(long key) {
-    return Layout.place(key, 1, BUCKETS);
+  private int bucketOf(long key) { return layout.bucketOf(key);
   }
 }

@@ -9,7 +9,7 @@ final class Spool {
 
   private final Scratch scratch;
   private final long keepMillis;
-  private final long[] chunk;
+  private final long[] chunk = new long[Scratch.MAX_WORDS];
   private final ArrayDeque<Milestone> milestones = new ArrayDeque<>();
   private long endPosition;
   private long lostUntilMillis;
@@ -18,10 +18,10 @@ final class Spool {
   /** Everything before the position was written by then. */
   private record Milestone(long position, long millis) {}
 
-  Spool(Scratch scratch, Rules rules, Layout layout) {
+  Spool(Scratch scratch, Rules rules) {
     this.scratch = scratch;
     this.keepMillis = rules.memoryMillis() + Pool.AHEAD_MILLIS;
-    this.chunk = new long[layout.chunkWords()];
+    
   }
 
   /** A buffer for one chunk, to be used at once. */
@@ -29,20 +29,18 @@ final class Spool {
     return chunk;
   }
 
-  /** Writes the {@link #chunk}. */
-  long write() {
-    long position = scratch.append(chunk);
+  /** Writes a chunk, and returns its position. */ long write(long[] words, int length) { long position = scratch.append(words, length);
     endPosition = position + 1;
     return position;
   }
 
   /** Reads into the {@link #chunk}, unless what was written then is too old to matter, or lost. */
-  boolean read(long position, long writtenMillis, long nowMillis) {
+  boolean read(long position, int length, long writtenMillis, long nowMillis) {
     if (isOver(writtenMillis, nowMillis)) {
       return false;
     }
     chunksRead++;
-    if (scratch.read(position, chunk)) {
+    if (scratch.read(position, chunk, length)) {
       return true;
     }
     lostUntilMillis = Math.max(lostUntilMillis, writtenMillis + keepMillis);

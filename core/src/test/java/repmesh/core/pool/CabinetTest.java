@@ -52,14 +52,13 @@ class CabinetTest {
     }
 
     @Override
-    public long append(long[] chunk) {
-      return chunks.append(chunk);
+    public long append(long[] words, int length) { return chunks.append(words, length);
     }
 
     @Override
-    public boolean read(long position, long[] chunk) {
+    public boolean read(long position, long[] words, int length) {
       reads++;
-      return !damaged && chunks.read(position, chunk);
+      return !damaged && chunks.read(position, words, length);
     }
 
     @Override
@@ -181,7 +180,35 @@ class CabinetTest {
   }
 
   @Test
-  void lostEvidenceIsOwnedUpToForAsLongAsItWouldCount() {
+void aPrefixThatStaysJustUnderTheThresholdIsNotReadForEveryVerdict() {
+  // 79 of 400 seats in any life, but more than 84 in all that is held.
+  int reads = 0;
+  for (int n = 0; n < 400; n++) {
+    for (int other = 0; other < 500; other++) { node.tell(ATTACK, prefix(other), n, n + 1, node.nowMillis); }
+    node.pass(LIFE / 78);
+    reads = n == 200 ? scratch.reads : reads;
+  }
+
+  assertThat(node.blocks()).isEmpty();
+  assertThat(scratch.reads - reads).isLessThan(500 * 200);
+}
+
+@Test
+void aDossierThatHasCooledGoesBackToTheCellarWithAllItsEvidence() {
+  node.tell(ATTACK, 0, 70);
+  node.pass(LIFE / 2);
+  node.tell(ATTACK, 100, 110);
+  flood(50_000, 400);
+  node.pass(LIFE - 10_000);
+  assertThat(announced(node)).containsEntry(PREFIX, WATCH);
+
+  node.tell(ATTACK, 200, 273);
+  assertThat(node.heard()).isEqualTo(WATCH);
+  node.tell(ATTACK, 273, 274);
+  assertThat(node.heard()).isEqualTo(BLOCK);
+}
+
+@Test void lostEvidenceIsOwnedUpToForAsLongAsItWouldCount() {
     node.tell(ATTACK, 0, 50);
     flood(50_000, 400);
     scratch.damaged = true;

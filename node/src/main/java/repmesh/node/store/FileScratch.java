@@ -59,8 +59,7 @@ final class FileScratch implements Scratch {
   }
 
   @Override
-  public long append(long[] chunk) {
-    int length = chunk.length * Long.BYTES;
+  public long append(long[] words, int count) { int length = count * Long.BYTES;
     if (batch.remaining() < length + Long.BYTES) {
       if (batchNumber >= 0 && waiting.size() < MOST_WAITING) {
         waiting.put(batchNumber, batch);
@@ -71,19 +70,18 @@ final class FileScratch implements Scratch {
     }
     int offset = batch.position();
     long position = batchNumber * BATCH_BYTES + offset;
-    batch.asLongBuffer().put(chunk);
+    batch.asLongBuffer().put(words, 0, count);
     batch.position(offset + length).putLong(sealOf(batch.slice(offset, length), position));
     return position;
   }
 
   @Override
-  public boolean read(long position, long[] chunk) {
-    int length = chunk.length * Long.BYTES;
+  public boolean read(long position, long[] words, int count) { int length = count * Long.BYTES;
     if (!fetch(position, readBuffer.clear().limit(length + Long.BYTES))) {
       return false;
     }
     long seal = readBuffer.getLong(length);
-    readBuffer.position(0).limit(length).asLongBuffer().get(chunk);
+    readBuffer.position(0).limit(length).asLongBuffer().get(words, 0, count);
     return seal == sealOf(readBuffer, position);
   }
 

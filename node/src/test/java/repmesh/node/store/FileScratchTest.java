@@ -90,7 +90,7 @@ class FileScratchTest {
   }
 
   private long[] append(int count) {
-    return IntStream.range(0, count).mapToLong(n -> scratch.append(chunk(n))).toArray();
+    return IntStream.range(0, count).mapToLong(n -> scratch.append(chunk(n), chunk(n).length)).toArray();
   }
 
   /** Fails if a chunk that is said to be there is not the one that was appended. */
@@ -98,7 +98,7 @@ class FileScratchTest {
     var read = new long[WORDS];
     long count = 0;
     for (int n = 0; n < positions.length; n++) {
-      if (scratch.read(positions[n], read)) {
+      if (scratch.read(positions[n], read, read.length)) {
         assertThat(read).isEqualTo(chunk(n));
         count++;
       }
