@@ -74,6 +74,10 @@ public final class Followers {
     return Reporter.isGuest(stranger) ? 0 : Math.min(left, LOGS_FOR_A_STRANGER - held);
   }
 
+  boolean hasAny(int log) {
+    return !byLog.getOrDefault(log, IntSet.of()).isEmpty();
+  }
+
   void linkDown(int peer) {
     byLog.values().forEach(followers -> followers.remove(peer));
     ofStrangers.remove(peer);

@@ -1,6 +1,7 @@
 package repmesh.core.gossip;
 
 import java.util.ArrayDeque;
+import java.util.List;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
@@ -34,6 +35,12 @@ public final class Gossip {
   /** An honest peer causes one for each log that forks, and a liar as many as it likes. */
   private static final int ILL_FITTING_BYTES = 64 * Rations.SIGNATURE_BYTES;
 
+  /** About 2 ms of work, after which the node reads its links again. */
+  private static final int BATCHES_PER_POLL = 16;
+
+  /** What seems to be missing while pages wait is most often among them. */
+  private static final long BUSY_PULL_MILLIS = 400;
+
   /** Hears the news of each page once, in its log's order. */
   public interface Listener {
     void heard(Header header, News news);
@@ -49,7 +56,9 @@ public final class Gossip {
   private final Pulls pulls;
   private final Swaps swaps;
   private final Lateness lateness = new Lateness();
+  private final Arrivals arrivals = new Arrivals();
   private final ArrayDeque<Reporter> unreplayed;
+  private long pulledAtMillis;
 
   /** Retired keys' logs whose end has just become known. The vault may hold more of them. */
   private final ArrayDeque<Integer> ended = new ArrayDeque<>();
@@ -91,7 +100,11 @@ public final class Gossip {
   }
 
   public void relay(int peer, Relay relay) {
-    relay.pages().forEach(page -> pushed(peer, page));
+    for (Relayed page : relay.pages()) {
+      if (mayOffer(peer) && !arrivals.add(peer, page)) {
+        take(arrivals.take(peer, page.reporter()));
+      }
+    }
   }
 
   public void pull(int peer, Pull pull) {
@@ -149,6 +162,9 @@ public final class Gossip {
 
   /** Sends what is due, and returns the uptime at which more will be. */
   public long poll() {
+    for (int i = 0; i < BATCHES_PER_POLL && !arrivals.isEmpty(); i++) {
+      take(arrivals.takeNext());
+    }
     // Swaps bring the roster too, without which a node may know too few seats to learn the time.
     long nextSwap = swaps.poll();
     if (!isFollowing()) {
@@ -157,8 +173,13 @@ public final class Gossip {
     if (!ended.isEmpty() && !replayStep(ended.getFirst())) {
       ended.removeFirst();
     }
-    pulls.flush();
-    return Math.min(nextSwap, followers.flush());
+    long now = self.uptimeMillis();
+    if (arrivals.isEmpty() || now - pulledAtMillis >= BUSY_PULL_MILLIS) {
+      pulledAtMillis = now;
+      pulls.flush();
+    }
+    long due = Math.min(nextSwap, followers.flush());
+    return arrivals.isEmpty() ? due : now;
   }
 
   public void tick() {
@@ -167,21 +188,44 @@ public final class Gossip {
     }
   }
 
+  /** Takes pages in runs while that works. What is wrong with the rest is found page by page. */
+  private void take(Arrivals.Batch batch) {
+    List<Relayed> pages = batch.pages;
+    while (pages.size() > 1 && mayOffer(batch.peer) && mayGoUnsealed(pages.getFirst().reporter())) {
+      List<Sequel> run = Sequel.runAtStartOf(pages);
+      long lastStampMillis = logs.head(pages.getFirst().reporter()).stampMillis();
+      if (run.isEmpty() || logs.offer(run) != Logs.Result.ACCEPTED) {
+        break;
+      }
+      cameUnasked(run.getFirst().reporter(), lastStampMillis + run.getFirst().gapMillis());
+      pages = pages.subList(run.size(), pages.size());
+    }
+    pages.forEach(page -> pushed(batch.peer, page));
+  }
+
+  /** Followers want each page with its seal, and a retired key's log may have to end at any. */
+  private boolean mayGoUnsealed(int log) {
+    return logs.counts(log) && !self.directory().get(log).retired() && !followers.hasAny(log);
+  }
+
+  private void cameUnasked(int log, long stampMillis) {
+    sources.wasPrompt(log);
+    lateness.pushed(log, self.nowMillis() - stampMillis, self.uptimeMillis());
+  }
+
   private void pushed(int peer, Relayed page) {
     if (!mayOffer(peer)) {
       return;
     }
     Logs.Result result =
         switch (page) {
-          case Sequel sequel -> logs.offer(sequel);
+          case Sequel sequel -> logs.offer(List.of(sequel));
           case Bulletin whole ->
               whole.isSealed() ? logs.offer(Run.of(whole), peer) : Logs.Result.REFUSED;
         };
     if (result == Logs.Result.ACCEPTED) {
       followers.relay(page, peer);
-      sources.wasPrompt(page.reporter());
-      long ageMillis = self.nowMillis() - logs.head(page.reporter()).stampMillis();
-      lateness.pushed(page.reporter(), ageMillis, self.uptimeMillis());
+      cameUnasked(page.reporter(), logs.head(page.reporter()).stampMillis());
       return;
     }
     if (result == Logs.Result.KNOWN) {

@@ -185,8 +185,9 @@ public final class Logs {
         : Result.REFUSED;
   }
 
-  /** Takes an abridged page from a peer. */
-  Result offer(Sequel sequel) {
+  /** Takes abridged pages that are in a row, on the strength of the last one's seal. */
+  Result offer(List<Sequel> sequels) {
+    Sequel sequel = sequels.getFirst();
     if (!isFollowed(sequel.reporter())) {
       return Result.REFUSED;
     }
@@ -195,10 +196,12 @@ public final class Logs {
     if (sequel.number() != head.number() + 1) {
       return sequel.number() <= head.number() ? Result.KNOWN : Result.AFTER_A_GAP;
     }
-    Run run = Run.of(sequel.after(head, track.headHash()));
-    Header next = run.first();
+    Run run = Run.after(head, track.headHash(), sequels);
     boolean fits =
-        next.isInRange() && isTimely(next) && retirements.mayGoOn(head, next.stampMillis());
+        run.pages().stream()
+                .map(Bulletin::header)
+                .allMatch(page -> page.isInRange() && isTimely(page))
+            && retirements.mayGoOn(head, run.first().stampMillis());
     List<News> news = fits ? admit(head, run) : null;
     if (news == null) {
       return Result.REFUSED;

@@ -8,6 +8,7 @@ import repmesh.core.log.Bulletin;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.Sequel;
 
 /**
  * Pages of one log, each following the one before. Only the last has a seal, which vouches for them
@@ -16,6 +17,20 @@ import repmesh.core.log.SealedHeader;
 record Run(List<Bulletin> pages, List<Hash> hashes) {
   static Run of(Bulletin sealed) {
     return new Run(List.of(sealed), List.of(sealed.header().hash()));
+  }
+
+  /** What abridged pages in a row stand for, if they follow {@code head}. */
+  static Run after(Header head, Hash headHash, List<Sequel> sequels) {
+    var run = new Run(new ArrayList<>(sequels.size()), new ArrayList<>(sequels.size()));
+    for (Sequel sequel : sequels) {
+      Bulletin page =
+          run.pages.isEmpty()
+              ? sequel.after(head, headHash)
+              : sequel.after(run.last().header(), run.hashes.getLast());
+      run.pages.add(run.pages.size() + 1 < sequels.size() ? page.unsealed() : page);
+      run.hashes.add(page.header().hash());
+    }
+    return run;
   }
 
   /**

@@ -1,7 +1,7 @@
 package repmesh.core.host;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** Scratch room that is itself in memory, for simulations. */
@@ -20,7 +20,8 @@ public final class MemoryScratch implements Scratch {
   }
 
   @Override
-  public long append(long[] words, int length) { chunks.add(Arrays.copyOf(words, length));
+  public long append(long[] words, int length) {
+    chunks.add(Arrays.copyOf(words, length));
     return firstPosition + chunks.size() - 1;
   }
 

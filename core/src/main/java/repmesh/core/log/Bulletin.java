@@ -3,7 +3,6 @@ package repmesh.core.log;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Signer;
 
 /**
@@ -16,7 +15,7 @@ public record Bulletin(Header header, byte[] news, byte[] seal) implements Relay
 
   static final int MAX_NEWS_BYTES = News.MAX_ITEMS * 48;
 
-  private static final int MAX_UNSEALED_NEWS_BYTES = 4 << 10;
+  static final int MAX_UNSEALED_NEWS_BYTES = 4 << 10;
   private static final byte[] NO_SEAL = {};
 
   @Override
@@ -31,13 +30,6 @@ public record Bulletin(Header header, byte[] news, byte[] seal) implements Relay
 
   public boolean isSealed() {
     return seal.length > 0;
-  }
-
-  /** Keeps small what one seal vouches for, and with it every answer and every proof of a fork. */
-  public boolean needsItsSeal() {
-    return number() % SEAL_SPACING == 0
-        || news.length > MAX_UNSEALED_NEWS_BYTES
-        || Reporter.isGuest(reporter());
   }
 
   public Bulletin unsealed() {

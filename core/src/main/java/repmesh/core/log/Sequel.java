@@ -1,5 +1,7 @@
 package repmesh.core.log;
 
+import java.util.ArrayList;
+import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -35,6 +37,21 @@ public record Sequel(
         header.entriesHash(),
         sealed.news(),
         sealed.seal());
+  }
+
+  /** The first pages of one log's list that are sequels, in a row, and can share one seal. */
+  public static List<Sequel> runAtStartOf(List<Relayed> pages) {
+    var run = new ArrayList<Sequel>();
+    for (Relayed page : pages) {
+      if (!(page instanceof Sequel next) || next.number != pages.getFirst().number() + run.size()) {
+        break;
+      }
+      run.add(next);
+      if (next.needsItsSeal()) {
+        break;
+      }
+    }
+    return run;
   }
 
   /** The bulletin that this is, if it follows {@code before}, whose hash is given. */

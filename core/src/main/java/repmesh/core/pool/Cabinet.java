@@ -29,10 +29,6 @@ final class Cabinet {
   /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
   private static final int RECOUNT_WORK_PER_TICK = 200_000;
 
-  
-
-  
-
   /** Reading a chunk is about as much work as tallying this many marks. */
   private static final int CHUNK_WORK = 30;
 
@@ -40,14 +36,15 @@ final class Cabinet {
   private final Layout layout;
   private final long lifeMillis;
   private final @Nullable Drawer[] drawers;
-  private final Prefetch prefetch; private final Spares spares;
+  private final Prefetch prefetch;
+  private final Spares spares;
   private final RadixSort sorter = new RadixSort();
   private final LongArrayList marks = new LongArrayList();
 
   /** The dossiers that were read back, the one used longest ago first. */
   private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
 
-private long residentBytes;
+  private long residentBytes;
   private long cachedBytes;
   private int cellars;
   private int nextToAge;
@@ -63,7 +60,8 @@ private long residentBytes;
     layout = Layout.of(scratch.memoryBytes());
     lifeMillis = rules.lifeMillis();
     spares = new Spares(layout.cacheBytes() / 4);
-    drawers = new Drawer[layout.drawers()]; prefetch = new Prefetch(salt);
+    drawers = new Drawer[layout.drawers()];
+    prefetch = new Prefetch(salt);
     var spool = new Spool(scratch, rules);
     var flooders = new Flooders(scales, rules, layout);
     shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
@@ -71,8 +69,12 @@ private long residentBytes;
     cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
   }
 
-/** Makes these items quicker to file. */
-void prefetch(List<News.Item> items) { if (cellars == drawers.length) { prefetch.touch(items, drawers); } }
+  /** Makes these items quicker to file. */
+  void prefetch(List<News.Item> items) {
+    if (cellars == drawers.length) {
+      prefetch.touch(items, drawers);
+    }
+  }
 
   /** Files a mark on the disk, if need be, and returns the dossier to {@link #add} it to. */
   @Nullable Dossier admit(Prefix prefix, long mark, long nowMillis) {
@@ -80,8 +82,11 @@ void prefetch(List<News.Item> items) { if (cellars == drawers.length) { prefetch
     Drawer drawer = open(key, nowMillis);
     Cellar cellar = drawer.cellar;
     Dossier dossier = drawer.mayHold(key) ? drawer.find(prefix) : null;
-if (dossier != null && dossier.folder != null) { dossier.folder.append(mark, shared.spool(), nowMillis); return dossier; }
-boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
+    if (dossier != null && dossier.folder != null) {
+      dossier.folder.append(mark, shared.spool(), nowMillis);
+      return dossier;
+    }
+    boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
     if (dossier != null || !isDue) {
       return dossier;
     }
@@ -93,7 +98,8 @@ boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
       if (work() < recountUntilWork && !Mark.isNotice(mark)) {
         unshelve(prefix, dossier, cellar, nowMillis);
       }
-      if (dossier.isInCellar() && (dossier.isShelved() ? !cellar.isWarm(prefix, key) : !cellar.isNear(prefix, key))) {
+      if (dossier.isInCellar()
+          && (dossier.isShelved() ? !cellar.isWarm(prefix, key) : !cellar.isNear(prefix, key))) {
         shelve(prefix, dossier);
         return null;
       }
@@ -153,7 +159,10 @@ boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
     var screening = new Screening();
     var suspects = new LinkedHashMap<Prefix, Dossier>();
     drawer.forEach((other, dossier) -> {
-      if (layout.bucketOf(keyOf(other)) == layout.bucketOf(key) && dossier.isInCellar() && dossier.isShelved() && isSuspect.test(dossier)) {
+      if (layout.bucketOf(keyOf(other)) == layout.bucketOf(key)
+          && dossier.isInCellar()
+          && dossier.isShelved()
+          && isSuspect.test(dossier)) {
         screening.suspect(keyOf(other), dossier);
         suspects.put(other, dossier);
       }
@@ -184,7 +193,8 @@ boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
 
   boolean isWatched(Prefix prefix) {
     Dossier dossier = find(prefix);
-    if (dossier != null && !dossier.isInCellar()) { return dossier.watched;
+    if (dossier != null && !dossier.isInCellar()) {
+      return dossier.watched;
     }
     Cellar cellar = cellarOf(prefix);
     return cellar != null && cellar.isWatched(prefix, keyOf(prefix));
@@ -192,7 +202,8 @@ boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
 
   /** Makes the watch exact. The dossier must not be shelved. */
   void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
-    if (dossier.isInCellar()) { Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
+    if (dossier.isInCellar()) {
+      Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
       return;
     }
     boolean watched =
@@ -207,7 +218,11 @@ boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
   void forEachWatched(Consumer<Prefix> visitor) {
     for (Drawer drawer : drawers) {
       if (drawer != null && drawer.cellar != null) {
-        drawer.cellar.forEachWatched(visitor); } if (drawer != null) { drawer.retain((prefix, dossier) -> { if (dossier.watched && !dossier.isInCellar()) {
+        drawer.cellar.forEachWatched(visitor);
+      }
+      if (drawer != null) {
+        drawer.retain((prefix, dossier) -> {
+          if (dossier.watched && !dossier.isInCellar()) {
             visitor.accept(prefix);
           }
           return true;
@@ -238,8 +253,12 @@ boolean isDue = cellar == null || cellar.enter(prefix, key, mark, nowMillis);
       long before = dossier.bytes();
       dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis, spares);
       account(dossier, dossier.bytes() - before);
-      if (dossier.folder != null && nowMillis >= checkAtMillis(dossier, dossier.folder)) { read(prefix, dossier, Objects.requireNonNull(drawer.cellar), nowMillis); }
-if (dossier.spilled) { return !dossier.isShelved() || isKept(drawer, prefix, dossier); }
+      if (dossier.folder != null && nowMillis >= checkAtMillis(dossier, dossier.folder)) {
+        read(prefix, dossier, Objects.requireNonNull(drawer.cellar), nowMillis);
+      }
+      if (dossier.spilled) {
+        return !dossier.isShelved() || isKept(drawer, prefix, dossier);
+      }
       checkWatch(prefix, dossier, nowMillis);
       residentBytes -= dossier.size() == 0 ? dossier.bytes() : 0;
       return dossier.size() > 0;
@@ -261,7 +280,8 @@ if (dossier.spilled) { return !dossier.isShelved() || isKept(drawer, prefix, dos
       Prefix prefix = oldest.getKey();
       shelve(prefix, oldest.getValue());
       Drawer drawer = open(keyOf(prefix), nowMillis);
-      if (!isKept(drawer, prefix, oldest.getValue())) { drawer.remove(prefix);
+      if (!isKept(drawer, prefix, oldest.getValue())) {
+        drawer.remove(prefix);
       }
     }
   }
@@ -276,7 +296,10 @@ if (dossier.spilled) { return !dossier.isShelved() || isKept(drawer, prefix, dos
     }
     shared.spool().tick(nowMillis);
     shared.flooders().tick(nowMillis);
-    Drawer drawer = drawers[nextToAge]; if (drawer == null || drawer.cellar == null || drawer.cellar.age(nowMillis)) { nextToAge = (nextToAge + 1) % drawers.length; }
+    Drawer drawer = drawers[nextToAge];
+    if (drawer == null || drawer.cellar == null || drawer.cellar.age(nowMillis)) {
+      nextToAge = (nextToAge + 1) % drawers.length;
+    }
   }
 
   boolean isWhole(long nowMillis) {
@@ -299,12 +322,17 @@ if (dossier.spilled) { return !dossier.isShelved() || isKept(drawer, prefix, dos
       residentBytes -= dossier.bytes();
       cellar.takeOver(prefix, keyOf(prefix), dossier, nowMillis);
       dossier.shelve(spares);
-      return isKept(drawer, prefix, dossier); });
+      return isKept(drawer, prefix, dossier);
+    });
   }
 
   private void unshelve(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
     marks.clear();
-    if (dossier.folder == null) { cellar.collect(keyOf(prefix), marks, nowMillis); } else { dossier.folder.collect(marks, shared.spool(), nowMillis); }
+    if (dossier.folder == null) {
+      cellar.collect(keyOf(prefix), marks, nowMillis);
+    } else {
+      dossier.folder.collect(marks, shared.spool(), nowMillis);
+    }
     long horizonMillis = nowMillis - shared.rules().memoryMillis();
     marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
     LongArrays.reverse(marks.elements(), 0, marks.size());
@@ -312,51 +340,63 @@ if (dossier.spilled) { return !dossier.isShelved() || isKept(drawer, prefix, dos
     dossier.unshelve(marks, lifeMillis, nowMillis, spares);
     cache.putLast(prefix, dossier);
     cachedBytes += dossier.bytes();
-    refile(prefix, dossier, cellar, nowMillis); }
-
-private void read(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
- if (dossier.isShelved()) { unshelve(prefix, dossier, cellar, nowMillis); } else { refile(prefix, dossier, cellar, nowMillis); }
-}
-
-/** Moves a dossier that was just read to where it now belongs, and makes its watch exact. */
-private void refile(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
-  long key = keyOf(prefix);
-  checkWatch(prefix, dossier, nowMillis);
-  Folder folder = dossier.folder;
-  if (folder == null) {
-    if (dossier.size() < layout.looseWords() || !cellar.isNear(prefix, key) || !cellar.isWatched(prefix, key)) { return; }
-    cellar.handOver(prefix, key);
-    dossier.watched = true;
-    folder = new Folder(layout.looseWords());
-    dossier.folder = folder;
-    folder.rewrite(dossier, shared.spool(), nowMillis);
-  } else if (hasCooled(dossier)) {
-    dossier.folder = null;
-    cellar.takeOver(prefix, key, dossier, nowMillis);
-    return;
-  } else if (folder.isScattered()) {
-    folder.rewrite(dossier, shared.spool(), nowMillis);
+    refile(prefix, dossier, cellar, nowMillis);
   }
-  folder.checkAtMillis = shared.tally().watchedUntilMillis(dossier, nowMillis);
-}
 
-private boolean hasCooled(Dossier dossier) {
-  long bound = (long) Math.max(dossier.bound(Stance.ATTACK), dossier.bound(Stance.CLEAR)) * Weights.FULL;
-  return 2 * bound < shared.scales().seats().floor() || !(dossier.watched || dossier.settled);
-}
+  private void read(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
+    if (dossier.isShelved()) {
+      unshelve(prefix, dossier, cellar, nowMillis);
+    } else {
+      refile(prefix, dossier, cellar, nowMillis);
+    }
+  }
 
-/** A block hides its watch, so that may end late. */
-private long checkAtMillis(Dossier dossier, Folder folder) {
-  return folder.checkAtMillis + (dossier.settled ? shared.rules().memoryMillis() : 0);
-}
+  /** Moves a dossier that was just read to where it now belongs, and makes its watch exact. */
+  private void refile(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
+    long key = keyOf(prefix);
+    checkWatch(prefix, dossier, nowMillis);
+    Folder folder = dossier.folder;
+    if (folder == null) {
+      if (dossier.size() < layout.looseWords()
+          || !cellar.isNear(prefix, key)
+          || !cellar.isWatched(prefix, key)) {
+        return;
+      }
+      cellar.handOver(prefix, key);
+      dossier.watched = true;
+      folder = new Folder(layout.looseWords());
+      dossier.folder = folder;
+      folder.rewrite(dossier, shared.spool(), nowMillis);
+    } else if (hasCooled(dossier)) {
+      dossier.folder = null;
+      cellar.takeOver(prefix, key, dossier, nowMillis);
+      return;
+    } else if (folder.isScattered()) {
+      folder.rewrite(dossier, shared.spool(), nowMillis);
+    }
+    folder.checkAtMillis = shared.tally().watchedUntilMillis(dossier, nowMillis);
+  }
 
-private void account(Dossier dossier, long bytes) {
+  private boolean hasCooled(Dossier dossier) {
+    long bound =
+        (long) Math.max(dossier.bound(Stance.ATTACK), dossier.bound(Stance.CLEAR)) * Weights.FULL;
+    return 2 * bound < shared.scales().seats().floor() || !(dossier.watched || dossier.settled);
+  }
+
+  /** A block hides its watch, so that may end late. */
+  private long checkAtMillis(Dossier dossier, Folder folder) {
+    return folder.checkAtMillis + (dossier.settled ? shared.rules().memoryMillis() : 0);
+  }
+
+  private void account(Dossier dossier, long bytes) {
     cachedBytes += dossier.spilled ? bytes : 0;
     residentBytes += dossier.spilled ? 0 : bytes;
   }
 
   /** Whether a shelved dossier stays in its drawer. */
-private boolean isKept(Drawer drawer, Prefix prefix, Dossier dossier) { return dossier.folder != null || (drawer.cellar != null && drawer.cellar.isWarm(prefix, keyOf(prefix)));
+  private boolean isKept(Drawer drawer, Prefix prefix, Dossier dossier) {
+    return dossier.folder != null
+        || (drawer.cellar != null && drawer.cellar.isWarm(prefix, keyOf(prefix)));
   }
 
   private Drawer open(long key, long nowMillis) {

@@ -94,7 +94,8 @@ final class Cellar {
     return spill.touch(key) + tabs.touch(key);
   }
 
-  /** Takes over a dossier that was in memory only, or in a folder. */ void takeOver(Prefix prefix, long key, Dossier dossier, long nowMillis) {
+  /** Takes over a dossier that was in memory only, or in a folder. */
+  void takeOver(Prefix prefix, long key, Dossier dossier, long nowMillis) {
     for (int i = 0; i < dossier.size(); i++) {
       spill.append(key, dossier.mark(i), nowMillis);
     }
@@ -106,9 +107,14 @@ final class Cellar {
   }
 
   /** Forgets a prefix whose marks go to a folder from now on. */
-void handOver(Prefix prefix, long key) { int slot = tabs.find(prefix, key); if (slot != NO_SLOT) { tabs.free(slot); } }
+  void handOver(Prefix prefix, long key) {
+    int slot = tabs.find(prefix, key);
+    if (slot != NO_SLOT) {
+      tabs.free(slot);
+    }
+  }
 
-void collect(long key, LongArrayList marks, long nowMillis) {
+  void collect(long key, LongArrayList marks, long nowMillis) {
     spill.collect(key, marks, nowMillis);
   }
 

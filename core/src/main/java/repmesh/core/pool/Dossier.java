@@ -1,8 +1,8 @@
 package repmesh.core.pool;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Reporter;
 
 /**
@@ -20,10 +20,11 @@ final class Dossier {
 
   private static final long[] NO_MARKS = {};
 
-  /** Whether its marks are on the disk. */ boolean spilled;
+  /** Whether its marks are on the disk. */
+  boolean spilled;
 
-/** Where on the disk they are, or null for a {@link Cellar}, which then keeps its watch too. */
-@Nullable Folder folder;
+  /** Where on the disk they are, or null for a {@link Cellar}, which then keeps its watch too. */
+  @Nullable Folder folder;
 
   /** Whether the prefix shows as watched. */
   boolean watched;
@@ -127,11 +128,15 @@ final class Dossier {
     return shelved ? 0 : OVERHEAD_BYTES + (long) Long.BYTES * marks.length;
   }
 
-  boolean isInCellar() { return spilled && folder == null; }
+  boolean isInCellar() {
+    return spilled && folder == null;
+  }
 
-void copy(int from, long[] into, int at, int count) { System.arraycopy(marks, from, into, at, count); }
+  void copy(int from, long[] into, int at, int count) {
+    System.arraycopy(marks, from, into, at, count);
+  }
 
-long mark(int index) {
+  long mark(int index) {
     return marks[index];
   }
 
@@ -304,7 +309,13 @@ long mark(int index) {
 
   private int firstOf(int run) {
     // Marks that are read back come in order, so their run is the last or a new one.
-if (size == 0 || runAt(size - 1) <= run) { int first = size; while (first > 0 && runAt(first - 1) == run) { first--; } return first; }
+    if (size == 0 || runAt(size - 1) <= run) {
+      int first = size;
+      while (first > 0 && runAt(first - 1) == run) {
+        first--;
+      }
+      return first;
+    }
     int low = 0;
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;

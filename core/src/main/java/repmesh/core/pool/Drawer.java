@@ -31,12 +31,18 @@ final class Drawer {
   private final long[] present = new long[FILTER_BITS / Long.SIZE];
 
   @SuppressWarnings("serial")
-private static final class Table extends Long2ObjectOpenHashMap<Dossier> {
- Table(int expected) { super(expected); }
- long touch(long packedKey) { int home = (int) HashCommon.mix(packedKey) & mask; return key[home] + (((Object[]) value)[home] == null ? 0 : 1); }
-}
+  private static final class Table extends Long2ObjectOpenHashMap<Dossier> {
+    Table(int expected) {
+      super(expected);
+    }
 
-Drawer(long salt) {
+    long touch(long packedKey) {
+      int home = (int) HashCommon.mix(packedKey) & mask;
+      return key[home] + (((Object[]) value)[home] == null ? 0 : 1);
+    }
+  }
+
+  Drawer(long salt) {
     this.salt = salt;
   }
 
@@ -57,9 +63,12 @@ Drawer(long salt) {
     return cellar == null || (present[bit / Long.SIZE] & (1L << bit)) != 0;
   }
 
-  /** Loads the place where a search for the prefix starts. */ long touch(Prefix prefix) { return packed.touch(pack(prefix, salt)); }
+  /** Loads the place where a search for the prefix starts. */
+  long touch(Prefix prefix) {
+    return packed.touch(pack(prefix, salt));
+  }
 
-@Nullable Dossier find(Prefix prefix) {
+  @Nullable Dossier find(Prefix prefix) {
     return prefix.length() <= PACKED_LENGTH ? packed.get(pack(prefix, salt)) : others.get(prefix);
   }
 
@@ -106,7 +115,9 @@ Drawer(long salt) {
       others.keySet().forEach(this::note);
     }
     if (size() < before / 2) {
-      var smaller = new Table(packed.size()); smaller.putAll(packed); packed = smaller;
+      var smaller = new Table(packed.size());
+      smaller.putAll(packed);
+      packed = smaller;
       others = new HashMap<>(others);
     }
   }

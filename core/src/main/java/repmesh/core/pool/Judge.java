@@ -193,9 +193,12 @@ final class Judge {
         long bar = byFloor ? scales.seats().floor() : scales.seats().threshold();
         long rivalMillis = open.quorumMillis(stance.rival());
         long most = tally.since(dossier, stance, scale, rivalMillis, nowMillis);
-// More than a life of verdicts is held, and their sum can stay over the bar with no quorum.
-if (most + scales.seats().onePoint() > bar) { most = tally.peak(dossier, stance, scale, Math.max(NEVER + 1, rivalMillis) - 1, nowMillis); }
-shortfall = Math.min(shortfall, bar - most);
+        // More than a life of verdicts is held, and their sum can stay over the bar with no quorum.
+        if (most + scales.seats().onePoint() > bar) {
+          most =
+              tally.peak(dossier, stance, scale, Math.max(NEVER + 1, rivalMillis) - 1, nowMillis);
+        }
+        shortfall = Math.min(shortfall, bar - most);
       }
     }
     return shortfall;

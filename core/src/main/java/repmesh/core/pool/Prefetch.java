@@ -20,7 +20,9 @@ final class Prefetch {
   private final Drawer[] places = new Drawer[MOST_ITEMS];
   private final Dossier[] dossiers = new Dossier[MOST_ITEMS];
 
-  Prefetch(long salt) { this.salt = salt; }
+  Prefetch(long salt) {
+    this.salt = salt;
+  }
 
   void touch(List<News.Item> items, @Nullable Drawer[] drawers) {
     int count = Math.min(items.size(), MOST_ITEMS);
@@ -52,11 +54,15 @@ final class Prefetch {
 
   private long touchDossiers(int from, int to) {
     long sum = 0;
-    for (int i = from; i < to; i++) { sum += places[i].touch(prefixes[i]); }
+    for (int i = from; i < to; i++) {
+      sum += places[i].touch(prefixes[i]);
+    }
     int found = 0;
     for (int i = from; i < to; i++) {
       Dossier dossier = places[i].find(prefixes[i]);
-      if (dossier != null) { dossiers[found++] = dossier; }
+      if (dossier != null) {
+        dossiers[found++] = dossier;
+      }
     }
     for (int i = 0; i < found; i++) {
       Folder folder = dossiers[i].folder;

@@ -107,7 +107,7 @@ final class Rounds {
 
   /** Returns the work done. */
   long review(Case open, long nowMillis) {
-long before = cabinet.work();
+    long before = cabinet.work();
     Dossier dossier = cabinet.readIfWarm(open.prefix, nowMillis);
     long readWork = cabinet.work() - before;
     if (readWork > 0 && !open.hasQuorum() && !judge.deservesCase(dossier)) {

@@ -9,11 +9,11 @@ import java.util.Arrays;
  * index. Pairs of a key and a mark follow.
  */
 final class Spill {
-  
 
   private static final int LINK_WORDS = 2;
 
-  private final Spool spool; private final Layout layout;
+  private final Spool spool;
+  private final Layout layout;
   private final int chunkWords;
   private final long[] buffers;
   private final int[] filled;
@@ -24,9 +24,11 @@ final class Spill {
   }
 
   Spill(Spool spool, Layout layout) {
-    this.spool = spool; this.layout = layout;
+    this.spool = spool;
+    this.layout = layout;
     this.chunkWords = layout.chunkWords();
-    this.filled = new int[layout.buckets()]; this.buffers = new long[filled.length * chunkWords];
+    this.filled = new int[layout.buckets()];
+    this.buffers = new long[filled.length * chunkWords];
     Arrays.fill(filled, LINK_WORDS);
   }
 
@@ -93,6 +95,7 @@ final class Spill {
     }
   }
 
-  private int bucketOf(long key) { return layout.bucketOf(key);
+  private int bucketOf(long key) {
+    return layout.bucketOf(key);
   }
 }

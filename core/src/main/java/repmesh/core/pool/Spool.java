@@ -21,7 +21,6 @@ final class Spool {
   Spool(Scratch scratch, Rules rules) {
     this.scratch = scratch;
     this.keepMillis = rules.memoryMillis() + Pool.AHEAD_MILLIS;
-    
   }
 
   /** A buffer for one chunk, to be used at once. */
@@ -29,7 +28,9 @@ final class Spool {
     return chunk;
   }
 
-  /** Writes a chunk, and returns its position. */ long write(long[] words, int length) { long position = scratch.append(words, length);
+  /** Writes a chunk, and returns its position. */
+  long write(long[] words, int length) {
+    long position = scratch.append(words, length);
     endPosition = position + 1;
     return position;
   }

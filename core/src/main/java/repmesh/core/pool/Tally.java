@@ -39,13 +39,16 @@ final class Tally {
   long since(Dossier dossier, Stance stance, Scale scale, long sinceMillis, long nowMillis) {
     Range range = dossier.verdicts(stance);
     long sum = scale.granted();
-    int lastSeat = -1; int highest = 0;
-for (int i = range.from(); i < range.to(); i++) {
- int seat = dossier.seat(i);
- int counted = seat == lastSeat ? highest : 0;
- highest = Math.max(counted, dossier.millis(i, nowMillis) >= sinceMillis ? dossier.grade(i) : 0);
- sum += (long) scale.of(seat) * (highest - counted);
- lastSeat = seat; }
+    int lastSeat = -1;
+    int highest = 0;
+    for (int i = range.from(); i < range.to(); i++) {
+      int seat = dossier.seat(i);
+      int counted = seat == lastSeat ? highest : 0;
+      highest =
+          Math.max(counted, dossier.millis(i, nowMillis) >= sinceMillis ? dossier.grade(i) : 0);
+      sum += (long) scale.of(seat) * (highest - counted);
+      lastSeat = seat;
+    }
     return sum;
   }
 
@@ -60,23 +63,30 @@ for (int i = range.from(); i < range.to(); i++) {
         && surveySites(dossier, scales.seats().onePoint(), nowMillis);
   }
 
-  /** A time until which a watch will last if nothing more is heard, give or take a tenth of a life. */
-long watchedUntilMillis(Dossier dossier, long nowMillis) {
-  long aheadMillis = lifeMillis * 4 / 5;
-  while (aheadMillis > lifeMillis / 10 && !isWatched(dossier, nowMillis + aheadMillis)) { aheadMillis /= 2; }
-  return nowMillis + aheadMillis;
-}
+  /**
+   * A time until which a watch will last if nothing more is heard, give or take a tenth of a life.
+   */
+  long watchedUntilMillis(Dossier dossier, long nowMillis) {
+    long aheadMillis = lifeMillis * 4 / 5;
+    while (aheadMillis > lifeMillis / 10 && !isWatched(dossier, nowMillis + aheadMillis)) {
+      aheadMillis /= 2;
+    }
+    return nowMillis + aheadMillis;
+  }
 
-/** The highest tally of the verdicts stamped within one life, from any time after that one. */
-long peak(Dossier dossier, Stance stance, Scale scale, long afterMillis, long nowMillis) {
-  long[] sorted = sortSteps(dossier, stance, scale, afterMillis, nowMillis);
-  long sum = scale.granted();
-  long peak = sum;
-  for (int i = steps.size() - 1; i >= 0; i--) { sum += changeOf(sorted[i]); peak = Math.max(peak, sum); }
-  return peak;
-}
+  /** The highest tally of the verdicts stamped within one life, from any time after that one. */
+  long peak(Dossier dossier, Stance stance, Scale scale, long afterMillis, long nowMillis) {
+    long[] sorted = sortSteps(dossier, stance, scale, afterMillis, nowMillis);
+    long sum = scale.granted();
+    long peak = sum;
+    for (int i = steps.size() - 1; i >= 0; i--) {
+      sum += changeOf(sorted[i]);
+      peak = Math.max(peak, sum);
+    }
+    return peak;
+  }
 
-/**
+  /**
    * The latest time after {@code afterMillis} such that the verdicts stamped within one life from
    * then reach the bar, or {@link Stance#NEVER}.
    */
@@ -85,7 +95,7 @@ long peak(Dossier dossier, Stance stance, Scale scale, long afterMillis, long no
     if (since(dossier, stance, scale, afterMillis + 1, nowMillis) < bar) {
       return NEVER;
     }
-long[] sorted = sortSteps(dossier, stance, scale, afterMillis, nowMillis);
+    long[] sorted = sortSteps(dossier, stance, scale, afterMillis, nowMillis);
     long sum = scale.granted();
     for (int i = steps.size() - 1; i >= 0; i--) {
       sum += changeOf(sorted[i]);
@@ -97,22 +107,35 @@ long[] sorted = sortSteps(dossier, stance, scale, afterMillis, nowMillis);
     return NEVER;
   }
 
-private long[] sortSteps(Dossier dossier, Stance stance, Scale scale, long afterMillis, long nowMillis) {
+  private long[] sortSteps(
+      Dossier dossier, Stance stance, Scale scale, long afterMillis, long nowMillis) {
     steps.clear();
     Range range = dossier.verdicts(stance);
     for (int from = range.from(), to; from < range.to(); from = to) {
       to = dossier.endOfRun(from);
       int weight = scale.of(dossier.seat(from));
-      if (weight > 0 && to - from > 1) { addSteps(dossier, new Range(from, to), weight, afterMillis, nowMillis); }
-else if (weight > 0) { long millis = dossier.millis(from, nowMillis); long change = (long) weight * dossier.grade(from);
- addStep(millis, change, afterMillis, nowMillis); addStep(millis - lifeMillis, -change, afterMillis, nowMillis); }
+      if (weight > 0 && to - from > 1) {
+        addSteps(dossier, new Range(from, to), weight, afterMillis, nowMillis);
+      } else if (weight > 0) {
+        long millis = dossier.millis(from, nowMillis);
+        long change = (long) weight * dossier.grade(from);
+        addStep(millis, change, afterMillis, nowMillis);
+        addStep(millis - lifeMillis, -change, afterMillis, nowMillis);
+      }
     }
     sorter.sort(steps, CHANGE_BITS);
-return steps.elements(); }
+    return steps.elements();
+  }
 
-private void addStep(long millis, long change, long afterMillis, long nowMillis) { if (millis > afterMillis) { steps.add((millis - nowMillis + PRESENT) << CHANGE_BITS | (change + NO_CHANGE)); } }
+  private void addStep(long millis, long change, long afterMillis, long nowMillis) {
+    if (millis > afterMillis) {
+      steps.add((millis - nowMillis + PRESENT) << CHANGE_BITS | (change + NO_CHANGE));
+    }
+  }
 
-private static long changeOf(long step) { return (step & (2 * NO_CHANGE - 1)) - NO_CHANGE; }
+  private static long changeOf(long step) {
+    return (step & (2 * NO_CHANGE - 1)) - NO_CHANGE;
+  }
 
   /**
    * Slides a window of one life back over a seat's verdicts, and notes each change of the highest

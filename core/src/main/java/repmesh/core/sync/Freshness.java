@@ -37,11 +37,11 @@ public final class Freshness {
   private final CatchUp.Learner learner;
   private final Consumer<Condition> onChange;
   private final Every review = new Every(200);
- private final Backlog backlog = new Backlog();
+  private final Backlog backlog = new Backlog();
   private Condition condition = Condition.SYNCING;
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
-  
+
   private int retiredKeys;
   private long snapshotBytes;
   private long recheckAtMillis = Long.MAX_VALUE;
@@ -71,7 +71,9 @@ public final class Freshness {
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
     if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS
-        || (condition == Condition.FRESH && backlog.isTooLong()) || !learner.isWhole()) { become(Condition.STALE);
+        || (condition == Condition.FRESH && backlog.isTooLong())
+        || !learner.isWhole()) {
+      become(Condition.STALE);
     }
   }
 
@@ -109,11 +111,10 @@ public final class Freshness {
         heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
       }
       backlog.reached(stamp, self.nowMillis() - stamp, now);
-// A node that works through a backlog has no recent pages yet, but is not cut off.
+      // A node that works through a backlog has no recent pages yet, but is not cut off.
       if (condition == Condition.SYNCING && backlog.hasMovedAt(now)) {
         startedMillis = Math.max(startedMillis, answered);
       }
-      
     }
     if ((fresh && now < recheckAtMillis)
         || now - heardMillis > IN_TOUCH_MILLIS

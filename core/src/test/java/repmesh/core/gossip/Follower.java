@@ -62,6 +62,11 @@ public final class Follower implements Clock, Links, Registry.Listener {
     gossip.pulled(peer, new Message.Pulled(pages, 1));
   }
 
+  void isRelayed(int peer, Message.Relay relay) {
+    gossip.relay(peer, relay);
+    gossip.poll();
+  }
+
   List<Bulletin> serves(int log, long from) {
     gossip.pull(5, new Message.Pull(List.of(new Message.Position(log, from)), 0));
     return sent(Message.Pulled.class).getLast().bulletins();

@@ -77,7 +77,7 @@ class GossipTest {
     node.takes(PEER, List.of(log.get(0)));
     node.takes(PEER, List.of(smuggled, log.get(2)));
     node.takes(PEER, List.of(smuggled));
-    node.gossip.relay(PEER, new Relay(List.of(smuggled)));
+    node.isRelayed(PEER, new Relay(List.of(smuggled)));
 
     assertThat(node.heard).containsExactly(1L);
   }
@@ -156,21 +156,56 @@ class GossipTest {
     node.gossip.follow(3, new Follow(List.of(AUTHOR), true));
     node.takes(PEER, log);
     Bulletin next = grow(log, 1, OLD_MILLIS + 50_000).getLast();
-    node.gossip.relay(PEER, new Relay(List.of(next)));
+    node.isRelayed(PEER, new Relay(List.of(next)));
     Relay relayed = node.sent(Relay.class).getLast();
 
     var other = new Follower();
     other.takes(PEER, log);
-    other.gossip.relay(PEER, relayed);
+    other.isRelayed(PEER, relayed);
 
     assertThat(relayed.pages()).singleElement().isInstanceOf(Sequel.class);
     assertThat(other.gossip.logs().head(AUTHOR)).isEqualTo(next.header());
   }
 
   @Test
+  void aNodeThatIsBehindChecksOneSealForAllThePagesThatWait() {
+    node.takes(PEER, log.subList(0, 1));
+    log.stream()
+        .skip(1)
+        .forEach(page -> node.gossip.relay(PEER, new Relay(List.of(Sequel.of(page)))));
+    node.gossip.poll();
+
+    assertThat(node.heard).isEqualTo(LongStream.rangeClosed(1, 40).boxed().toList());
+    assertThat(node.checks).as("pages 1, 16, 32 and 40").isEqualTo(4);
+    assertThat(node.serves(AUTHOR, 1).stream().filter(Bulletin::isSealed)).hasSize(4);
+  }
+
+  @Test
+  void aBadSealAtTheEndOfWaitingPagesLosesOnlyItsOwnPage() {
+    node.takes(PEER, log.subList(0, 1));
+    node.isRelayed(
+        PEER,
+        new Relay(
+            List.of(
+                Sequel.of(log.get(1)), Sequel.of(log.get(2)), Sequel.of(withBadSeal(log.get(3))))));
+
+    assertThat(node.heard).containsExactly(1L, 2L, 3L);
+  }
+
+  @Test
+  void waitingPagesReachFollowersEachWithItsSeal() {
+    node.takes(PEER, log.subList(0, 1));
+    node.gossip.follow(3, new Follow(List.of(AUTHOR), true));
+    node.isRelayed(PEER, new Relay(List.of(Sequel.of(log.get(1)), Sequel.of(log.get(2)))));
+
+    assertThat(node.sent(Relay.class).getLast().pages()).hasSize(2);
+    assertThat(node.checks).isEqualTo(3);
+  }
+
+  @Test
   void aSequelOfAnotherBranchIsAskedForWholeAndBlamesNobody() {
     node.takes(PEER, grow(log.subList(0, 2), 1, OLD_MILLIS + 999));
-    node.gossip.relay(PEER, new Relay(List.of(Sequel.of(log.get(3)))));
+    node.isRelayed(PEER, new Relay(List.of(Sequel.of(log.get(3)))));
 
     assertThat(node.heard).hasSize(3);
     assertThat(node.blames(PEER)).isFalse();

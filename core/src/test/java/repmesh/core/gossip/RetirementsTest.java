@@ -64,7 +64,7 @@ class RetirementsTest {
     node.takes(PEER, oldLog);
 
     node.takes(PEER, List.of(stolen));
-    node.gossip.relay(PEER, new Relay(List.of(Sequel.of(stolen))));
+    node.isRelayed(PEER, new Relay(List.of(Sequel.of(stolen))));
 
     assertThat(followed()).isEqualTo(3);
   }

@@ -47,7 +47,7 @@ class SourcesTest {
       node.takes(PARTNER, List.of(page.bulletin()));
       node.uptimeMillis += millis;
       node.gossip.tick();
-      node.gossip.relay(witnessOf(author), new Relay(List.of(relayed.apply(page.bulletin()))));
+      node.isRelayed(witnessOf(author), new Relay(List.of(relayed.apply(page.bulletin()))));
       node.uptimeMillis += 100;
       node.gossip.tick();
     }

@@ -52,7 +52,8 @@ class CabinetTest {
     }
 
     @Override
-    public long append(long[] words, int length) { return chunks.append(words, length);
+    public long append(long[] words, int length) {
+      return chunks.append(words, length);
     }
 
     @Override
@@ -180,35 +181,38 @@ class CabinetTest {
   }
 
   @Test
-void aPrefixThatStaysJustUnderTheThresholdIsNotReadForEveryVerdict() {
-  // 79 of 400 seats in any life, but more than 84 in all that is held.
-  int reads = 0;
-  for (int n = 0; n < 400; n++) {
-    for (int other = 0; other < 500; other++) { node.tell(ATTACK, prefix(other), n, n + 1, node.nowMillis); }
-    node.pass(LIFE / 78);
-    reads = n == 200 ? scratch.reads : reads;
+  void aPrefixThatStaysJustUnderTheThresholdIsNotReadForEveryVerdict() {
+    // 79 of 400 seats in any life, but more than 84 in all that is held.
+    int reads = 0;
+    for (int n = 0; n < 400; n++) {
+      for (int other = 0; other < 500; other++) {
+        node.tell(ATTACK, prefix(other), n, n + 1, node.nowMillis);
+      }
+      node.pass(LIFE / 78);
+      reads = n == 200 ? scratch.reads : reads;
+    }
+
+    assertThat(node.blocks()).isEmpty();
+    assertThat(scratch.reads - reads).isLessThan(500 * 200);
   }
 
-  assertThat(node.blocks()).isEmpty();
-  assertThat(scratch.reads - reads).isLessThan(500 * 200);
-}
+  @Test
+  void aDossierThatHasCooledGoesBackToTheCellarWithAllItsEvidence() {
+    node.tell(ATTACK, 0, 70);
+    node.pass(LIFE / 2);
+    node.tell(ATTACK, 100, 110);
+    flood(50_000, 400);
+    node.pass(LIFE - 10_000);
+    assertThat(announced(node)).containsEntry(PREFIX, WATCH);
 
-@Test
-void aDossierThatHasCooledGoesBackToTheCellarWithAllItsEvidence() {
-  node.tell(ATTACK, 0, 70);
-  node.pass(LIFE / 2);
-  node.tell(ATTACK, 100, 110);
-  flood(50_000, 400);
-  node.pass(LIFE - 10_000);
-  assertThat(announced(node)).containsEntry(PREFIX, WATCH);
+    node.tell(ATTACK, 200, 273);
+    assertThat(node.heard()).isEqualTo(WATCH);
+    node.tell(ATTACK, 273, 274);
+    assertThat(node.heard()).isEqualTo(BLOCK);
+  }
 
-  node.tell(ATTACK, 200, 273);
-  assertThat(node.heard()).isEqualTo(WATCH);
-  node.tell(ATTACK, 273, 274);
-  assertThat(node.heard()).isEqualTo(BLOCK);
-}
-
-@Test void lostEvidenceIsOwnedUpToForAsLongAsItWouldCount() {
+  @Test
+  void lostEvidenceIsOwnedUpToForAsLongAsItWouldCount() {
     node.tell(ATTACK, 0, 50);
     flood(50_000, 400);
     scratch.damaged = true;

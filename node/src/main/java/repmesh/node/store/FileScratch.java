@@ -59,7 +59,8 @@ final class FileScratch implements Scratch {
   }
 
   @Override
-  public long append(long[] words, int count) { int length = count * Long.BYTES;
+  public long append(long[] words, int count) {
+    int length = count * Long.BYTES;
     if (batch.remaining() < length + Long.BYTES) {
       if (batchNumber >= 0 && waiting.size() < MOST_WAITING) {
         waiting.put(batchNumber, batch);
@@ -76,7 +77,8 @@ final class FileScratch implements Scratch {
   }
 
   @Override
-  public boolean read(long position, long[] words, int count) { int length = count * Long.BYTES;
+  public boolean read(long position, long[] words, int count) {
+    int length = count * Long.BYTES;
     if (!fetch(position, readBuffer.clear().limit(length + Long.BYTES))) {
       return false;
     }

@@ -90,7 +90,9 @@ class FileScratchTest {
   }
 
   private long[] append(int count) {
-    return IntStream.range(0, count).mapToLong(n -> scratch.append(chunk(n), chunk(n).length)).toArray();
+    return IntStream.range(0, count)
+        .mapToLong(n -> scratch.append(chunk(n), chunk(n).length))
+        .toArray();
   }
 
   /** Fails if a chunk that is said to be there is not the one that was appended. */
