@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Author;
 import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.LogRead;
@@ -18,6 +19,8 @@ import repmesh.core.gossip.Registry;
 import repmesh.core.host.Every;
 import repmesh.core.host.Host;
 import repmesh.core.host.Self;
+import repmesh.core.inquiry.Explanation;
+import repmesh.core.inquiry.Inquiries;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Block;
@@ -26,6 +29,7 @@ import repmesh.core.pool.Pool;
 import repmesh.core.pool.Rules;
 import repmesh.core.pool.State;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Domain;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
@@ -38,6 +42,7 @@ import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
 import repmesh.core.telling.Teller;
+import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskSnapshot;
@@ -74,6 +79,7 @@ public final class MeshNode {
   private final Teller teller;
   private final Author author;
   private final Repair repair;
+  private final Inquiries inquiries;
   private final Every tick = new Every(50);
   private final Every savePapers = new Every(500);
 
@@ -113,6 +119,9 @@ public final class MeshNode {
             () -> condition() == Condition.FRESH,
             probes::isOnAnIsland);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
+    this.inquiries =
+        new Inquiries(
+            self, rules, vault, judgement.pool(), judgement.trust()::weights, gossip.logs()::head);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     self.lastRanAt(recent.majorityStampMillis(self.roster().seats()));
@@ -176,6 +185,21 @@ public final class MeshNode {
     new LogRead(self, fetcher, gossip.logs().head(reporter), query, done).start();
   }
 
+  /** The number of the last entry of a log that this node has heard of, or 0. */
+  public long lastSeq(int reporter) {
+    return gossip.logs().head(reporter).nextSeq() - 1;
+  }
+
+  /** See {@link Inquiries#ask}. Not to be shown to anyone while syncing. */
+  public void explain(Inquiries.Question question, Consumer<Explanation> done) {
+    inquiries.ask(question, () -> condition() == Condition.STALE, done);
+  }
+
+  /** This node's signature on a proof that it has made, given the proof's hash. */
+  public byte[] attest(Hash proof) {
+    return self.signer().sign(Domain.PROOF.message(self.roster().meshId(), proof::write));
+  }
+
   public Condition condition() {
     return freshness.condition();
   }
@@ -226,6 +250,10 @@ public final class MeshNode {
     return judgement.trust().standings();
   }
 
+  public Conduct conduct(Reporter reporter) {
+    return judgement.trust().conduct(reporter.seat());
+  }
+
   public Directory directory() {
     return self.directory();
   }
@@ -274,6 +302,7 @@ public final class MeshNode {
     gossip.tick();
     freshness.tick();
     fetcher.tick();
+    inquiries.tick();
     author.tick();
     if (condition() == Condition.FRESH) {
       repair.tick();
@@ -296,6 +325,8 @@ public final class MeshNode {
       case Message.Lack lack -> author.lack(peer, lack.number());
       case Message.Fetch fetch -> fetcher.serve(peer, fetch);
       case Message.Fetched fetched -> fetcher.fetched(peer, fetched);
+      case Message.Search search -> inquiries.search(peer, search);
+      case Message.Found found -> inquiries.found(peer, found);
       case Message.Follow follow -> gossip.follow(peer, follow);
       case Message.Relay relay -> gossip.relay(peer, relay);
       case Message.Pull pull -> gossip.pull(peer, pull);

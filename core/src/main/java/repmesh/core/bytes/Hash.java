@@ -9,8 +9,13 @@ public record Hash(long a, long b, long c, long d) {
   public static final Hash NONE = new Hash(0, 0, 0, 0);
 
   public static Hash of(byte[] bytes) {
+    return read(new ByteReader(digest().digest(bytes)));
+  }
+
+  /** For bytes that come a piece at a time. */
+  public static MessageDigest digest() {
     try {
-      return read(new ByteReader(MessageDigest.getInstance("SHA-256").digest(bytes)));
+      return MessageDigest.getInstance("SHA-256");
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every Java runtime has SHA-256", e);
     }

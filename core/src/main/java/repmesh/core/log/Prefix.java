@@ -39,6 +39,11 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
     return prefix;
   }
 
+  /** As {@link #parse}, but an address by itself is the longest prefix. */
+  public static Prefix parseOrAddress(String text) {
+    return parse(text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32"));
+  }
+
   /** Parses a network of any width, as in an allowlist. */
   public static Prefix parseAnyLength(String text) {
     int slash = text.indexOf('/');
@@ -60,6 +65,11 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
         && length <= other.length
         && (other.high & mask(length)) == high
         && (other.low & mask(length - 64)) == low;
+  }
+
+  /** The prefix around this that is one bit shorter. */
+  public Prefix wider() {
+    return new Prefix(v6, high & mask(length - 1), low & mask(length - 65), length - 1);
   }
 
   /** Reads a prefix that a verdict may name. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.Entry;
@@ -273,6 +274,19 @@ public final class Pool implements Evidence, Demand {
           });
     }
     return blocks;
+  }
+
+  /** The pooled block of exactly this prefix, whatever the allowlist says. Reads no evidence. */
+  public @Nullable Block block(Prefix prefix, long nowMillis) {
+    Case open = states.isOpen() ? docket.find(prefix) : null;
+    return open != null && open.isBlocked() && nowMillis < judge.untilMillis(open)
+        ? new Block(prefix, open.sinceMillis, judge.untilMillis(open))
+        : null;
+  }
+
+  /** As the listener last heard it. Reads no evidence. */
+  public State stateOf(Prefix prefix) {
+    return states.of(prefix);
   }
 
   /** Visits every prefix whose state, as the listener last heard it, is not none. */

@@ -20,4 +20,9 @@ public record Rules(double threshold, long lifeMillis, long holdMillis) {
   public long memoryMillis() {
     return Math.max(lifeMillis + 60_000, Trust.REPLAY_MILLIS);
   }
+
+  /** Whether some node may block at this support. For explaining: the pool decides in integers. */
+  public boolean isQuorum(double support) {
+    return support >= threshold - 0.01 - 1e-9;
+  }
 }

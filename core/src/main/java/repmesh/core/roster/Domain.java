@@ -10,7 +10,8 @@ public enum Domain {
   INVITATION,
   CLAIM,
   DRAFT,
-  SEAL;
+  SEAL,
+  PROOF;
 
   /** The bytes to sign for {@code subject}. */
   public byte[] message(Hash mesh, Consumer<ByteWriter> subject) {

@@ -8,7 +8,7 @@ public final class RefusedException extends RuntimeException {
     super(message, null, false, false);
   }
 
-  static void unless(boolean condition, String problem) {
+  public static void unless(boolean condition, String problem) {
     if (!condition) {
       throw new RefusedException(problem);
     }

@@ -2,6 +2,7 @@ package repmesh.core.shelf;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -17,7 +18,11 @@ public final class Vault {
   private final Shelf shelf;
 
   public Vault(Disk disk) {
-    this.shelf = disk.vault();
+    this(disk.vault());
+  }
+
+  public Vault(Shelf shelf) {
+    this.shelf = shelf;
   }
 
   public void put(Page page) {
@@ -44,6 +49,26 @@ public final class Vault {
 
   public long firstMissing(int reporter, long from) {
     return shelf.firstMissing(reporter, from);
+  }
+
+  /**
+   * The number before that of the first page held which is stamped after {@code millis}, or else
+   * the highest. It starts from the end of the log, since old volumes are slow to open.
+   */
+  public long lastStampedBy(int reporter, long millis) {
+    LongPredicate isLater =
+        number -> {
+          Page page = get(reporter, number);
+          return page != null && page.header().stampMillis() > millis;
+        };
+    long highest = highest(reporter);
+    long low = highest;
+    for (long step = 1; low > 1 && isLater.test(ceiling(reporter, low)); step *= 2) {
+      low = Math.max(1, low - step);
+    }
+    long later =
+        Bisection.first(Math.max(1, low), highest, from -> ceiling(reporter, from), isLater);
+    return later == 0 ? highest : later - 1;
   }
 
   /** Some of the pages held among the {@code limit} numbers that start at {@code from}. */

@@ -51,6 +51,15 @@ final class Account {
     return minutes > Minutes.OPEN ? debt.afterSilence(minutes - Minutes.OPEN) : debt;
   }
 
+  /** The wrong claims, or the right ones, of all open minutes. */
+  int lately(boolean wrong) {
+    int claims = 0;
+    for (int minute = 0; minute < Minutes.OPEN; minute++) {
+      claims += count(2 * minute + (wrong ? 0 : 1));
+    }
+    return claims;
+  }
+
   /** Moves the open minutes on; or back, if the clock was wrong. */
   void shift(int minutes) {
     owe(debtAfter(minutes));

@@ -35,6 +35,10 @@ final class Ledger {
     return accounts.get(seat).debt();
   }
 
+  int lately(int seat, boolean wrong) {
+    return accounts.get(seat).lately(wrong);
+  }
+
   void advance(long nowMillis) {
     int minutes = Minutes.firstOpen(nowMillis) - firstOpen;
     if (minutes != 0) {

@@ -1,8 +1,12 @@
 package repmesh.core.trust;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.core.trust.Conduct.Mistake;
 
 /**
  * Scores claims against the outcomes that a quorum confirmed after them. A quorum always holds an
@@ -40,8 +44,11 @@ final class Outcomes {
 
   /** When a quorum last confirmed each outcome. */
   private record Quorums(long attackMillis, long benignMillis) {
-    /** A claim that one quorum bore out is not wrong because another saw the prefix change. */
-    void judge(int seat, boolean attack, long stampMillis, Marks.Findings findings) {
+    /**
+     * A claim that one quorum bore out is not wrong because another saw the prefix change. Tells
+     * whether it is wrong.
+     */
+    boolean judge(int seat, boolean attack, long stampMillis, Marks.Findings findings) {
       long backedMillis = attack ? attackMillis : benignMillis;
       long deniedMillis = attack ? benignMillis : attackMillis;
       if (stampMillis <= backedMillis) {
@@ -49,7 +56,9 @@ final class Outcomes {
       } else if (stampMillis > backedMillis + SLACK_MILLIS
           && stampMillis <= deniedMillis + SLACK_MILLIS) {
         findings.add(seat, attack, stampMillis, true);
+        return true;
       }
+      return false;
     }
 
     /** Confirmers are the quorum, so it does not matter which of them came first. */
@@ -75,6 +84,7 @@ final class Outcomes {
       new Object2ObjectLinkedOpenHashMap<>();
   private long work;
   private long rehearingCredit;
+  private final Int2ObjectMap<Mistake> lastMistakes = new Int2ObjectOpenHashMap<>();
 
   Outcomes(Docket docket, Evidence evidence, Ledger verdicts, Ledger confirmations) {
     this.docket = docket;
@@ -94,6 +104,11 @@ final class Outcomes {
   void rehearAll() {
     waiting.addAll(cases.keySet());
     cases.values().forEach(heard -> heard.restMillis = 0);
+  }
+
+  /** Only to show to an operator. */
+  @Nullable Mistake lastMistake(int seat) {
+    return lastMistakes.get(seat);
   }
 
   boolean hasHeardAll() {
@@ -155,8 +170,11 @@ final class Outcomes {
         prefix,
         (seat, attack, confidence, stampMillis) -> {
           work++;
-          if (confidence > 0) {
-            quorums.judge(seat, attack, stampMillis, ofVerdicts);
+          if (confidence > 0 && quorums.judge(seat, attack, stampMillis, ofVerdicts)) {
+            Mistake last = lastMistakes.get(seat);
+            if (last == null || last.stampMillis() < stampMillis) {
+              lastMistakes.put(seat, new Mistake(prefix, attack, stampMillis));
+            }
           }
         });
     work += evidence.diskWork() - diskWorkBefore;

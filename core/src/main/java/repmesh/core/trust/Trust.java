@@ -128,6 +128,18 @@ public final class Trust {
     return standings;
   }
 
+  /** Why a seat or a guest has the credibility that it has. */
+  public Conduct conduct(int seat) {
+    Debt debt = verdicts.debt(seat);
+    return new Conduct(
+        (double) debt.errors() / Debt.ERROR,
+        (double) charges.of(seat) / Debt.ERROR,
+        (double) debt.dues() / Debt.ERROR,
+        verdicts.lately(seat, true),
+        verdicts.lately(seat, false),
+        outcomes.lastMistake(seat));
+  }
+
   /** For this node's own disk. */
   public byte[] checkpoint() {
     var out = new ByteWriter();

@@ -7,6 +7,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Invitation;
@@ -108,4 +109,27 @@ public sealed interface Message {
 
   /** Answers an {@link AskSnapshot}. */
   record Snapshot(long request, byte[] content) implements Message {}
+
+  // Inquiry: a node that is asked why, and the witnesses of the logs.
+
+  /**
+   * Asks for a log's strongest verdict of one stance on a prefix, between two stamps. The search
+   * goes backward from page {@code fromPage}, or if that is 0, from the later stamp.
+   */
+  record Search(
+      long request,
+      int reporter,
+      Prefix prefix,
+      boolean attack,
+      long sinceMillis,
+      long untilMillis,
+      long fromPage)
+      implements Message {}
+
+  /**
+   * Answers a {@link Search} for one slice of the log. It goes on from {@code nextPage}, unless
+   * that is 0. If not {@code whole}, pages are missing.
+   */
+  record Found(long request, @Nullable Page page, long nextPage, boolean whole)
+      implements Message {}
 }

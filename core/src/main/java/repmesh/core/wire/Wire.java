@@ -12,6 +12,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Invitation;
@@ -25,6 +26,7 @@ import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
 import repmesh.core.wire.Message.Follow;
+import repmesh.core.wire.Message.Found;
 import repmesh.core.wire.Message.Head;
 import repmesh.core.wire.Message.Heads;
 import repmesh.core.wire.Message.Held;
@@ -39,6 +41,7 @@ import repmesh.core.wire.Message.Pull;
 import repmesh.core.wire.Message.Pulled;
 import repmesh.core.wire.Message.Relay;
 import repmesh.core.wire.Message.Seal;
+import repmesh.core.wire.Message.Search;
 import repmesh.core.wire.Message.Snapshot;
 import repmesh.core.wire.Message.Tail;
 
@@ -192,7 +195,36 @@ public final class Wire {
                 out.fixed64(m.request());
                 out.bytes(m.content());
               }),
-          new Form<>(AskRoster.class, _ -> new AskRoster(), (_, _) -> {}));
+          new Form<>(AskRoster.class, _ -> new AskRoster(), (_, _) -> {}),
+          new Form<>(
+              Search.class,
+              in ->
+                  new Search(
+                      in.fixed64(),
+                      Reporter.readNumber(in),
+                      Prefix.read(in),
+                      in.flag(),
+                      in.number(),
+                      in.number(),
+                      in.number()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.number(m.reporter());
+                m.prefix().write(out);
+                out.flag(m.attack());
+                out.number(m.sinceMillis());
+                out.number(m.untilMillis());
+                out.number(m.fromPage());
+              }),
+          new Form<>(
+              Found.class,
+              in -> new Found(in.fixed64(), in.optional(Page::read), in.number(), in.flag()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.optional(m.page(), Page::write);
+                out.number(m.nextPage());
+                out.flag(m.whole());
+              }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 

@@ -107,7 +107,9 @@ final class Samples {
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000),
         new Message.AskSnapshot(-5, 2, 3, 6),
-        new Message.Snapshot(-5, new byte[] {1, 2, 3}));
+        new Message.Snapshot(-5, new byte[] {1, 2, 3}),
+        new Message.Search(-6, 7, V4, true, 1_000, 2_000, 300),
+        new Message.Found(-6, page, 299, true));
   }
 
   private static Page page(long stampMillis) {

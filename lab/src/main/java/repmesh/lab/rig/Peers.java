@@ -108,6 +108,8 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Held _,
           Message.Kept _,
           Message.Fetched _,
+          Message.Search _,
+          Message.Found _,
           Message.Pulled _,
           Message.Papers _,
           Message.Echo _,
