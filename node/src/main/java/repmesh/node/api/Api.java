@@ -58,6 +58,7 @@ public final class Api implements AutoCloseable {
     routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
     routes.addAll(new DecisionRoutes(core, events, streams, answers).routes());
     routes.addAll(new StatusRoutes(core, settings.threshold(), enforcers, answers).routes());
+    routes.add(new WhyRoute(core, answers).route());
     routes.addAll(new RosterRoutes(core).routes());
     routes.add(enforcers.route());
     routes.addAll(new AllowlistRoutes(enforcement.allowlist(), server, answers).routes());

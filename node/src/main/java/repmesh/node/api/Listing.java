@@ -45,17 +45,19 @@ final class Listing<T> implements Source {
 
   static <T> Answer answer(Budget budget, Consumer<JsonGenerator> head, List<Part<T>> parts) {
     long count = parts.stream().mapToLong(part -> part.items.size()).sum();
-    long bytes = count <= SHORT_LIST ? 0 : count * ITEM_BYTES;
-    if (bytes > 0) {
-      budget.take(bytes);
+    if (count <= SHORT_LIST) {
+      Listing<T> listing = new Listing<>(parts, () -> {}).begin(head);
+      return Answer.ok(Answer.JSON, listing.render(Integer.MAX_VALUE));
     }
-    var listing = new Listing<>(parts, () -> budget.giveBack(bytes));
-    listing.out.writeStartObject();
-    head.accept(listing.out);
-    listing.out.writeArrayPropertyStart(listing.part.name);
-    return bytes == 0
-        ? Answer.ok(Answer.JSON, listing.render(Integer.MAX_VALUE))
-        : new Answer.Streamed(Answer.JSON, Map.of(), listing);
+    return new Answer.Streamed(
+        Answer.JSON, Map.of(), streamed(budget, count * ITEM_BYTES, head, parts));
+  }
+
+  /** The same object, for items that keep {@code bytes} on the heap in all. */
+  static <T> Source streamed(
+      Budget budget, long bytes, Consumer<JsonGenerator> head, List<Part<T>> parts) {
+    budget.take(bytes);
+    return new Listing<>(parts, () -> budget.giveBack(bytes)).begin(head);
   }
 
   @Override
@@ -71,6 +73,13 @@ final class Listing<T> implements Source {
   @Override
   public void close() {
     release.run();
+  }
+
+  private Listing<T> begin(Consumer<JsonGenerator> head) {
+    out.writeStartObject();
+    head.accept(out);
+    out.writeArrayPropertyStart(part.name);
+    return this;
   }
 
   private byte[] render(int enoughBytes) {

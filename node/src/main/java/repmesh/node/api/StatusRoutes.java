@@ -7,6 +7,7 @@ import repmesh.core.MeshNode;
 import repmesh.core.Status;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import tools.jackson.core.JsonGenerator;
 
@@ -22,7 +23,7 @@ final class StatusRoutes {
 
   private record Glance(Status status, Directory directory) {}
 
-  private record Standings(List<Standing> all, Set<Integer> forked) {}
+  private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
 
   StatusRoutes(CoreCalls core, double threshold, EnforcerRoutes enforcers, Budget answers) {
     this.enforcers = enforcers;
@@ -80,24 +81,34 @@ final class StatusRoutes {
     return warnings;
   }
 
-  private static Standings standings(MeshNode node) {
-    return new Standings(List.copyOf(node.standings()), Set.copyOf(node.status().forked()));
+  private static List<Row> standings(MeshNode node) {
+    Set<Integer> forked = Set.copyOf(node.status().forked());
+    return node.standings().stream()
+        .map(each ->
+            new Row(
+                each,
+                node.conduct(each.reporter()),
+                forked.contains(each.reporter().number()),
+                node.lastSeq(each.reporter().number())))
+        .toList();
   }
 
-  private Answer list(Standings standings) {
-    return Listing.answer(
-        answers,
-        _ -> {},
-        "reporters",
-        standings.all,
-        (standing, out) -> {
-          writeIdentity(standing.reporter(), out);
-          out.writeNumberProperty("credibility", standing.credibility());
-          out.writeNumberProperty("share", standing.share());
-          out.writeBooleanProperty("probation", standing.probation());
-          out.writeBooleanProperty(
-              "forked", standings.forked.contains(standing.reporter().number()));
-        });
+  private Answer list(List<Row> rows) {
+    return Listing.answer(answers, _ -> {}, "reporters", rows, StatusRoutes::writeRow);
+  }
+
+  private static void writeRow(Row row, JsonGenerator out) {
+    writeIdentity(row.standing.reporter(), out);
+    out.writeNumberProperty("credibility", row.standing.credibility());
+    out.writeNumberProperty("share", row.standing.share());
+    out.writeBooleanProperty("probation", row.standing.probation());
+    out.writeBooleanProperty("forked", row.forked);
+    out.writeStringProperty("reason", Reasons.of(row.standing, row.conduct, row.forked));
+    out.writeNumberProperty("errors", Math.max(row.conduct.errors(), row.conduct.charges()));
+    out.writeNumberProperty("dues", row.conduct.dues());
+    out.writeNumberProperty("wrong_recently", row.conduct.wrongLately());
+    out.writeNumberProperty("right_recently", row.conduct.rightLately());
+    out.writeNumberProperty("last_seq", row.lastSeq);
   }
 
   private static void writeIdentity(Reporter reporter, JsonGenerator out) {

@@ -49,7 +49,7 @@ public final class TextFile {
   }
 
   /** Replaces a file atomically. */
-  static void replace(String what, Path file, String text) {
+  public static void replace(String what, Path file, String text) {
     Path next = file.resolveSibling(file.getFileName() + ".new");
     try {
       Files.writeString(next, text);

@@ -1,0 +1,107 @@
+package repmesh.node.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.inquiry.Exhibit;
+import repmesh.core.inquiry.Explanation;
+import repmesh.core.inquiry.Statement;
+import repmesh.core.inquiry.Subject;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Page;
+import repmesh.core.pool.Block;
+import repmesh.node.proof.ProofFile;
+import tools.jackson.core.JsonGenerator;
+
+/** Writes an explanation, as the API gives it and as a proof holds it. */
+record ExplanationJson(Explanation why) {
+  void writeHead(JsonGenerator out) {
+    Subject subject = why.subject();
+    Block block = subject.block();
+    out.writeStringProperty("asked", subject.asked().toString());
+    out.writeStringProperty("prefix", subject.prefix().toString());
+    out.writeStringProperty("state", Json.word(subject.state()));
+    out.writeBooleanProperty("stale", why.stale());
+    out.writeStringProperty("summary", Reasons.of(why));
+    out.writeNumberProperty("support", subject.decision().support());
+    out.writeNumberProperty("clear", subject.decision().clear());
+    out.writeNumberProperty("sites", subject.decision().sites());
+    out.writeNumberProperty("threshold", why.rules().threshold());
+    out.writeNumberProperty("seats", why.roster().seatCount());
+    out.writeNumberProperty("verdict_life_seconds", why.rules().lifeMillis() / 1_000);
+    writeTime("at", why.atMillis(), out);
+    writeTime("since", block == null ? null : block.sinceMillis(), out);
+    writeTime("until", block == null ? null : block.untilMillis(), out);
+    out.writeArrayPropertyStart("others");
+    subject
+        .others()
+        .forEach((prefix, state) -> {
+          out.writeStartObject();
+          out.writeStringProperty("prefix", prefix.toString());
+          out.writeStringProperty("state", Json.word(state));
+          out.writeEndObject();
+        });
+    out.writeEndArray();
+    writeSearch(why.progress(), out);
+    writeEvidence(out);
+  }
+
+  void writeProofHead(JsonGenerator out) {
+    out.writeObjectPropertyStart("proof");
+    out.writeNumberProperty("format", ProofFile.FORMAT);
+    out.writeStringProperty("mesh", why.roster().meshId().toString());
+    out.writeNumberProperty("roster_version", why.roster().version());
+    out.writeStringProperty("made_by", why.by().key().toString());
+    out.writeEndObject();
+  }
+
+  void writeVerdict(Exhibit exhibit, JsonGenerator out) {
+    Statement said = exhibit.said();
+    out.writeStringProperty("id", exhibit.reporter().key().toString());
+    out.writeStringProperty("name", exhibit.reporter().name());
+    out.writeStringProperty("site", exhibit.reporter().site());
+    out.writeStringProperty("stance", said.attack() ? "attack" : "clear");
+    out.writeStringProperty(
+        "category", said.category() == null ? null : Json.word(said.category()));
+    out.writeNumberProperty("confidence", said.confidence() / (double) Entry.CERTAIN);
+    out.writeNumberProperty("credibility", exhibit.credibility());
+    out.writeNumberProperty("weight", exhibit.weight() / why.roster().seatCount());
+    writeTime("at", said.stampMillis(), out);
+    out.writeBooleanProperty("signed", exhibit.signed());
+  }
+
+  static void writePage(Exhibit exhibit, JsonGenerator out) {
+    Page page = exhibit.page();
+    if (page != null) {
+      out.writeBinaryProperty("page", ByteWriter.encode(page::write));
+    }
+  }
+
+  private static void writeSearch(Explanation.Progress progress, JsonGenerator out) {
+    out.writeObjectPropertyStart("search");
+    out.writeBooleanProperty("done", progress.done());
+    out.writeNumberProperty("logs", progress.logs());
+    out.writeNumberProperty("searched", progress.searched());
+    out.writeNumberProperty("unreachable", progress.unreachable());
+    out.writeEndObject();
+  }
+
+  private void writeEvidence(JsonGenerator out) {
+    List<Exhibit> all = why.exhibits();
+    LongSummaryStatistics times =
+        all.stream().mapToLong(exhibit -> exhibit.said().stampMillis()).summaryStatistics();
+    out.writeObjectPropertyStart("evidence");
+    out.writeNumberProperty("support", why.support(true));
+    out.writeNumberProperty("clear", why.support(false));
+    out.writeNumberProperty("sites", why.accusingSites());
+    writeTime("from", all.isEmpty() ? null : times.getMin(), out);
+    writeTime("to", all.isEmpty() ? null : times.getMax(), out);
+    out.writeEndObject();
+  }
+
+  private static void writeTime(String name, @Nullable Long millis, JsonGenerator out) {
+    out.writeStringProperty(name, millis == null ? null : Instant.ofEpochMilli(millis).toString());
+  }
+}

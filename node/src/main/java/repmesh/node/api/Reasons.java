@@ -1,0 +1,114 @@
+package repmesh.node.api;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Locale;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.inquiry.Explanation;
+import repmesh.core.inquiry.Subject;
+import repmesh.core.pool.Decision;
+import repmesh.core.trust.Conduct;
+import repmesh.core.trust.Standing;
+
+/** Puts a decision or a credibility into words, the same for the console and the command line. */
+final class Reasons {
+  private Reasons() {}
+
+  static String of(Explanation why) {
+    Subject subject = why.subject();
+    return switch (subject.state()) {
+      case BLOCK -> "Blocked: " + quorum(why);
+      case ALLOWED ->
+          subject.block() == null
+              ? "Allowed: it is on this node's allowlist."
+              : "Allowed by this node's allowlist, although the mesh blocks %s: %s"
+                  .formatted(subject.prefix(), quorum(why));
+      case LOCAL ->
+          "Blocked at this node alone, on the word of its own sensor. The mesh does not block it: "
+              + noQuorum(why);
+      case WATCH -> "Watched, not blocked: " + noQuorum(why);
+      case NONE -> "Not blocked: " + noQuorum(why);
+    };
+  }
+
+  /** Null for a seat in full credit. */
+  static @Nullable String of(Standing standing, Conduct conduct, boolean forked) {
+    if (forked) {
+      return "It sealed two different logs, so it weighs nothing until its seat has a new key.";
+    }
+    var reasons = new StringJoiner(" ");
+    if (standing.reporter().isGuest()) {
+      reasons.add("It is a guest, and guests weigh nothing.");
+    } else if (standing.credibility() == 1) {
+      return null;
+    } else if (conduct.dues() > 0) {
+      reasons.add("It is a new seat, and earns credibility as its verdicts are confirmed.");
+    }
+    if (conduct.charges() > conduct.errors()) {
+      reasons.add(
+          "More confirmers than can be liars hold %s against it, each from what it saw itself."
+              .formatted(count(Math.round(conduct.charges()), "wrong verdict")));
+    } else if (conduct.errors() >= 1) {
+      reasons.add(
+          "It has %s to make good, contradicted by a quorum's confirmations."
+              .formatted(count(Math.round(conduct.errors()), "wrong verdict")));
+    }
+    Conduct.Mistake last = conduct.lastMistake();
+    if (last != null) {
+      reasons.add(
+          "At %s it %s %s, which a quorum confirmed as %s."
+              .formatted(
+                  Instant.ofEpochMilli(last.stampMillis()).truncatedTo(ChronoUnit.SECONDS),
+                  last.attack() ? "accused" : "cleared",
+                  last.prefix(),
+                  last.attack() ? "benign" : "an attack"));
+    }
+    return reasons.toString();
+  }
+
+  private static String quorum(Explanation why) {
+    boolean isAlive = why.rules().isQuorum(why.subject().decision().support());
+    if (!isAlive && !why.progress().done()) {
+      return "a quorum accused it. The logs are being searched for its verdicts.";
+    }
+    String tally =
+        "%s at %s accused it, which is %s support against a threshold of %s."
+            .formatted(
+                count(why.exhibits().stream().filter(e -> e.said().attack()).count(), "reporter"),
+                count(why.accusingSites(), "site"),
+                percent(why.support(true)),
+                percent(why.rules().threshold()));
+    if (isAlive) {
+      return tally;
+    }
+    return why.rules().isQuorum(why.support(true))
+        ? tally + " That quorum has expired, and the block is being held."
+        : tally
+            + " There was a quorum, so accusers have lost credibility since, or their logs are"
+            + " out of reach. Neither lifts a block.";
+  }
+
+  private static String noQuorum(Explanation why) {
+    Decision decision = why.subject().decision();
+    if (why.rules().isQuorum(decision.clear())) {
+      return "a quorum has cleared it, with %s.".formatted(percent(decision.clear()));
+    }
+    if (why.exhibits().stream().noneMatch(exhibit -> exhibit.said().attack())) {
+      return "no seat has a live accusation of it.";
+    }
+    return "support is %s from %s, and the threshold is %s."
+        .formatted(
+            percent(why.support(true)),
+            count(why.accusingSites(), "site"),
+            percent(why.rules().threshold()));
+  }
+
+  private static String count(long number, String thing) {
+    return number + " " + thing + (number == 1 ? "" : "s");
+  }
+
+  private static String percent(double share) {
+    return String.format(Locale.ROOT, "%.1f%%", 100 * share);
+  }
+}

@@ -1,0 +1,75 @@
+package repmesh.node.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import repmesh.core.inquiry.Exhibit;
+import repmesh.core.inquiry.Explanation;
+import repmesh.core.inquiry.Inquiries.Question;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.sync.Condition;
+
+/** Why a prefix or an address is in its state. With the signed pages, the answer is a proof. */
+final class WhyRoute {
+  private final CoreCalls core;
+  private final Budget answers;
+
+  WhyRoute(CoreCalls core, Budget answers) {
+    this.core = core;
+    this.answers = answers;
+  }
+
+  Route route() {
+    return Route.get("/v1/why/{prefix}", this::explain);
+  }
+
+  private CompletableFuture<Answer> explain(Request request) {
+    Prefix asked = Fields.parse("prefix", request.subject(), Prefix::parseOrAddress);
+    var question = new Question(asked, request.flag("exact"), request.flag("proof"));
+    return core.<Explanation>await(
+            (node, done) -> {
+              if (node.condition() == Condition.SYNCING) {
+                throw Problem.unavailable(
+                    "The node is syncing, and decides nothing until it is done.");
+              }
+              if (question.withPages() && node.status().self().isGuest()) {
+                throw new Problem(
+                    409, "A guest is not in the roster, so it signs no proof. Ask a seat.");
+              }
+              node.explain(question, done);
+            })
+        .thenApply(why -> question.withPages() && why.progress().done() ? proof(why) : plain(why));
+  }
+
+  private Answer plain(Explanation why) {
+    var json = new ExplanationJson(why);
+    return Listing.answer(answers, json::writeHead, "verdicts", why.exhibits(), json::writeVerdict);
+  }
+
+  private Answer proof(Explanation why) {
+    var json = new ExplanationJson(why);
+    Source document =
+        Listing.streamed(
+            answers,
+            why.exhibits().stream().mapToLong(WhyRoute::bytes).sum(),
+            out -> {
+              json.writeHead(out);
+              json.writeProofHead(out);
+            },
+List.of(new Listing.Part<>("verdicts", why.exhibits(),
+            (exhibit, out) -> {
+              json.writeVerdict(exhibit, out);
+              ExplanationJson.writePage(exhibit, out);
+            })));
+    return new Answer.Streamed(
+        Answer.JSON,
+        Map.of(),
+        new SignedSource(document, hash -> core.ask(node -> node.attest(hash))));
+  }
+
+  private static long bytes(Exhibit exhibit) {
+    Page page = exhibit.page();
+    return (long) Listing.ITEM_BYTES + (page == null ? 0 : page.weight());
+  }
+}

@@ -1,0 +1,164 @@
+package repmesh.node.proof;
+
+import static repmesh.core.roster.RefusedException.unless;
+
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.inquiry.Exhibit;
+import repmesh.core.inquiry.Statement;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Rules;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Domain;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Verifier;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Checks a proof against a roster. The maker's signature shows that the file is unaltered, but the
+ * maker may be a liar. So each verdict is checked against its own reporter's seal, and the support
+ * is added up anew. Credibility is each node's own, so all count in full here.
+ */
+public final class ProofCheck {
+  private final Roster roster;
+  private final Directory directory;
+  private final Verifier verifier;
+  private final long lifeMillis;
+
+  /**
+   * What a proof shows, whoever made it.
+   *
+   * @param accusers the seats whose sealed accusations were alive at one moment
+   * @param support theirs, at full credibility
+   * @param uncounted verdicts with no page, or from a key that is retired
+   * @param claimsBlock whether its maker says that the mesh blocks the prefix
+   */
+  public record Shown(
+      Prefix prefix,
+      Reporter maker,
+      int accusers,
+      long sites,
+      double support,
+      int uncounted,
+      boolean quorum,
+      boolean claimsBlock) {}
+
+  /** The roster must have been checked. {@code lifeMillis} is how long a verdict counts. */
+  public ProofCheck(Roster roster, Verifier verifier, long lifeMillis) {
+    this.roster = roster;
+    this.directory = new Directory(roster);
+    this.verifier = verifier;
+    this.lifeMillis = lifeMillis;
+  }
+
+  /** Throws {@link RefusedException} if the proof was altered or holds anything false. */
+  public Shown check(ProofFile proof) {
+    try {
+      return tally(proof.content(), maker(proof));
+    } catch (JacksonException | MalformedException | DateTimeException | ArithmeticException _) {
+      throw new RefusedException("a field is missing or malformed, so it was altered");
+    }
+  }
+
+  private Reporter maker(ProofFile proof) {
+    JsonNode head = proof.content().required("proof");
+    unless(
+        head.required("format").intValue() == ProofFile.FORMAT,
+        "its format is not %d: it was altered, or needs a newer repmesh"
+            .formatted(ProofFile.FORMAT));
+    unless(
+        head.required("mesh").asString().equals(roster.meshId().toString()),
+        "it is not of the mesh '%s': it was altered, or needs its own mesh's roster"
+            .formatted(roster.charter().name()));
+    Reporter maker = reporter(head.required("made_by"));
+    byte[] message = Domain.PROOF.message(roster.meshId(), proof.hash()::write);
+    unless(
+        verifier.verify(maker.key(), message, proof.signature()),
+        "it was altered after %s signed it".formatted(maker.name()));
+    return maker;
+  }
+
+  private Shown tally(JsonNode proof, Reporter maker) {
+    Prefix prefix = Prefix.parse(proof.required("prefix").asString());
+    var accusations = new ArrayList<Exhibit>();
+    var accusers = new HashSet<Integer>();
+    int uncounted = 0;
+    for (JsonNode verdict : proof.required("verdicts")) {
+      Reporter reporter = reporter(verdict.required("id"));
+      unless(
+          verdict.required("name").asString().equals(reporter.name())
+              && verdict.required("site").asString().equals(reporter.site()),
+          "it gives %s another name or site than the roster does".formatted(reporter.name()));
+      Statement said = verdict.has("page") ? sealed(verdict, reporter, prefix) : null;
+      // A retired key may have been stolen, and a thief can give a page any stamp.
+      if (said == null || reporter.retired()) {
+        uncounted++;
+      } else if (said.attack()) {
+        unless(accusers.add(reporter.seat()), "it counts %s twice".formatted(reporter.name()));
+        accusations.add(new Exhibit(reporter, 1, said, true, null));
+      }
+    }
+    List<Exhibit> together = Exhibit.aliveTogether(accusations, lifeMillis);
+    double support = Exhibit.support(together, true, roster.seatCount());
+    double threshold =
+        Math.max(Rules.DEFAULT.threshold(), proof.required("threshold").doubleValue());
+    return new Shown(
+        prefix,
+        maker,
+        together.size(),
+        together.stream().map(exhibit -> exhibit.reporter().site()).distinct().count(),
+        support,
+        uncounted,
+        new Rules(threshold, lifeMillis, 0).isQuorum(support),
+        !proof.required("until").isNull() || proof.required("state").asString().equals("block"));
+  }
+
+  /** The statement of the verdict's page that the verdict's other fields describe. */
+  private Statement sealed(JsonNode verdict, Reporter reporter, Prefix prefix) {
+    Page page = ByteReader.decode(verdict.required("page").binaryValue(), Page::read);
+    unless(
+        page.header().reporter() == reporter.number()
+            && page.sealed().isGenuine(directory, verifier),
+        "the page given for %s is forged: its seal does not match".formatted(reporter.name()));
+    return Statement.in(page, prefix).stream()
+        .filter(said -> describes(verdict, said))
+        .findFirst()
+        .orElseThrow(() ->
+            new RefusedException(
+                "the page of %s does not hold the verdict given for it"
+                    .formatted(reporter.name())));
+  }
+
+  private static boolean describes(JsonNode verdict, Statement said) {
+    String category =
+        said.category() == null ? null : said.category().name().toLowerCase(Locale.ROOT);
+    return verdict.required("stance").asString().equals(said.attack() ? "attack" : "clear")
+        && Objects.equals(verdict.required("category").stringValue(null), category)
+        && verdict.required("confidence").doubleValue()
+            == said.confidence() / (double) Entry.CERTAIN
+        && Instant.parse(verdict.required("at").asString()).toEpochMilli() == said.stampMillis();
+  }
+
+  private Reporter reporter(JsonNode id) {
+    Reporter reporter = directory.find(Key.parse(id.asString()));
+    if (reporter == null) {
+      throw new RefusedException(
+          "it names a key that version %d of the roster lacks: it was altered, or needs a newer roster"
+              .formatted(roster.version()));
+    }
+    return reporter;
+  }
+}
