@@ -12,9 +12,18 @@ import picocli.CommandLine.UnmatchedArgumentException;
     name = "repmesh",
     description = "A mesh of intrusion sensors that pool signed verdicts about attacking prefixes.",
     mixinStandardHelpOptions = true,
+    sortOptions = false,
     scope = CommandLine.ScopeType.INHERIT,
     version = "repmesh 0.1.0",
     subcommands = {
+      StatusCommand.class,
+      BlocksCommand.class,
+      WhyCommand.class,
+      VerifyCommand.class,
+      ReportersCommand.class,
+      LogCommand.class,
+      ReportCommand.class,
+      ConfirmCommand.class,
       NodeCommand.class,
       AllowCommand.class,
       KeyCommand.class,
@@ -29,6 +38,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReplayCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      CompletionCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class Main {
@@ -61,7 +71,9 @@ public final class Main {
         .getErr()
         .printf(
             "repmesh: %s.%s See `%s --help`.%n",
-            line.replaceFirst("\\.$", ""),
+            line.replaceFirst("positional parameter at index \\S+ \\((.*?)\\)", "$1")
+                .replaceFirst("Unmatched (arguments?) (at|from) index \\d+", "Unknown $1")
+                .replaceFirst("\\.$", ""),
             alike.isEmpty() ? "" : " Did you mean " + alike.getFirst() + "?",
             command.getCommandSpec().qualifiedName());
     return 2;

@@ -115,7 +115,7 @@ final class NodeClient implements AutoCloseable {
     return answer.body();
   }
 
-  private JsonNode parse(String body) throws IOException {
+  JsonNode parse(String body) throws IOException {
     try {
       JsonNode parsed = json.readTree(body);
       if (parsed.isObject()) {

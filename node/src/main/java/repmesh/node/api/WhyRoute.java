@@ -57,11 +57,14 @@ final class WhyRoute {
               json.writeHead(out);
               json.writeProofHead(out);
             },
-List.of(new Listing.Part<>("verdicts", why.exhibits(),
-            (exhibit, out) -> {
-              json.writeVerdict(exhibit, out);
-              ExplanationJson.writePage(exhibit, out);
-            })));
+            List.of(
+                new Listing.Part<>(
+                    "verdicts",
+                    why.exhibits(),
+                    (exhibit, out) -> {
+                      json.writeVerdict(exhibit, out);
+                      ExplanationJson.writePage(exhibit, out);
+                    })));
     return new Answer.Streamed(
         Answer.JSON,
         Map.of(),
