@@ -52,7 +52,7 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
 
   /** Starts a mesh, harms it under load, and removes it. */
   public Findings run(Trial trial) throws IOException {
-    if (List.of(Plan.MIXED, Plan.OUTAGES).contains(trial.plan()) && !Faults.canCut()) {
+    if (List.of(Plan.MIXED, Plan.OUTAGES, Plan.TAILS).contains(trial.plan()) && !Faults.canCut()) {
       throw new ClusterException(
           "these faults need nftables and the right to use it; or try --faults restarts");
     }

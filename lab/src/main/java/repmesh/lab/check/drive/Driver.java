@@ -62,7 +62,7 @@ public final class Driver {
         sensors.forEach(sensor -> sensor.start(loading));
         new Stories(mesh, sensors, lookout::credibility, random.nextLong()).start(loading);
         progress.accept("Loading the mesh for %d s".formatted(length.toSeconds()));
-        harm(plan, mesh.nowMillis() + length.toMillis(), faultGap);
+        harm(plan, sensors, mesh.nowMillis() + length.toMillis(), faultGap);
       }
       settle(sensors);
     }
@@ -85,14 +85,16 @@ public final class Driver {
     return lookout;
   }
 
-  private void harm(Plan plan, long endMillis, Duration gap) {
+  private void harm(Plan plan, List<Sensor> sensors, long endMillis, Duration gap) {
     try (var faults = new Faults(cluster)) {
       var saboteur = new Saboteur(mesh, cluster, faults, progress);
       switch (plan) {
         case MIXED -> new Mayhem(mesh, saboteur, endMillis, random.nextLong()).run(gap.toMillis());
         case OUTAGES -> new Drills(mesh, saboteur, endMillis, random.nextLong()).outages();
         case RESTARTS -> new Drills(mesh, saboteur, endMillis, random.nextLong()).restarts();
-        case NONE -> Crew.sleep(endMillis - mesh.nowMillis());
+        case TAILS -> new Drills(mesh, saboteur, endMillis, random.nextLong()).tails();
+case BLACKOUTS -> new Blackouts(mesh, cluster, saboteur, sensors).run(endMillis);
+case NONE -> Crew.sleep(endMillis - mesh.nowMillis());
       }
     }
   }

@@ -12,7 +12,11 @@ public enum Plan {
   OUTAGES,
   /** A rolling restart, a restart of the whole mesh, and a wipe. */
   RESTARTS,
-  NONE;
+  /** A wipe just after a seal that only one other node has seen. */
+TAILS,
+/** Power lost everywhere just after an acknowledgement. */
+BLACKOUTS,
+NONE;
 
   /** As it is typed. */
   @Override

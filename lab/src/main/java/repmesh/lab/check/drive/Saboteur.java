@@ -1,5 +1,6 @@
 package repmesh.lab.check.drive;
 
+import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,15 +47,28 @@ final class Saboteur {
   }
 
   void during(Harm harm, List<Integer> nodes, Runnable meanwhile) {
+Runnable heal = begin(harm, nodes);
+meanwhile.run();
+heal.run();
+}
+
+/** Returns what ends the harm. */
+Runnable begin(Harm harm, List<Integer> nodes) {
+return begin(harm, nodes, mesh.nowMillis());
+}
+
+/** For a harm that other means have begun, at {@code from}. */
+Runnable begin(Harm harm, List<Integer> nodes, long from) {
     int number = numbers.getAndIncrement();
-    long from = mesh.nowMillis();
+    
     progress.accept("%5d s  %s %s".formatted(from / 1_000, harm, String.join(" ", names(nodes))));
     Runnable undo = inflict(harm, nodes);
     mesh.history().add(new Event.Harmed(from, mesh.nowMillis(), number, harm, nodes));
-    meanwhile.run();
-    long healing = mesh.nowMillis();
+    return () -> {
+long healing = mesh.nowMillis();
     undo.run();
     mesh.history().add(new Event.Healed(healing, mesh.nowMillis(), number));
+};
   }
 
   /** Keeps the disk that a later roll-back of this node returns to. Copying pauses the node. */
@@ -71,7 +85,7 @@ final class Saboteur {
         names(
             IntStream.range(0, mesh.size()).filter(node -> !nodes.contains(node)).boxed().toList());
     return switch (harm) {
-      case KILL -> restartAfter(names, () -> faults.kill(names));
+      case KILL, POWER_LOSS -> restartAfter(names, () -> faults.kill(names));
       case WIPE -> restartAfter(names, () -> names.forEach(faults::wipe));
       case ROLL_BACK -> restartAfter(names, () -> nodes.forEach(this::rollBack));
       case PAUSE -> {
@@ -102,7 +116,7 @@ final class Saboteur {
     return () -> faults.heal(cut);
   }
 
-  private List<String> names(List<Integer> nodes) {
+  List<String> names(List<Integer> nodes) {
     return nodes.stream().map(mesh.setup()::name).toList();
   }
 }

@@ -80,7 +80,12 @@ final class Sensor {
     }
   }
 
-  /** A last request, to show that the node writes again. */
+  /** One small request, and where it is if it was acknowledged. */
+Optional<Stretch> postOnce() {
+return insist(announce(background(1), List.of()), () -> true);
+}
+
+/** A last request, to show that the node writes again. */
   void signOff(long deadlineMillis) {
     insist(announce(background(1), List.of()), () -> mesh.nowMillis() > deadlineMillis);
   }

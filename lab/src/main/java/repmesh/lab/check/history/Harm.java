@@ -3,7 +3,9 @@ package repmesh.lab.check.history;
 /** What a fault does to its nodes. */
 public enum Harm {
   KILL,
-  ROLL_BACK,
+/** The nodes die, and lose what they had not synced. */
+POWER_LOSS,
+ROLL_BACK,
   WIPE,
   PAUSE,
   /** The nodes reach only each other. */
@@ -14,7 +16,7 @@ public enum Harm {
   DEAFEN;
 
   public boolean endsTheProcess() {
-    return this == KILL || losesData();
+    return this == KILL || this == POWER_LOSS || losesData();
   }
 
   public boolean losesData() {
