@@ -21,7 +21,10 @@ final class Cellar {
   /** How many times a cellar ages while a mark is held. */
   private static final int AGES = 6 * (Overflow.GENERATIONS - 1);
 
-  /** How many points under the floor a bound is recounted, so that the headroom is tight. */
+  /** At least, so that a watch ends in time also when the life is much shorter than the memory. */
+private static final int VISITS_PER_LIFE = 6;
+
+/** How many points under the floor a bound is recounted, so that the headroom is tight. */
   private static final int NEAR_POINTS = 3;
 
   private final Shared shared;
@@ -34,7 +37,8 @@ final class Cellar {
   private final int unit;
 
   private long agedMillis;
-  private int ages;
+  private int visits;
+private int ages;
 
   /** What all cellars have in common. */
   record Shared(
@@ -190,20 +194,25 @@ final class Cellar {
   /** Fades the estimates and drops what is old, if it is time to, and tells whether it was. */
   boolean age(long nowMillis) {
     long stepMillis = (shared.rules.memoryMillis() + Pool.AHEAD_MILLIS) / AGES + 1;
-    if (nowMillis < agedMillis + stepMillis) {
-      return false;
-    }
     long lifeMillis = shared.rules.lifeMillis();
+long visitsPerAge = Math.ceilDiv(VISITS_PER_LIFE * stepMillis, lifeMillis);
+long visitMillis = Math.ceilDiv(stepMillis, visitsPerAge);
+if (nowMillis < agedMillis + visitMillis) {
+return false;
+}
+// A tab counts every visit for as long as a short life lasts, and only ages after that.
+long youth = visitsPerAge == 1 ? 0 : Math.ceilDiv(lifeMillis, visitMillis);
+boolean isAge = ++visits % visitsPerAge == 0;
     double kept = StrictMath.exp((double) (agedMillis - nowMillis) / lifeMillis);
     agedMillis = nowMillis;
-    if (++ages % (AGES / (Overflow.GENERATIONS - 1)) == 0) {
+    if (isAge && ++ages % (AGES / (Overflow.GENERATIONS - 1)) == 0) {
       overflow.turn();
     }
     for (int slot = 0; slot < tabs.slots(); slot++) {
       if (!tabs.isFree(slot)) {
         tab.unpack(tabs.get(slot));
-        boolean isAlive = tab.idle * stepMillis < lifeMillis;
-        boolean isOver = tab.idle++ == AGES;
+        boolean isAlive = tab.idle * visitMillis < lifeMillis;
+boolean isOver = (isAge || tab.idle < youth) && tab.idle++ == youth + AGES;
         tab.estimate = isAlive ? (int) (tab.estimate * kept) : 0;
         // One point fades to this in a life.
         store(slot, tab.watched && tab.estimate >= Tab.ONE_POINT / Math.E);
