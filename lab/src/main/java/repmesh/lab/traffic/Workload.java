@@ -23,7 +23,7 @@ public record Workload(
   public static final double DEFAULT_ZIPF = 1.0;
   public static final double DEFAULT_LIAR_SHARE = 0.1;
 
-  private static final double CLIMBING_SHARE = 0.8;
+  private static final int WARMUP_AT_FULL_RATE_SECONDS = 20;
   private static final long TAIL_MILLIS = 2_000;
   private static final long BURST_MILLIS = 60_000;
 
@@ -86,9 +86,10 @@ public record Workload(
     return timedUntilMillis() + TAIL_MILLIS;
   }
 
-  /** The load climbs for most of the warm-up, so that cold JVMs do not start with a backlog. */
+  /** A short warm-up meets cold JVMs with the full load. What a longer one adds, it climbs in. */
   double rateAt(long atMillis) {
-    return rate * Math.min(1, atMillis / (CLIMBING_SHARE * timedFromMillis()));
+    double climbMillis = timedFromMillis() - WARMUP_AT_FULL_RATE_SECONDS * 1000.0;
+return atMillis >= climbMillis ? rate : rate * (atMillis / climbMillis);
   }
 
   /** Late in a long run, when the pool is full. */

@@ -29,9 +29,9 @@ class GeneratorTest {
   void theStandardTraceNeverChanges() {
     List<Event> events = events(BURST, _ -> true);
 
-    assertThat(events.size()).isEqualTo(107_812);
+    assertThat(events.size()).isEqualTo(130_858);
     assertThat(events.stream().map(GeneratorTest::describe).toList().hashCode())
-        .isEqualTo(-609_942_697);
+        .isEqualTo(361772532);
   }
 
   @Test
