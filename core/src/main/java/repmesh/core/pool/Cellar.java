@@ -22,9 +22,9 @@ final class Cellar {
   private static final int AGES = 6 * (Overflow.GENERATIONS - 1);
 
   /** At least, so that a watch ends in time also when the life is much shorter than the memory. */
-private static final int VISITS_PER_LIFE = 6;
+  private static final int VISITS_PER_LIFE = 6;
 
-/** How many points under the floor a bound is recounted, so that the headroom is tight. */
+  /** How many points under the floor a bound is recounted, so that the headroom is tight. */
   private static final int NEAR_POINTS = 3;
 
   private final Shared shared;
@@ -38,7 +38,7 @@ private static final int VISITS_PER_LIFE = 6;
 
   private long agedMillis;
   private int visits;
-private int ages;
+  private int ages;
 
   /** What all cellars have in common. */
   record Shared(
@@ -195,14 +195,14 @@ private int ages;
   boolean age(long nowMillis) {
     long stepMillis = (shared.rules.memoryMillis() + Pool.AHEAD_MILLIS) / AGES + 1;
     long lifeMillis = shared.rules.lifeMillis();
-long visitsPerAge = Math.ceilDiv(VISITS_PER_LIFE * stepMillis, lifeMillis);
-long visitMillis = Math.ceilDiv(stepMillis, visitsPerAge);
-if (nowMillis < agedMillis + visitMillis) {
-return false;
-}
-// A tab counts every visit for as long as a short life lasts, and only ages after that.
-long youth = visitsPerAge == 1 ? 0 : Math.ceilDiv(lifeMillis, visitMillis);
-boolean isAge = ++visits % visitsPerAge == 0;
+    long visitsPerAge = Math.ceilDiv(VISITS_PER_LIFE * stepMillis, lifeMillis);
+    long visitMillis = Math.ceilDiv(stepMillis, visitsPerAge);
+    if (nowMillis < agedMillis + visitMillis) {
+      return false;
+    }
+    // A tab counts every visit for as long as a short life lasts, and only ages after that.
+    long youth = visitsPerAge == 1 ? 0 : Math.ceilDiv(lifeMillis, visitMillis);
+    boolean isAge = ++visits % visitsPerAge == 0;
     double kept = StrictMath.exp((double) (agedMillis - nowMillis) / lifeMillis);
     agedMillis = nowMillis;
     if (isAge && ++ages % (AGES / (Overflow.GENERATIONS - 1)) == 0) {
@@ -212,7 +212,7 @@ boolean isAge = ++visits % visitsPerAge == 0;
       if (!tabs.isFree(slot)) {
         tab.unpack(tabs.get(slot));
         boolean isAlive = tab.idle * visitMillis < lifeMillis;
-boolean isOver = (isAge || tab.idle < youth) && tab.idle++ == youth + AGES;
+        boolean isOver = (isAge || tab.idle < youth) && tab.idle++ == youth + AGES;
         tab.estimate = isAlive ? (int) (tab.estimate * kept) : 0;
         // One point fades to this in a life.
         store(slot, tab.watched && tab.estimate >= Tab.ONE_POINT / Math.E);

@@ -154,18 +154,18 @@ class CabinetTest {
   }
 
   @Test
-void aWatchWithAShortLifeEndsAsSoonAfterIt() {
-TestNode brief = TestNode.open(RULES, 400, scratch);
-List.of(0, 10, 20, 1, 11).forEach(seat -> brief.tell(ATTACK, seat, seat + 1));
-brief.tell(ATTACK, 2, 3);
-brief.pass(RULES.lifeMillis() - 1_000);
-assertThat(announced(brief)).isEqualTo(Map.of(PREFIX, WATCH));
-brief.pass(20_000);
-assertThat(brief.history()).containsExactly(WATCH, NONE);
-}
+  void aWatchWithAShortLifeEndsAsSoonAfterIt() {
+    TestNode brief = TestNode.open(RULES, 400, scratch);
+    List.of(0, 10, 20, 1, 11).forEach(seat -> brief.tell(ATTACK, seat, seat + 1));
+    brief.tell(ATTACK, 2, 3);
+    brief.pass(RULES.lifeMillis() - 1_000);
+    assertThat(announced(brief)).isEqualTo(Map.of(PREFIX, WATCH));
+    brief.pass(20_000);
+    assertThat(brief.history()).containsExactly(WATCH, NONE);
+  }
 
-@Test
-void aWatchTakesThreeSitesAndAPointAndEndsAfterALife() {
+  @Test
+  void aWatchTakesThreeSitesAndAPointAndEndsAfterALife() {
     List.of(0, 10, 20, 1, 11).forEach(seat -> node.tell(ATTACK, seat, seat + 1));
     node.tell(ATTACK, prefix(1), 0, 3, node.nowMillis);
     assertThat(node.changes).isEmpty();

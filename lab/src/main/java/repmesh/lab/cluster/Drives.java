@@ -28,7 +28,16 @@ public final class Drives implements AutoCloseable {
   public synchronized void insert() {
     for (Member member : cluster.members()) {
       Path image = member.data().resolveSibling("drive.img");
-      run("mkfs.ext4", "-q", "-F", "-E", "lazy_journal_init=1", "-d", "" + member.data(), "" + image, SIZE);
+      run(
+          "mkfs.ext4",
+          "-q",
+          "-F",
+          "-E",
+          "lazy_journal_init=1",
+          "-d",
+          "" + member.data(),
+          "" + image,
+          SIZE);
       mount(image, member.data());
     }
   }

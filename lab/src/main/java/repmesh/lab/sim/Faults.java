@@ -20,6 +20,7 @@ import repmesh.lab.sim.world.World;
  */
 final class Faults {
   private static final int FEWEST = 10;
+  private static final int OUTLASTING_GAP_MILLIS = 130_000;
 
   private final Run run;
   private final World world;
@@ -48,8 +49,16 @@ final class Faults {
 
   /** Returns when the last fault has been healed. */
   void injectAll() {
+    injectAll(drawGapMillis());
+  }
+
+  void outlastTheNews() {
+    injectAll(OUTLASTING_GAP_MILLIS);
+  }
+
+  private void injectAll(int gapMillis) {
     int wanted = FEWEST + random.nextInt(8);
-    int gapMillis = drawGapMillis();
+    operator.beginRounds();
     while (run.faults().size() < wanted) {
       world.timeline().runFor(random.nextInt(gapMillis));
       Machine target = pick(Machine::isRunning);
@@ -64,13 +73,13 @@ final class Faults {
     world.timeline().runUntil(() -> active == 0, Integer.MAX_VALUE);
   }
 
-  /** Some runs outlast their blocks, and a few in small meshes outlast all their early news. */
+  /** One seed in eight outlasts its early news, and one in ten more at least its blocks. */
   private int drawGapMillis() {
-    int luck = random.nextInt(60);
-    if (luck == 0 && !world.physics().spills() && world.seats().size() <= 7) {
-      return 130_000;
+    int luck = random.nextInt(35);
+    if (luck < 5 && world.seats().size() <= 12) {
+      return OUTLASTING_GAP_MILLIS;
     }
-    return luck < 6 && world.seats().size() <= 16 ? 20_000 : random.nextInt(500, 8_000);
+    return luck < 9 && world.seats().size() <= 16 ? 20_000 : random.nextInt(500, 8_000);
   }
 
   /** The worst moment for a fault: the key has signed, and no disk or peer knows it yet. */

@@ -24,6 +24,21 @@ final class Operator {
     this.random = random;
   }
 
+  /**
+   * Roster files are never replaced. Links are pinned to the keys that a node knows, so one whose
+   * roster names no honest peer any more must be handed the newest. Until then it must do no harm.
+   */
+  void beginRounds() {
+    world
+        .timeline()
+        .every(
+            LOOK_AGAIN_MILLIS,
+            () ->
+                world.honestMembers().stream()
+                    .filter(this::isStranded)
+                    .forEach(machine -> machine.call(node -> node.enrol(world.roster(), _ -> {}))));
+  }
+
   void addSeat(int site) {
     world.addSeat(site).start();
     enrol(world.roster());
@@ -78,6 +93,13 @@ final class Operator {
     List<Machine> seats = honestSeats();
     long have = seats.stream().filter(seat -> seat.isRunning() && hasIt.test(seat.node())).count();
     return 2 * have > seats.size();
+  }
+
+  private boolean isStranded(Machine machine) {
+    return machine.isRunning()
+        && honestSeats().stream()
+            .noneMatch(seat ->
+                !seat.equals(machine) && machine.node().directory().find(seat.number()) != null);
   }
 
   private List<Machine> honestSeats() {

@@ -5,8 +5,10 @@ import repmesh.lab.sim.world.Machine;
 
 /** What befalls the mesh between its first start and its last check. */
 public enum Scenario {
-  /** Ten or more faults drawn from the seed, with hostile peers. The others are scripted. */
+  /** Ten or more faults drawn from the seed, with hostile peers. */
   RANDOM,
+  /** The same, over a quarter of an hour whatever the size of the mesh. The others are scripted. */
+  LONG_RANDOM,
   FIFTH_DEAD,
   FIFTH_SILENT,
   SITES_CUT_AWAY,
@@ -21,10 +23,15 @@ public enum Scenario {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
+  boolean isRandom() {
+    return this == RANDOM || this == LONG_RANDOM;
+  }
+
   void play(Run run) {
     var script = new Script(run);
     switch (this) {
       case RANDOM -> new Faults(run).injectAll();
+      case LONG_RANDOM -> new Faults(run).outlastTheNews();
       case FIFTH_DEAD -> script.loseAFifth(Machine::kill, Machine::start);
       case FIFTH_SILENT -> script.loseAFifth(Machine::pause, Machine::resume);
       case SITES_CUT_AWAY -> script.cutAwaySites();

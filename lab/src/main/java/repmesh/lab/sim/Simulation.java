@@ -58,7 +58,7 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watc
   }
 
   private void play(Run run) {
-    if (scenario == Scenario.RANDOM) {
+    if (scenario.isRandom()) {
       Liars.recruit(run.world(), run.random().split());
     }
     run.start();

@@ -89,7 +89,7 @@ public record Workload(
   /** A short warm-up meets cold JVMs with the full load. What a longer one adds, it climbs in. */
   double rateAt(long atMillis) {
     double climbMillis = timedFromMillis() - WARMUP_AT_FULL_RATE_SECONDS * 1000.0;
-return atMillis >= climbMillis ? rate : rate * (atMillis / climbMillis);
+    return atMillis >= climbMillis ? rate : rate * (atMillis / climbMillis);
   }
 
   /** Late in a long run, when the pool is full. */

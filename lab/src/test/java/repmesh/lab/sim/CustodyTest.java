@@ -15,6 +15,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.Rules;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
+import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Physics;
@@ -66,6 +67,35 @@ class CustodyTest {
 
     assertThat(List.of(first, post(world, author)))
         .containsExactly(new Outcome.Acknowledged(1, 1), new Outcome.Acknowledged(2, 2));
+  }
+
+  @Test
+  void aWipedNodeWhoseRosterFileNamesNoPeerAnyMoreWritesNothingUntilItIsHandedTheRoster() {
+    World world = started(3);
+    Machine author = world.machine(0);
+    for (Machine peer : List.of(world.machine(1), world.machine(2))) {
+      peer.kill();
+      world.rotateKey(peer).start();
+      author.call(node -> node.enrol(world.roster(), _ -> {}));
+      world.timeline().runFor(10_000);
+    }
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+
+    author.losePower();
+    author.disk().damage(1);
+    author.start();
+    assertThat(
+            world
+                .timeline()
+                .runUntil(
+                    () ->
+                        author.node().status().writable()
+                            || author.node().condition() == Condition.FRESH,
+                    60_000))
+        .isFalse();
+
+    author.call(node -> node.enrol(world.roster(), _ -> {}));
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(2, 2));
   }
 
   @Test

@@ -23,7 +23,9 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = "RANDOM", mode = EnumSource.Mode.EXCLUDE)
+  @EnumSource(
+      names = {"RANDOM", "LONG_RANDOM"},
+      mode = EnumSource.Mode.EXCLUDE)
   void theMeshRecoversInTime(Scenario scenario) {
     int nodes = scenario == Scenario.LATE_WIPE ? 6 : 20;
     assertThat(failures(run(scenario, nodes, "1"))).isEmpty();

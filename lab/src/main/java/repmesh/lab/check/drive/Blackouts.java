@@ -2,7 +2,6 @@ package repmesh.lab.check.drive;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import repmesh.lab.check.history.Event;
 import repmesh.lab.check.history.Harm;
@@ -52,7 +51,8 @@ final class Blackouts {
     Runnable startAll = saboteur.begin(Harm.POWER_LOSS, all, off);
     drives.dropWhatWasNotSynced();
     cluster.start(saboteur.names(all.stream().filter(node -> node != author).toList()));
-    acknowledged.ifPresent(stretch -> mesh.history().add(stretch.findCopies(mesh, _ -> true, Event.Occasion.ACKNOWLEDGED, sent)));
+    acknowledged.ifPresent(stretch ->
+        mesh.history().add(stretch.findCopies(mesh, _ -> true, Event.Occasion.ACKNOWLEDGED, sent)));
     startAll.run();
   }
 }

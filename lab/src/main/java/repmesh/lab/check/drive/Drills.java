@@ -15,7 +15,7 @@ final class Drills {
   private static final long OUTAGE_MILLIS = 20_000;
   private static final long CALM_MILLIS = 12_000;
   private static final long STEP_MILLIS = 600;
-private static final int SITE_DRAWS = 50;
+  private static final int SITE_DRAWS = 50;
 
   private final Mesh mesh;
   private final Saboteur saboteur;
@@ -51,37 +51,38 @@ private static final int SITE_DRAWS = 50;
   }
 
   /** A few wipes, each at the worst moment. */
-void tails() {
-do {
-Crew.sleep(CALM_MILLIS);
-List<Integer> nodes = shuffled();
-wipeAfterASeal(nodes.get(0), nodes.get(1));
-} while (mesh.nowMillis() < endMillis);
-}
+  void tails() {
+    do {
+      Crew.sleep(CALM_MILLIS);
+      List<Integer> nodes = shuffled();
+      wipeAfterASeal(nodes.get(0), nodes.get(1));
+    } while (mesh.nowMillis() < endMillis);
+  }
 
-/**
- * Pauses hold an author's page at the point where all have stored it and the author does not know
- * yet. It then goes on, heard only by a confidant, and is wiped. The confidant is away until the
- * author has written again, and can then prove a fork unless the author found that page.
- */
-private void wipeAfterASeal(int author, int confidant) {
-List<Integer> others = IntStream.range(0, mesh.size()).filter(node -> node != author).boxed().toList();
-Runnable wakeOthers = saboteur.begin(Harm.PAUSE, others);
-Crew.sleep(STEP_MILLIS);
-Runnable wakeAuthor = saboteur.begin(Harm.PAUSE, List.of(author));
-wakeOthers.run();
-Crew.sleep(STEP_MILLIS);
-Runnable unmute = saboteur.begin(Harm.MUTE, List.of(author, confidant));
-wakeAuthor.run();
-Crew.sleep(STEP_MILLIS);
-Runnable wakeConfidant = saboteur.begin(Harm.PAUSE, List.of(confidant));
-saboteur.during(Harm.WIPE, List.of(author), unmute);
-Crew.sleep(CALM_MILLIS);
-wakeConfidant.run();
-saboteur.awaitWell(List.of(author, confidant));
-}
+  /**
+   * Pauses hold an author's page at the point where all have stored it and the author does not know
+   * yet. It then goes on, heard only by a confidant, and is wiped. The confidant is away until the
+   * author has written again, and can then prove a fork unless the author found that page.
+   */
+  private void wipeAfterASeal(int author, int confidant) {
+    List<Integer> others =
+        IntStream.range(0, mesh.size()).filter(node -> node != author).boxed().toList();
+    Runnable wakeOthers = saboteur.begin(Harm.PAUSE, others);
+    Crew.sleep(STEP_MILLIS);
+    Runnable wakeAuthor = saboteur.begin(Harm.PAUSE, List.of(author));
+    wakeOthers.run();
+    Crew.sleep(STEP_MILLIS);
+    Runnable unmute = saboteur.begin(Harm.MUTE, List.of(author, confidant));
+    wakeAuthor.run();
+    Crew.sleep(STEP_MILLIS);
+    Runnable wakeConfidant = saboteur.begin(Harm.PAUSE, List.of(confidant));
+    saboteur.during(Harm.WIPE, List.of(author), unmute);
+    Crew.sleep(CALM_MILLIS);
+    wakeConfidant.run();
+    saboteur.awaitWell(List.of(author, confidant));
+  }
 
-private void afterCalm(Harm harm, List<Integer> nodes, long millis) {
+  private void afterCalm(Harm harm, List<Integer> nodes, long millis) {
     Crew.sleep(CALM_MILLIS);
     saboteur.strike(harm, nodes, millis);
   }

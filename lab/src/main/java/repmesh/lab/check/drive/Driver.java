@@ -93,8 +93,8 @@ public final class Driver {
         case OUTAGES -> new Drills(mesh, saboteur, endMillis, random.nextLong()).outages();
         case RESTARTS -> new Drills(mesh, saboteur, endMillis, random.nextLong()).restarts();
         case TAILS -> new Drills(mesh, saboteur, endMillis, random.nextLong()).tails();
-case BLACKOUTS -> new Blackouts(mesh, cluster, saboteur, sensors).run(endMillis);
-case NONE -> Crew.sleep(endMillis - mesh.nowMillis());
+        case BLACKOUTS -> new Blackouts(mesh, cluster, saboteur, sensors).run(endMillis);
+        case NONE -> Crew.sleep(endMillis - mesh.nowMillis());
       }
     }
   }

@@ -13,10 +13,10 @@ public enum Plan {
   /** A rolling restart, a restart of the whole mesh, and a wipe. */
   RESTARTS,
   /** A wipe just after a seal that only one other node has seen. */
-TAILS,
-/** Power lost everywhere just after an acknowledgement. */
-BLACKOUTS,
-NONE;
+  TAILS,
+  /** Power lost everywhere just after an acknowledgement. */
+  BLACKOUTS,
+  NONE;
 
   /** As it is typed. */
   @Override

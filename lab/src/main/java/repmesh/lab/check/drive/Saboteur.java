@@ -1,6 +1,5 @@
 package repmesh.lab.check.drive;
 
-import java.util.function.Supplier;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -47,28 +46,28 @@ final class Saboteur {
   }
 
   void during(Harm harm, List<Integer> nodes, Runnable meanwhile) {
-Runnable heal = begin(harm, nodes);
-meanwhile.run();
-heal.run();
-}
+    Runnable heal = begin(harm, nodes);
+    meanwhile.run();
+    heal.run();
+  }
 
-/** Returns what ends the harm. */
-Runnable begin(Harm harm, List<Integer> nodes) {
-return begin(harm, nodes, mesh.nowMillis());
-}
+  /** Returns what ends the harm. */
+  Runnable begin(Harm harm, List<Integer> nodes) {
+    return begin(harm, nodes, mesh.nowMillis());
+  }
 
-/** For a harm that other means have begun, at {@code from}. */
-Runnable begin(Harm harm, List<Integer> nodes, long from) {
+  /** For a harm that other means have begun, at {@code from}. */
+  Runnable begin(Harm harm, List<Integer> nodes, long from) {
     int number = numbers.getAndIncrement();
-    
+
     progress.accept("%5d s  %s %s".formatted(from / 1_000, harm, String.join(" ", names(nodes))));
     Runnable undo = inflict(harm, nodes);
     mesh.history().add(new Event.Harmed(from, mesh.nowMillis(), number, harm, nodes));
     return () -> {
-long healing = mesh.nowMillis();
-    undo.run();
-    mesh.history().add(new Event.Healed(healing, mesh.nowMillis(), number));
-};
+      long healing = mesh.nowMillis();
+      undo.run();
+      mesh.history().add(new Event.Healed(healing, mesh.nowMillis(), number));
+    };
   }
 
   /** Keeps the disk that a later roll-back of this node returns to. Copying pauses the node. */

@@ -81,11 +81,11 @@ final class Sensor {
   }
 
   /** One small request, and where it is if it was acknowledged. */
-Optional<Stretch> postOnce() {
-return insist(announce(background(1), List.of()), () -> true);
-}
+  Optional<Stretch> postOnce() {
+    return insist(announce(background(1), List.of()), () -> true);
+  }
 
-/** A last request, to show that the node writes again. */
+  /** A last request, to show that the node writes again. */
   void signOff(long deadlineMillis) {
     insist(announce(background(1), List.of()), () -> mesh.nowMillis() > deadlineMillis);
   }

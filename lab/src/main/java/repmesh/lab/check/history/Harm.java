@@ -3,9 +3,9 @@ package repmesh.lab.check.history;
 /** What a fault does to its nodes. */
 public enum Harm {
   KILL,
-/** The nodes die, and lose what they had not synced. */
-POWER_LOSS,
-ROLL_BACK,
+  /** The nodes die, and lose what they had not synced. */
+  POWER_LOSS,
+  ROLL_BACK,
   WIPE,
   PAUSE,
   /** The nodes reach only each other. */

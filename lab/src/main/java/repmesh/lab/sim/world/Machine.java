@@ -128,7 +128,7 @@ public final class Machine {
         new MeshNode(
             hostile == null ? host : hostile.host(),
             world.rules(),
-            world.rosterFile(this, config.roster),
+            config.roster,
             config.invitation,
             new Onlooker());
     if (hostile != null) {

@@ -173,15 +173,6 @@ public final class World {
     return build(invitation.number(), sponsor.site(), signer, invitation);
   }
 
-  /** Operators leave an old roster file in place until it names no honest peer that is left. */
-  SignedRoster rosterFile(Machine machine, SignedRoster installed) {
-    int rows = installed.roster().rows().size();
-    boolean isOfUse =
-        seats().stream()
-            .anyMatch(seat -> seat.number() < rows && seat.isHonest() && !seat.equals(machine));
-    return isOfUse ? installed : roster;
-  }
-
   long wallMillis() {
     return EPOCH_MILLIS + nowMillis();
   }
