@@ -22,7 +22,7 @@ import repmesh.lab.traffic.Scenario;
 @Command(
     name = "bench",
     description = "Start a mesh, load it, check every answer, and stop it.",
-    subcommands = CentralCommand.class)
+    subcommands = {CentralCommand.class, DropCommand.class})
 final class BenchCommand {
   /** What every scenario on one machine takes. */
   @Command

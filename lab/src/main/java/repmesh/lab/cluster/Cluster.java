@@ -169,6 +169,11 @@ public final class Cluster implements AutoCloseable {
     });
   }
 
+  /** Applies each {@code KEY=VALUE} to one node's config, for its next start. */
+  public void configure(String name, List<String> assignments) {
+    founding.settingsOf(name).override(assignments).write(folder.config(name));
+  }
+
   public void awaitFresh(Collection<String> names) {
     awaitFresh(names, RollCall.patience(names.size()));
   }

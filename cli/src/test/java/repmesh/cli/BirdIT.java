@@ -1,0 +1,72 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import repmesh.lab.cluster.Namespace;
+
+/** Debian's BIRD, with the guide's config, and real packets. */
+@ExtendWith(OwnNetwork.class)
+class BirdIT {
+  private static final String ATTACKER = "198.51.100.7";
+  private static final String ATTACKER_V6 = "2001:db8::7";
+  private static final String PARTNER = "203.0.113.9";
+  private static final String REFORMED = "100.64.0.7";
+  private static final String KERNEL =
+      """
+      router id 172.16.0.1;
+      protocol device {}
+      protocol kernel { ipv4 { export all; }; }
+      protocol kernel { ipv6 { export all; }; }
+      """;
+
+  @BeforeAll
+  static void birdIsThere() {
+    Daemon.assumeUnpacked();
+  }
+
+  @Test
+  void blackholesFollowTheBlocksOutliveARestartAndNeverOutliveTheirLease() throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, PARTNER, REFORMED);
+        var edge = new Edge("enforce.bird.mode=enforce")) {
+      Namespace.shell("nft '" + Daemon.documented("nft") + "'");
+      edge.smear("203.0.113.0/24");
+      edge.accuse(2, IntStream.range(1, 501).mapToObj("2001:db8::%x/128"::formatted).toArray(String[]::new));
+      edge.block("198.51.100.0/24", "100.64.0.0/24");
+      edge.awaitProblem("Connection refused");
+      outside.assertNeverDropped(ATTACKER);
+
+      try (var bird = new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"))) {
+        outside.awaitDropped(ATTACKER);
+        outside.awaitDropped(ATTACKER_V6);
+        outside.awaitDropped(REFORMED);
+        edge.awaitWorking();
+        assertThat(bird.shell("birdcl -s control show route all 198.51.100.0/24"))
+            .contains("blackhole", "(65535,666)");
+        long passed = outside.passed(ATTACKER) + outside.passed(ATTACKER_V6);
+
+        edge.kill();
+        edge.wipe();
+        edge.lift("100.64.0.0/24");
+        outside.awaitDropped(REFORMED);
+        edge.configure("enforce.lease_seconds=10");
+        edge.start();
+        outside.awaitPassing(REFORMED);
+        assertThat(outside.passed(ATTACKER) + outside.passed(ATTACKER_V6)).isEqualTo(passed);
+
+        edge.lift("198.51.100.0/24");
+        outside.awaitPassing(ATTACKER);
+
+        edge.kill();
+        outside.awaitPassing(ATTACKER_V6);
+        Mesh.within(Mesh.PROMISED)
+            .until(() -> Namespace.shell("ip -6 route show type blackhole").isEmpty());
+      }
+      outside.assertNeverDropped(PARTNER);
+    }
+  }
+}

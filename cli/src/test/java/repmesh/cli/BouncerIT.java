@@ -1,0 +1,70 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Debian's CrowdSec firewall bouncer, unmodified, and real packets. */
+@ExtendWith(OwnNetwork.class)
+class BouncerIT {
+  private static final String ATTACKER = "198.51.100.7";
+  private static final String ATTACKER_V6 = "2001:db8::7";
+  private static final String NEIGHBOUR = "198.51.100.200";
+  private static final String PARTNER = "203.0.113.9";
+  private static final String KEY = "the-key-of-a-bouncer";
+
+  /** The rest of what Debian's config sets. */
+  private static final String QUIET =
+      """
+      pid_dir: .
+      daemonize: false
+      log_mode: stdout
+      log_level: info
+      iptables_chains: [INPUT]
+      prometheus: {enabled: false}
+      """;
+
+  @BeforeAll
+  static void theBouncerIsThere() {
+    Daemon.assumeUnpacked();
+  }
+
+  @Test
+  void theBouncerFollowsBlocksAndLiftsAcrossARestartOfTheNode() throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, NEIGHBOUR, PARTNER);
+        var edge = new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.keys=" + KEY)) {
+      edge.smear("203.0.113.0/24");
+      edge.block("198.51.100.0/24");
+      outside.assertNeverDropped(ATTACKER);
+      String config =
+          Daemon.documented("yaml")
+              .replace("http://127.0.0.1:7400", edge.url().toString())
+              .replace("KEY", KEY);
+
+      try (var _ = new Daemon("crowdsec-firewall-bouncer -c config", config + QUIET)) {
+        outside.awaitDropped(ATTACKER);
+        outside.awaitDropped(NEIGHBOUR);
+        edge.block("2001:db8::7/128");
+        outside.awaitDropped(ATTACKER_V6);
+        edge.allow("add", "198.51.100.128/25");
+        outside.awaitPassing(NEIGHBOUR);
+        outside.awaitDropped(ATTACKER);
+        long passed = outside.passed(ATTACKER);
+
+        edge.kill();
+        edge.lift("2001:db8::7/128");
+        edge.start();
+        outside.awaitPassing(ATTACKER_V6);
+        outside.awaitPassing(NEIGHBOUR);
+        assertThat(outside.passed(ATTACKER)).isEqualTo(passed);
+
+        edge.lift("198.51.100.0/24");
+        outside.awaitPassing(ATTACKER);
+      }
+      outside.assertNeverDropped(PARTNER);
+    }
+  }
+}

@@ -1,0 +1,111 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import repmesh.lab.cluster.Api;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Faults;
+import repmesh.lab.cluster.Layout;
+import tools.jackson.databind.JsonNode;
+
+/** A mesh of six seats, so that two are a quorum. One node enforces, and reports nothing itself. */
+final class Edge implements AutoCloseable {
+  private static final String NAME = "sensor-5";
+  private static final List<String> ITSELF = List.of(NAME);
+
+  private final Cluster cluster = Cluster.unstarted(Layout.uneven(6, 3).forLightLoad());
+  private final Faults faults = new Faults(cluster);
+
+  Edge(String... settings) {
+    configure(settings);
+    cluster.start(cluster.names());
+    cluster.awaitFresh(cluster.names());
+  }
+
+  Api node() {
+    return cluster.api(NAME);
+  }
+
+  URI url() {
+    return cluster.member(NAME).api();
+  }
+
+  /** For its next start. */
+  void configure(String... settings) {
+    cluster.configure(NAME, List.of(settings));
+  }
+
+  /** Returns once the node itself blocks them. */
+  void block(String... prefixes) {
+    accuse(2, prefixes);
+    Mesh.soonAt(
+        List.of(node()),
+        node -> assertThat(prefixes).allMatch(prefix -> node.state(prefix).equals("block")));
+  }
+
+  /** Returns once the node has counted it: one seat's word, as strong as it can be. */
+  void smear(String prefix) {
+    sensor(4).attack(List.of(prefix), 1);
+    Mesh.soonAt(
+        List.of(node()),
+        node -> assertThat(node.prefix(prefix).required("support").asDouble()).isPositive());
+  }
+
+  void accuse(int seats, String... prefixes) {
+    for (int seat = 0; seat < seats; seat++) {
+      sensor(seat).attack(List.of(prefixes), 0.9);
+    }
+  }
+
+  void lift(String... prefixes) {
+    for (int seat : List.of(2, 3)) {
+      sensor(seat).clear(List.of(prefixes), 1);
+    }
+    Mesh.soonAt(
+        List.of(sensor(0)),
+        node -> assertThat(node.blocks()).doesNotContainAnyElementsOf(List.of(prefixes)));
+  }
+
+  void allow(String verb, String network) {
+    Run.repmesh("allow", verb, network, "--cluster", cluster.dir(), "--node", NAME).succeeds();
+  }
+
+  void kill() {
+    faults.kill(ITSELF);
+  }
+
+  void wipe() {
+    faults.wipe(NAME);
+  }
+
+  void start() {
+    cluster.start(ITSELF);
+    cluster.awaitFresh(ITSELF);
+  }
+
+  JsonNode enforcer() {
+    return node().get("/v1/status").body().required("enforcers").required(0);
+  }
+
+  void awaitProblem(String words) {
+    Mesh.within(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(enforcer().path("problem").asString("")).contains(words));
+  }
+
+  void awaitWorking() {
+    Mesh.within(Duration.ofSeconds(30))
+        .untilAsserted(() -> assertThat(enforcer().path("problem").asString("")).isEmpty());
+  }
+
+  @Override
+  public void close() {
+    cluster.close();
+  }
+
+  private Api sensor(int seat) {
+    return cluster.api("sensor-" + seat);
+  }
+}

@@ -1,0 +1,107 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import repmesh.lab.cluster.Namespace;
+
+/** Real packets, and the real kernel's nftables. */
+@ExtendWith(OwnNetwork.class)
+class NftablesIT {
+  private static final String ATTACKER = "198.51.100.7";
+  private static final String ATTACKER_V6 = "2001:db8:1:2::7";
+  private static final String NEIGHBOUR = "198.51.100.200";
+  private static final String PARTNER = "203.0.113.9";
+
+  @Test
+  void anAttackerIsDroppedWhereItWasNeverSeenUntilItIsLiftedAndASmearDropsNothing()
+      throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, NEIGHBOUR, PARTNER);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.smear("203.0.113.0/24");
+      edge.allow("add", NEIGHBOUR);
+      outside.assertNeverDropped(ATTACKER);
+
+      edge.block("198.51.100.0/24", "2001:db8:1::/48");
+      outside.awaitDropped(ATTACKER);
+      outside.awaitDropped(ATTACKER_V6);
+      assertThat(Namespace.shell("nft list set inet repmesh v6_48"))
+          .contains("2001:db8:1:: timeout 1h");
+      outside.assertNeverDropped(NEIGHBOUR);
+
+      edge.allow("remove", NEIGHBOUR);
+      outside.awaitDropped(NEIGHBOUR);
+
+      edge.lift("198.51.100.0/24", "2001:db8:1::/48");
+      outside.awaitPassing(ATTACKER);
+      outside.awaitPassing(ATTACKER_V6);
+      outside.awaitPassing(NEIGHBOUR);
+      outside.assertNeverDropped(PARTNER);
+    }
+  }
+
+  @Test
+  void notOnePacketPassesDuringARestartAndWhatWasLiftedMeanwhileGoes() throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, PARTNER);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.accuse(2, IntStream.range(0, 2_500).mapToObj("2001:db8:%x::/48"::formatted).toArray(String[]::new));
+      edge.block("198.51.100.0/24", "203.0.113.0/24");
+      outside.awaitDropped(ATTACKER);
+      outside.awaitDropped(ATTACKER_V6);
+      outside.awaitDropped(PARTNER);
+      long passed = outside.passed(ATTACKER) + outside.passed(ATTACKER_V6);
+
+      edge.kill();
+      edge.start();
+      edge.kill();
+      edge.wipe();
+      edge.lift("203.0.113.0/24");
+      outside.awaitDropped(PARTNER);
+      edge.start();
+      outside.awaitPassing(PARTNER);
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> !Namespace.shell("nft --terse list sets").contains("spare"));
+      assertThat(outside.passed(ATTACKER) + outside.passed(ATTACKER_V6)).isEqualTo(passed);
+      assertThat(edge.enforcer().required("prefixes").asInt()).isEqualTo(2_501);
+    }
+  }
+
+  @Test
+  void aFlushedFirewallIsRefilledAndADeadNodesBlocksTimeOut() throws IOException {
+    try (var outside = new Outside(ATTACKER, PARTNER);
+        var edge =
+            new Edge(
+                "enforce.nftables.mode=shadow", "enforce.nftables.cap=1", "enforce.lease_seconds=6")) {
+      edge.block("203.0.113.0/24");
+      edge.accuse(4, "198.51.100.0/24");
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> Namespace.shell("nft list table inet repmesh").contains("198.51.100.0 "));
+      Mesh.within(Mesh.PROMISED)
+          .until(() -> !Namespace.shell("nft list counters").contains("packets 0 "));
+      outside.assertNeverDropped(ATTACKER);
+      outside.assertNeverDropped(PARTNER);
+
+      edge.kill();
+      edge.configure("enforce.nftables.mode=enforce");
+      edge.start();
+      outside.awaitDropped(ATTACKER);
+      outside.awaitPassing(PARTNER);
+
+      for (String flush : new String[] {"ruleset", "table inet repmesh", "set inet repmesh v4_24"}) {
+        Namespace.shell("nft flush " + flush);
+        Mesh.within(Mesh.PROMISED)
+            .until(() ->
+                Namespace.shell("nft list ruleset").matches("(?s).*198.51.100.0 .*@v4_24 .*"));
+        outside.awaitDropped(ATTACKER);
+      }
+      assertThat(edge.node().get("/metrics").body().asString())
+          .containsPattern("repmesh_enforcer_failures_total\\S* [1-9]");
+
+      edge.kill();
+      outside.awaitPassing(ATTACKER);
+    }
+  }
+}
