@@ -17,7 +17,8 @@ import repmesh.lab.drop.DropBench;
 /** {@code repmesh bench drop}: from a block to a dropped packet. */
 @Command(
     name = "drop",
-    description = "Time the way from a block to a packet dropped by nftables, in a private network.",
+    description =
+        "Time the way from a block to a packet dropped by nftables, in a private network.",
     showDefaultValues = true)
 final class DropCommand implements Callable<Integer> {
   @Spec private CommandSpec command;

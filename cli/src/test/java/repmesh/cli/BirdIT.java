@@ -35,12 +35,15 @@ class BirdIT {
         var edge = new Edge("enforce.bird.mode=enforce")) {
       Namespace.shell("nft '" + Daemon.documented("nft") + "'");
       edge.smear("203.0.113.0/24");
-      edge.accuse(2, IntStream.range(1, 501).mapToObj("2001:db8::%x/128"::formatted).toArray(String[]::new));
+      edge.accuse(
+          2,
+          IntStream.range(1, 501).mapToObj("2001:db8::%x/128"::formatted).toArray(String[]::new));
       edge.block("198.51.100.0/24", "100.64.0.0/24");
       edge.awaitProblem("Connection refused");
       outside.assertNeverDropped(ATTACKER);
 
-      try (var bird = new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"))) {
+      try (var bird =
+          new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"))) {
         outside.awaitDropped(ATTACKER);
         outside.awaitDropped(ATTACKER_V6);
         outside.awaitDropped(REFORMED);

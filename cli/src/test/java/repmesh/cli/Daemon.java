@@ -58,12 +58,13 @@ final class Daemon implements AutoCloseable {
 
   private String prelude() throws IOException {
     try (Stream<Path> folders = Files.list(ROOT.resolve("usr/lib"))) {
-      Path lib = folders.filter(path -> path.toString().contains("-linux-")).findAny().orElseThrow();
+      Path lib =
+          folders.filter(path -> path.toString().contains("-linux-")).findAny().orElseThrow();
       return """
-          cd '%1$s'
-          export PATH='%2$s/usr/sbin:%2$s/sbin:%2$s/usr/bin':"$PATH"
-          export LD_LIBRARY_PATH='%3$s' XTABLES_LIBDIR='%3$s/xtables'
-          """
+      cd '%1$s'
+      export PATH='%2$s/usr/sbin:%2$s/sbin:%2$s/usr/bin':"$PATH"
+      export LD_LIBRARY_PATH='%3$s' XTABLES_LIBDIR='%3$s/xtables'
+      """
           .formatted(folder, ROOT, lib);
     }
   }

@@ -19,7 +19,9 @@ class FreeAPartnerIT {
   @RegisterExtension
   static final Mesh MESH =
       new Mesh(
-          Layout.uneven(5, 3).with("enforce.list.mode", "enforce").with("allowlist", "192.0.2.0/24"));
+          Layout.uneven(5, 3)
+              .with("enforce.list.mode", "enforce")
+              .with("allowlist", "192.0.2.0/24"));
 
   private static final String BLOCKED = "198.51.100.0/24";
   private static final String PARTNER = "198.51.100.0/25";

@@ -47,7 +47,9 @@ class NftablesIT {
   void notOnePacketPassesDuringARestartAndWhatWasLiftedMeanwhileGoes() throws IOException {
     try (var outside = new Outside(ATTACKER, ATTACKER_V6, PARTNER);
         var edge = new Edge("enforce.nftables.mode=enforce")) {
-      edge.accuse(2, IntStream.range(0, 2_500).mapToObj("2001:db8:%x::/48"::formatted).toArray(String[]::new));
+      edge.accuse(
+          2,
+          IntStream.range(0, 2_500).mapToObj("2001:db8:%x::/48"::formatted).toArray(String[]::new));
       edge.block("198.51.100.0/24", "203.0.113.0/24");
       outside.awaitDropped(ATTACKER);
       outside.awaitDropped(ATTACKER_V6);
@@ -74,7 +76,9 @@ class NftablesIT {
     try (var outside = new Outside(ATTACKER, PARTNER);
         var edge =
             new Edge(
-                "enforce.nftables.mode=shadow", "enforce.nftables.cap=1", "enforce.lease_seconds=6")) {
+                "enforce.nftables.mode=shadow",
+                "enforce.nftables.cap=1",
+                "enforce.lease_seconds=6")) {
       edge.block("203.0.113.0/24");
       edge.accuse(4, "198.51.100.0/24");
       Mesh.within(Mesh.PROMISED)
@@ -90,7 +94,8 @@ class NftablesIT {
       outside.awaitDropped(ATTACKER);
       outside.awaitPassing(PARTNER);
 
-      for (String flush : new String[] {"ruleset", "table inet repmesh", "set inet repmesh v4_24"}) {
+      for (String flush :
+          new String[] {"ruleset", "table inet repmesh", "set inet repmesh v4_24"}) {
         Namespace.shell("nft flush " + flush);
         Mesh.within(Mesh.PROMISED)
             .until(() ->

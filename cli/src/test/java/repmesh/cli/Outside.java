@@ -62,7 +62,8 @@ final class Outside implements AutoCloseable {
     var all = new ArrayList<>(List.of(sources));
     all.add(BYSTANDER);
     for (int i = 0; i < all.size(); i++) {
-      var from = new Arrivals(new DatagramSocket(FIRST_PORT + i), new AtomicLong(), new AtomicLong());
+      var from =
+          new Arrivals(new DatagramSocket(FIRST_PORT + i), new AtomicLong(), new AtomicLong());
       arrivals.put(all.get(i), from);
       Thread.ofPlatform().daemon().start(from::receive);
     }
@@ -117,14 +118,14 @@ final class Outside implements AutoCloseable {
   /** Neighbours are fixed, since finding them would depend on what is blocked. */
   private static String link(int own, int other) {
     return """
-        ip link set wan address 02:00:00:00:00:0%1$d up
-        ip address add 172.16.0.%1$d/30 dev wan
-        ip address add fd00::%1$d/64 dev wan nodad
-        ip neighbour add 172.16.0.%2$d lladdr 02:00:00:00:00:0%2$d dev wan
-        ip neighbour add fd00::%2$d lladdr 02:00:00:00:00:0%2$d dev wan
-        ip route add default via 172.16.0.%2$d
-        ip route add default via fd00::%2$d
-        """
+    ip link set wan address 02:00:00:00:00:0%1$d up
+    ip address add 172.16.0.%1$d/30 dev wan
+    ip address add fd00::%1$d/64 dev wan nodad
+    ip neighbour add 172.16.0.%2$d lladdr 02:00:00:00:00:0%2$d dev wan
+    ip neighbour add fd00::%2$d lladdr 02:00:00:00:00:0%2$d dev wan
+    ip route add default via 172.16.0.%2$d
+    ip route add default via fd00::%2$d
+    """
         .formatted(own, other);
   }
 
@@ -137,7 +138,8 @@ final class Outside implements AutoCloseable {
     Namespace.shell(link(2, 1));
     var sockets = new ArrayList<DatagramSocket>();
     for (String source : sources) {
-      Namespace.shell("ip address add " + source + " dev lo" + (source.contains(":") ? " nodad" : ""));
+      Namespace.shell(
+          "ip address add " + source + " dev lo" + (source.contains(":") ? " nodad" : ""));
       var socket = new DatagramSocket(new InetSocketAddress(InetAddress.ofLiteral(source), 0));
       sockets.add(socket);
     }

@@ -14,8 +14,8 @@ import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import repmesh.lab.cluster.Namespace;
 
 /**
- * Runs each test in another JVM, in a network namespace of its own, where it may change the firewall
- * and the routes. Only the test's method runs there: no callback, and no parameter.
+ * Runs each test in another JVM, in a network namespace of its own, where it may change the
+ * firewall and the routes. Only the test's method runs there: no callback, and no parameter.
  */
 final class OwnNetwork implements InvocationInterceptor {
   @Override
