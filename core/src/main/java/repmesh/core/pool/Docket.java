@@ -175,7 +175,8 @@ final class Docket {
 
   private Stream<Case> casesIn(int fromRow, int toRow) {
     return Arrays.stream(rows, fromRow, toRow)
-        .flatMap(row -> row == null ? Stream.empty() : row.cases.stream());
+        .filter(Objects::nonNull)
+        .flatMap(row -> row.cases.stream());
   }
 
   /** Never negative. */
