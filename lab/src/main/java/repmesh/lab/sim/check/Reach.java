@@ -3,7 +3,9 @@ package repmesh.lab.sim.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -14,7 +16,12 @@ final class Reach {
   private final World world;
   private final CustodyCheck custody;
   private final Map<Machine, Long> connectedSince = new HashMap<>();
-  private final Map<Machine, Map<Machine, Long>> silentSince = new HashMap<>();
+  private final Map<Machine, Map<Machine, Silence>> silences = new HashMap<>();
+
+  /**
+   * Since when a node has had no answer to a question, and the last look at which it could ask one.
+   */
+  private record Silence(long sinceMillis, long askedMillis, boolean canAsk) {}
 
   Reach(World world, CustodyCheck custody) {
     this.world = world;
@@ -28,13 +35,14 @@ final class Reach {
 
   /** The longest time up to now in which the node has reached no more than half the seats. */
   long cutOffMillis(Machine machine) {
-    Map<Machine, Long> since = silentSince.getOrDefault(machine, Map.of());
-    long[] silences =
+    Map<Machine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
+    long[] lengths =
         world.seats().stream()
-            .mapToLong(seat -> world.nowMillis() - since.getOrDefault(seat, world.nowMillis()))
+            .map(bySeat::get)
+            .mapToLong(silence -> silence == null ? 0 : world.nowMillis() - silence.sinceMillis)
             .sorted()
             .toArray();
-    return silences[silences.length / 2];
+    return lengths[lengths.length / 2];
   }
 
   void measure() {
@@ -47,15 +55,33 @@ final class Reach {
         connectedSince.remove(machine);
       }
       // Each silence is timed from the first look that found it, so none is overstated.
-      Map<Machine, Long> since = silentSince.computeIfAbsent(machine, _ -> new HashMap<>());
+      Map<Machine, Silence> bySeat = silences.computeIfAbsent(machine, _ -> new HashMap<>());
       for (Machine seat : seats) {
         if (!machine.isUp() || reaches(machine, seat)) {
-          since.remove(seat);
+          bySeat.remove(seat);
         } else {
-          since.putIfAbsent(seat, world.nowMillis());
+          bySeat.put(seat, prolong(bySeat.get(seat), machine, seat));
         }
       }
     }
+  }
+
+  /**
+   * When a cut one way gives way to a cut the other way, questions that got out during the first
+   * are answered during the second, if the link has lasted.
+   */
+  private Silence prolong(@Nullable Silence silence, Machine machine, Machine seat) {
+    long now = world.nowMillis();
+    boolean canAsk = world.network().carries(machine, seat);
+    if (silence == null) {
+      return new Silence(now, now, canAsk);
+    }
+    long askedMillis = silence.canAsk ? now : silence.askedMillis;
+    boolean isAnswered =
+        !canAsk
+            && world.network().carries(seat, machine)
+            && now - silence.sinceMillis <= Network.SILENCE_MILLIS;
+    return new Silence(isAnswered ? askedMillis : silence.sinceMillis, askedMillis, canAsk);
   }
 
   private boolean writes(Machine seat) {

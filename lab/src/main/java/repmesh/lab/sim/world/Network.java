@@ -7,6 +7,9 @@ import java.util.random.RandomGenerator;
 
 /** Which packets get through between machines, and how long they take. */
 public final class Network {
+  /** A link closes after so long a silence. Until then, what a cut has stalled may still arrive. */
+  public static final int SILENCE_MILLIS = 4_000;
+
   /** Which of an island's traffic with the rest is lost, silently. */
   public enum Way {
     BOTH,
@@ -49,7 +52,7 @@ public final class Network {
     return carries(one, other) && carries(other, one);
   }
 
-  boolean carries(Machine from, Machine to) {
+  public boolean carries(Machine from, Machine to) {
     for (Cut cut : cuts) {
       if (cut.stops(from, to)) {
         return false;

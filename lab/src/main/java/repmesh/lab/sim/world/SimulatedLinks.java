@@ -19,7 +19,6 @@ import repmesh.core.wire.Wire;
  * time all arrives; if not, the end that hears nothing closes, and what was in flight is lost.
  */
 final class SimulatedLinks implements Links {
-  private static final int SILENCE_MILLIS = 4_000;
   private static final int REDIAL_MILLIS = 1_500;
   private static final int HANDSHAKE_TRIPS = 4;
   private static final int CONGESTED_FRAMES = 256;
@@ -126,7 +125,7 @@ final class SimulatedLinks implements Links {
       if (end.other.open && peer.isRunning() && world.network().carries(peer, machine)) {
         end.heardMillis = world.nowMillis();
       }
-      if (world.nowMillis() - end.heardMillis >= SILENCE_MILLIS || !admits(peer.number())) {
+      if (world.nowMillis() - end.heardMillis >= Network.SILENCE_MILLIS || !admits(peer.number())) {
         close(end);
       }
     }
