@@ -2,9 +2,6 @@ package repmesh.lab.sim.world;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectSortedMap;
-import it.unimi.dsi.fastutil.longs.LongIterator;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Shelf;
@@ -15,8 +12,7 @@ final class SimulatedShelf implements Shelf {
     void put(int reporter, long number, byte[] page);
   }
 
-  private final Int2ObjectMap<Long2ObjectSortedMap<byte[]>> logs =
-      new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<SimulatedLog> logs = new Int2ObjectLinkedOpenHashMap<>();
   private final Puts puts;
 
   SimulatedShelf(Puts puts) {
@@ -38,43 +34,33 @@ final class SimulatedShelf implements Shelf {
 
   @Override
   public long highest(int reporter) {
-    return log(reporter).isEmpty() ? 0 : log(reporter).lastLongKey();
+    return log(reporter).highest();
   }
 
   @Override
   public long ceiling(int reporter, long from) {
-    LongIterator numbers = log(reporter).keySet().iterator(from - 1);
-    return numbers.hasNext() ? numbers.nextLong() : 0;
+    return log(reporter).ceiling(from);
   }
 
   @Override
   public long firstMissing(int reporter, long from) {
-    long missing = from;
-    LongIterator numbers = log(reporter).keySet().iterator(from - 1);
-    while (numbers.hasNext() && numbers.nextLong() == missing) {
-      missing++;
-    }
-    return missing;
+    return log(reporter).firstMissing(from);
   }
 
   void set(int reporter, long number, byte @Nullable [] page) {
-    if (page == null) {
-      log(reporter).remove(number);
-    } else {
-      log(reporter).put(number, page);
-    }
+    log(reporter).set(number, page);
   }
 
   void lose(BooleanSupplier isLost) {
-    logs.values().forEach(log -> log.values().removeIf(_ -> isLost.getAsBoolean()));
+    logs.values().forEach(log -> log.lose(isLost));
   }
 
   void copyFrom(SimulatedShelf other) {
     logs.clear();
-    other.logs.forEach((reporter, log) -> log(reporter).putAll(log));
+    other.logs.forEach((reporter, log) -> logs.put(reporter, log.copy()));
   }
 
-  private Long2ObjectSortedMap<byte[]> log(int reporter) {
-    return logs.computeIfAbsent(reporter, _ -> new Long2ObjectRBTreeMap<>());
+  private SimulatedLog log(int reporter) {
+    return logs.computeIfAbsent(reporter, _ -> new SimulatedLog());
   }
 }
