@@ -217,18 +217,20 @@ class AgreementTest {
     assertThat(mesh.longestSplitMillis).isLessThan(5_000);
   }
 
-  @Test
-  void aRenewalIsHeardThoughTheClearsThatMakeItMatterComeLater() {
-    weighSeat(20, node -> node == 0 ? Weights.FULL : 0);
-    mesh.tell(ATTACK, 30, 60);
-    mesh.pass(2_000);
-    mesh.tell(ATTACK, 0, 21);
-    mesh.pass(5_000);
-    mesh.nodes.getFirst().tell(CLEAR, PREFIX, 30, 60, START_MILLIS + 1_000);
-    mesh.pass(3_000);
-    mesh.nodes.forEach(node -> node.tell(CLEAR, PREFIX, 30, 60, START_MILLIS + 1_000));
-    mesh.pass(15_000);
-    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNoticeThatIsOnlyALittleLaterIsKeptForTheClearsThatMayComeBetween(boolean second) {
+    TestNode node = TestNode.open(RULES, 100);
+    node.tell(ATTACK, 30, 51);
+    node.hear(80, new Notice(PREFIX, true, second, START_MILLIS));
+    node.pass(2_000);
+    node.tell(ATTACK, 0, 20);
+    var renewal = new Notice(PREFIX, true, second, node.nowMillis);
+    node.hear(81, renewal);
+    node.tell(CLEAR, PREFIX, 30, 60, START_MILLIS + 1_000);
+    node.pass(2_500);
+    assertThat(node.pool.takeNotices(10))
+        .contains(new Notice(PREFIX, true, true, renewal.quorumMillis()));
   }
 
   @Test

@@ -10,6 +10,7 @@ import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
+import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Key;
@@ -93,6 +94,10 @@ final class TestNode {
     for (int seat = fromSeat; seat < toSeat; seat++) {
       pool.count(seat, stampMillis, news(kind, prefix, 100), nowMillis);
     }
+  }
+
+  void hear(int seat, Notice notice) {
+    pool.count(seat, nowMillis, new News(List.of(), List.of(notice)), nowMillis);
   }
 
   void pass(long millis) {
