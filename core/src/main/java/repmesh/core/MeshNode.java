@@ -37,6 +37,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.Canvass;
 import repmesh.core.sync.CatchUp;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
@@ -74,6 +75,7 @@ public final class MeshNode {
   private final Gossip gossip;
   private final Probes probes;
   private final Freshness freshness;
+  private final Canvass canvass;
   private final Fetcher fetcher;
   private final Witness witness;
   private final Teller teller;
@@ -106,6 +108,7 @@ public final class MeshNode {
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
     this.probes = new Probes(self);
     this.freshness = new Freshness(self, gossip, probes, judgement, this::conditionChanged);
+    this.canvass = new Canvass(self, probes, judgement.pool().doubts());
     this.fetcher = new Fetcher(self, vault);
     this.witness = new Witness(self, vault, recent, gossip::witnessed, gossip.logs()::counts);
     this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
@@ -298,6 +301,7 @@ public final class MeshNode {
 
   private void tick() {
     probes.tick();
+    canvass.tick();
     judgement.tick();
     gossip.tick();
     freshness.tick();
@@ -337,6 +341,7 @@ public final class MeshNode {
       case Message.Echo echo -> probes.echo(peer, echo);
       case AskSnapshot ask -> showSnapshot(peer, ask);
       case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
+      case Message.Compare compare -> canvass.take(peer, compare);
     }
   }
 

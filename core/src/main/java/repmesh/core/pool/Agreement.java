@@ -7,6 +7,7 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import java.util.random.RandomGenerator;
 import repmesh.core.pool.Outbox.Topic;
+import repmesh.core.trust.Weights;
 
 /**
  * Keeps nodes together at the edge of the threshold, where their weights differ by up to a point.
@@ -15,14 +16,16 @@ import repmesh.core.pool.Outbox.Topic;
  * <pre>
  * a node that                                         does this
  * holds a quorum that nobody has called               calls it, if it wins a lottery
- * lacks a called quorum, but sees the floor reached   seconds it, after a moment
+ * holds one that is still not called after that       tells a sample, who take it as called
+ * lacks a called quorum                               asks a sample, and holds it if they do
+ * still lacks it, but sees the floor reached          seconds it
  * hears a second, and sees the floor reached          seconds it, unless it is beyond doubt
  * hears seconds from more seats than can be liars     seconds it
  * hears seconds from twice as many, and one more      holds the quorum
  * </pre>
  *
- * <p>The first three apply only to a time that makes a difference: to which quorum wins, or to when
- * the block ends.
+ * <p>All but the last two apply only to a time that makes a difference: to which quorum wins, or to
+ * when the block ends.
  */
 final class Agreement {
   /** How long a lottery may last. */
@@ -57,6 +60,7 @@ final class Agreement {
   private final Scales scales;
   private final Tally tally;
   private final Outbox outbox;
+  private final Doubts doubts;
   private final RandomGenerator random;
 
   /** One stance of a case. {@code plausible} is the latest called quorum that reaches the floor. */
@@ -68,12 +72,19 @@ final class Agreement {
   }
 
   Agreement(
-      Rules rules, int ownSeat, Scales scales, Tally tally, Outbox outbox, RandomGenerator random) {
+      Rules rules,
+      int ownSeat,
+      Scales scales,
+      Tally tally,
+      Outbox outbox,
+      Doubts doubts,
+      RandomGenerator random) {
     this.rules = rules;
     this.ownSeat = ownSeat;
     this.scales = scales;
     this.tally = tally;
     this.outbox = outbox;
+    this.doubts = doubts;
     this.random = random;
   }
 
@@ -81,11 +92,17 @@ final class Agreement {
   long review(Case open, Dossier dossier, long nowMillis) {
     Side attack = hear(open, dossier, ATTACK, nowMillis);
     Side clear = hear(open, dossier, CLEAR, nowMillis);
-    return Math.min(
-        Math.min(call(open, attack, clear, nowMillis), call(open, clear, attack, nowMillis)),
+    long callMillis =
+        Math.min(call(open, attack, clear, nowMillis), call(open, clear, attack, nowMillis));
+    long secondMillis =
         Math.min(
             second(open, dossier, attack, clear, nowMillis),
-            second(open, dossier, clear, attack, nowMillis)));
+            second(open, dossier, clear, attack, nowMillis));
+    long patienceMillis =
+        Math.min(
+            patienceMillis(open, dossier, attack, clear, nowMillis),
+            patienceMillis(open, dossier, clear, attack, nowMillis));
+    return Math.min(Math.min(callMillis, secondMillis), doubt(open, patienceMillis, nowMillis));
   }
 
   /**
@@ -127,12 +144,13 @@ final class Agreement {
     open.raise(stance, heard.carried());
     long held = open.quorumMillis(stance);
     long reached = held;
-    if (heard.called() > held) {
+    long told = Math.max(heard.called(), open.claimedMillis(stance));
+    if (told > held) {
       Scale scale = scaleFor(open, nowMillis);
       long floor = scales.seats().floor();
       reached = Math.max(held, tally.quorumMillis(dossier, stance, scale, floor, held, nowMillis));
     }
-    return new Side(stance, heard, held, Math.min(heard.called(), reached));
+    return new Side(stance, heard, held, Math.min(told, reached));
   }
 
   private long call(Case open, Side side, Side rival, long nowMillis) {
@@ -170,12 +188,45 @@ final class Agreement {
         side.plausible > heard.own()
             ? mattersFrom(side.stance, side.plausible, side.held, rival, nowMillis)
             : NOT_DUE;
-    if (askMillis <= nowMillis) {
+    // A node that is behind would make every seat answer for what is already on its way to it.
+    if (askMillis <= nowMillis && scales.isCurrent(nowMillis)) {
       long waitMillis = isContest(open, side, rival) ? 0 : graceMillis();
       return outbox.want(topic, side.plausible, waitMillis, nowMillis);
     }
     outbox.withdraw(topic);
-    return Math.min(answerMillis, askMillis);
+    return Math.min(answerMillis, askMillis > nowMillis ? askMillis : NOT_DUE);
+  }
+
+  /** How long a difference from other nodes may last before a sample is asked, if there is one. */
+  private long patienceMillis(Case open, Dossier dossier, Side side, Side rival, long nowMillis) {
+    long called = side.heard.called();
+    // Whatever this node's weights say: they may be the ones that are off.
+    boolean mayTurn =
+        !open.leads(side.stance)
+            && (long) dossier.bound(side.stance) * Weights.FULL >= scales.seats().floor();
+    long missed = Math.max(side.plausible, mayTurn ? called : NEVER);
+    if (mattersFrom(side.stance, missed, side.held, rival, nowMillis) <= nowMillis) {
+      return graceMillis() / 2;
+    }
+    if (mattersFrom(side.stance, side.held, called, rival, nowMillis) <= nowMillis) {
+      return (isContest(open, side, rival) ? 0 : lotteryMillis()) + graceMillis() / 2;
+    }
+    return NOT_DUE;
+  }
+
+  /** Asks ever more rarely, since a liar's call is never borne out. Returns when to ask again. */
+  private long doubt(Case open, long patienceMillis, long nowMillis) {
+    if (patienceMillis == NOT_DUE) {
+      doubts.drop(open.prefix);
+      open.doubtedMillis = NOT_DUE;
+      return NOT_DUE;
+    }
+    open.doubtedMillis = Math.min(open.doubtedMillis, nowMillis + patienceMillis);
+    if (nowMillis < open.doubtedMillis) {
+      return open.doubtedMillis;
+    }
+    doubts.raise(open.prefix);
+    return nowMillis + Math.max(graceMillis() / 2, nowMillis - open.doubtedMillis);
   }
 
   /**
@@ -185,6 +236,10 @@ final class Agreement {
   private static boolean isContest(Case open, Side side, Side rival) {
     boolean isFirstLift = side.stance == CLEAR && open.isBlocked() && !open.contested;
     return rival.known() != NEVER && !isFirstLift;
+  }
+
+  private long lotteryMillis() {
+    return Math.max(LOTTERY_MILLIS, LOTTERY_DELAYS * scales.delayMillis());
   }
 
   private long graceMillis() {
@@ -216,6 +271,6 @@ final class Agreement {
   private long drawLotMillis() {
     double odds = LOTTERY_ODDS * scales.seats().count();
     double turn = StrictMath.log(1 + random.nextDouble() * (odds - 1)) / StrictMath.log(odds);
-    return 1 + (long) (turn * Math.max(LOTTERY_MILLIS, LOTTERY_DELAYS * scales.delayMillis()));
+    return 1 + (long) (turn * lotteryMillis());
   }
 }

@@ -20,8 +20,8 @@ final class Case {
   /** Whether an attack quorum has overtaken a clear quorum. */
   boolean contested;
 
-  /** Whether this node found the block by itself, and has heard nobody call it. */
-  boolean uncalled;
+  /** From when it is to be compared with other nodes, while it may differ from them. */
+  long doubtedMillis = NOT_DUE;
 
   /**
    * When it is next reviewed. Only the {@link Agenda} sets this, and the ring of cases due with it.
@@ -54,6 +54,8 @@ final class Case {
 
   private long attackMillis = NEVER;
   private long clearMillis = NEVER;
+  private long claimedAttackMillis = NEVER;
+  private long claimedClearMillis = NEVER;
 
   Case(Prefix prefix) {
     this.prefix = prefix;
@@ -68,6 +70,19 @@ final class Case {
       attackMillis = Math.max(attackMillis, quorumMillis);
     } else {
       clearMillis = Math.max(clearMillis, quorumMillis);
+    }
+  }
+
+  /** The latest quorum that a peer has said it holds. Unlike a call, others may not have heard. */
+  long claimedMillis(Stance stance) {
+    return stance == Stance.ATTACK ? claimedAttackMillis : claimedClearMillis;
+  }
+
+  void claim(Stance stance, long quorumMillis) {
+    if (stance == Stance.ATTACK) {
+      claimedAttackMillis = Math.max(claimedAttackMillis, quorumMillis);
+    } else {
+      claimedClearMillis = Math.max(claimedClearMillis, quorumMillis);
     }
   }
 

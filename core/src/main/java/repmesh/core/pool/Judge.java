@@ -5,7 +5,6 @@ import static repmesh.core.pool.Stance.ATTACK;
 import static repmesh.core.pool.Stance.CLEAR;
 import static repmesh.core.pool.Stance.NEVER;
 
-import java.util.stream.IntStream;
 import repmesh.core.pool.Dossier.Range;
 import repmesh.core.trust.Weights;
 
@@ -35,9 +34,6 @@ final class Judge {
 
   /** How long the weights of two nodes may be a whole step apart. */
   private static final long RECHECK_MILLIS = 2_000;
-
-  /** By then the lottery is long over, and a call would have come. */
-  private static final long UNCALLED_MILLIS = 7_000;
 
   private final Rules rules;
   private final Scales scales;
@@ -81,10 +77,7 @@ final class Judge {
   void review(Case open, Dossier dossier, long nowMillis) {
     boolean canCount = scales.isCurrent(nowMillis);
     if (canCount) {
-      takeBackIfAlone(open, dossier, nowMillis);
-      boolean isFirst = !open.hasQuorum();
       recount(open, dossier, ATTACK, nowMillis);
-      open.uncalled |= isFirst && open.hasQuorum();
       recount(open, dossier, CLEAR, nowMillis);
     }
     open.expire(nowMillis - rules.lifeMillis() - rules.holdMillis());
@@ -121,27 +114,6 @@ final class Judge {
       open.raise(
           stance, tally.quorumMillis(dossier, stance, scales.current(), bar, after, nowMillis));
     }
-  }
-
-  /**
-   * A node that cannot write cannot call. If a forker showed its vote to such a node alone, no
-   * other will ever follow, so the block is taken back. The review then finds it again if it can.
-   */
-  private void takeBackIfAlone(Case open, Dossier dossier, long nowMillis) {
-    long ageMillis = nowMillis - open.sinceMillis;
-    open.uncalled =
-        open.uncalled
-            && ageMillis < Agreement.LAG_MILLIS
-            && Hearing.of(dossier, ATTACK, scales, -1, nowMillis).called() == NEVER;
-    if (open.uncalled && ageMillis >= UNCALLED_MILLIS && hasForker(dossier)) {
-      open.lower(ATTACK, NEVER);
-    }
-  }
-
-  private boolean hasForker(Dossier dossier) {
-    Range accusers = dossier.verdicts(ATTACK);
-    return IntStream.range(accusers.from(), accusers.to())
-        .anyMatch(i -> scales.hasForked(dossier.seat(i)));
   }
 
   private void rule(Case open, Dossier dossier, long nowMillis) {
@@ -208,7 +180,6 @@ final class Judge {
   private long nextMillis(Case open, long nowMillis) {
     long next = open.hasQuorum() ? NOT_DUE : nowMillis + rules.memoryMillis();
     next = earlier(next, open.liftMillis, nowMillis);
-    next = open.uncalled ? earlier(next, open.sinceMillis + UNCALLED_MILLIS, nowMillis) : next;
     next = open.seconded ? earlier(next, open.noticedMillis + RECHECK_MILLIS, nowMillis) : next;
     for (Stance stance : Stance.values()) {
       if (open.quorumMillis(stance) != NEVER) {

@@ -46,6 +46,7 @@ public final class Pool implements Evidence, Demand {
   private final Rounds rounds;
   private final Intake intake;
   private final Restored restored;
+  private final Doubts doubts;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -72,7 +73,8 @@ public final class Pool implements Evidence, Demand {
     scales = new Scales(rules, roster);
     tally = new Tally(rules, scales);
     cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
-    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, random);
+    doubts = new Doubts(docket, cabinet);
+    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, doubts, random);
     judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(cabinet, docket, listener);
     rounds = new Rounds(cabinet, docket, scales, judge, states);
@@ -215,6 +217,10 @@ public final class Pool implements Evidence, Demand {
   @Override
   public List<Notice> takeNotices(int max) {
     return hasNotices() ? outbox.take(max, lastMillis) : List.of();
+  }
+
+  public Doubts doubts() {
+    return doubts;
   }
 
   /** Brings the prefix up to date first, so the listener may hear of it. */
@@ -368,7 +374,6 @@ public final class Pool implements Evidence, Demand {
       open.raise(CLEAR, row.clearMillis());
       // This quorum has led elsewhere for a while, so a lift need not wait.
       open.liftMillis = 0;
-      open.uncalled = false;
       docket.hasten(open, 0);
     }
     if (!states.isOpen() && row.sinceMillis() != NEVER && open.leads(ATTACK)) {

@@ -175,10 +175,9 @@ final class Rounds {
   /** A fork voids the forker's calls, and its part in a quorum beyond doubt. */
   private boolean mayRestOnForker(Case open, long nowMillis) {
     Dossier dossier = cabinet.find(open.prefix);
-    return open.uncalled
-        || (dossier != null
-            && dossier.hasNotices()
-            && (!dossier.isShelved() || open.noticedMillis + Agreement.LAG_MILLIS > nowMillis));
+    return dossier != null
+        && dossier.hasNotices()
+        && (!dossier.isShelved() || open.noticedMillis + Agreement.LAG_MILLIS > nowMillis);
   }
 
   private void search(long nowMillis) {

@@ -4,6 +4,7 @@ import static repmesh.core.pool.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -22,6 +23,21 @@ final class Snapshot {
 
   /** A time that is missing is {@link Stance#NEVER}. */
   record Row(Prefix prefix, long attackMillis, long clearMillis, long sinceMillis) {
+    /** The longest prefix and three of the longest numbers. */
+    static final int MAX_BYTES = 17 + 3 * 8;
+
+    static Row of(Case open) {
+      return new Row(
+          open.prefix,
+          open.quorumMillis(Stance.ATTACK),
+          open.quorumMillis(Stance.CLEAR),
+          open.sinceMillis);
+    }
+
+    long quorumMillis(Stance stance) {
+      return stance == Stance.ATTACK ? attackMillis : clearMillis;
+    }
+
     static Row read(ByteReader in) {
       return new Row(Prefix.read(in), in.number() - 1, in.number() - 1, in.number() - 1);
     }
@@ -44,12 +60,31 @@ final class Snapshot {
     var out = new ByteWriter();
     cases.forEach(next -> {
       if (next.hasQuorum() && out.size() < MAX_BYTES) {
-        long attackMillis = next.quorumMillis(Stance.ATTACK);
-        long clearMillis = next.quorumMillis(Stance.CLEAR);
-        new Row(next.prefix, attackMillis, clearMillis, next.sinceMillis).write(out);
+        Row.of(next).write(out);
       }
     });
     return out.toBytes();
+  }
+
+  static byte[] write(List<Row> rows) {
+    var out = new ByteWriter();
+    rows.stream()
+        .sorted(Comparator.comparing(Row::prefix, Docket.ORDER))
+        .forEach(row -> row.write(out));
+    return out.toBytes();
+  }
+
+  /** The first so many rows, or none if one of them is malformed. */
+  static List<Row> read(byte[] snapshot, int mostRows) {
+    var rows = new ArrayList<Row>();
+    try {
+      for (var in = new ByteReader(snapshot); in.remaining() > 0 && rows.size() < mostRows; ) {
+        rows.add(Row.read(in));
+      }
+    } catch (MalformedException _) {
+      return List.of();
+    }
+    return rows;
   }
 
   /**

@@ -39,6 +39,7 @@ public final class Probes {
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectLinkedOpenHashMap<>();
   private final Every redraw = new Every(5_000);
   private final Every readTheTime = new Every(250);
+  private Sample sample = Sample.NOBODY;
   private long rosterVersion;
   private long inReachMillis;
   private boolean warnedOfClock;
@@ -140,10 +141,15 @@ public final class Probes {
     return contacts.isEmpty() ? Long.MIN_VALUE / 2 : answered[(answered.length - 1) / 2];
   }
 
+  Sample sample() {
+    return sample;
+  }
+
   private void draw() {
     var before = new Int2ObjectOpenHashMap<>(contacts);
     contacts.clear();
-    for (int seat : Sample.draw(self, Sample.USUAL_SIZE).seats()) {
+    sample = Sample.draw(self, Sample.USUAL_SIZE);
+    for (int seat : sample.seats()) {
       contacts.put(seat, before.computeIfAbsent(seat, _ -> new Contact()));
     }
   }

@@ -14,6 +14,8 @@ record Sample(IntList seats, int liarsAtMost) {
   /** In a mesh up to this size, the sample is everyone. */
   static final int USUAL_SIZE = 128;
 
+  static final Sample NOBODY = new Sample(IntList.of(), 0);
+
   private static final double ODDS = 1e-9;
 
   static Sample draw(Self self, int size) {

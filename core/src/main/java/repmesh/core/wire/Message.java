@@ -110,6 +110,9 @@ public sealed interface Message {
   /** Answers an {@link AskSnapshot}. */
   record Snapshot(long request, byte[] content) implements Message {}
 
+  /** The quorums that the sender holds on a few prefixes. A reply is about the same prefixes. */
+  record Compare(byte[] rows, boolean wantsReply) implements Message {}
+
   // Inquiry: a node that is asked why, and the witnesses of the logs.
 
   /**

@@ -22,6 +22,7 @@ import repmesh.core.roster.Signer;
 import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.AskTail;
+import repmesh.core.wire.Message.Compare;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
@@ -224,6 +225,13 @@ public final class Wire {
                 out.optional(m.page(), Page::write);
                 out.number(m.nextPage());
                 out.flag(m.whole());
+              }),
+          new Form<>(
+              Compare.class,
+              in -> new Compare(in.bytes(), in.flag()),
+              (m, out) -> {
+                out.bytes(m.rows());
+                out.flag(m.wantsReply());
               }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();

@@ -268,9 +268,15 @@ class AgreementTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void honestNodesNeverDisagreeForTenSeconds(long seed) {
+    hover(seed, false);
+    hover(seed, true);
+  }
+
+  private static void hover(long seed, boolean canvasses) {
     var random = new SplittableRandom(seed);
     var rules = new Rules(0.21, random.nextLong(10_000, 60_000), random.nextLong(5_000, 90_000));
     var small = new TestMesh(rules, 20, 17, seed, _ -> TestNode.fullWeights(20));
+    small.canvasses = canvasses;
     int clearOdds = random.nextInt(3);
     var forked = new boolean[20];
     for (int step = 0; step < 150; step++) {

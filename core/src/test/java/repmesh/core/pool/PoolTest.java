@@ -23,7 +23,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
-import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.trust.Weights;
@@ -237,17 +236,13 @@ class PoolTest {
     assertThat(node.heard()).isEqualTo(NONE);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aBlockThatRestsOnAForkerIsTakenBackOnlyIfItWasNeverCalled(boolean canWrite) {
+  @Test
+  void anAccuserWhoForksLiftsNoBlockEvenIfNoCallHasCome() {
     node.tell(ATTACK, 0, 21);
     node.pass(500);
     node.pool.forked(0, node.nowMillis);
-    node.pass(2_500);
-    var calls = new News(List.of(), node.pool.takeNotices(canWrite ? 10 : 0));
-    node.pool.count(99, node.nowMillis, calls, node.nowMillis);
-    node.pass(6_000);
-    assertThat(node.heard()).isEqualTo(canWrite ? BLOCK : WATCH);
+    node.pass(30_000);
+    assertThat(node.history()).containsExactly(WATCH, BLOCK);
   }
 
   @Test

@@ -61,6 +61,18 @@ class SnapshotTest {
   }
 
   @Test
+  void aLiarCannotMakeANodeGiveUpARestoredBlockThatAnHonestPeerHolds() {
+    peer.tell(ATTACK, 0, 3);
+    byte[] saved = peer.pool.snapshot(PART);
+    starting.pool.restore(saved, START_MILLIS);
+    starting.pool.forked(1, START_MILLIS);
+    adopt(encode(new Row(PREFIX, 0, START_MILLIS + 1, 0)), saved, new byte[0]);
+    assertThat(starting.blocks())
+        .extracting(Block::untilMillis)
+        .containsExactly(peer.blocks().getFirst().untilMillis());
+  }
+
+  @Test
   void aLiarCannotBlockEvenByRepeatingARow() {
     var row = new Row(PREFIX, START_MILLIS, Stance.NEVER, START_MILLIS);
     adopt(encode(row, row, row), new byte[0], new byte[0]);

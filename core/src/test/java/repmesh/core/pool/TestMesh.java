@@ -27,11 +27,19 @@ final class TestMesh {
 
   final List<TestNode> nodes = new ArrayList<>();
   final List<Notice> published = new ArrayList<>();
+  int questions;
   long nowMillis = START_MILLIS;
 
   /** The longest time for which some nodes blocked {@link TestNode#PREFIX} and some did not. */
   long longestSplitMillis;
 
+  /** Whether the nodes put their doubts to each other. Notices must do without. */
+  boolean canvasses;
+
+  /** A node whose notices never reach a page. */
+  int mute = -1;
+
+  private final int liarsAtMost;
   private final SplittableRandom random;
   private final long[] phaseMillis;
   private final PriorityQueue<Delivery> underWay =
@@ -43,6 +51,7 @@ final class TestMesh {
   TestMesh(Rules rules, int seats, int honest, long seed, IntFunction<int[]> weightsAtNode) {
     random = new SplittableRandom(seed);
     Roster roster = TestNode.roster(seats);
+    liarsAtMost = roster.liarsAtMost();
     for (int seat = 0; seat < honest; seat++) {
       var node =
           new TestNode(
@@ -109,7 +118,21 @@ final class TestMesh {
   private void step(int seat) {
     TestNode node = nodes.get(seat);
     node.pass(TICK_MILLIS);
-    if (nowMillis % PAGE_MILLIS == phaseMillis[seat] && node.pool.hasNotices()) {
+    if (nowMillis % PAGE_MILLIS != phaseMillis[seat]) {
+      return;
+    }
+    Doubts doubts = node.pool.doubts();
+    if (canvasses && !doubts.isEmpty()) {
+      questions++;
+      byte[] question = doubts.takeQuestion();
+      List<byte[]> answers =
+          nodes.stream()
+              .filter(peer -> !peer.equals(node))
+              .map(peer -> peer.pool.doubts().answer(question, nowMillis))
+              .toList();
+      doubts.adopt(answers, liarsAtMost, nowMillis);
+    }
+    if (seat != mute && node.pool.hasNotices()) {
       List<Notice> notices = node.pool.takeNotices(News.MAX_ITEMS);
       published.addAll(notices);
       send(seat, new News(List.of(), notices), _ -> true);

@@ -23,7 +23,9 @@ final class FalseSnapshots implements Tactic {
 
   @Override
   public void receive(int peer, Message message, Route onward) {
-    if (!(message instanceof AskSnapshot ask) || ask.part() == CREDIBILITY_PART) {
+    if (message instanceof Message.Compare compare && compare.wantsReply()) {
+      means.send(peer, new Message.Compare(blocks(), means.random().nextBoolean()));
+    } else if (!(message instanceof AskSnapshot ask) || ask.part() == CREDIBILITY_PART) {
       onward.pass(peer, message);
     } else if (means.random().nextInt(3) == 0) {
       means.send(peer, new Snapshot(ask.request(), new byte[1]));

@@ -103,6 +103,10 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Message.Probe probe ->
           line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis()));
       case AskSnapshot ask -> showSnapshot(line, ask);
+      case Message.Compare compare ->
+          view.compare(
+              compare.rows(),
+              rows -> wire.after(0, () -> line.send(new Message.Compare(rows, false))));
       case Message.Tail _,
           Message.AskRoster _,
           Message.Held _,

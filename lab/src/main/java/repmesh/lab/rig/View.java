@@ -141,6 +141,10 @@ final class View implements AutoCloseable {
         });
   }
 
+  void compare(byte[] question, Consumer<byte[]> done) {
+    strand.after(0, () -> done.accept(pool.doubts().answer(question, self.nowMillis())));
+  }
+
   @Override
   public void close() {
     closed = true;

@@ -32,7 +32,8 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
       case Message.Heads heads ->
           "Heads "
               + heads.heads().stream().map(head -> head.reporter() + "#" + head.number()).toList();
-      case Message.Papers _, Message.Snapshot _ -> message.getClass().getSimpleName();
+      case Message.Papers _, Message.Snapshot _, Message.Compare _ ->
+          message.getClass().getSimpleName();
       default -> message.toString();
     };
   }

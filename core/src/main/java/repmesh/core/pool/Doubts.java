@@ -1,0 +1,105 @@
+package repmesh.core.pool;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Snapshot.Row;
+
+/**
+ * The prefixes on which this node may differ from the others, to be compared with them directly.
+ * That needs no page, so it costs the rest of the mesh nothing, and serves a node that cannot
+ * write.
+ */
+public final class Doubts {
+  private static final int ROWS_PER_QUESTION = 32;
+
+  /** No honest question or answer is longer. */
+  public static final int MAX_BYTES = ROWS_PER_QUESTION * Row.MAX_BYTES;
+
+  /** A doubt that finds no room comes up again, and notices settle it meanwhile. */
+  private static final int MOST_WAITING = 8 * ROWS_PER_QUESTION;
+
+  private final Docket docket;
+  private final Cabinet cabinet;
+  private final SequencedSet<Prefix> waiting = new LinkedHashSet<>();
+
+  Doubts(Docket docket, Cabinet cabinet) {
+    this.docket = docket;
+    this.cabinet = cabinet;
+  }
+
+  void raise(Prefix prefix) {
+    if (waiting.size() < MOST_WAITING) {
+      waiting.add(prefix);
+    }
+  }
+
+  void drop(Prefix prefix) {
+    waiting.remove(prefix);
+  }
+
+  public boolean isEmpty() {
+    return waiting.isEmpty();
+  }
+
+  /** What this node holds on some of them. */
+  public byte[] takeQuestion() {
+    var rows = new ArrayList<Row>();
+    while (!waiting.isEmpty() && rows.size() < ROWS_PER_QUESTION) {
+      Prefix prefix = waiting.removeFirst();
+      Case open = docket.find(prefix);
+      if (open != null) {
+        rows.add(Row.of(open));
+      }
+    }
+    return Snapshot.write(rows);
+  }
+
+  /** What this node holds on the prefixes of a peer's question, which may be anything. */
+  public byte[] answer(byte[] question, long nowMillis) {
+    List<Row> theirs = Snapshot.read(question, ROWS_PER_QUESTION);
+    theirs.forEach(row -> hearClaims(row, nowMillis));
+    return Snapshot.write(
+        theirs.stream()
+            .map(row -> docket.find(row.prefix()))
+            .filter(Objects::nonNull)
+            .filter(Case::hasQuorum)
+            .map(Row::of)
+            .toList());
+  }
+
+  /** Takes the quorums that more of the answers hold than can be lies. */
+  public void adopt(List<byte[]> answers, int liarsAtMost, long nowMillis) {
+    Snapshot.merge(
+        answers,
+        liarsAtMost,
+        row -> {
+          Case open = docket.open(row.prefix());
+          for (Stance stance : Stance.values()) {
+            open.raise(stance, row.quorumMillis(stance));
+          }
+          docket.hasten(open, nowMillis);
+        });
+  }
+
+  /** A quorum that would turn the outcome is judged like a call, if its evidence is at hand. */
+  private void hearClaims(Row row, long nowMillis) {
+    Dossier dossier = cabinet.find(row.prefix());
+    if (docket.find(row.prefix()) == null && (dossier == null || dossier.isShelved())) {
+      return;
+    }
+    for (Stance stance : Stance.values()) {
+      long claimedMillis = row.quorumMillis(stance);
+      if (claimedMillis != Stance.NEVER && claimedMillis <= nowMillis + Pool.AHEAD_MILLIS) {
+        Case open = docket.open(row.prefix());
+        if (!open.leads(stance)) {
+          open.claim(stance, claimedMillis);
+          docket.hasten(open, nowMillis);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package repmesh.core.pool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.pool.TestNode.PREFIX;
+import static repmesh.core.pool.TestNode.START_MILLIS;
+
+import java.util.Collections;
+import java.util.List;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.Notice;
+import repmesh.core.pool.Snapshot.Row;
+
+/** Of 50 seats, 41 are honest. One seat is two points of support. */
+class DoubtsTest {
+  private static final int SEATS = 50;
+  private static final int HONEST = 41;
+  private static final int LIARS = SEATS - HONEST;
+
+  @Test
+  void anOrdinaryBlockRaisesNoDoubt() {
+    TestMesh mesh = mesh();
+    mesh.tell(ATTACK, 0, 11);
+    mesh.pass(20_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+    assertThat(mesh.questions).isZero();
+  }
+
+  @Test
+  void aNodeThatLacksSomeEvidenceFollowsWithoutMakingEverySeatSecond() {
+    TestMesh mesh = mesh();
+    mesh.tell(ATTACK, 0, 10);
+    mesh.send(10, TestNode.news(ATTACK, PREFIX, 75), node -> node != 0);
+    mesh.pass(7_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+    assertThat(mesh.seconds()).isZero();
+  }
+
+  @Test
+  void aNodeWhoseWeightsHaveDriftedFarFollowsTheOthers() {
+    TestMesh mesh = mesh();
+    mesh.nodes.getFirst().reweigh(new int[SEATS]);
+    mesh.pass(60_000);
+    mesh.tell(ATTACK, 0, 11);
+    mesh.pass(7_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test
+  void aNodeThatCannotWriteIsFollowedThoughAForkerShowedItsVoteToItAlone() {
+    TestMesh mesh = mesh();
+    mesh.mute = 0;
+    mesh.tell(ATTACK, 1, 11);
+    mesh.send(HONEST, TestNode.news(ATTACK, PREFIX, 100), node -> node == 0);
+    mesh.pass(1_000);
+    mesh.proveFork(HONEST);
+    mesh.pass(9_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test
+  void aNodeThatIsBehindAsksForNoSeconds() {
+    TestNode node = TestNode.open(Rules.DEFAULT, SEATS);
+    node.cutOff = true;
+    node.pass(10_000);
+    node.tell(ATTACK, 0, 11);
+    node.hear(20, new Notice(PREFIX, true, false, node.nowMillis));
+    node.pass(5_000);
+    assertThat(node.pool.takeNotices(10)).isEmpty();
+    node.cutOff = false;
+    node.pass(4_000);
+    assertThat(node.heard()).isEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aFalseCallIsAskedAboutEverMoreRarely() {
+    TestMesh mesh = mesh();
+    mesh.nodes.forEach(node -> node.reweigh(new int[SEATS]));
+    mesh.pass(60_000);
+    mesh.tell(ATTACK, 0, 11);
+    mesh.publish(HONEST, new Notice(PREFIX, true, false, mesh.nowMillis));
+    mesh.pass(60_000);
+    assertThat(mesh.questions).isBetween(HONEST, 10 * HONEST);
+    assertThat(mesh.blocking()).isZero();
+  }
+
+  @Test
+  void liarsMakeNoQuorumByTheirQuestionsOrTheirAnswers() {
+    TestNode node = TestNode.open(Rules.DEFAULT, SEATS);
+    node.tell(ATTACK, 0, LIARS);
+    byte[] lie = Snapshot.write(List.of(new Row(PREFIX, START_MILLIS, Stance.NEVER, 0)));
+    assertThat(node.pool.doubts().answer(lie, node.nowMillis)).isEmpty();
+    node.pool.doubts().adopt(Collections.nCopies(LIARS, lie), LIARS, node.nowMillis);
+    node.pass(10_000);
+    assertThat(node.history()).doesNotContain(State.BLOCK);
+    assertThat(node.pool.takeNotices(10)).isEmpty();
+  }
+
+  @Property(tries = 200)
+  void anyBytesAreAQuestionThatCanBeAnswered(@ForAll byte[] question) {
+    TestNode node = TestNode.open(Rules.DEFAULT, 5);
+    assertThat(node.pool.doubts().answer(question, START_MILLIS)).isEmpty();
+  }
+
+  private static TestMesh mesh() {
+    var mesh = new TestMesh(Rules.DEFAULT, SEATS, HONEST, 1, _ -> TestNode.fullWeights(SEATS));
+    mesh.canvasses = true;
+    return mesh;
+  }
+}
