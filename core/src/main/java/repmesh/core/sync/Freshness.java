@@ -37,7 +37,7 @@ public final class Freshness {
   private final CatchUp.Learner learner;
   private final Consumer<Condition> onChange;
   private final Every review = new Every(200);
-  private final Backlog backlog = new Backlog();
+  private final Arrears arrears = new Arrears();
   private Condition condition = Condition.SYNCING;
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
@@ -71,7 +71,7 @@ public final class Freshness {
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
     if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS
-        || (condition == Condition.FRESH && backlog.isTooLong())
+        || (condition == Condition.FRESH && arrears.areTooLong())
         || !learner.isWhole()) {
       become(Condition.STALE);
     }
@@ -110,9 +110,9 @@ public final class Freshness {
       if (gossip.isFollowing() && self.knowsTheTime()) {
         heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
       }
-      backlog.reached(stamp, self.nowMillis() - stamp, now);
+      arrears.reached(stamp, self.nowMillis() - stamp, now);
       // A node that works through a backlog has no recent pages yet, but is not cut off.
-      if (condition == Condition.SYNCING && backlog.hasMovedAt(now)) {
+      if (condition == Condition.SYNCING && arrears.haveMovedAt(now)) {
         startedMillis = Math.max(startedMillis, answered);
       }
     }

@@ -2,7 +2,6 @@ package repmesh.core.trust;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -28,12 +27,7 @@ final class Backlog {
   private final Int2ObjectLinkedOpenHashMap<Queue<Confirmation>> bySeat =
       new Int2ObjectLinkedOpenHashMap<>();
 
-  private final Queue<Confirmation> inHand =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Confirmation::stampMillis)
-              .thenComparingInt(Confirmation::seat)
-              .thenComparing(Confirmation::prefix)
-              .thenComparing(Confirmation::attack));
+  private final Queue<Confirmation> inHand = new PriorityQueue<>(Backlog::compare);
 
   /** Those stamped up to this time need not wait for verdicts. */
   private long caughtUpMillis;
@@ -67,6 +61,13 @@ final class Backlog {
         takeDue(nowMillis);
       }
     }
+  }
+
+  private static int compare(Confirmation one, Confirmation other) {
+    int order = Long.compare(one.stampMillis, other.stampMillis);
+    order = order != 0 ? order : Integer.compare(one.seat, other.seat);
+    order = order != 0 ? order : one.prefix.compareTo(other.prefix);
+    return order != 0 ? order : Boolean.compare(one.attack, other.attack);
   }
 
   private void takeDue(long nowMillis) {

@@ -1,6 +1,7 @@
 package repmesh.core.trust;
 
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Every confirmer's {@link Opinion} of every seat, and for each seat their sum without the harshest
@@ -15,13 +16,20 @@ final class Graph {
   private static final char[] NO_OPINIONS = {};
 
   private char[][] byConfirmer = {};
+  private Spotless[] spotless = {};
   private int[] steps = {};
   private int[] sums = {};
 
   /** For each seat, the say of the confirmers that hold so many finds against it, rounded up. */
   private int[] sayByLevel = {};
 
+  /**
+   * The seats of which a confirmer is known to hold the best opinion there is, as of some minute.
+   */
+  private record Spotless(char best, BitSet seats) {}
+
   void resize(int rows) {
+    spotless = new Spotless[rows];
     int before = byConfirmer.length;
     byConfirmer = Arrays.copyOf(byConfirmer, rows);
     Arrays.fill(byConfirmer, before, rows, NO_OPINIONS);
@@ -42,14 +50,28 @@ final class Graph {
     return byConfirmer[confirmer];
   }
 
+  /**
+   * Seats whose opinion is {@code best}, to which the caller may add. There are millions of
+   * opinions, and this saves fetching nearly all of them.
+   */
+  BitSet knownToHold(int confirmer, char best) {
+    if (spotless[confirmer] == null || spotless[confirmer].best != best) {
+      spotless[confirmer] = new Spotless(best, new BitSet(rows()));
+    }
+    return spotless[confirmer].seats;
+  }
+
   /** Changes one of the {@link #opinionsOf} a confirmer. */
   void set(int confirmer, int seat, char opinion) {
     char[] opinions = byConfirmer[confirmer];
-    if (opinions[seat] != opinion) {
+    if (Opinion.weight(opinions[seat]) != Opinion.weight(opinion)) {
       enter(seat, opinions[seat], -steps[confirmer]);
       enter(seat, opinion, steps[confirmer]);
-      opinions[seat] = opinion;
     }
+    if (spotless[confirmer] != null && opinions[seat] == spotless[confirmer].best) {
+      spotless[confirmer].seats.clear(seat);
+    }
+    opinions[seat] = opinion;
   }
 
   /** Gives a confirmer's opinions a new say. Returns how many were looked at. */
@@ -79,6 +101,7 @@ final class Graph {
   /** Drops every opinion. */
   void clear() {
     Arrays.fill(byConfirmer, NO_OPINIONS);
+    Arrays.fill(spotless, null);
     Arrays.fill(sums, 0);
     Arrays.fill(sayByLevel, 0);
   }

@@ -1,6 +1,7 @@
 package repmesh.core.trust;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Backlog.Confirmation;
 import repmesh.core.trust.Transcripts.Transcript;
@@ -118,9 +119,13 @@ final class Opinions {
     /** Nearly every opinion is as good as it can be already, and costs only a glance. */
     private void credit(long[] verdicts) {
       char best = Opinion.best(stakes.mostFinds(), minute);
+      BitSet spotless = graph.knownToHold(by.seat(), best);
       work += verdicts.length / GLANCES_PER_WORK;
       for (long verdict : verdicts) {
         int seat = Transcripts.seat(verdict);
+        if (spotless.get(seat)) {
+          continue;
+        }
         if (opinions[seat] != best
             && seat != by.seat()
             && Transcripts.stampMillis(verdict) <= by.stampMillis()
@@ -128,6 +133,9 @@ final class Opinions {
           work++;
           graph.set(
               by.seat(), seat, Opinion.afterRight(opinions[seat], stakes.mostFinds(), minute));
+        }
+        if (opinions[seat] == best) {
+          spotless.set(seat);
         }
       }
     }

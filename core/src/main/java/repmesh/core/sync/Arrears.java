@@ -5,7 +5,7 @@ package repmesh.core.sync;
  * keeps taking newer ones. It is connected, so it owes each block within 10 s, and may not wait for
  * 30 before it says that it is behind.
  */
-final class Backlog {
+final class Arrears {
   private static final long OLD_MILLIS = 7_000;
 
   /** A short cut or pause is made up for in less. */
@@ -33,11 +33,11 @@ final class Backlog {
   }
 
   /** Whether the node took newer pages when it was last told of any. */
-  boolean hasMovedAt(long uptimeMillis) {
+  boolean haveMovedAt(long uptimeMillis) {
     return movedMillis == uptimeMillis;
   }
 
-  boolean isTooLong() {
+  boolean areTooLong() {
     return isOld && movedMillis - sinceMillis >= LASTING_MILLIS;
   }
 }
