@@ -13,6 +13,7 @@
   <modules>
     <module>core</module>
     <module>node</module>
+    <module>sensor</module>
     <module>lab</module>
     <module>cli</module>
   </modules>
@@ -67,6 +68,11 @@
       <dependency>
         <groupId>repmesh</groupId>
         <artifactId>repmesh-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>repmesh</groupId>
+        <artifactId>repmesh-sensor</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,100 @@
+package repmesh.sensor;
+
+import java.util.List;
+import java.util.function.Consumer;
+import repmesh.core.log.Entry;
+import repmesh.sensor.detect.Detectors;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.Lines;
+import repmesh.sensor.read.BadLine;
+import repmesh.sensor.read.Format;
+import repmesh.sensor.read.LogReader;
+import repmesh.sensor.read.Sighting;
+
+/** Takes lines through a reader to the detectors, and keeps count of what could not be used. */
+final class Intake {
+  /** Past this many, only a few bad lines are reported. */
+  private static final int EVERY_BAD_LINE = 100;
+
+  private static final int ONE_BAD_LINE_IN = 10_000;
+
+  private final Format format;
+
+  private final Networks networks;
+  private final Detectors detectors;
+  private final Consumer<String> notes;
+  private LogReader reader;
+  private long records;
+  private long badLines;
+  private long oldRecords;
+
+  Intake(Format format, Networks networks, Detectors detectors, Consumer<String> notes) {
+    this.format = format;
+    this.networks = networks;
+    this.detectors = detectors;
+    this.notes = notes;
+    reader = format.reader(networks.home()::covers);
+  }
+
+  /**
+   * Returns the entries that the lines give, passing over records from before {@code sinceMillis}.
+   */
+  List<Entry> read(Lines lines, long sinceMillis) {
+    if (lines.firstNumber() == 1) {
+      reader = format.reader(networks.home()::covers);
+    }
+    int counted = lines.isReplay() ? 0 : 1;
+    Consumer<Sighting> out =
+        sighting -> {
+          if (sighting.atMillis() >= sinceMillis) {
+            detectors.see(sighting);
+          } else {
+            oldRecords += counted;
+          }
+        };
+    long number = lines.firstNumber();
+    for (String line : lines.texts()) {
+      String fault = null;
+      if (line.length() >= Lines.MAX_CHARS) {
+        fault = "it is over a MiB long";
+      } else if (!line.isBlank()) {
+        try {
+          records += reader.read(line, out) ? counted : 0;
+        } catch (BadLine e) {
+          fault = e.getMessage();
+        }
+      }
+      if (fault != null && !lines.isReplay()) {
+        complain(number, fault);
+      }
+      number++;
+    }
+    if (lines.isReplay()) {
+      detectors.concludeAsTold();
+    }
+    return detectors.conclude();
+  }
+
+  long records() {
+    return records;
+  }
+
+  long badLines() {
+    return badLines;
+  }
+
+  long oldRecords() {
+    return oldRecords;
+  }
+
+  private void complain(long number, String fault) {
+    badLines++;
+    if (badLines <= EVERY_BAD_LINE) {
+      notes.accept("line %d is skipped: %s".formatted(number, fault));
+    } else if (badLines == EVERY_BAD_LINE + 1 || badLines % ONE_BAD_LINE_IN == 0) {
+      notes.accept(
+          "line %d is skipped: %s. That makes %d, and most are now only counted"
+              .formatted(number, fault, badLines));
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package repmesh.sensor;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Entry;
+import repmesh.sensor.detect.Detectors;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.detect.SecondLook;
+import repmesh.sensor.follow.Bookmark;
+import repmesh.sensor.follow.Feed;
+import repmesh.sensor.follow.Lines;
+import repmesh.sensor.read.Format;
+import repmesh.sensor.report.Lookout;
+import repmesh.sensor.report.NodeApi;
+import repmesh.sensor.report.Outlet;
+
+/** One log's way to a node: lines, sightings, findings, entries. One thread runs it. */
+public final class Sensor {
+  private static final Duration TICK = Duration.ofMillis(50);
+
+  /** How long a sensor whose log has ended waits for the node to answer anything. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  private final Detectors detectors;
+  private final Intake intake;
+  private final Outlet outlet;
+  private long verdicts;
+  private long secondLooks;
+  private long confirmations;
+  private volatile boolean isStopping;
+
+  /** {@code notes} takes lines for the operator. */
+  public Sensor(Format format, Networks networks, Outlet outlet, Consumer<String> notes) {
+    this.outlet = outlet;
+    detectors = new Detectors(networks);
+    intake = new Intake(format, networks, detectors, notes);
+  }
+
+  /** Reads to the end with no node, whatever the records' age. */
+  public Figures dryRun(Feed feed) throws IOException, InterruptedException {
+    read(feed, _ -> Long.MIN_VALUE);
+    return figures();
+  }
+
+  /** Reads to the end, and then waits for acknowledgements for as long as they keep coming. */
+  public Figures run(Feed feed, NodeApi node, boolean takesSecondLook)
+      throws IOException, InterruptedException {
+    SecondLook secondLook = takesSecondLook ? detectors.secondLook() : null;
+    try (var _ = new Lookout(node, secondLook, detectors.vouching())) {
+      read(feed, nowMillis -> nowMillis - Detectors.WINDOW_MILLIS);
+      finish(secondLook);
+    }
+    return figures();
+  }
+
+  /** Makes the run return soon. Any thread may call it. */
+  public void stop() {
+    isStopping = true;
+  }
+
+  private void read(Feed feed, LongUnaryOperator oldestMillis)
+      throws IOException, InterruptedException {
+    try (var input = new ReadAhead(feed)) {
+      while (!input.isAtEnd() && !isStopping) {
+        while (!outlet.hasRoom() && !isStopping) {
+          Thread.sleep(TICK);
+          tick();
+        }
+        Lines lines = input.poll(TICK);
+        if (lines != null) {
+          long sinceMillis = oldestMillis.applyAsLong(System.currentTimeMillis());
+          report(intake.read(lines, sinceMillis), lines.after());
+        }
+        tick();
+      }
+    }
+  }
+
+  private void finish(@Nullable SecondLook secondLook) throws IOException, InterruptedException {
+    long progressNanos = System.nanoTime();
+    while (!isStopping && System.nanoTime() - progressNanos < PATIENCE.toNanos()) {
+      boolean isAsking = secondLook != null && secondLook.hasQuestions();
+      int before = outlet.waiting();
+      tick();
+      if (!isAsking && outlet.waiting() == 0) {
+        return;
+      }
+      progressNanos = outlet.waiting() < before ? System.nanoTime() : progressNanos;
+      Thread.sleep(TICK);
+    }
+  }
+
+  private void tick() throws IOException {
+    long nowMillis = System.currentTimeMillis();
+    if (outlet.hasRoom()) {
+      long before = verdicts;
+      report(detectors.answerTheMesh(nowMillis), null);
+      secondLooks += verdicts - before;
+    }
+    outlet.tick(nowMillis);
+  }
+
+  private void report(List<Entry> entries, @Nullable Bookmark after) {
+    long more = entries.stream().filter(entry -> entry.kind().isVerdict()).count();
+    verdicts += more;
+    confirmations += entries.size() - more;
+    outlet.add(entries, after);
+  }
+
+  private Figures figures() {
+    return new Figures(
+        intake.records(),
+        intake.badLines(),
+        intake.oldRecords(),
+        verdicts,
+        secondLooks,
+        confirmations,
+        outlet.dropped(),
+        outlet.waiting());
+  }
+}

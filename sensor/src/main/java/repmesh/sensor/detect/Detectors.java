@@ -1,0 +1,133 @@
+package repmesh.sensor.detect;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.detect.Finding.Subject;
+import repmesh.sensor.read.Alert;
+import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Flow.Fate;
+import repmesh.sensor.read.Sighting;
+
+/** Sightings in, entries out. For one thread. */
+public final class Detectors {
+  /** A record older than this is no news. */
+  public static final long WINDOW_MILLIS = Tries.WINDOW_MILLIS;
+
+  /** What makes a node block by itself. */
+  private static final int HONEYPOT_CONFIDENCE = 95;
+
+  private final Networks networks;
+  private final Scans scans = new Scans();
+  private final Floods floods = new Floods();
+  private final Guesses completedGuesses = Guesses.completed();
+  private final Guesses claimedGuesses = Guesses.claimed();
+  private final Told told = new Told();
+  private final SecondLook secondLook = new SecondLook();
+  private final Vouching vouching;
+  private final Map<Subject, Finding> found = new LinkedHashMap<>();
+
+  public Detectors(Networks networks) {
+    this.networks = networks;
+    vouching = new Vouching(networks.partners());
+  }
+
+  public SecondLook secondLook() {
+    return secondLook;
+  }
+
+  public Vouching vouching() {
+    return vouching;
+  }
+
+  public void see(Sighting sighting) {
+    switch (sighting) {
+      case Flow flow -> weigh(flow);
+      case Alert alert -> weigh(alert);
+    }
+  }
+
+  /** What was found since the last call and is news, each at its surest. Traces are held back. */
+  public List<Entry> conclude() {
+    var entries = new ArrayList<Entry>();
+    for (Finding finding : found.values()) {
+      if (finding.strength() != Strength.ALARM) {
+        if (told.isNews(finding)) {
+          secondLook.hold(finding);
+        }
+      } else if (told.tell(finding)) {
+        entries.add(finding.entry());
+      }
+    }
+    found.clear();
+    return entries;
+  }
+
+  /** For records that an earlier run has dealt with. It may have told of their traces too. */
+  public void concludeAsTold() {
+    found.values().stream().filter(next -> next.strength() == Strength.ALARM).forEach(told::tell);
+    found.clear();
+  }
+
+  /**
+   * What the mesh's suspicions have made due: traces of watched prefixes, and word for partners.
+   */
+  public List<Entry> answerTheMesh(long nowMillis) {
+    return Stream.concat(
+            secondLook.release(nowMillis).stream(), vouching.release(nowMillis).stream())
+        .filter(told::tell)
+        .map(Finding::entry)
+        .toList();
+  }
+
+  private void weigh(Alert alert) {
+    Prefix suspect = networks.around(alert.attacker());
+    if (suspect != null) {
+      note(
+          Finding.attack(
+              suspect, alert.category(), alert.confidence(), Strength.ALARM, alert.atMillis()));
+    }
+  }
+
+  private void weigh(Flow flow) {
+    boolean isCaught =
+        flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination());
+    boolean isSession = flow.fate() == Fate.COMPLETED || flow.fate() == Fate.CLAIMED;
+    boolean isGuess = isSession && Guesses.looksLikeOne(flow);
+    Prefix suspect = isSession && !isGuess && !isCaught ? null : networks.around(flow.source());
+    if (suspect == null) {
+      return;
+    }
+    if (isCaught) {
+      note(
+          Finding.attack(
+              suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
+      note(new Finding(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
+    }
+    if (isGuess) {
+      note(
+          (flow.fate() == Fate.COMPLETED ? completedGuesses : claimedGuesses).weigh(suspect, flow));
+    }
+    if (!isSession) {
+      note(floods.weigh(suspect, flow));
+    }
+    if (flow.fate() == Fate.REFUSED || flow.fate() == Fate.ABORTED) {
+      note(scans.weigh(suspect, flow));
+    }
+  }
+
+  private void note(@Nullable Finding finding) {
+    if (finding != null
+        && (finding.strength() == Strength.ALARM
+            || finding.entry().confidence() >= SecondLook.LEAST_CONFIDENCE)) {
+      found.merge(finding.subject(), finding, Finding::orBetter);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package repmesh.sensor.detect;
+
+import java.util.Comparator;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+
+/** An entry that the sensor's own evidence bears out, as of a record's time. */
+public record Finding(Entry entry, Strength strength, long atMillis) {
+  /** When a finding is reported. */
+  public enum Strength {
+    /** Only on a second look. Forged packets could have made it. */
+    SPOOFABLE_TRACE,
+    /** Only on a second look. */
+    TRACE,
+    /** At once. */
+    ALARM
+  }
+
+  /** What findings have in common when they differ only in how sure they are. */
+  record Subject(Kind kind, Prefix prefix, Category category) implements Comparable<Subject> {
+    private static final Comparator<Subject> ORDER =
+        Comparator.comparing(Subject::prefix)
+            .thenComparing(Subject::kind)
+            .thenComparing(Subject::category);
+
+    /** An order keeps a hash table quick when an attacker picks addresses that collide. */
+    @Override
+    public int compareTo(Subject other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  static Finding attack(
+      Prefix prefix, Category category, int confidence, Strength strength, long atMillis) {
+    return new Finding(new Entry(Kind.ATTACK, prefix, category, confidence), strength, atMillis);
+  }
+
+  Subject subject() {
+    return new Subject(entry.kind(), entry.prefix(), entry.category());
+  }
+
+  /** This finding, unless {@code later} is as strong and as sure. */
+  Finding orBetter(Finding later) {
+    int order = strength.compareTo(later.strength);
+    return order > 0 || (order == 0 && entry.confidence() > later.entry.confidence())
+        ? this
+        : later;
+  }
+}

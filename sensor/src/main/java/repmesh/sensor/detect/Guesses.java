@@ -1,0 +1,57 @@
+package repmesh.sensor.detect;
+
+import java.util.Set;
+import repmesh.core.log.Category;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.detect.Finding.Strength;
+import repmesh.sensor.read.Flow;
+
+/** Finds prefixes that open many short sessions with services that ask for a password. */
+final class Guesses {
+  /** FTP, SSH, Telnet, SQL Server, SSH again, MySQL, RDP, PostgreSQL and VNC. */
+  private static final Set<Integer> PORTS = Set.of(21, 22, 23, 1433, 2222, 3306, 3389, 5432, 5900);
+
+  /** A health check sends less, and a session that does work sends more. */
+  private static final int LEAST_BYTES = 300;
+
+  private static final int MOST_BYTES = 6_000;
+  private static final int MOST_PACKETS = 50;
+  private static final long LONGEST_MILLIS = 30_000;
+  private static final int ALARM_GUESSES = 15;
+  private static final int CONFIDENCE_PER_GUESS = 5;
+
+  private final Recent<Prefix, Tries> suspects = new Recent<>(30_000);
+  private final int mostGuesses;
+  private final Strength whenWeak;
+
+  private Guesses(int mostConfidence, Strength whenWeak) {
+    this.mostGuesses = mostConfidence / CONFIDENCE_PER_GUESS;
+    this.whenWeak = whenWeak;
+  }
+
+  static Guesses completed() {
+    return new Guesses(90, Strength.TRACE);
+  }
+
+  /** Sessions of which only the source's half is known, and could be forged. */
+  static Guesses claimed() {
+    return new Guesses(75, Strength.SPOOFABLE_TRACE);
+  }
+
+  static boolean looksLikeOne(Flow flow) {
+    return flow.bytes() >= LEAST_BYTES
+        && flow.bytes() <= MOST_BYTES
+        && flow.packets() <= MOST_PACKETS
+        && flow.durationMillis() <= LONGEST_MILLIS
+        && PORTS.contains(flow.port());
+  }
+
+  Finding weigh(Prefix suspect, Flow flow) {
+    Tries tries = suspects.use(suspect, () -> new Tries(mostGuesses));
+    tries.add(0, flow.atMillis(), mostGuesses);
+    int count = tries.countAt(flow.atMillis());
+    Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;
+    return Finding.attack(
+        suspect, Category.BRUTEFORCE, count * CONFIDENCE_PER_GUESS, strength, flow.atMillis());
+  }
+}

@@ -1,0 +1,100 @@
+package repmesh.sensor.detect;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.detect.Finding.Strength;
+
+/**
+ * Holds the traces that are too weak to report, and lets one go when its prefix is watched.
+ * Thread-safe.
+ *
+ * <p>Liars can put anything on watch. So a watch is never stored: it costs one lookup, and the
+ * budget is spent only on what this sensor saw itself. A trace that comes after its watch is found
+ * by asking the node. Traces that packets could forge wait behind the others, in their own room.
+ */
+public final class SecondLook {
+  /** Innocent prefixes leave faint traces everywhere, which would add up to a quorum with liars. */
+  static final int LEAST_CONFIDENCE = 50;
+
+  static final int VERDICTS_PER_SECOND = 50;
+  static final int BURST = 1_000;
+  static final int ROOM = 20_000;
+
+  private static final class Lane {
+    final LinkedHashMap<Prefix, Finding> held = new LinkedHashMap<>();
+    final LinkedHashSet<Prefix> unasked = new LinkedHashSet<>();
+    final LinkedHashSet<Prefix> due = new LinkedHashSet<>();
+  }
+
+  private final Lane proven = new Lane();
+  private final Lane spoofable = new Lane();
+  private final List<Lane> lanes = List.of(proven, spoofable);
+  private final Budget budget = new Budget(VERDICTS_PER_SECOND, BURST);
+
+  synchronized void hold(Finding trace) {
+    Lane lane = trace.strength() == Strength.TRACE ? proven : spoofable;
+    Prefix prefix = trace.entry().prefix();
+    if (lane.held.putLast(prefix, trace) == null) {
+      lane.unasked.add(prefix);
+      notifyAll();
+    }
+    if (lane.held.size() > ROOM) {
+      Prefix oldest = lane.held.pollFirstEntry().getKey();
+      lane.unasked.remove(oldest);
+      lane.due.remove(oldest);
+    }
+  }
+
+  /** The node says that the prefix is on watch. */
+  public synchronized void watched(Prefix prefix) {
+    for (Lane lane : lanes) {
+      if (lane.held.containsKey(prefix)) {
+        lane.unasked.remove(prefix);
+        lane.due.add(prefix);
+      }
+    }
+  }
+
+  /** Waits for a prefix that may have gone on watch before it left a trace here. */
+  public synchronized Prefix awaitQuestion() throws InterruptedException {
+    while (!hasQuestions()) {
+      wait();
+    }
+    return (proven.unasked.isEmpty() ? spoofable : proven).unasked.getFirst();
+  }
+
+  /** The node's answer to a question. Until then it stays open. */
+  public synchronized void answered(Prefix prefix, boolean isWatched) {
+    lanes.forEach(lane -> lane.unasked.remove(prefix));
+    if (isWatched) {
+      watched(prefix);
+    }
+  }
+
+  public synchronized boolean hasQuestions() {
+    return !proven.unasked.isEmpty() || !spoofable.unasked.isEmpty();
+  }
+
+  /** The traces of watched prefixes, as far as the budget goes. The rest wait. */
+  synchronized List<Finding> release(long nowMillis) {
+    var released = new ArrayList<Finding>();
+    for (Lane lane : lanes) {
+      while (!lane.due.isEmpty()) {
+        Finding trace = requireNonNull(lane.held.get(lane.due.getFirst()));
+        if (nowMillis - trace.atMillis() <= Tries.WINDOW_MILLIS) {
+          if (!budget.take(nowMillis)) {
+            return released;
+          }
+          released.add(trace);
+        }
+        lane.held.remove(lane.due.removeFirst());
+      }
+    }
+    return released;
+  }
+}

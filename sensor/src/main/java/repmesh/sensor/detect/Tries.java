@@ -1,0 +1,55 @@
+package repmesh.sensor.detect;
+
+/** The last few tries of one prefix: when each was, and at what. Records may come out of order. */
+final class Tries {
+  /** Evidence counts for as long as a verdict does. */
+  static final long WINDOW_MILLIS = 600_000;
+
+  /** Each has a target in its low half and a second in its high half. */
+  private final long[] slots;
+
+  private int size;
+
+  Tries(int capacity) {
+    slots = new long[capacity];
+  }
+
+  /**
+   * Takes the place of the target's oldest try if it has {@code perTarget}, or else of the oldest.
+   */
+  void add(int target, long atMillis, int perTarget) {
+    int second = second(atMillis);
+    int oldest = 0;
+    int oldestOfTarget = -1;
+    int ofTarget = 0;
+    for (int i = 0; i < size; i++) {
+      oldest = distance(i, second) > distance(oldest, second) ? i : oldest;
+      if ((int) slots[i] == target) {
+        boolean isOlder = ofTarget++ == 0 || distance(i, second) > distance(oldestOfTarget, second);
+        oldestOfTarget = isOlder ? i : oldestOfTarget;
+      }
+    }
+    int slot = ofTarget >= perTarget ? oldestOfTarget : size < slots.length ? size++ : oldest;
+    slots[slot] = (long) second << 32 | Integer.toUnsignedLong(target);
+  }
+
+  /** How many lie within the window of that time. */
+  int countAt(long atMillis) {
+    int second = second(atMillis);
+    int count = 0;
+    for (int i = 0; i < size; i++) {
+      count += distance(i, second) <= WINDOW_MILLIS / 1000 ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Seconds wrap around, and their differences do not mind. */
+  private long distance(int slot, int second) {
+    int difference = (int) (slots[slot] >> 32) - second;
+    return Math.abs((long) difference);
+  }
+
+  private static int second(long millis) {
+    return (int) (millis / 1000);
+  }
+}

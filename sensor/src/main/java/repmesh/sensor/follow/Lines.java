@@ -1,0 +1,17 @@
+package repmesh.sensor.follow;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Some whole lines, a char for each byte.
+ *
+ * @param firstNumber counts from 1, which is where a new file starts
+ * @param isReplay an earlier run has read them, and their numbers past the first are unknown
+ * @param after where to resume, if that can be done
+ */
+public record Lines(
+    List<String> texts, long firstNumber, boolean isReplay, @Nullable Bookmark after) {
+  /** A longer line is cut to this. */
+  public static final int MAX_CHARS = 1 << 20;
+}

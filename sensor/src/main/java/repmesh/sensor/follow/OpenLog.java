@@ -1,0 +1,130 @@
+package repmesh.sensor.follow;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.List;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** One file, whatever it is renamed to, and how far it has been read. */
+final class OpenLog implements Closeable {
+  /** How much is read again after a restart, so that the detectors know what came just before. */
+  static final long REPLAY_BYTES = 32 << 20;
+
+  private static final int CHECKED_BYTES = 1024;
+
+  private final FileChannel channel;
+  private final Splitter splitter = new Splitter();
+  private final ByteBuffer piece = ByteBuffer.allocate(Splitter.PIECE_BYTES);
+  private Bookmark mark;
+  private long positionBytes;
+  private boolean isInsideALine;
+
+  OpenLog(Path file) throws IOException {
+    mark = new Bookmark(keyOf(file), 0, 0, 0);
+    channel = FileChannel.open(file);
+  }
+
+  static String keyOf(Path file) throws IOException {
+    return String.valueOf(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+  }
+
+  String key() {
+    return mark.fileKey();
+  }
+
+  /** Goes on from the bookmark if this file holds what was read then, and says whether it does. */
+  boolean resume(Bookmark from) throws IOException {
+    boolean fits = holds(from);
+    if (fits) {
+      mark = new Bookmark(key(), from.offsetBytes(), from.lines(), from.checksum());
+    }
+    return fits;
+  }
+
+  /** Whether the file was emptied in place, even if it has grown again since. */
+  boolean wasOverwritten() throws IOException {
+    return !holds(mark);
+  }
+
+  Bookmark mark() {
+    return mark;
+  }
+
+  /** Null if no whole line is left for now. */
+  @Nullable Lines next() throws IOException {
+    if (positionBytes < mark.offsetBytes()) {
+      return replay();
+    }
+    while (read(Splitter.PIECE_BYTES) > 0) {
+      List<String> texts = splitter.split(piece.array(), piece.position());
+      if (!texts.isEmpty()) {
+        return advance(texts);
+      }
+    }
+    return null;
+  }
+
+  /** A last line that has no line break, for when none will come. */
+  @Nullable Lines finish() throws IOException {
+    List<String> last = splitter.finish();
+    return last.isEmpty() ? null : advance(last);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  /** The start of the file, which has its headers, and then the stretch before the bookmark. */
+  private Lines replay() throws IOException {
+    long firstNumber = positionBytes == 0 ? 1 : 2;
+    if (read((int) Math.min(Splitter.PIECE_BYTES, mark.offsetBytes() - positionBytes)) <= 0) {
+      positionBytes = mark.offsetBytes();
+    }
+    List<String> texts = splitter.split(piece.array(), piece.position());
+    if (isInsideALine && !texts.isEmpty()) {
+      texts = texts.subList(1, texts.size());
+      isInsideALine = false;
+    }
+    if (positionBytes < mark.offsetBytes() - REPLAY_BYTES) {
+      positionBytes = mark.offsetBytes() - REPLAY_BYTES;
+      isInsideALine = true;
+      splitter.finish();
+    } else if (positionBytes == mark.offsetBytes()) {
+      splitter.finish();
+    }
+    return new Lines(texts, firstNumber, true, null);
+  }
+
+  private int read(int mostBytes) throws IOException {
+    int length = channel.read(piece.clear().limit(mostBytes), positionBytes);
+    positionBytes += Math.max(0, length);
+    return length;
+  }
+
+  private Lines advance(List<String> texts) throws IOException {
+    long firstNumber = mark.lines() + 1;
+    long offsetBytes = positionBytes - splitter.unfinishedBytes();
+    mark = new Bookmark(key(), offsetBytes, mark.lines() + texts.size(), checksum(offsetBytes));
+    return new Lines(texts, firstNumber, false, mark);
+  }
+
+  private boolean holds(Bookmark place) throws IOException {
+    return channel.size() >= place.offsetBytes()
+        && checksum(place.offsetBytes()) == place.checksum();
+  }
+
+  private long checksum(long endBytes) throws IOException {
+    var bytes = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, endBytes));
+    channel.read(bytes, endBytes - bytes.capacity());
+    var sum = new CRC32();
+    sum.update(bytes.flip());
+    return sum.getValue();
+  }
+}

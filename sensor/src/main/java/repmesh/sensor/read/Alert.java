@@ -1,0 +1,16 @@
+package repmesh.sensor.read;
+
+import repmesh.core.log.Category;
+import repmesh.core.log.Prefix;
+
+/**
+ * An IDS's own finding, against {@code attacker}.
+ *
+ * @param confidence in hundredths
+ */
+public record Alert(long atMillis, Prefix attacker, Category category, int confidence)
+    implements Sighting {
+
+  /** For an alert of no known kind. Every sensor of a mesh together could not block on it. */
+  static final int VAGUE = 15;
+}

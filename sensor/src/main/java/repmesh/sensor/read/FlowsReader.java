@@ -1,0 +1,47 @@
+package repmesh.sensor.read;
+
+import java.util.Map;
+import java.util.function.Consumer;
+import repmesh.sensor.read.Flow.Fate;
+
+/** The project's own CSV, for generated traffic and for any source with no reader of its own. */
+public final class FlowsReader implements LogReader {
+  /** The columns of a file that has no header. A header may reorder them, and add others. */
+  public static final String HEADER = "at_ms,src,dst,dst_port,state,packets,bytes,duration_ms";
+
+  private Columns columns = new Columns(HEADER, ",", Map.of());
+
+  FlowsReader() {}
+
+  @Override
+  public boolean read(String line, Consumer<Sighting> out) {
+    if (line.contains("at_ms")) {
+      columns = new Columns(line, ",", Map.of());
+      return false;
+    }
+    Row row = columns.row(line);
+    if (row.find("at_ms") == null) {
+      throw new BadLine("at_ms is missing");
+    }
+    out.accept(
+        new Flow(
+            row.count("at_ms"),
+            row.address("src"),
+            row.address("dst"),
+            row.port("dst_port"),
+            fate(row.text("state")),
+            row.count("packets"),
+            row.count("bytes"),
+            row.count("duration_ms")));
+    return true;
+  }
+
+  private static Fate fate(String state) {
+    return switch (state) {
+      case "completed" -> Fate.COMPLETED;
+      case "refused", "unanswered" -> Fate.REFUSED;
+      case "aborted" -> Fate.ABORTED;
+      default -> throw BadLine.of("state", state, "completed, refused, unanswered or aborted");
+    };
+  }
+}

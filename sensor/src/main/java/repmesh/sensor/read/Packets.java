@@ -1,0 +1,67 @@
+package repmesh.sensor.read;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.sensor.read.Flow.Fate;
+
+/** What TCP's flags and the ports tell of a flow. */
+final class Packets {
+  static final int FIN = 0x01;
+  static final int SYN = 0x02;
+  static final int RST = 0x04;
+  static final int PSH = 0x08;
+  static final int ACK = 0x10;
+
+  private static final String LETTERS = "FSRPA";
+  private static final int FIRST_UNPRIVILEGED_PORT = 1024;
+
+  private Packets() {}
+
+  /** From letters, as in {@code ...AP.SF}, or from {@code 0x1b}. */
+  static int flags(String text) {
+    if (text.startsWith("0x")) {
+      return hexFlags(text.substring(2));
+    }
+    int flags = 0;
+    for (int bit = 0; bit < LETTERS.length(); bit++) {
+      flags |= text.indexOf(LETTERS.charAt(bit)) < 0 ? 0 : 1 << bit;
+    }
+    return flags;
+  }
+
+  static int hexFlags(String text) {
+    try {
+      return Integer.parseInt(text, 16);
+    } catch (NumberFormatException _) {
+      throw BadLine.of("a field of TCP flags", text, "hexadecimal");
+    }
+  }
+
+  /** Null if the source never asked for a connection, as with the echoes of a spoofed flood. */
+  static @Nullable Fate fate(int fromSource, int fromDestination) {
+    if ((fromSource & SYN) == 0) {
+      return null;
+    }
+    if ((fromDestination & SYN) == 0) {
+      return Fate.REFUSED;
+    }
+    if ((fromDestination & (PSH | FIN)) != 0) {
+      return Fate.COMPLETED;
+    }
+    if ((fromSource & (RST | PSH)) == RST) {
+      return Fate.ABORTED;
+    }
+    return (fromSource & ACK) == 0 ? Fate.REFUSED : Fate.CLAIMED;
+  }
+
+  /** A service's answer is no attack of its own, even when somebody forged the question. */
+  static boolean isAnswer(int sourcePort, int destinationPort) {
+    return sourcePort > 0
+        && sourcePort < FIRST_UNPRIVILEGED_PORT
+        && destinationPort >= FIRST_UNPRIVILEGED_PORT;
+  }
+
+  /** Other ICMP is answers and errors, which routers send to everyone. */
+  static boolean isPing(long icmpType) {
+    return icmpType == 8 || icmpType == 128;
+  }
+}

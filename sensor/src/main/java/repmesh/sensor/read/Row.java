@@ -1,0 +1,64 @@
+package repmesh.sensor.read;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+
+/** The fields of one record, by name. */
+interface Row {
+  /** Null if the field is absent or unset. */
+  @Nullable String find(String name);
+
+  default String text(String name) {
+    String text = find(name);
+    if (text == null) {
+      throw new BadLine(name + " is missing");
+    }
+    return text;
+  }
+
+  default String textOr(String name, String otherwise) {
+    String text = find(name);
+    return text == null ? otherwise : text;
+  }
+
+  /** A count, or 0 if the field is unset. */
+  default long count(String name) {
+    String text = find(name);
+    try {
+      long count = text == null ? 0 : Long.parseLong(text);
+      if (count >= 0) {
+        return count;
+      }
+    } catch (NumberFormatException _) {
+      // Told below.
+    }
+    throw BadLine.of(name, text(name), "a count");
+  }
+
+  default int port(String name) {
+    long port = count(name);
+    if (port > 0xffff) {
+      throw BadLine.of(name, text(name), "a port");
+    }
+    return (int) port;
+  }
+
+  /** A field of seconds as milliseconds, or 0 if it is unset. */
+  default long millis(String name) {
+    String text = find(name);
+    try {
+      return text == null ? 0 : (long) (Double.parseDouble(text) * 1000);
+    } catch (NumberFormatException _) {
+      throw BadLine.of(name, text(name), "a number of seconds");
+    }
+  }
+
+  default Prefix address(String name) {
+    String text = text(name);
+    Prefix address = Addresses.parse(text);
+    if (address == null) {
+      throw BadLine.of(name, text, "an IP address");
+    }
+    return address;
+  }
+}

@@ -1,0 +1,75 @@
+package repmesh.sensor.report;
+
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The tries at posting one batch. */
+final class Delivery {
+  private static final long FIRST_PAUSE_MILLIS = 250;
+  private static final long LONGEST_PAUSE_MILLIS = 10_000;
+
+  /** How one try ended. A status of 0 is no answer. */
+  record Answer(int status, String detail, long retryAfterMillis) {}
+
+  final Batch batch;
+  private @Nullable CompletableFuture<Answer> sent;
+  private long pauseMillis;
+  private long dueMillis;
+
+  Delivery(Batch batch) {
+    this.batch = batch;
+  }
+
+  boolean isUnderWay() {
+    return sent != null;
+  }
+
+  boolean isRetry() {
+    return pauseMillis > 0;
+  }
+
+  /** A time further off than any pause means that the clock was set back. */
+  boolean isDue(long nowMillis) {
+    return sent == null && (nowMillis >= dueMillis || dueMillis - nowMillis > pauseMillis);
+  }
+
+  void send(NodeApi node) {
+    HttpRequest request =
+        node.request(batch.path())
+            .header("Content-Type", "application/json")
+            .header("Idempotency-Key", batch.key())
+            .POST(BodyPublishers.ofString(batch.body()))
+            .build();
+    sent =
+        node.http()
+            .sendAsync(request, BodyHandlers.ofString())
+            .thenApply(Delivery::answer)
+            .exceptionally(_ -> new Answer(0, "no answer from " + node, 0));
+  }
+
+  /** The answer, once, if it has come. The next try is then due after a pause. */
+  @Nullable Answer takeAnswer(long nowMillis) {
+    if (sent == null || !sent.isDone()) {
+      return null;
+    }
+    Answer answer = sent.join();
+    sent = null;
+    long backOffMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
+    pauseMillis = Math.max(backOffMillis, answer.retryAfterMillis());
+    dueMillis = nowMillis + pauseMillis;
+    return answer;
+  }
+
+  private static Answer answer(HttpResponse<String> response) {
+    String detail = NodeApi.field(response.body(), "detail");
+    String seconds = response.headers().firstValue("Retry-After").orElse("");
+    return new Answer(
+        response.statusCode(),
+        ("the node answered " + response.statusCode() + ". " + detail).strip(),
+        seconds.matches("\\d{1,3}") ? Long.parseLong(seconds) * 1000 : 0);
+  }
+}

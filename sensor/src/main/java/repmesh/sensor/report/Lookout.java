@@ -1,0 +1,121 @@
+package repmesh.sensor.report;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.detect.SecondLook;
+import repmesh.sensor.detect.Vouching;
+
+/** Learns from the node what the mesh suspects, on two threads of its own. */
+public final class Lookout implements AutoCloseable {
+  private static final String ID = "id: ";
+  private static final String DATA = "data: ";
+
+  /** The id that asks for every prefix now in those states. */
+  private static final String FROM_SCRATCH = "0";
+
+  private static final Duration AFTER_FAILURE = Duration.ofSeconds(1);
+
+  /** An answer may cost the node a read from its disk. */
+  private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(5);
+
+  private interface Step {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final NodeApi node;
+  private final @Nullable SecondLook secondLook;
+  private final Vouching vouching;
+  private final List<Thread> threads = new ArrayList<>();
+  private String lastEventId = FROM_SCRATCH;
+
+  /** With no {@code secondLook}, it only looks out for partners. */
+  public Lookout(NodeApi node, @Nullable SecondLook secondLook, Vouching vouching) {
+    this.node = node;
+    this.secondLook = secondLook;
+    this.vouching = vouching;
+    threads.add(repeat(this::listen, AFTER_FAILURE));
+    if (secondLook != null) {
+      threads.add(repeat(() -> ask(secondLook), BETWEEN_QUESTIONS));
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+
+  private static Thread repeat(Step step, Duration pause) {
+    return Thread.ofVirtual()
+        .start(() -> {
+          try {
+            while (!Thread.currentThread().isInterrupted()) {
+              Thread.sleep(succeeds(step) ? pause : AFTER_FAILURE);
+            }
+          } catch (InterruptedException _) {
+            // Closed.
+          }
+        });
+  }
+
+  /** The node may be down or syncing. The outbox tells the operator of that. */
+  private static boolean succeeds(Step step) throws InterruptedException {
+    try {
+      step.run();
+      return true;
+    } catch (IOException | MalformedException _) {
+      return false;
+    }
+  }
+
+  private void listen() throws IOException, InterruptedException {
+    HttpRequest request =
+        node.endless("/v1/events?states=watch,block").header("Last-Event-ID", lastEventId).build();
+    HttpResponse<InputStream> response = node.http().send(request, BodyHandlers.ofInputStream());
+    try (var lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+      String id = lastEventId;
+      for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        if (line.startsWith(ID)) {
+          id = line.substring(ID.length());
+        } else if (line.startsWith(DATA)) {
+          hear(line.substring(DATA.length()));
+          lastEventId = id;
+        }
+      }
+    }
+  }
+
+  private void hear(String event) {
+    String state = NodeApi.field(event, "state");
+    boolean isWatched = state.equals("watch");
+    if (isWatched || state.equals("block")) {
+      Prefix prefix = Prefix.parse(NodeApi.field(event, "prefix"));
+      vouching.accused(prefix);
+      if (isWatched && secondLook != null) {
+        secondLook.watched(prefix);
+      }
+    }
+  }
+
+  private void ask(SecondLook asker) throws IOException, InterruptedException {
+    Prefix prefix = asker.awaitQuestion();
+    HttpResponse<String> answer =
+        node.http().send(node.request("/v1/prefixes/" + prefix).build(), BodyHandlers.ofString());
+    if (answer.statusCode() != 200 && answer.statusCode() != 400) {
+      throw new IOException("the node answered " + answer.statusCode());
+    }
+    asker.answered(prefix, NodeApi.field(answer.body(), "state").equals("watch"));
+  }
+}

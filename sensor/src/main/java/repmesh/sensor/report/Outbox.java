@@ -1,0 +1,182 @@
+package repmesh.sensor.report;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Entry;
+import repmesh.sensor.follow.Bookmark;
+import repmesh.sensor.report.Delivery.Answer;
+import repmesh.sensor.report.StateFile.State;
+
+/**
+ * Posts entries until they are acknowledged, and each only once.
+ *
+ * <p>A batch, its key and the bookmark reach the disk together before the batch is sent. So after a
+ * crash a line is either read again and was never posted, or its batch is retried under its key. No
+ * batch waits for another: a node that is cut off acknowledges nothing, yet must hear of every
+ * attack to make its local decisions.
+ */
+public final class Outbox implements Outlet {
+  /** A verdict is stamped when it is logged, so a late one would pass for news. */
+  static final long LIFE_MILLIS = 600_000;
+
+  static final int MAX_ENTRIES = 50_000;
+  private static final int BATCH_ENTRIES = 1_000;
+  private static final int MAX_UNDER_WAY = 64;
+
+  /** With more batches waiting than this, they are made at the slow pace. */
+  private static final int FEW_BATCHES = 16;
+
+  private static final long QUICK_PACE_MILLIS = 40;
+  private static final long SLOW_PACE_MILLIS = 1_000;
+
+  private final NodeApi node;
+  private final @Nullable StateFile stateFile;
+  private final Consumer<String> notes;
+  private final List<Entry> unbatched = new ArrayList<>();
+  private final List<Delivery> deliveries = new ArrayList<>();
+  private @Nullable Bookmark bookmark;
+  private boolean isUnsaved;
+  private long savedMillis;
+  private long dropped;
+  private boolean isFailing;
+
+  /** With no {@code state}, nothing outlives this run. */
+  public Outbox(NodeApi node, @Nullable Path state, Consumer<String> notes) throws IOException {
+    this.node = node;
+    this.notes = notes;
+    stateFile = state == null ? null : new StateFile(state);
+    if (stateFile != null) {
+      State saved = stateFile.read();
+      bookmark = saved.bookmark();
+      saved.batches().forEach(batch -> deliveries.add(new Delivery(batch)));
+    }
+  }
+
+  @Override
+  public @Nullable Bookmark bookmark() {
+    return bookmark;
+  }
+
+  @Override
+  public void add(List<Entry> entries, @Nullable Bookmark after) {
+    unbatched.addAll(entries);
+    if (after != null) {
+      bookmark = after;
+      isUnsaved = true;
+    }
+  }
+
+  @Override
+  public void tick(long nowMillis) throws IOException {
+    for (Iterator<Delivery> each = deliveries.iterator(); each.hasNext(); ) {
+      if (isSettled(each.next(), nowMillis)) {
+        each.remove();
+        isUnsaved = true;
+      }
+    }
+    boolean isUrgent = !unbatched.isEmpty() && deliveries.size() <= FEW_BATCHES;
+    if ((isUnsaved || !unbatched.isEmpty())
+        && Math.abs(nowMillis - savedMillis) >= (isUrgent ? QUICK_PACE_MILLIS : SLOW_PACE_MILLIS)) {
+      save(nowMillis);
+    }
+    send(nowMillis);
+  }
+
+  @Override
+  public boolean hasRoom() {
+    return waiting() < MAX_ENTRIES;
+  }
+
+  @Override
+  public int waiting() {
+    return unbatched.size() + deliveries.stream().mapToInt(next -> next.batch.size()).sum();
+  }
+
+  @Override
+  public long dropped() {
+    return dropped;
+  }
+
+  /** Saves the bookmark, unless it is ahead of the batches: the next run then reads those lines. */
+  @Override
+  public void close() throws IOException {
+    try (stateFile) {
+      if (isUnsaved && unbatched.isEmpty()) {
+        save(savedMillis);
+      }
+    }
+  }
+
+  private void save(long nowMillis) throws IOException {
+    batch(unbatched.stream().filter(entry -> entry.kind().isVerdict()).toList(), nowMillis);
+    batch(unbatched.stream().filter(entry -> !entry.kind().isVerdict()).toList(), nowMillis);
+    unbatched.clear();
+    if (stateFile != null) {
+      stateFile.write(new State(bookmark, deliveries.stream().map(next -> next.batch).toList()));
+    }
+    isUnsaved = false;
+    savedMillis = nowMillis;
+  }
+
+  private void batch(List<Entry> entries, long nowMillis) {
+    for (int from = 0; from < entries.size(); from += BATCH_ENTRIES) {
+      int to = Math.min(entries.size(), from + BATCH_ENTRIES);
+      deliveries.add(new Delivery(Batch.of(entries.subList(from, to), nowMillis)));
+    }
+  }
+
+  /** Retries leave half the connections to what the node has not heard yet. */
+  private void send(long nowMillis) {
+    long underWay = deliveries.stream().filter(Delivery::isUnderWay).count();
+    for (Delivery delivery : deliveries) {
+      if (delivery.isDue(nowMillis)
+          && underWay < (delivery.isRetry() ? MAX_UNDER_WAY / 2 : MAX_UNDER_WAY)) {
+        delivery.send(node);
+        underWay++;
+      }
+    }
+  }
+
+  private boolean isSettled(Delivery delivery, long nowMillis) throws IOException {
+    Answer answer = delivery.takeAnswer(nowMillis);
+    if (answer != null) {
+      return isSettledBy(answer, delivery.batch);
+    }
+    if (!delivery.isUnderWay() && nowMillis - delivery.batch.madeMillis() > LIFE_MILLIS) {
+      drop(delivery.batch, "they were not acknowledged within 10 minutes");
+      return true;
+    }
+    return false;
+  }
+
+  private boolean isSettledBy(Answer answer, Batch batch) throws IOException {
+    switch (answer.status()) {
+      case 200 -> setFailing(false, "the node acknowledges again");
+      case 400, 413, 422 -> drop(batch, answer.detail());
+      case 401, 403, 404, 405 ->
+          throw new IOException(answer.detail() + " Check the address of the API, and the token.");
+      default -> {
+        setFailing(true, "will retry, since " + answer.detail());
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void setFailing(boolean next, String ifNews) {
+    if (next != isFailing) {
+      notes.accept(ifNews);
+    }
+    isFailing = next;
+  }
+
+  private void drop(Batch batch, String reason) {
+    dropped += batch.size();
+    notes.accept("gave up on %d entries: %s".formatted(batch.size(), reason));
+  }
+}

@@ -1,0 +1,29 @@
+package repmesh.sensor.report;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Entry;
+import repmesh.sensor.follow.Bookmark;
+
+/** Where entries go. For one thread. */
+public interface Outlet extends Closeable {
+  /** Where the last run stopped. */
+  @Nullable Bookmark bookmark();
+
+  /** Takes all that the log gave up to {@code after}. */
+  void add(List<Entry> entries, @Nullable Bookmark after);
+
+  /** Does what is due, without waiting for the node. */
+  void tick(long nowMillis) throws IOException;
+
+  /** While there is none, the log must wait. */
+  boolean hasRoom();
+
+  /** How many entries have not got out yet. */
+  int waiting();
+
+  /** How many never will. */
+  long dropped();
+}

@@ -1,0 +1,87 @@
+package repmesh.sensor.report;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.sensor.follow.Bookmark;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
+
+/** What a sensor keeps between runs, replaced whole. Only one sensor can have it open. */
+final class StateFile implements Closeable {
+  /** Whatever was found before the bookmark is acknowledged, or among the batches. */
+  record State(@Nullable Bookmark bookmark, List<Batch> batches) {}
+
+  private final Path file;
+  private final FileChannel lock;
+
+  StateFile(Path path) throws IOException {
+    file = path.toAbsolutePath();
+    try {
+      Files.createDirectories(file.getParent());
+      lock = FileChannel.open(Path.of(file + ".lock"), CREATE, WRITE);
+    } catch (IOException e) {
+      throw new IOException("cannot write " + file + "; name another place with --state", e);
+    }
+    if (!tryLock()) {
+      lock.close();
+      throw new IOException("another sensor is using " + file + "; stop it first");
+    }
+  }
+
+  State read() throws IOException {
+    if (Files.notExists(file)) {
+      return new State(null, List.of());
+    }
+    try {
+      State state = JsonMapper.shared().readValue(Files.readAllBytes(file), State.class);
+      if (state != null && state.batches() != null) {
+        return state;
+      }
+    } catch (JacksonException _) {
+      // Told below.
+    }
+    throw new IOException(
+        file + " is no state of a sensor; remove it to read the log from its start");
+  }
+
+  void write(State state) throws IOException {
+    Path draft = Path.of(file + ".new");
+    try {
+      try (FileChannel out = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
+        Channels.newOutputStream(out).write(JsonMapper.shared().writeValueAsBytes(state));
+        out.force(false);
+      }
+      Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel folder = FileChannel.open(file.getParent())) {
+        folder.force(true);
+      }
+    } catch (IOException e) {
+      throw new IOException("cannot write " + file + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private boolean tryLock() throws IOException {
+    try {
+      return lock.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+}

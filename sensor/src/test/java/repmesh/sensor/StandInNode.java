@@ -1,0 +1,80 @@
+package repmesh.sensor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import repmesh.sensor.report.NodeApi;
+
+/** Enough of a node's API to see every byte that a sensor sends, and to fail on demand. */
+public final class StandInNode implements AutoCloseable {
+  /** {@code whole} has the request's line, headers and body. */
+  public record Request(String method, String path, String key, String body, String whole) {}
+
+  private final List<Request> requests = new CopyOnWriteArrayList<>();
+  private final HttpServer server;
+  private volatile int status = 200;
+
+  public StandInNode() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", this::answer);
+    server.start();
+  }
+
+  public NodeApi api() {
+    return new NodeApi(
+        URI.create("http://127.0.0.1:" + server.getAddress().getPort()),
+        "token",
+        NodeApi.plainHttp());
+  }
+
+  /** A status of 0 hangs up after taking the request. */
+  public void answerPostsWith(int next) {
+    status = next;
+  }
+
+  public List<Request> requests() {
+    return List.copyOf(requests);
+  }
+
+  public List<Request> posts() {
+    return requests.stream().filter(request -> request.method().equals("POST")).toList();
+  }
+
+  /** What a node would have logged had it taken every post: a body for each key. */
+  public List<String> logged() {
+    return posts().stream()
+        .map(post -> List.of(post.key(), post.body()))
+        .distinct()
+        .map(List::getLast)
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+
+  private void answer(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String method = exchange.getRequestMethod();
+      String path = exchange.getRequestURI().toString();
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      String key = String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+      int answer = method.equals("POST") ? status : 200;
+      requests.add(
+          new Request(
+              method, path, key, body, path + exchange.getRequestHeaders().entrySet() + body));
+      if (answer != 0) {
+        exchange.sendResponseHeaders(answer, 0);
+        exchange.getResponseBody().write("{\"state\":\"none\"}".getBytes(UTF_8));
+      }
+    }
+  }
+}

@@ -1,0 +1,146 @@
+package repmesh.sensor.follow;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(60)
+class TailTest {
+  @TempDir Path folder;
+
+  @Test
+  void aLineIsGivenOnlyOnceItIsWhole() throws Exception {
+    append("log", "one\ntw");
+    try (Feed feed = follow()) {
+      assertThat(next(feed).texts()).containsExactly("one");
+      append("log", "o\n");
+      Lines lines = next(feed);
+      assertThat(lines.texts()).containsExactly("two");
+      assertThat(lines.firstNumber()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aRenamedFileIsReadToItsEndBeforeTheNewOne() throws Exception {
+    append("log", "one\n");
+    try (Feed feed = follow()) {
+      next(feed);
+      Files.move(log(), folder.resolve("old"));
+      append("log", "");
+      append("old", "two\n");
+      assertThat(next(feed).texts()).containsExactly("two");
+      append("old", "three\n");
+      append("log", "four\n");
+      assertThat(next(feed).texts()).containsExactly("three");
+      Lines lines = next(feed);
+      assertThat(lines.texts()).containsExactly("four");
+      assertThat(lines.firstNumber()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void aFileThatWasEmptiedAndHasGrownPastItsOldEndIsReadFromItsStart() throws Exception {
+    append("log", "one\n");
+    try (Feed feed = follow()) {
+      next(feed);
+      Files.writeString(log(), "two\nthree\n");
+      assertThat(next(feed).texts()).containsExactly("two", "three");
+    }
+  }
+
+  @Test
+  void aResumedFileGivesWhatWasReadOnlyAsAReplay() throws Exception {
+    Bookmark mark = readAfterWriting("one\ntwo\n");
+    append("log", "three");
+    List<Lines> all = readFrom(mark);
+    assertThat(texts(all, true)).containsExactly("one", "two");
+    assertThat(texts(all, false)).containsExactly("three");
+    assertThat(all.getLast().firstNumber()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatWasRotatedAwayBetweenRunsIsNotMissed(boolean byRenaming) throws Exception {
+    Bookmark mark = readAfterWriting("one\n");
+    append("log", "two\n");
+    if (byRenaming) {
+      Files.move(log(), folder.resolve("old"));
+    } else {
+      Files.copy(log(), folder.resolve("log.1"));
+    }
+    Files.writeString(log(), "three\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("two", "three");
+  }
+
+  @Test
+  void aLongFileIsReplayedOnlyAtItsHeadAndNearTheBookmarkInWholeLines() throws Exception {
+    String line = "x".repeat(1_000);
+    int lines = (int) (OpenLog.REPLAY_BYTES / 1_000) + 5_000;
+    Bookmark mark = readAfterWriting("head\n" + (line + "\n").repeat(lines));
+    append("log", "new\n");
+    List<Lines> all = readFrom(mark);
+    assertThat(texts(all, true).stream().distinct()).containsExactly("head", line);
+    assertThat(texts(all, true).size()).isBetween(lines - 6_000, lines - 4_000);
+    assertThat(texts(all, false)).containsExactly("new");
+    assertThat(all.getLast().firstNumber()).isEqualTo(lines + 2);
+  }
+
+  @Test
+  void anEndlessLineIsCutAndTheNextIsWhole() throws Exception {
+    append("log", "x".repeat(3 * Lines.MAX_CHARS) + "\nnext\n");
+    assertThat(texts(readFrom(null), false))
+        .extracting(String::length)
+        .containsExactly(Lines.MAX_CHARS, 4);
+  }
+
+  private Bookmark readAfterWriting(String text) throws Exception {
+    append("log", text);
+    return requireNonNull(readFrom(null).getLast().after());
+  }
+
+  private List<Lines> readFrom(@Nullable Bookmark mark) throws Exception {
+    var all = new ArrayList<Lines>();
+    try (Feed feed = Feed.open(log(), false, mark)) {
+      for (Lines lines = feed.next(); lines != null; lines = feed.next()) {
+        all.add(lines);
+      }
+    }
+    return all;
+  }
+
+  private static List<String> texts(List<Lines> all, boolean replayed) {
+    return all.stream()
+        .filter(lines -> lines.isReplay() == replayed)
+        .flatMap(lines -> lines.texts().stream())
+        .toList();
+  }
+
+  private Feed follow() throws IOException {
+    return Feed.open(log(), true, null);
+  }
+
+  private static Lines next(Feed feed) throws Exception {
+    return requireNonNull(feed.next());
+  }
+
+  private Path log() {
+    return folder.resolve("log");
+  }
+
+  private void append(String name, String text) throws IOException {
+    Files.writeString(
+        folder.resolve(name), text, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+  }
+}
