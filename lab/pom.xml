@@ -18,6 +18,10 @@
       <artifactId>repmesh-node</artifactId>
     </dependency>
     <dependency>
+      <groupId>repmesh</groupId>
+      <artifactId>repmesh-sensor</artifactId>
+    </dependency>
+    <dependency>
       <groupId>tools.jackson.dataformat</groupId>
       <artifactId>jackson-dataformat-csv</artifactId>
     </dependency>

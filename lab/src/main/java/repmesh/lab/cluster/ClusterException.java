@@ -12,11 +12,11 @@ public final class ClusterException extends RuntimeException {
     super(message);
   }
 
-  ClusterException(String action, IOException cause) {
+  public ClusterException(String action, IOException cause) {
     super("cannot " + action + ": " + reason(cause), cause);
   }
 
-  static ClusterException interrupted() {
+  public static ClusterException interrupted() {
     Thread.currentThread().interrupt();
     return new ClusterException("interrupted");
   }

@@ -3,6 +3,8 @@ package repmesh.lab.demo;
 import static java.util.Objects.requireNonNull;
 import static repmesh.lab.demo.Narrator.decimal;
 import static repmesh.lab.demo.Narrator.percent;
+import static repmesh.lab.flows.FlowScript.LOUD_GUESSES;
+import static repmesh.lab.flows.FlowScript.QUIET_GUESSES;
 
 import java.io.PrintStream;
 import java.time.Duration;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import repmesh.core.log.Prefix;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.BlockFeed;
 import repmesh.lab.cluster.Cluster;
@@ -20,6 +23,9 @@ import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Member;
+import repmesh.lab.flows.LiveSensors;
+import repmesh.lab.flows.Visit;
+import repmesh.lab.flows.Visit.Act;
 import tools.jackson.databind.JsonNode;
 
 /** The main job on a small mesh with liars in it, a method to a scene. */
@@ -100,37 +106,65 @@ public final class Demo {
 
   private Duration anAttack() {
     narrator.scene("An attack is blocked everywhere");
-    List<Api> first = scouts.subList(0, SITES - 1);
-    narrator.say("%s scans three sites, and %s say so.".formatted(ATTACKER, names(first)));
-    first.forEach(scout -> scout.attack(List.of(ATTACKER), SUSPICION));
-    List<Api> bystanders = honest.stream().filter(node -> !isAmong(node, first)).toList();
-    narrator.showSoon(
-        "the others watch it, since three sites could be three liars",
-        bystanders,
-        node -> node.state(ATTACKER).equals("watch"));
+    List<Member> members = cluster.members(honest.stream().map(Api::name).toList());
+    try (var sensors = new LiveSensors(members, cluster.dir().resolve("flows"), true)) {
+      narrator.say("Beside each honest node, a sensor follows a log of flow summaries.");
+      honest.forEach(node -> sensors.show(visit(node, INNOCENT, Act.BROWSE, 50)));
+      List<Api> brushed = honest.stream().filter(node -> !isAmong(node, scouts)).limit(3).toList();
+      narrator.say(
+          "%s tries %d SSH passwords at %s: too few to report."
+              .formatted(ATTACKER, QUIET_GUESSES, names(brushed)));
+      brushed.forEach(node -> sensors.show(visit(node, ATTACKER, Act.LOG_IN, QUIET_GUESSES)));
 
-    Api last = scouts.getLast();
-    narrator.say("Now %s sees it too, which takes its support past 21%%.".formatted(last.name()));
-    Duration toBlock = timeToBlock(last);
-    narrator.show(
-        "all %d nodes block it, the last %d ms after that verdict was posted"
-            .formatted(NODES, toBlock.toMillis()));
-    return toBlock;
+      List<Api> first = scouts.subList(0, 2);
+      narrator.say(
+          "It tries %d at %s, whose sensors say so.".formatted(LOUD_GUESSES, names(first)));
+      first.forEach(node -> sensors.show(visit(node, ATTACKER, Act.LOG_IN, LOUD_GUESSES)));
+      narrator.showSoon(
+          "every node counts two sites, and does nothing yet",
+          honest,
+          node ->
+              node.prefix(ATTACKER).path("sites").asInt() == 2
+                  && node.state(ATTACKER).equals("none"));
+
+      Api third = scouts.get(2);
+      narrator.say(
+          "Then at %s. Three sites could be three liars, so that is only a watch."
+              .formatted(third.name()));
+      Duration toBlock =
+          timeToBlock(() -> sensors.show(visit(third, ATTACKER, Act.LOG_IN, LOUD_GUESSES)));
+      narrator.showSoon(
+          "the watch makes %s take a second look, and report what they saw"
+              .formatted(names(brushed)),
+          brushed,
+          node ->
+              node.log(node.id(), false).stream()
+                  .anyMatch(entry -> entry.path("prefix").asString().equals(ATTACKER)));
+      narrator.show(
+          "that passes 21%%: all %d nodes block it, the last %d ms after those flows were logged"
+              .formatted(NODES, toBlock.toMillis()));
+      return toBlock;
+    }
   }
 
-  private Duration timeToBlock(Api decider) {
+  private Visit visit(Api node, String prefix, Act act, int flows) {
+    int sensor = honest.stream().map(Api::name).toList().indexOf(node.name());
+    return new Visit(sensor, 0, Prefix.parse(prefix), act, flows);
+  }
+
+  private Duration timeToBlock(Runnable cause) {
     Map<Api, BlockFeed> feeds =
         everyone.stream().collect(Collectors.toMap(node -> node, Api::followBlocks));
     try {
-      long postedNanos = System.nanoTime();
-      decider.attack(List.of(ATTACKER), SUSPICION);
+      long causedNanos = System.nanoTime();
+      cause.run();
       narrator.await(
           "the attacker is blocked",
           everyone,
           node -> requireNonNull(feeds.get(node)).blockedAtNanos(ATTACKER).isPresent());
       return Duration.ofNanos(
           feeds.values().stream()
-              .mapToLong(feed -> feed.blockedAtNanos(ATTACKER).orElseThrow() - postedNanos)
+              .mapToLong(feed -> feed.blockedAtNanos(ATTACKER).orElseThrow() - causedNanos)
               .max()
               .orElseThrow());
     } finally {
