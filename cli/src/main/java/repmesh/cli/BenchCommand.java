@@ -22,7 +22,12 @@ import repmesh.lab.traffic.Scenario;
 @Command(
     name = "bench",
     description = "Start a mesh, load it, check every answer, and stop it.",
-    subcommands = {CentralCommand.class, DropCommand.class})
+    subcommands = {
+      CentralCommand.class,
+      DropCommand.class,
+      SenseBenchCommand.class,
+      FewSitesCommand.class
+    })
 final class BenchCommand {
   /** What every scenario on one machine takes. */
   @Command

@@ -57,6 +57,11 @@ final class NodeClient implements AutoCloseable {
     this.http = (endpoint.tls() == null ? client : client.sslContext(endpoint.tls())).build();
   }
 
+  /** For a caller that streams, or retries by itself. */
+  HttpClient http() {
+    return http;
+  }
+
   String get(String path) throws IOException, InterruptedException {
     return send(request(path).timeout(PATIENCE).GET());
   }

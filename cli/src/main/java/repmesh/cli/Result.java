@@ -4,6 +4,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Prints a short command's result, for a person or for a program. */
@@ -19,11 +20,12 @@ final class Result {
     return json;
   }
 
-  /** {@code fields} is a map or a JSON object. */
+  /** {@code fields} is a map, a record or a JSON object. */
   void print(String text, Object fields) {
-    command
-        .commandLine()
-        .getOut()
-        .println(json ? new JsonMapper().writeValueAsString(fields) : text);
+    command.commandLine().getOut().println(json ? snakeCase().writeValueAsString(fields) : text);
+  }
+
+  private static JsonMapper snakeCase() {
+    return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
   }
 }

@@ -1,6 +1,8 @@
 package repmesh.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -80,6 +82,8 @@ class ArchitectureTest {
         .definedBy("repmesh.core..")
         .layer("node")
         .definedBy("repmesh.node..")
+        .layer("sensor")
+        .definedBy("repmesh.sensor..")
         .layer("lab")
         .definedBy("repmesh.lab..")
         .layer("cli")
@@ -88,8 +92,10 @@ class ArchitectureTest {
         .mayNotAccessAnyLayer()
         .whereLayer("node")
         .mayOnlyAccessLayers("core")
+        .whereLayer("sensor")
+        .mayOnlyAccessLayers("core")
         .whereLayer("lab")
-        .mayOnlyAccessLayers("core", "node")
+        .mayOnlyAccessLayers("core", "node", "sensor")
         .check(PROJECT);
   }
 
@@ -101,6 +107,30 @@ class ArchitectureTest {
   @Test
   void coreTouchesNoThreadSocketFileClockOrUnseededRandomness() {
     noWorld(noClasses().that().resideInAPackage("repmesh.core..").should()).check(PROJECT);
+  }
+
+  @Test
+  void onlyOnePackageOfTheSensorHasASocket() {
+    noClasses()
+        .that()
+        .resideInAPackage("repmesh.sensor..")
+        .and()
+        .resideOutsideOfPackage("repmesh.sensor.report")
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching("java\\.net\\.(?!Inet[46]?Address$).*|.*(Socket|Datagram)Channel")
+        .check(PROJECT);
+  }
+
+  @Test
+  void thePackageThatReportsCannotSeeARecord() {
+    noClasses()
+        .that()
+        .resideInAPackage("repmesh.sensor.report")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("repmesh.sensor.read").or(name("repmesh.sensor.follow.Lines")))
+        .check(PROJECT);
   }
 
   @Test

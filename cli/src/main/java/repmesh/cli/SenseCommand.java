@@ -1,0 +1,190 @@
+package repmesh.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import repmesh.sensor.Figures;
+import repmesh.sensor.Sensor;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.Feed;
+import repmesh.sensor.read.Format;
+import repmesh.sensor.report.NodeApi;
+import repmesh.sensor.report.Outbox;
+import repmesh.sensor.report.Outlet;
+import repmesh.sensor.report.Printout;
+
+/** {@code repmesh sense}: an IDS's or a router's log in, verdicts out. */
+@Command(
+    name = "sense",
+    description = "Turn flow summaries and IDS alerts into verdicts, and post them to a node.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  repmesh sense --format zeek conn.log --dry-run",
+      "  repmesh sense --format eve /var/log/suricata/eve.json --follow \\",
+      "      --home 203.0.113.0/24,2001:db8::/32",
+      "  nfdump -r FILE -o csv | repmesh sense --format nfdump -"
+    })
+final class SenseCommand implements Callable<Integer> {
+  private static final Path STDIN = Path.of("-");
+  private static final Duration TIDYING = Duration.ofSeconds(3);
+
+  @Spec private CommandSpec command;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "The log, or - for stdin, which is the default.")
+  private Path file = STDIN;
+
+  @Option(
+      names = "--format",
+      required = true,
+      paramLabel = "FORMAT",
+      description = "eve, zeek, nfdump or flows.")
+  private Format format;
+
+  @Option(names = "--follow", description = "Go on as the file grows and is rotated.")
+  private boolean follow;
+
+  @Option(
+      names = "--dry-run",
+      description = "Print the verdicts, whatever the records' age, and use no node and no state.")
+  private boolean dryRun;
+
+  @Option(
+      names = "--state",
+      paramLabel = "FILE",
+      description =
+          "Where it keeps its place in the log. Default: a file under ~/.local/state/repmesh.")
+  private @Nullable Path state;
+
+  @Option(
+      names = "--no-second-look",
+      description = "Keep weak evidence back even when the mesh watches its prefix.")
+  private boolean noSecondLook;
+
+  @Mixin private NetworkOptions networks;
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (follow && file.toString().endsWith(".gz")) {
+      throw new ParameterException(command.commandLine(), "A compressed file cannot be followed.");
+    }
+    Networks known = networks.read();
+    Figures figures = dryRun ? print(known) : post(known);
+    show(figures);
+    if (figures.records() == 0 && figures.badLines() > 0) {
+      throw new IOException(
+          "no line was a record; is --format %s right?"
+              .formatted(format.name().toLowerCase(Locale.ROOT)));
+    }
+    if (figures.waiting() > 0) {
+      throw new IOException(
+          "%d entries are not acknowledged; is the node fresh?".formatted(figures.waiting()));
+    }
+    return figures.dropped() > 0 ? 1 : 0;
+  }
+
+  private Figures print(Networks known) throws IOException, InterruptedException {
+    try (var printout = new Printout(command.commandLine().getOut())) {
+      return new Sensor(format, known, printout, this::note).dryRun(feed(printout));
+    }
+  }
+
+  private Figures post(Networks known) throws IOException, InterruptedException {
+    RunningNode.Endpoint endpoint = node.endpoint();
+    var api = new NodeApi(endpoint.url(), endpoint.token(), node.client().http());
+    var tidied = new CompletableFuture<Void>();
+    try (var outbox = new Outbox(api, stateFile(api), this::note)) {
+      Feed feed = feed(outbox);
+      greet();
+      var sensor = new Sensor(format, known, outbox, this::note);
+      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(sensor, tidied)));
+      return sensor.run(feed, api, !noSecondLook);
+    } finally {
+      tidied.complete(null);
+    }
+  }
+
+  /**
+   * A wrong token should not wait for the first attack to show. A node that is down may come up.
+   */
+  private void greet() throws IOException, InterruptedException {
+    try {
+      node.getJson("/v1/status");
+    } catch (IOException e) {
+      if (!follow || e instanceof NodeClient.Refusal) {
+        throw e;
+      }
+      note(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static void stop(Sensor sensor, CompletableFuture<Void> tidied) {
+    sensor.stop();
+    tidied.completeOnTimeout(null, TIDYING.toMillis(), TimeUnit.MILLISECONDS).join();
+  }
+
+  private Feed feed(Outlet outlet) throws IOException {
+    return file.equals(STDIN) ? Feed.of(System.in) : Feed.open(file, follow, outlet.bookmark());
+  }
+
+  /** By default, one for each pair of a log and a node. */
+  private @Nullable Path stateFile(NodeApi api) {
+    if (state != null || file.equals(STDIN) || !Files.isRegularFile(file)) {
+      return state;
+    }
+    String pair = file.toAbsolutePath().normalize() + " " + api.url().getAuthority();
+    return stateFolder().resolve("sense-" + UUID.nameUUIDFromBytes(pair.getBytes(UTF_8)) + ".json");
+  }
+
+  private static Path stateFolder() {
+    String ofService = System.getenv("STATE_DIRECTORY");
+    String ofUser = System.getenv("XDG_STATE_HOME");
+    if (ofService != null) {
+      return Path.of(ofService);
+    }
+    return ofUser != null
+        ? Path.of(ofUser, "repmesh")
+        : Path.of(System.getProperty("user.home"), ".local", "state", "repmesh");
+  }
+
+  private void show(Figures figures) {
+    String old =
+        figures.oldRecords() == 0 ? "" : ", %d over 10 minutes old".formatted(figures.oldRecords());
+    note(
+        "%d records%s, %d bad lines; %d verdicts (%d on a second look), %d confirmations"
+            .formatted(
+                figures.records(),
+                old,
+                figures.badLines(),
+                figures.verdicts(),
+                figures.secondLooks(),
+                figures.confirmations()));
+    if (result.isJson()) {
+      result.print("", figures);
+    }
+  }
+
+  private void note(String line) {
+    command.commandLine().getErr().println("sense: " + line);
+  }
+}

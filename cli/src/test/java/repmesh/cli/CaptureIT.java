@@ -1,0 +1,140 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static repmesh.cli.Capture.ACK;
+import static repmesh.cli.Capture.FIN;
+import static repmesh.cli.Capture.PSH;
+import static repmesh.cli.Capture.RST;
+import static repmesh.cli.Capture.SYN;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Packets, through the real softflowd, nfcapd and nfdump, to verdicts. */
+class CaptureIT {
+  private static final String SERVER = "203.0.113.5";
+  private static final String HONEYPOT = "203.0.113.66";
+  private static final int FLOWS = 2 * (25 + 30 + 2);
+
+  /** As docs/sensor.md gives it. */
+  private static final String PINNED = "fmt:%tsr,%td,%pr,%sa,%sp,%da,%dp,%flg,%pkt,%byt";
+
+  @TempDir Path folder;
+
+  @Test
+  void aCaptureGivesTheSameVerdictsInEveryLayout() throws Exception {
+    for (String tool : List.of("softflowd", "nfcapd", "nfdump")) {
+      assumeTrue(find(tool).isPresent(), "skipped, since " + tool + " is not installed");
+    }
+    Path flows = collect(capture());
+    for (String layout : List.of(PINNED, "csv", "json", "long")) {
+      Path log =
+          Files.writeString(
+              folder.resolve("log"), run("nfdump", "-R", flows, "-N", "-6", "-o", layout));
+      Run sense =
+          Run.repmesh(
+                  "sense",
+                  "--format",
+                  "nfdump",
+                  log,
+                  "--home",
+                  "203.0.113.0/24",
+                  "--honeypot",
+                  HONEYPOT,
+                  "--dry-run")
+              .succeeds();
+      assertThat(sense.err()).as(layout).contains(FLOWS + " records, 0 bad lines");
+      assertThat(sense.out().replace('"', '\'').lines())
+          .as(layout)
+          .containsExactlyInAnyOrder(
+              "{'prefix':'198.51.100.0/24','stance':'attack','category':'scan','confidence':0.7}",
+              "{'prefix':'198.18.1.0/24','stance':'attack','category':'other','confidence':0.95}",
+              "{'prefix':'198.18.1.0/24','outcome':'attack'}");
+    }
+  }
+
+  /**
+   * A scanner, a busy client, a visitor to the honeypot, and a forger who cannot finish a visit.
+   */
+  private Path capture() throws IOException {
+    int[] session = {SYN, SYN | ACK, ACK | PSH, ACK | PSH, ACK | FIN, ACK | FIN, ACK};
+    var capture = new Capture();
+    for (int port = 1; port <= 25; port++) {
+      capture.exchange("198.51.100.7", 40_000, SERVER, port, SYN, RST | ACK);
+    }
+    for (int i = 0; i < 30; i++) {
+      capture.exchange("192.0.2.9", 41_000 + i, SERVER, 443, session);
+    }
+    capture.exchange("198.18.1.7", 42_000, HONEYPOT, 80, session);
+    capture.exchange("198.18.2.7", 43_000, HONEYPOT, 80, SYN, SYN | ACK, ACK | PSH, RST);
+    return capture.write(folder.resolve("packets.pcap"));
+  }
+
+  private Path collect(Path packets) throws Exception {
+    Path flows = Files.createDirectory(folder.resolve("flows"));
+    Path said = folder.resolve("nfcapd.out");
+    int port;
+    try (var free = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    Process collector =
+        command("nfcapd", "-w", flows, "-b", "127.0.0.1", "-p", port)
+            .redirectErrorStream(true)
+            .redirectOutput(said.toFile())
+            .start();
+    try {
+      Mesh.within(Duration.ofSeconds(30)).until(() -> Files.readString(said).contains("Startup"));
+      run(
+          "softflowd",
+          "-d",
+          "-v",
+          9,
+          "-c",
+          "none",
+          "-r",
+          packets.getFileName(),
+          "-n",
+          "127.0.0.1:" + port);
+      Mesh.within(Duration.ofSeconds(30)).until(() -> hasReadAll(port));
+    } finally {
+      collector.destroy();
+      collector.waitFor();
+    }
+    return flows;
+  }
+
+  /** Whether the kernel holds no datagram for that port. */
+  private static boolean hasReadAll(int port) throws IOException {
+    Pattern idle = Pattern.compile(": 0100007F:%04X \\S+ \\S+ 0+:0+ ".formatted(port));
+    return idle.matcher(Files.readString(Path.of("/proc/net/udp"))).find();
+  }
+
+  private String run(String tool, Object... arguments) throws IOException {
+    return Run.finish(command(tool, arguments).start()).succeeds().out();
+  }
+
+  private ProcessBuilder command(String tool, Object... arguments) {
+    return new ProcessBuilder(
+            Stream.concat(find(tool).stream(), Stream.of(arguments)).map(String::valueOf).toList())
+        .directory(folder.toFile());
+  }
+
+  private static Optional<Path> find(String tool) {
+    return Pattern.compile(":")
+        .splitAsStream(System.getenv("PATH") + ":/usr/sbin")
+        .map(place -> Path.of(place, tool))
+        .filter(Files::isExecutable)
+        .findFirst();
+  }
+}
