@@ -1,0 +1,121 @@
+// The newest blocks. The page never holds more than a screenful or two, however many the node has.
+
+import { follow, get, repeat } from "./api.js";
+import { $, clock, count, el, pill, refill, whyLink } from "./dom.js";
+
+const ROWS = 100;
+const DRAW_MS = 250;
+const LIST_PATIENCE_MS = 30_000;
+
+/** Events do not tell of a block that the allowlist cuts in pieces, so the list is read anew. */
+const RELOAD_MS = 60_000;
+
+/** By prefix, oldest first. */
+let rows = new Map();
+let within = "";
+let notice = "";
+let drawing = false;
+let listening = new AbortController();
+
+export function followBlocks(onChange) {
+  $("narrow").onsubmit = (event) => event.preventDefault();
+  $("within").onchange = $("within").onsearch = narrow;
+  document.addEventListener("visibilitychange", () => listening.abort());
+  let pauseMs = 0;
+  repeat(() => pauseMs, async () => {
+    const round = (listening = new AbortController());
+    const reload = setTimeout(() => round.abort(), RELOAD_MS);
+    await listen(round.signal, onChange).catch((error) => round.signal.aborted || fail(error));
+    pauseMs = round.signal.aborted ? 0 : 2_000;
+    clearTimeout(reload);
+    round.abort();
+  });
+}
+
+export function showBlockCount(total) {
+  if (!within) $("block-count").textContent = total > ROWS ? `newest ${ROWS} of ${count(total)}` : count(total);
+}
+
+function narrow() {
+  const text = $("within").value.trim();
+  const network = !text || text.includes("/") ? text : `${text}/${text.includes(":") ? 128 : 32}`;
+  if (network !== within) {
+    within = network;
+    listening.abort();
+  }
+}
+
+/** The stream opens first, so that no change falls between the list and the events. */
+async function listen(signal, onChange) {
+  const network = within;
+  const batches = await follow("v1/events?states=block", signal);
+  const query = new URLSearchParams({ limit: ROWS, ...(network && { within: network }) });
+  const list = await get(`v1/blocks/newest?${query}`, LIST_PATIENCE_MS);
+  if (signal.aborted) return;
+  rows = new Map(list.blocks.reverse().map((block) => [block.prefix, { since: block.since }]));
+  notice = network ? `Nothing in ${network} is blocked.` : "Nothing is blocked.";
+  if (network) $("block-count").textContent = `${count(list.total)} in ${network} at ${clock(Date.now())}`;
+  drawSoon();
+  const wanted = overlapping(network);
+  for await (const events of batches) {
+    events.forEach((event) => onChange(event.prefix));
+    events.filter((event) => wanted(event.prefix)).forEach(apply);
+    drawSoon();
+  }
+}
+
+function apply({ prefix, state }) {
+  const row = rows.get(prefix);
+  if (state !== "block") {
+    if (row) row.endedAs = state === "allowed" ? "allowed" : "lifted";
+  } else if (!row || row.endedAs) {
+    rows.delete(prefix);
+    rows.set(prefix, { since: Date.now() });
+    if (rows.size > ROWS) rows.delete(rows.keys().next().value);
+  }
+}
+
+/** The last list stays if the node is merely out of reach. */
+function fail(error) {
+  if (error.status > 0) {
+    rows.clear();
+    notice = error.message;
+    if (within) $("block-count").textContent = "";
+    drawSoon();
+  }
+}
+
+function drawSoon() {
+  if (drawing) return;
+  drawing = true;
+  setTimeout(() => {
+    drawing = false;
+    // A row that slid from under the pointer could not be clicked.
+    if ($("block-list").querySelector("a:hover")) drawSoon();
+    else refill($("block-list"), rows.size ? [...rows].reverse().map(line) : el("li.empty", notice));
+  }, DRAW_MS);
+}
+
+function line([prefix, { since, endedAs }]) {
+  const link = whyLink(prefix, el("span.mono", prefix), endedAs && pill("none", endedAs), el("time", clock(since)));
+  return el(endedAs ? "li.ended" : "li", link);
+}
+
+function overlapping(network) {
+  if (!network) return () => true;
+  const wanted = bits(network);
+  return (prefix) => {
+    const given = bits(prefix);
+    return given.startsWith(wanted) || wanted.startsWith(given);
+  };
+}
+
+/** The family, and then the network's bits as text. The node has checked that it is well formed. */
+function bits(prefix) {
+  const [address, length] = prefix.split("/");
+  const binary = (parts, radix, width) =>
+    parts.filter(Boolean).map((part) => parseInt(part, radix).toString(2).padStart(width, "0")).join("");
+  if (!address.includes(":")) return "4" + binary(address.split("."), 10, 8).slice(0, length);
+  const [head, tail = ""] = address.split("::").map((half) => binary(half.split(":"), 16, 16));
+  return "6" + (head.padEnd(128 - tail.length, "0") + tail).slice(0, length);
+}

@@ -1,0 +1,29 @@
+// What an operator would check first, each with a light.
+
+import { $, count, duration, el, percent, refill } from "./dom.js";
+
+const LATE_NEWS_MS = 5_000;
+const BUSY_CORE_MS = 500;
+const WRONG_CLOCK_MS = 2_000;
+
+export function showHealth(mesh, status) {
+  const age = mesh.news_age_ms;
+  const clockErrorMs = Math.abs(status.clock_error_ms);
+  refill(
+    $("health"),
+    check(mesh.heard_credibility >= status.threshold, "bad", "Support within reach",
+      `${percent(mesh.heard_credibility)}, needs ${percent(status.threshold)}`),
+    check(age != null && age <= LATE_NEWS_MS, "bad", "News", age == null ? "none yet" : `${duration(age)} old`),
+    check(status.writable, "bad", "Own log", status.writable ? "takes entries" : "waits for more seats"),
+    check(!status.disk_failure, "bad", "Disk", status.disk_failure ? "has failed" : "works"),
+    check(mesh.core_wait_ms <= BUSY_CORE_MS, "warn", "Core", `answers in ${duration(mesh.core_wait_ms)}`),
+    check(clockErrorMs <= WRONG_CLOCK_MS, "warn", "Clock", clockErrorMs ? `${duration(clockErrorMs)} off` : "agrees"),
+    check(!status.forked.length, "warn", "Forked logs", status.forked.length ? count(status.forked.length) : "none"),
+    check(true, "warn", "Roster", `version ${status.roster_version}`),
+    status.warnings.map((text) => el("li.warning", text)),
+  );
+}
+
+function check(isWell, otherwise, name, finding) {
+  return el("li", el(`i.dot.${isWell ? "good" : otherwise}`), name, el("span", finding));
+}

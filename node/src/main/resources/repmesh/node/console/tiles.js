@@ -1,0 +1,60 @@
+// The figures at the top, and how some of them have moved.
+
+import { $, count, duration, el, fill, percent, plural, refill } from "./dom.js";
+
+const SVG = "http://www.w3.org/2000/svg";
+
+const tiles = Object.fromEntries(
+  Object.entries({
+    blocks: "Blocked",
+    watched: "On watch",
+    heard: "Seats heard",
+    news: "News a second",
+    credibility: "Mean credibility",
+  }).map(([key, title]) => [key, { title, value: el("b", "–"), note: el("small"), trend: el("div.trend") }]),
+);
+
+fill(
+  $("tiles"),
+  Object.entries(tiles).map(([key, tile]) =>
+    el(`div.card.tile.${key}`, el("h2", tile.title), tile.value, tile.trend, tile.note),
+  ),
+);
+
+export function showTiles(mesh, status) {
+  const decided = (n) => (status.state === "syncing" ? "–" : count(n));
+  const heardSites = mesh.sites.filter((site) => site.heard > 0).length;
+  show(tiles.blocks, decided(mesh.blocks), `at ${percent(status.threshold)} support or more`);
+  show(tiles.watched, decided(mesh.watched), `and ${decided(mesh.local)} blocked only here`);
+  show(tiles.heard, [count(mesh.heard), el("span", ` / ${count(mesh.seats)}`)],
+    `in ${count(heardSites)} of ${plural(mesh.sites.length, "site")}`);
+  show(tiles.credibility, mesh.credibility.toFixed(2), `${plural(mesh.on_probation, "seat")} on probation`);
+  refill(tiles.news.note, mesh.news_age_ms == null ? "none from most seats" : `median age ${duration(mesh.news_age_ms)}`);
+}
+
+export function showTrends({ at_ms: at, blocks, heard, news_items: news }) {
+  const rates = at.slice(1).map((ms, i) => (1_000 * (news[i + 1] - news[i])) / (ms - at[i]));
+  refill(tiles.news.value, rates.length ? count(rates.at(-1)) : "–");
+  refill(tiles.blocks.trend, sparkline(blocks));
+  refill(tiles.heard.trend, sparkline(heard));
+  refill(tiles.news.trend, sparkline(rates));
+}
+
+function show(tile, value, note) {
+  refill(tile.value, value);
+  refill(tile.note, note);
+}
+
+function sparkline(values) {
+  if (values.length < 2) return null;
+  const most = Math.max(1, ...values);
+  const points = values.map((value, i) => `${(100 * i) / (values.length - 1)},${(29 - (27 * value) / most).toFixed(1)}`);
+  const shape = (tag, name, value) => {
+    const element = document.createElementNS(SVG, tag);
+    element.setAttribute(name, value);
+    return element;
+  };
+  const svg = shape("svg", "viewBox", "0 0 100 30");
+  svg.setAttribute("preserveAspectRatio", "none");
+  return fill(svg, shape("polygon", "points", `0,30 ${points.join(" ")} 100,30`), shape("polyline", "points", points.join(" ")));
+}

@@ -1,0 +1,128 @@
+// The search: a prefix's state, its support against the threshold, and who said what.
+
+import { get, sleep } from "./api.js";
+import { $, bar, clock, count, credibilityCell, el, fill, percent, pill, plural, set, table, whyLink } from "./dom.js";
+
+const ROWS = 200;
+const PATIENCE_MS = 15_000;
+const SEARCHING_PAUSE_MS = 500;
+
+/** Only the latest question may draw. */
+let questions = 0;
+let explained;
+
+export function startSearch() {
+  $("search").onsubmit = (event) => {
+    event.preventDefault();
+    const text = $("subject").value.trim();
+    if (text === subject()) ask();
+    else location.hash = `why=${encodeURIComponent(text)}`;
+  };
+  addEventListener("keydown", (event) => {
+    if (event.key === "/" && !(event.target instanceof HTMLInputElement)) {
+      event.preventDefault();
+      $("subject").select();
+    }
+  });
+  addEventListener("hashchange", open);
+  open();
+}
+
+export function askAgainAbout(prefix) {
+  if (prefix === explained) ask();
+}
+
+const subject = () => new URLSearchParams(location.hash.slice(1)).get("why") ?? "";
+
+function open() {
+  $("subject").value = subject();
+  $("why").hidden = !subject();
+  fill($("why"), heading(subject()), el("p.soft", "Asking…"));
+  scrollTo(0, 0);
+  ask();
+}
+
+async function ask() {
+  const question = ++questions;
+  const asked = subject();
+  explained = undefined;
+  while (asked && question === questions) {
+    const why = await get(`v1/why/${encodeURIComponent(asked)}`, PATIENCE_MS).catch((error) => error);
+    if (question !== questions) return;
+    if (why instanceof Error) return void fill($("why"), heading(asked), el("p.error", why.message));
+    explained = why.prefix;
+    draw(why);
+    if (why.search.done) return;
+    await sleep(SEARCHING_PAUSE_MS);
+  }
+}
+
+function heading(title, ...marks) {
+  return el("h2", el("span.mono", title), marks, set(el("a.close", "Close"), { href: "#" }));
+}
+
+function draw(why) {
+  const marks = [pill(why.state), why.stale && pill("stale"), el("small", `as of ${clock(Date.now())}`)];
+  fill(
+    $("why"),
+    heading(why.prefix, ...marks),
+    el("div.finding", el("p", why.summary), scale(why), facts(why), others(why.others)),
+    el("div.evidence", verdicts(why.verdicts), el("p.soft", progress(why))),
+  );
+}
+
+/** Support beside the threshold, on a scale that leaves room beyond both. */
+function scale({ support, clear, threshold, evidence }) {
+  const full = Math.min(1, Math.max(2 * threshold, 1.1 * support, 1.1 * clear, 1.1 * evidence.support));
+  const line = (name, share, tone) => {
+    const mark = el("u");
+    mark.style.left = `${(100 * threshold) / full}%`;
+    const track = bar(share / full, tone);
+    track.append(mark);
+    return el("div", el("span", name), track, el("b", percent(share)));
+  };
+  const tone = (share) => (share >= threshold ? "bad" : "warn");
+  return el(
+    "div.scale",
+    line("Support", support, tone(support)),
+    evidence.support > support + 0.005 && line("Earlier", evidence.support, tone(evidence.support)),
+    line("Clear", clear, "good"),
+  );
+}
+
+function facts(why) {
+  const fact = (name, value) => el("div", el("dt", name), el("dd", value));
+  return el(
+    "dl",
+    fact("Threshold", percent(why.threshold)),
+    fact("Sites", count(Math.max(why.sites, why.evidence.sites))),
+    why.since && fact("Since", clock(why.since)),
+    why.until && fact("Until", clock(why.until)),
+  );
+}
+
+function others(prefixes) {
+  const links = prefixes.map(({ prefix, state }) => whyLink(prefix, el("span.mono", prefix), pill(state)));
+  return links.length > 0 && el("p.others", "Also within", links);
+}
+
+function verdicts(all) {
+  const row = (verdict) =>
+    el(
+      "tr",
+      el("td.name", verdict.name),
+      el("td.name.soft", verdict.site),
+      el(`td.${verdict.stance}`, verdict.stance === "attack" ? verdict.category ?? "attack" : "clear"),
+      el("td.num", verdict.confidence.toFixed(2)),
+      credibilityCell(verdict.credibility),
+      el("td.num.soft", clock(verdict.at)),
+    );
+  const headings = ["Reporter", "Site", "Says", "#Confidence", "Credibility", "#At"];
+  return all.length > 0 && el("div.scroll", table(headings, all.slice(0, ROWS).map(row)));
+}
+
+function progress({ verdicts, search }) {
+  const found = verdicts.length > ROWS ? `${ROWS} of ${count(verdicts.length)} verdicts` : plural(verdicts.length, "verdict");
+  if (!search.done) return `${found} so far. Searched ${count(search.searched)} of ${plural(search.logs, "log")}…`;
+  return search.unreachable ? `${found}. ${plural(search.unreachable, "log")} could not be reached.` : `${found}.`;
+}
