@@ -45,9 +45,12 @@ final class BenchCommand {
         description = "Make the liars' nodes hostile: any of ${COMPLETION-CANDIDATES}.")
     private List<Trick> tricks = new ArrayList<>();
 
+    @Option(names = "--console", description = "Keep a console's requests going to one node.")
+    private boolean console;
+
     int of(Scenario scenario) throws IOException, InterruptedException {
       return report.show(
-          Bench.run(traffic.workload(scenario), tricks, jvmFlags, System.err::println));
+          Bench.run(traffic.workload(scenario), tricks, jvmFlags, console, System.err::println));
     }
   }
 

@@ -49,6 +49,9 @@ final class RigOptions {
   @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For the node's JVM.")
   private List<String> jvmFlags = new ArrayList<>();
 
+  @Option(names = "--console", description = "Keep a console's requests going to the node.")
+  private boolean console;
+
   RigPlan plan(WorkloadOptions traffic) {
     try {
       return new RigPlan(
@@ -56,7 +59,7 @@ final class RigOptions {
           new Collusion(flood, keepWarm, withhold ? Collusion.WITHHOLD_MILLIS : relayDelayMillis),
           wipeAtSeconds,
           core,
-          jvmFlags);
+          jvmFlags, console);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }

@@ -22,9 +22,11 @@ class BenchIT {
   @Test
   void aBenchmarkReportsEveryFigure() {
     JsonNode report =
-        json(repmesh("bench", "burst", "--nodes=3", "--warmup=5", "--seconds=8", "--json"));
+        json(repmesh("bench", "burst", "--nodes=3", "--warmup=5", "--seconds=8", "--console", "--json"));
 
     assertThat(report.path("timed_blocks").asLong()).isGreaterThanOrEqualTo(1_000);
+    assertThat(report.at("/console/searches").asLong()).isPositive();
+    assertThat(report.at("/console/refused").asLong()).isZero();
     for (String figure :
         List.of(
             "p50_ms",

@@ -21,28 +21,38 @@ public final class Bench {
    * Leaves nothing running.
    *
    * @param tricks what the liars' nodes do, beyond posting lies
+   * @param withConsole whether an honest node has a console open
    */
   public static Report run(
-      Workload workload, List<Trick> tricks, List<String> jvmFlags, Consumer<String> progress)
+      Workload workload, List<Trick> tricks, List<String> jvmFlags, boolean withConsole, Consumer<String> progress)
       throws IOException, InterruptedException {
     var trace = new Generator(workload);
     Terms terms = Terms.of(workload);
     Sockets.read();
     progress.accept("starting " + workload.nodes() + " nodes");
+    ObjectNode heading = heading(workload);
     Recording recording;
     try (Cluster cluster = Cluster.temporary(Layout.of(trace.sensors()).withJvmFlags(jvmFlags));
-        var driver = new Driver(trace, terms, cluster, trace.sensors(), progress)) {
+        var driver = new Driver(trace, terms, cluster, trace.sensors(), progress);
+        var console = new ConsoleTraffic(cluster.api(lastHonest(trace).name()))) {
       if (!tricks.isEmpty()) {
         List<String> liars = trace.liars().stream().map(Sensor::name).toList();
         cluster.corrupt(liars, tricks);
       }
+      if (withConsole) {
+        console.open(progress);
+      }
       recording = driver.drive(() -> 0);
+      heading.setAll(console.figures());
     }
     progress.accept("judging");
-    ObjectNode heading = heading(workload);
     tricks.stream().map(Trick::toString).forEach(heading.putArray("tricks")::add);
     jvmFlags.forEach(heading.putArray("jvm_flags")::add);
     return judge(heading, trace, terms, List.of(recording), 0);
+  }
+
+  private static Sensor lastHonest(Trace trace) {
+    return trace.sensors().stream().filter(Sensor::isHonest).toList().getLast();
   }
 
   static Report judge(

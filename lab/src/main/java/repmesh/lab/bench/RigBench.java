@@ -102,9 +102,14 @@ public final class RigBench {
     var problems = new ArrayList<String>();
     Recording recording;
     Optional<SupportCheck> check;
+    var console = new ConsoleTraffic(cluster.api(node.name()));
     try (rig;
+        console;
         var driver = new Driver(withWipe(trace), terms, cluster, List.of(node), progress)) {
       startNode(rig);
+      if (plan.withConsole()) {
+        console.open(progress);
+      }
       recording = driver.drive(() -> begin(rig));
       check = awaitSupport(support, problems);
     } finally {
@@ -121,6 +126,7 @@ public final class RigBench {
       ObjectNode more = figures.of(seen.work(), report, problems).setAll(seen.vitals());
       Report.put(
           more, "wiped_to_fresh_s", wipe.exceptionally(_ -> Double.POSITIVE_INFINITY).join());
+      more.setAll(console.figures());
       check.ifPresent(counted -> more.set("support", counted.figures()));
       return report.with(more, problems);
     };

@@ -11,13 +11,15 @@ import repmesh.lab.traffic.Workload;
  *
  * @param wipeAtSeconds when, in the timed seconds, the node is killed and loses its disk
  * @param core the one core to which the node is held
+ * @param withConsole whether the node has a console open
  */
 public record RigPlan(
     Workload workload,
     Collusion collusion,
     @Nullable Integer wipeAtSeconds,
     @Nullable Integer core,
-    List<String> jvmFlags) {
+    List<String> jvmFlags,
+    boolean withConsole) {
   /** In a smaller mesh, real nodes are cheap and cells have nobody to follow through. */
   private static final int FEWEST_NODES = 32;
 

@@ -57,6 +57,11 @@ public final class Api {
     return member.name();
   }
 
+  /** Opens the node's console, signed in. */
+  public String consoleLink() {
+    return member.api() + "/#token=" + member.token();
+  }
+
   /** The body of a request that gives the same verdict on each prefix. */
   public static String verdicts(List<String> prefixes, String stance, double confidence) {
     ArrayNode entries = JSON.createArrayNode();

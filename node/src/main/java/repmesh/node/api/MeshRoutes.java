@@ -83,8 +83,12 @@ final class MeshRoutes {
   private static void write(List<Point> points, JsonGenerator out) {
     writeColumn("at_ms", points, Point::atMillis, out);
     writeColumn("blocks", points, Point::blocks, out);
+    writeColumn("watched", points, Point::watched, out);
     writeColumn("heard", points, Point::heard, out);
     writeColumn("news_items", points, Point::newsItems, out);
+    out.writeArrayPropertyStart("credibility");
+    points.forEach(point -> out.writeNumber(point.credibility()));
+    out.writeEndArray();
     out.writeArrayPropertyStart("sites");
     for (String site : points.isEmpty() ? List.<String>of() : points.getLast().sites()) {
       int[] places = points.stream().mapToInt(point -> point.sites().indexOf(site)).toArray();

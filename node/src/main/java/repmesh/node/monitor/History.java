@@ -32,11 +32,13 @@ public final class History {
     }
   }
 
-  /** The credibility of {@code sites}, in their order and in thousandths. */
+  /** The arrays hold the credibility of {@code sites}, in their order and in thousandths. */
   public record Point(
       long atMillis,
       long blocks,
+      long watched,
       int heard,
+      double credibility,
       long newsItems,
       List<String> sites,
       short[] means,
@@ -93,7 +95,9 @@ public final class History {
     return new Point(
         survey.atMillis(),
         survey.blocks(),
+        survey.watched(),
         survey.all().heard(),
+        Math.round(survey.all().credibility() * THOUSAND) / THOUSAND,
         survey.roll().newsItems(),
         sites,
         means,

@@ -101,7 +101,7 @@ function showLegend() {
     $("legend"),
     history.sites
       .filter((site) => coloured.includes(site.site))
-      .map((site, i) => key(COLOURS[i], site.site, el("b", valuesOf(site)[index]?.toFixed(2) ?? "–"))),
+      .map((site, i) => key(COLOURS[i], `${site.site} `, el("b", valuesOf(site)[index]?.toFixed(2) ?? "–"))),
     others > 0 && key(GREY, plural(others, "other")),
     el("time", clock(history.at_ms[index])),
   );

@@ -20,8 +20,15 @@ export function showHealth(mesh, status) {
     check(clockErrorMs <= WRONG_CLOCK_MS, "warn", "Clock", clockErrorMs ? `${duration(clockErrorMs)} off` : "agrees"),
     check(!status.forked.length, "warn", "Forked logs", status.forked.length ? count(status.forked.length) : "none"),
     check(true, "warn", "Roster", `version ${status.roster_version}`),
+    status.enforcers.map(enforcer),
     status.warnings.map((text) => el("li.warning", text)),
   );
+}
+
+function enforcer({ name, mode, prefixes, over_cap: overCap, problem }) {
+  if (problem) return check(false, "bad", name, "is broken");
+  const holds = `${mode === "shadow" ? "would block" : "blocks"} ${count(prefixes)}`;
+  return check(!overCap, "warn", name, overCap ? `${holds}, ${count(overCap)} over its cap` : holds);
 }
 
 function check(isWell, otherwise, name, finding) {

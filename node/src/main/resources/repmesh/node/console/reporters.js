@@ -11,9 +11,16 @@ const PAUSE_MS_PER_REPORTER = 4;
 const LEAST_PAUSE_MS = 2_000;
 
 let reporters = [];
+let openId;
 
 export function followReporters() {
   $("reporter-filter").oninput = draw;
+  $("reporters").onclick = (event) => {
+    const id = event.target.closest("tbody tr")?.querySelector("button")?.value;
+    if (id === undefined) return;
+    openId = id === openId ? undefined : id;
+    draw();
+  };
   repeat(() => Math.max(LEAST_PAUSE_MS, PAUSE_MS_PER_REPORTER * reporters.length), async () => {
     // Guests weigh nothing, and would otherwise fill the top.
     reporters = (await get("v1/reporters", PATIENCE_MS)).reporters.sort(
@@ -31,7 +38,7 @@ export function filterReporters(site) {
 function draw() {
   const found = matching($("reporter-filter").value.trim().toLowerCase());
   $("reporter-count").textContent = found.length > ROWS ? `lowest ${ROWS} of ${count(found.length)}` : count(found.length);
-  refill($("reporters"), table(["Name", "Site", "Credibility", ""], found.slice(0, ROWS).map(row)));
+  refill($("reporters"), table(["Name", "Site", "Credibility", ""], found.slice(0, ROWS).flatMap(rows)));
 }
 
 /** A whole site's name means that site: site-1 is not to bring site-10 along. */
@@ -42,9 +49,18 @@ function matching(text) {
   return ofSite.length ? ofSite : reporters.filter(mentions);
 }
 
-function row(reporter) {
-  const cells = [el("td.name", reporter.name), el("td.name.soft", reporter.site), credibilityCell(reporter.credibility)];
-  return set(el("tr", cells, el("td.num", mark(reporter))), { title: reporter.reason ?? reporter.id });
+/** Its line, and under it, once chosen, why it stands so. */
+function rows(reporter) {
+  const line = el(
+    "tr.choosable",
+    el("td.name", set(el("button.plain", reporter.name), { value: reporter.id })),
+    el("td.name.soft", reporter.site),
+    credibilityCell(reporter.credibility),
+    el("td.num", mark(reporter)),
+  );
+  if (reporter.id !== openId) return [line];
+  const reason = el("td.reason", reporter.reason ?? "In full credit.", el("p.mono.soft", reporter.id));
+  return [line, el("tr", set(reason, { colSpan: 4 }))];
 }
 
 function mark({ forked, guest, probation }) {

@@ -26,7 +26,7 @@ export function showSites(latest) {
 function row(site) {
   const tone = site.heard === site.seats ? "good" : site.heard > 0 ? "warn" : "bad";
   return el(
-    site.site === chosen ? "tr.chosen" : "tr",
+    site.site === chosen ? "tr.choosable.chosen" : "tr.choosable",
     el("td.name", set(el("button.plain", el(`i.dot.${tone}`), site.site), { value: site.site })),
     el("td.num", `${count(site.heard)} / ${count(site.seats)}`),
     credibilityCell(site.credibility),

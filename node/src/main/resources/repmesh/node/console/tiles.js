@@ -32,10 +32,12 @@ export function showTiles(mesh, status) {
   refill(tiles.news.note, mesh.news_age_ms == null ? "none from most seats" : `median age ${duration(mesh.news_age_ms)}`);
 }
 
-export function showTrends({ at_ms: at, blocks, heard, news_items: news }) {
+export function showTrends({ at_ms: at, blocks, watched, heard, credibility, news_items: news }) {
   const rates = at.slice(1).map((ms, i) => (1_000 * (news[i + 1] - news[i])) / (ms - at[i]));
   refill(tiles.news.value, rates.length ? count(rates.at(-1)) : "–");
   refill(tiles.blocks.trend, sparkline(blocks));
+  refill(tiles.watched.trend, sparkline(watched));
+  refill(tiles.credibility.trend, sparkline(credibility));
   refill(tiles.heard.trend, sparkline(heard));
   refill(tiles.news.trend, sparkline(rates));
 }

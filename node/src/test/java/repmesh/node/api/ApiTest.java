@@ -36,10 +36,7 @@ final class ApiTest {
   @BeforeAll
   void startMesh(@TempDir Path folder) throws IOException {
     mesh = new SmallMesh(folder, SEATS);
-    for (int seat = 0; seat < SEATS; seat++) {
-      mesh.start(seat);
-    }
-    IntStream.range(0, SEATS).forEach(mesh::awaitFresh);
+    mesh.startAll();
   }
 
   @AfterAll

@@ -32,6 +32,9 @@ final class LoneNodeTest {
       assertThat(List.of("/v1/blocks", "/v1/events", "/v1/prefixes/192.0.2.0/24"))
           .allMatch(target -> client.get(target).status() == 503);
       assertThat(client.post("/v1/confirmations", CONFIRMATIONS).body()).contains("not fresh");
+      assertThat(client.get("/v1/blocks/newest").status()).isEqualTo(503);
+      assertThat(client.get("/readyz").body()).contains("The node is syncing");
+      assertThat(client.read("/v1/mesh").get("news_age_ms").isNull()).isTrue();
     }
   }
 
@@ -60,6 +63,8 @@ final class LoneNodeTest {
       mesh.skip(31_000);
       CheckedClient client = mesh.client(0);
       assertThat(client.read("/v1/blocks").toString()).isEqualTo("{\"stale\":true,\"blocks\":[]}");
+      assertThat(client.read("/v1/blocks/newest").get("stale").asBoolean()).isTrue();
+      assertThat(client.get("/readyz").body()).contains("The node is stale");
       assertThat(client.post("/v1/confirmations", CONFIRMATIONS).body()).contains("not fresh");
 
       try (var events = client.subscribe("/v1/events?states=local");

@@ -1,5 +1,7 @@
 package repmesh.node.api;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -12,9 +14,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import repmesh.core.log.Prefix;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
+import java.util.Set;
 import repmesh.core.pool.Rules;
+import repmesh.core.pool.State;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
@@ -35,10 +41,19 @@ final class SmallMesh implements AutoCloseable {
   private final Roster roster;
 
   SmallMesh(Path folder, int seats) throws IOException {
-    this(folder, seats, new Enforcing(Rules.DEFAULT.holdMillis(), List.of()));
+    this(folder, seats, 0);
   }
 
   SmallMesh(Path folder, int seats, Enforcing enforcing) throws IOException {
+    this(folder, seats, 0, enforcing);
+  }
+
+  SmallMesh(Path folder, int seats, int deadSeats) throws IOException {
+    this(folder, seats, deadSeats, new Enforcing(Rules.DEFAULT.holdMillis(), List.of()));
+  }
+
+  /** The dead seats are in up to 40 sites, and their nodes never run. */
+  SmallMesh(Path folder, int seats, int deadSeats, Enforcing enforcing) throws IOException {
     var founders = new ArrayList<Roster.Applicant>();
     for (int i = 0; i < seats; i++) {
       Ed25519 key = Ed25519.generate();
@@ -61,8 +76,20 @@ final class SmallMesh implements AutoCloseable {
               folder.resolve("allowlist-" + i),
               enforcing));
     }
+    for (int i = seats; i < seats + deadSeats; i++) {
+      String address = "127.9.%d.%d:1".formatted(i / 200, 1 + i % 200);
+      founders.add(
+          new Roster.Applicant(Ed25519.generate().key(), "node-" + i, "site-" + i % 40, address));
+    }
     roster = Roster.found(new Charter("test", List.of(enrolmentKey.key()), 1), founders);
     RosterFile.write(folder.resolve("roster"), sign(roster));
+  }
+
+  /** An enforcer that needs no privilege and no file. */
+  static Enforcing bouncers() {
+    var target = new Enforcing.ToBouncers(List.of("a-bouncer's-key"));
+    var plan = new Enforcing.Plan("crowdsec", false, Set.of(State.BLOCK), Enforcing.NO_CAP, target);
+    return new Enforcing(Rules.DEFAULT.holdMillis(), List.of(plan));
   }
 
   Roster roster() {
@@ -81,6 +108,31 @@ final class SmallMesh implements AutoCloseable {
     running.put(seat, Node.start(configs.get(seat), new SkippingClock()));
   }
 
+  /** Returns when all are fresh. */
+  void startAll() throws IOException {
+    for (int seat = 0; seat < configs.size(); seat++) {
+      start(seat);
+    }
+    IntStream.range(0, configs.size()).forEach(this::awaitFresh);
+  }
+
+  /** Has each of the seats give this verdict on each prefix. */
+  void say(String stance, List<String> prefixes, int... seats) {
+    String rest = "'stance':'%s','category':'scan','confidence':0.9".formatted(stance);
+    post("/v1/verdicts", rest, prefixes, seats);
+  }
+
+  void confirmBenign(List<String> prefixes, int... seats) {
+    post("/v1/confirmations", "'outcome':'benign'", prefixes, seats);
+  }
+
+  /** So many /24s, counted from 10.0.0.0/24. */
+  static List<String> prefixes(int first, int count) {
+    return IntStream.range(first, first + count)
+        .mapToObj(i -> Prefix.v4((10 << 24) + (i << 8), 24).toString())
+        .toList();
+  }
+
   /** Moves the nodes' clocks on, as if their process had been paused. */
   void skip(long millis) {
     skippedMillis.addAndGet(millis);
@@ -91,7 +143,15 @@ final class SmallMesh implements AutoCloseable {
   }
 
   CheckedClient client(int seat) {
-    return new CheckedClient(Objects.requireNonNull(running.get(seat)).apiAddress());
+    return new CheckedClient(address(seat));
+  }
+
+  InetSocketAddress address(int seat) {
+    return Objects.requireNonNull(running.get(seat)).apiAddress();
+  }
+
+  String url(int seat) {
+    return "http://127.0.0.1:" + address(seat).getPort() + "/";
   }
 
   List<String> operations(int seat) {
@@ -108,6 +168,23 @@ final class SmallMesh implements AutoCloseable {
   @Override
   public void close() {
     running.values().forEach(Node::close);
+  }
+
+  /** Waits out the allowance, and nothing else. */
+  private void post(String path, String fields, List<String> prefixes, int[] seats) {
+    String body =
+        prefixes.stream().map(p -> "{'prefix':'" + p + "'," + fields + "}").toList().toString();
+    String request = RawClient.post(path, body.replace('\'', '"'));
+    for (int seat : seats) {
+      CheckedClient client = client(seat);
+      Served.await(
+          "node " + seat + " acknowledges",
+          () -> {
+            RawClient.Reply reply = client.send(request);
+            assertThat(reply.status()).as(reply.body()).isIn(200, 429);
+            return reply.status() == 200;
+          });
+    }
   }
 
   private final class SkippingClock implements Tap {
@@ -130,7 +207,7 @@ final class SmallMesh implements AutoCloseable {
     }
   }
 
-  private static InetSocketAddress freeAddress(String host) throws IOException {
+  static InetSocketAddress freeAddress(String host) throws IOException {
     try (var socket = new ServerSocket(0, 1, InetAddress.ofLiteral(host))) {
       return (InetSocketAddress) socket.getLocalSocketAddress();
     }

@@ -1,0 +1,173 @@
+# docs/monitoring.md explains these, and alerts.test.yml tests them.
+
+groups:
+  - name: repmesh-node
+    rules:
+      - alert: RepmeshNodeDown
+        expr: up{job="repmesh"} == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Check its service, and Prometheus's token."
+
+      - alert: RepmeshNodeStale
+        expr: repmesh_state{state="stale"} == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is stale, and misses new blocks. Check that it can reach its peers."
+
+      - alert: RepmeshNodeSyncing
+        expr: repmesh_state{state="syncing"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has not caught up in 10 minutes. Check its CPU and its links."
+
+      - alert: RepmeshNodeBehind
+        expr: repmesh_news_age_seconds > 5 and ignoring (state) repmesh_state{state="fresh"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} hears the mesh late, so it blocks late. Check its CPU and its links."
+
+      - alert: RepmeshCannotWrite
+        expr: repmesh_writable == 0 and ignoring (state) repmesh_state{state="fresh"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} takes no verdicts until 70% of the seats answer it. Start or retire dead seats."
+
+      - alert: RepmeshEnforcerDown
+        expr: repmesh_enforcer_up == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Blocks do not reach {{ $labels.enforcer }} at {{ $labels.instance }}. Run: repmesh status"
+
+      - alert: RepmeshEnforcerOverCap
+        expr: repmesh_enforcer_over_cap > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cap of {{ $labels.enforcer }} at {{ $labels.instance }} leaves blocks out. Raise it if the device has room."
+
+      - alert: RepmeshAllowlistBroken
+        expr: repmesh_allowlist_broken == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read its allowlist, and keeps the last good one. Run: repmesh status"
+
+      - alert: RepmeshSlowAcknowledgements
+        expr: histogram_quantile(0.99, rate(repmesh_ack_seconds_bucket[5m])) > 2.5
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is slow to acknowledge. Check the disks and links of its witnesses."
+
+      - alert: RepmeshOverAllowance
+        expr: rate(repmesh_http_responses_total{status="429"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses verdicts over its allowance. Check its sensor."
+
+      - alert: RepmeshSensorDiscredited
+        expr: repmesh_own_credibility < 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The sensor of {{ $labels.instance }} is often wrong, or captured. Run: repmesh reporters"
+
+      - alert: RepmeshDiskFailed
+        expr: repmesh_disk_failed == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write to its data folder. Its log says why."
+
+      - alert: RepmeshDiskFilling
+        expr: |
+          repmesh_disk_free_bytes / repmesh_disk_size_bytes < 0.05
+          or (
+            repmesh_disk_free_bytes / repmesh_disk_size_bytes < 0.4
+            and predict_linear(repmesh_disk_free_bytes[6h], 2 * 86400) < 0
+          )
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is nearly full, or will be in two days. Run: repmesh archive"
+
+      - alert: RepmeshClockWrong
+        expr: abs(repmesh_clock_error_seconds) > 2
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} disagrees with the mesh. Check its time service."
+
+      - alert: RepmeshForgeries
+        expr: increase(repmesh_forgeries_total[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "A peer sent {{ $labels.instance }} forged messages. A node is probably captured."
+
+  # Every node has a view of the mesh. These take the median of the fresh nodes' views, so that each
+  # fires once, and a few nodes that are cut off or lying can neither raise nor silence it.
+  - name: repmesh-mesh
+    rules:
+      - alert: RepmeshNoQuorum
+        expr: |
+          quantile by (job) (0.5,
+            (repmesh_heard_credibility - repmesh_threshold)
+            and ignoring (state) repmesh_state{state="fresh"} == 1
+          ) < 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The seats that are heard have too little credibility to block anything. Run: repmesh reporters"
+
+      - alert: RepmeshSeatsSilent
+        expr: |
+          quantile by (job) (0.5,
+            (repmesh_seats_heard / repmesh_seats)
+            and ignoring (state) repmesh_state{state="fresh"} == 1
+          ) < 0.8
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 20% of the seats are silent. At 30%, a node that restarts takes no verdicts."
+
+      - alert: RepmeshSiteSilent
+        expr: |
+          quantile by (job, site) (0.5,
+            repmesh_site_heard_ratio
+            and ignoring (state, site) repmesh_state{state="fresh"} == 1
+          ) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No seat at {{ $labels.site }} is heard. Check its network, or retire its seats."
+
+      - alert: RepmeshSiteDiscredited
+        expr: |
+          quantile by (job, site) (0.5,
+            repmesh_site_credibility
+            and ignoring (state, site) repmesh_state{state="fresh"} == 1
+          ) < 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The seats at {{ $labels.site }} have little credibility. Unless they are new, it may be captured."
+
+      - alert: RepmeshLogForked
+        expr: quantile by (job) (0.5, repmesh_forked_reporters - repmesh_forked_reporters offset 1h) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A reporter has sealed two logs: its key is stolen, or runs twice. Run: repmesh reporters"
+
+      - alert: RepmeshRosterBehind
+        expr: repmesh_roster_version < on (job) group_left quantile by (job) (0.5, repmesh_roster_version)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has an old roster. Publish the new one there."
