@@ -12,9 +12,12 @@ final class DemoCommand implements Runnable {
   @Option(names = "--json", description = "End with the figures as one JSON object.")
   private boolean json;
 
+  @Option(names = "--stay", description = "Do not end: keep the mesh up, to see its console.")
+  private boolean stay;
+
   @Override
   public void run() {
-    Demo.Figures figures = Demo.run(System.out);
+    Demo.Figures figures = Demo.run(System.out, stay);
     if (json) {
       System.out.println(
           JsonMapper.shared()

@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.cli.Mesh.within;
 
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +39,28 @@ class DemoIT {
   void aDemoThatIsKilledOutrightIsSweptUpAfter() {
     startDemoAndItsNodes().toHandle().destroyForcibly();
     within(Duration.ofMinutes(1)).untilAsserted(this::assertNothingIsLeft);
+  }
+
+  @Test
+  void aDemoThatStaysGivesALinkThatOpensItsConsole() throws IOException, InterruptedException {
+    Process demo = Run.start(List.of("-Djava.io.tmpdir=" + temp), "demo", "--stay");
+    try (var http = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).build()) {
+      String line =
+          demo.inputReader().lines().filter(l -> l.contains("#token=")).findFirst().orElseThrow();
+      URI link = URI.create(line.substring(line.indexOf("http")));
+      HttpRequest blocks =
+          HttpRequest.newBuilder(link.resolve("/v1/blocks/newest"))
+              .header("Authorization", link.getFragment().replace("token=", "Bearer "))
+              .build();
+      assertThat(http.send(HttpRequest.newBuilder(link).build(), BodyHandlers.ofString()).body())
+          .contains("Live blocks");
+      within(Duration.ofMinutes(1))
+          .until(() -> http.send(blocks, BodyHandlers.ofString()).body().contains("a77a:1::/64"));
+    } finally {
+      demo.toHandle().destroy();
+    }
+    Run.finish(demo);
+    assertNothingIsLeft();
   }
 
   private Process startDemo() {

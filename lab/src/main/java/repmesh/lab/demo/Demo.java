@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import repmesh.core.log.Prefix;
@@ -38,6 +39,7 @@ public final class Demo {
 
   private static final double LIARS_SHARE = (double) LIARS / NODES;
   private static final double SUSPICION = 0.9;
+  private static final Duration BETWEEN_ATTACKS = Duration.ofSeconds(3);
 
   private static final String ATTACKER = "198.51.100.0/24";
   private static final String INNOCENT = "192.0.2.0/24";
@@ -68,8 +70,12 @@ public final class Demo {
     scouts = List.copyOf(lastOfSite.values());
   }
 
-  /** Throws {@link ClusterException} at the first claim that does not hold. */
-  public static Figures run(PrintStream out) {
+  /**
+   * Throws {@link ClusterException} at the first claim that does not hold.
+   *
+   * @param stay whether to go on after the last scene, until the process is told to end
+   */
+  public static Figures run(PrintStream out, boolean stay) {
     var narrator = new Narrator(out);
     out.println("Intrusion sensors pool signed verdicts, and each node decides what to block.");
     narrator.scene("A mesh");
@@ -80,13 +86,18 @@ public final class Demo {
     Figures figures;
     try (Cluster cluster = Cluster.temporary(Layout.uneven(NODES, SITES).forLightLoad())) {
       narrator.show("all are linked and fresh after " + secondsSince(startNanos));
-      figures = new Demo(cluster, narrator).play();
+      var demo = new Demo(cluster, narrator);
+      figures = demo.play();
+      if (stay) {
+        demo.stay();
+      }
     }
     out.printf(
         """
 
         All %d checks passed in %s, and nothing is left running or on disk.
-        For a mesh that stays: ./repmesh cluster up /tmp/mesh --nodes 8 --sites 3
+        To see it in the console: ./repmesh demo --stay
+        For a mesh of your own: ./repmesh cluster up /tmp/mesh --nodes 8 --sites 3
         """,
         figures.checks(), secondsSince(startNanos));
     return figures;
@@ -269,6 +280,23 @@ public final class Demo {
         node -> node.blocks().equals(Set.of(ATTACKER, NEXT_ATTACKER)));
     narrator.showNow(
         "they still know the liars", doomed, node -> credibility(node, liars).getMax() < 0.1);
+  }
+
+  private void stay() {
+    Api shown = honest.getLast();
+    narrator.scene("The mesh stays up, and meets a new attacker every few seconds");
+    narrator.say("Open the console of %s: %s".formatted(shown.name(), shown.consoleLink()));
+    narrator.say("Search it for %s or %s.".formatted(ATTACKER, INNOCENT));
+    narrator.say("Ctrl-C stops the mesh, and removes all of it.");
+    for (int attack = 0; ; attack++) {
+      List<String> attacker = List.of("2001:db8:a77a:%x::/64".formatted(attack & 0xffff));
+      try {
+        scouts.forEach(scout -> scout.attack(attacker, SUSPICION));
+      } catch (ClusterException _) {
+        // Whoever watches may well stop nodes, to see what the console makes of it.
+      }
+      LockSupport.parkNanos(BETWEEN_ATTACKS.toNanos());
+    }
   }
 
   private static List<String> loggedSince(Api node, Api.Receipt receipt) {
