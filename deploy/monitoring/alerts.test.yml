@@ -32,7 +32,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: repmesh, instance: a, state: stale}
             exp_annotations:
-              summary: "a is stale, and misses new blocks. Check that it can reach its peers."
+              summary: "a is stale, and misses new blocks. Check its links and its CPU."
 
   - name: a start may take some minutes
     interval: 1m

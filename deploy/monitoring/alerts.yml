@@ -15,7 +15,7 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} is stale, and misses new blocks. Check that it can reach its peers."
+          summary: "{{ $labels.instance }} is stale, and misses new blocks. Check its links and its CPU."
 
       - alert: RepmeshNodeSyncing
         expr: repmesh_state{state="syncing"} == 1

@@ -8,7 +8,7 @@ const LOOK_MS = 1_000;
 const WARNINGS = {
   stale: () => [
     "This node is stale",
-    "It has lost touch with the mesh. What you see may be out of date, and it refuses confirmations. Ask another node.",
+    "It is cut off or far behind. What you see may be out of date, and it refuses confirmations. Ask another node.",
   ],
   syncing: () => ["This node is syncing", "It shows no decision until it has caught up with the mesh."],
   unreachable: (lastMs) => [
