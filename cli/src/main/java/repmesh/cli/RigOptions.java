@@ -59,7 +59,8 @@ final class RigOptions {
           new Collusion(flood, keepWarm, withhold ? Collusion.WITHHOLD_MILLIS : relayDelayMillis),
           wipeAtSeconds,
           core,
-          jvmFlags, console);
+          jvmFlags,
+          console);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
     }

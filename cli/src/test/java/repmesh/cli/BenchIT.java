@@ -22,7 +22,9 @@ class BenchIT {
   @Test
   void aBenchmarkReportsEveryFigure() {
     JsonNode report =
-        json(repmesh("bench", "burst", "--nodes=3", "--warmup=5", "--seconds=8", "--console", "--json"));
+        json(
+            repmesh(
+                "bench", "burst", "--nodes=3", "--warmup=5", "--seconds=8", "--console", "--json"));
 
     assertThat(report.path("timed_blocks").asLong()).isGreaterThanOrEqualTo(1_000);
     assertThat(report.at("/console/searches").asLong()).isPositive();

@@ -24,7 +24,11 @@ public final class Bench {
    * @param withConsole whether an honest node has a console open
    */
   public static Report run(
-      Workload workload, List<Trick> tricks, List<String> jvmFlags, boolean withConsole, Consumer<String> progress)
+      Workload workload,
+      List<Trick> tricks,
+      List<String> jvmFlags,
+      boolean withConsole,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     var trace = new Generator(workload);
     Terms terms = Terms.of(workload);

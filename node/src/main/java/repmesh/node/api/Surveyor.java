@@ -61,7 +61,12 @@ final class Surveyor {
   private void take(Roll roll) {
     answeredNanos = System.nanoTime();
     Events.Census census = events.census();
-    Survey survey = Survey.of(System.currentTimeMillis(), roll, census.prefixesIn(State.BLOCK), census.prefixesIn(State.WATCH));
+    Survey survey =
+        Survey.of(
+            System.currentTimeMillis(),
+            roll,
+            census.prefixesIn(State.BLOCK),
+            census.prefixesIn(State.WATCH));
     if (census.condition() != Condition.SYNCING) {
       history.add(survey);
     }

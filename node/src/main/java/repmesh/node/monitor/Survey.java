@@ -14,7 +14,12 @@ import java.util.TreeMap;
  * @param watched how many were on watch
  */
 public record Survey(
-    long atMillis, Roll roll, Group all, SortedMap<String, Group> sites, long blocks, long watched) {
+    long atMillis,
+    Roll roll,
+    Group all,
+    SortedMap<String, Group> sites,
+    long blocks,
+    long watched) {
 
   public static Survey of(long atMillis, Roll roll, long blocks, long watched) {
     SortedMap<String, Group> sites =

@@ -5,6 +5,10 @@ import { $, clock, count, el, pill, refill, whyLink } from "./dom.js";
 
 const ROWS = 100;
 const DRAW_MS = 250;
+
+/** A row that slid from under a moving pointer could not be clicked. */
+const STILL_MS = 2_000;
+
 const LIST_PATIENCE_MS = 30_000;
 
 /** Events do not tell of a block that the allowlist cuts in pieces, so the list is read anew. */
@@ -15,11 +19,13 @@ let rows = new Map();
 let within = "";
 let notice = "";
 let drawing = false;
+let stillUntilMs = 0;
 let listening = new AbortController();
 
 export function followBlocks(onChange) {
   $("narrow").onsubmit = (event) => event.preventDefault();
   $("within").onchange = $("within").onsearch = narrow;
+  $("block-list").onpointermove = () => (stillUntilMs = performance.now() + STILL_MS);
   document.addEventListener("visibilitychange", () => listening.abort());
   let pauseMs = 0;
   repeat(() => pauseMs, async () => {
@@ -90,8 +96,7 @@ function drawSoon() {
   drawing = true;
   setTimeout(() => {
     drawing = false;
-    // A row that slid from under the pointer could not be clicked.
-    if ($("block-list").querySelector("a:hover")) drawSoon();
+    if (performance.now() < stillUntilMs) drawSoon();
     else refill($("block-list"), rows.size ? [...rows].reverse().map(line) : el("li.empty", notice));
   }, DRAW_MS);
 }
