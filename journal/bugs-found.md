@@ -35,8 +35,7 @@ Seen by reading, while writing the tricks or following a failure. No seed had sh
 Still open: see the failing seeds in [docs/testing.md](../docs/testing.md#results). Saving blocks at
 once made one of them likelier, since a block can now outlive a liar's page that nobody had synced.
 
-Left as it is: an invitation is returned before it is on disk, so a sponsor that loses power within
-milliseconds forgets it. The guest stays `syncing`, and the request must be repeated.
+
 
 ### Where the simulator was wrong
 
@@ -58,7 +57,7 @@ milliseconds forgets it. The guest stays `syncing`, and the request must be repe
   an acknowledgement within milliseconds of a heal, before any link was back.
 - It held the majority to verdicts acknowledged on an island of 8 seats in 20. That such an island
   can acknowledge at all was a surprise: a holder counts for its whole cell. Its verdicts now fall due
-  when it is back.
+  when it is back, and it [stops within seconds](custody.md#islands).
 
 ## By the last runs
 
@@ -77,18 +76,21 @@ From reading custody, gossip and sync as an attacker, by someone who had not wri
 | bug | shown by | fix |
 |---|---|---|
 | Pulls were served by one search over followed news and the vault together. A liar can leave a page with any number and stamp in any vault, which misleads the search. Honest nodes then could not hand on its real pages, so a catch-up would wait for ever. | `GossipTest`, which failed before the fix | The two are searched apart, followed news first. |
-| A wiped node with an old roster file asked only the old seats for its tail. Its last draft was with two seats added since, and **it forked**. | `simulate --nodes 3 --seeds 157`, on e31d962 with `CLOCK_READING_MILLIS` at 0 | In a mesh of up to 64 rows, the roster goes ahead of each tail. It is still assumed that one of the old seats that answer has the new roster. |
-| A witness kept every reporter's draft on the heap, at up to 1.1 MB each. | reading | Drafts over 8 KiB stay on the disk. |
-| The bound on how fast a log fills a vault counted entries, so pages of junk news were nearly free. | reading | It counts bytes too. |
+| A wiped node with an old roster file asked only the old seats for its tail. Its last draft was with two seats added since, and **it forked**. | `simulate --nodes 3 --seeds 157`, on e31d962 with `CLOCK_READING_MILLIS` at 0 | A tail names its roster, and counts only once the asker has that one (`RecoveryTest`, `CustodyTest`). [One assumption is left](custody.md#an-old-roster). |
+| A witness kept every reporter's draft on the heap, at up to 1.1 MB each. | reading | Drafts over 8 KiB stay on the disk (`WitnessTest`). |
+| The bound on how fast a log fills a vault counted entries, so pages of junk news were nearly free. | reading | It counts bytes too (`WitnessTest`). |
 | A head about to age out was attested to a node catching up, which could then not pull it. A liar could time one for every try. | reading | Heads within 10 s of that are left out. |
 | A node's own lag was estimated per page, so a flood of backdated pages passed for lag, and withheld pages were not pulled for 6 s. | reading | One sample per seat in 250 ms, and none from guests. |
 
-Left as they are. Each costs time or traffic, not a right answer:
+Mended later. Each of these tests was seen to fail with its fix taken out.
 
-- Rations are per seat, with no total, so a few seats can keep a node's core thread busy with
-  signatures. (Each guest had a whole one too, and four guests could take all the room for followers from
-  other cells; `8c2567e` ended both.)
-- A liar that keeps a pull open, and answers just before the cell's relay, gets honest sources passed over.
+| bug | fix | test |
+|---|---|---|
+| An invitation was returned before it was on disk, so a sponsor could give one place away twice. | It waits for the sync, and so does a new roster. | `CustodyTest` |
+| An island with a member in most cells acknowledged for as long as it lasted. | [It stops within seconds.](custody.md#islands) | `CustodyTest` |
+| Whoever had a seat's retired key could fork the old log, and take the seat's weight for good. | [A fork is held against the key.](custody.md#a-stolen-key) | `JudgementTest` |
+| Rations were per seat, with no total, so a few seats could keep the core busy with signatures. | All refill from 16 MB/s, shared fairly. Each peer still gets 64 kB/s, so 600 flooders get 38 MB/s where they had 4,800: more than a core can check. | `RationsTest` |
+| A liar that kept a pull open, and answered just before the cell's relay, got honest sources passed over. | A source is late only if it has not brought that very page a moment after the pull. | `SourcesTest` |
 
 ### The changes to fault tests, judged
 
@@ -101,17 +103,18 @@ Every change made to a check, limit, workload or seed after it was first committ
 | d312cf2 | Cut off means that the *same* majority has been silent for 30 s. | Narrower, and right: a node that hears two minorities in turn has heard a majority. |
 | fa1b934 | Five honest copies became as many as there are honest witnesses. | The old demand could not be met, but the new one could fall to none. It now also demands three disks of any kind. |
 | 68754d9 | A wiped node is no writer until it has its last page. | The test was wrong. The end of each run still demands that every node writes. |
-| 68754d9 | A roster file that names no honest peer is replaced. | **Weaker.** It is a real limit, stated in docs/operating.md. |
-| 68754d9, c4342ea | Runs that outlast the news fell from 1 seed in 8 to about 1 in 200, when the news came to be kept for 11 minutes. | **Weaker**, for time. `last-moment` strikes only in those, so it is barely tested. |
-| af364ba | Meshes of over 30 seats fell from 1 seed in 100 to 1 in 200. | **Weaker**, for time. Two of the seven failing seeds are such meshes, so the rate of failures understates theirs. |
-| d772aee | A wrong clock counts as wrong for 11 s after it is set right. | **Weaker.** It hid a real fault, since mended in part (a3bfbf5), and is a stated assumption. With 0 s, no clock broke anything in 300 seeds of 3 nodes. |
+| 68754d9 | A roster file that names no honest peer is replaced. | **Weaker**, and replaced. The first test could not be met while links are pinned to known keys. Now no file is ever replaced: the node starts with the old one, every invariant holds while it is stranded, and within 10 s the operator hands it the roster. `CustodyTest` strands one for 60 s. |
+| 68754d9, c4342ea | Runs that outlast the news fell from 1 seed in 8 to about 1 in 200, when the news came to be kept for 11 minutes. | **Weaker**, and restored to 1 seed in 8, also with evidence on the disk. They are all of up to 12 seats, since one of 24 takes minutes; `--scenario long-random` runs any size. |
+| af364ba | Meshes of over 30 seats fell from 1 seed in 100 to 1 in 200. | **Weaker**, and restored. |
+| d772aee | A wrong clock counts as wrong for 11 s after it is set right. | **Weaker**, and restored. It hid a real fault: an old reading of one clock and a new one of another made a majority. The time now jumps only when two rounds of readings agree (`ProbesTest`). |
 | e944e14 | A retired key's unacknowledged last pages need not be readable. | The test was wrong, and the demand for repair became stricter. |
 | 57ed41f | The last attack comes 3 s after the heal at the earliest. | The test was wrong: no promise covers an acknowledgement before links are back. The 20 s and the 10 s stand. |
 | fb86296 | Verdicts acknowledged on a minority island fall due when it is back. | Right in that nobody else can know them, and a limit of promise 2. It also excused meshes where no island may acknowledge, and no longer does. |
 | fb86296 | The everyday `late-wipe` went from 20 seats to 6, and `rolling-restart` from 8 to 20. | For time. `late-wipe` at 20 passes with the same seed. |
 | 287aa48 | The checker's audit leaves out liars' copies. | Stricter for copies, and a liar's altered copy is no fault of the mesh. |
 | 287aa48, af101fc | Careless sensors are more and err less; one liar falls silent. | As strict: the limits are the same, and each reaches a case that the old load did not. |
-| fc08807 | The benchmark's warm-up climbs and lasts up to 100 s, after a cold mesh of 100 collapsed. | **Weaker**, before the baseline. Blocks in the warm-up are not timed, and one took 10.5 s ([baseline](baseline.md)). |
+| fc08807 | The benchmark's warm-up climbs and lasts up to 100 s, after a cold mesh of 100 collapsed. | **Weaker**, and restored in part. `--warmup 20` is the first load again, and is the default up to 20 nodes. At 100 the default still climbs, to stay comparable with the [baseline](baseline.md), and it has not been shown that a cold mesh of 100 passes. Blocks in the warm-up were never timed. |
+| b75ecd7 | The test of a watch on the disk went from a life of 60 s with 19 s to spare, to 10 minutes with 74 s. A property beside it went from 60 tries to 30. | **Weaker**, and restored. The first test failed: with a short life a watch lasted about twice as long. Estimates now age at least six times in a life. The longer test stays too. |
 | dd36b8e | The benchmark's judge looks at one view for a prefix that was never allowed or shown. | The same result. |
 | bcba704 | `ClusterCommandIT` numbers its sensors without a gap. | A gap is now refused, as in a trace. No check changed. |
 
@@ -125,13 +128,17 @@ Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` o
 | bug | found by | fix |
 |---|---|---|
 | A node that was started during a cut took 12 to 15 s to turn fresh after it, at a load average of 170 to 520. It began to replay its own disk only once it had reached the mesh. | `returns`, 5 times | It replays at once if its disk vouches for the clock (b8255e6, d44bb84). The next run had no miss, but its machine was also less loaded. |
-| Witnesses went on storing a flooder's pages for good, even after its fork was proved: 366 MiB of one 482 MiB vault after 28 minutes, against 6 MiB for an honest log. No promise was broken, but the disk would have filled. | the size of the run's folder | Not fixed. On 26e2ba3 it was 281 MiB after 40 minutes. |
+| Witnesses went on storing a flooder's pages for good, even after its fork was proved: 366 MiB of one 482 MiB vault after 28 minutes, against 6 MiB for an honest log. No promise was broken, but the disk would have filled. | the size of the run's folder | A proven forker and its guests get no more space (`WitnessTest`). A flooder that never forks can still write four times its allowance. |
 
 ### Where the checker was wrong
 
 - It excused a block on any prefix of the background load. Only the 100 hot ones can reach a quorum,
   so a block on any other is now a false block.
 - Its audit waited out a timeout at every liar and every destroyed machine, for each entry it looked
-  for. It now asks only the honest nodes that are still there.
+  for. It now asks only the honest nodes that are still there. With
+  one of 6 processes stopped for good, the audit of `check load` took 33 s, one timeout in all.
+- It missed two planted bugs. A missing sync needs a loss of power, and a node that skips recovery
+  still learns its sealed pages by gossip, so it forks only if its last seal has reached nobody in
+  reach. Random faults did not make that happen; [two drills](../docs/check.md#two-drills) aim at it.
 - Its careless sensors erred by the clock, and would have sunk to nothing within minutes, after which
   no weight moves. They now err only while they are above 0.5.

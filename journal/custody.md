@@ -48,3 +48,41 @@ These were weighed on paper. Only the chosen one was built.
 - **A read of a silent log ended early.** It trusted the last head heard by gossip, and a retired key's
   last page had never been gossiped. The simulator found it in its first 40 seeds. A log that has been
   silent for 3 s is now asked for at all its witnesses.
+
+## An old roster
+
+A wiped node starts from its roster file, and its last page may be only at seats added since.
+
+| option | for | against |
+|---|---|---|
+| Every answer comes with the roster (the first fix) | no new message | About 1 GB for one start at 3,000 seats, on paper, so it was limited to 64 rows. |
+| **An answer names its roster's version, and counts once the asker has it** | one roster is fetched, and a liar who names a false one is merely silent | one more round trip |
+| Keep the newest roster outside the data folder | no protocol at all | The folder no longer holds all state, and a new machine has only the file anyway. |
+
+If more than half the old seats hold the new roster, enough answers cannot be had without it. Until it
+has spread that far, an author that has sealed with new seats alone and then loses its disk can fork.
+
+## Islands
+
+Above 16 seats a holder counts for its whole cell, so a scattered minority can seal: 9 seats of 32.
+A cut along sites does not do that, since a cell lies within a site unless its sites are tiny.
+
+Only the author writes its log, and it is on one side, so the cut alone loses and forks nothing: the
+pages are on three disks and spread at the heal. But recovery may leave 30% unheard. If the author then
+loses its disk *and* starts on the other side while the cut lasts, it forks, and what the island
+acknowledged is on the dead branch.
+
+No count closes that. Recovery would need whole cells to answer, which 1% of 3,000 nodes being down
+already denies; a seal would need half of all seats. So it is narrowed: a node drafts nothing once it
+has had links to at most 45% of its private sample for 2 s. A silent link ends after 4 s, so an island
+acknowledges for about 6 s. For those pages the assumption of one reachable holder stands.
+
+## A stolen key
+
+A fork proof has no trustworthy time, so a thief's fork after a rotation looks like the owner's before
+it, and nodes hear of the two in either order. The rule must not depend on that: a seat weighs nothing
+while its *current* key has forked. So a new key also pardons a real forker, which takes the holders of
+the enrolment keys.
+
+Left: with a lying peer, a thief can still show made-up pages of the old log to a node that holds none
+of it, since a roster does not say where a retired log ends.
