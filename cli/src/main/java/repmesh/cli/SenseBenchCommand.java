@@ -30,13 +30,15 @@ final class SenseBenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    var table = new Table("FORMAT", "FLOWS/S", "PEAK MiB", "ATTACKERS", "MISSING", "FALSE");
+    var table =
+        new Table("FORMAT", "FLOWS/S", "PER CPU S", "PEAK MiB", "ATTACKERS", "MISSING", "FALSE");
     var runs = new ArrayList<SenseBench.Run>();
     for (Format format : formats) {
       SenseBench.Run run = SenseBench.run(format, flows, seed);
       table.row(
           format,
           run.flowsPerS(),
+          run.flowsPerCpuS(),
           run.rssMib(),
           run.attackers(),
           run.missing(),

@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,6 +42,7 @@ public final class SenseBench {
       Format format,
       long flows,
       long flowsPerS,
+      long flowsPerCpuS,
       long rssMib,
       int attackers,
       long missing,
@@ -49,6 +51,8 @@ public final class SenseBench {
       return missing == 0 && falselyAccused == 0;
     }
   }
+
+  private record Cost(Duration cpu, long peakKib) {}
 
   private SenseBench() {}
 
@@ -60,7 +64,7 @@ public final class SenseBench {
     try {
       Set<String> attackers = write(log, format, flows, new SplittableRandom(seed));
       long startNanos = System.nanoTime();
-      long peakKib = sense(format, log, printed);
+      Cost cost = sense(format, log, printed);
       long flowsPerSecond = flows * 1_000_000_000L / (System.nanoTime() - startNanos);
       Set<String> accused =
           Files.readAllLines(printed).stream()
@@ -70,7 +74,8 @@ public final class SenseBench {
           format,
           flows,
           flowsPerSecond,
-          peakKib / 1024,
+          flows * 1_000L / Math.max(1, cost.cpu().toMillis()),
+          cost.peakKib() / 1024,
           attackers.size(),
           attackers.stream().filter(prefix -> !accused.contains(prefix)).count(),
           accused.stream().filter(prefix -> !attackers.contains(prefix)).count());
@@ -110,8 +115,7 @@ public final class SenseBench {
     return attackers;
   }
 
-  /** Returns the peak of its resident memory. */
-  private static long sense(Format format, Path log, Path printed)
+  private static Cost sense(Format format, Path log, Path printed)
       throws IOException, InterruptedException {
     String cores = status(ProcessHandle.current().pid(), "Cpus_allowed_list:");
     var command = new ArrayList<>(List.of("taskset", "--cpu-list", cores.replaceAll(".*[-,]", "")));
@@ -126,7 +130,9 @@ public final class SenseBench {
             .start();
     try {
       long peakKib = 0;
+      Duration cpu = Duration.ZERO;
       while (!process.waitFor(20, TimeUnit.MILLISECONDS)) {
+        cpu = process.info().totalCpuDuration().orElse(cpu);
         peakKib =
             Math.max(
                 peakKib, Long.parseLong("0" + status(process.pid(), "VmHWM:").replace(" kB", "")));
@@ -134,7 +140,7 @@ public final class SenseBench {
       if (process.exitValue() != 0) {
         throw new IOException("the sensor ended with status " + process.exitValue());
       }
-      return peakKib;
+      return new Cost(cpu, peakKib);
     } finally {
       process.destroy();
     }

@@ -1,7 +1,6 @@
 package repmesh.sensor.read;
 
 import java.time.ZoneOffset;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,14 @@ import repmesh.sensor.read.Flow.Fate;
 
 /** Suricata's EVE: its alerts and its flows. Other events say nothing. */
 final class EveReader implements LogReader {
-  private static final Set<String> NESTED = Set.of("alert", "alert.source", "flow", "tcp");
+  private static final JsonFields FIELDS =
+      new JsonFields(
+          """
+          event_type timestamp src_ip src_port dest_ip dest_port proto app_proto icmp_type direction
+          alert.signature alert.category alert.severity alert.source.ip
+          flow.src_ip flow.pkts_toserver flow.pkts_toclient flow.bytes_toserver flow.age
+          tcp.tcp_flags_ts tcp.tcp_flags_tc
+          """);
   private static final int DNS_PORT = 53;
 
   private final Predicate<Prefix> isHome;
@@ -23,7 +29,7 @@ final class EveReader implements LogReader {
 
   @Override
   public boolean read(String line, Consumer<Sighting> out) {
-    Row row = JsonRow.parse(line, NESTED);
+    Row row = FIELDS.row(line);
     switch (row.text("event_type")) {
       case "alert" -> alert(row, out);
       case "flow" -> flow(row, out);

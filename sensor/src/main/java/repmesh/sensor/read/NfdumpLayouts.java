@@ -2,10 +2,10 @@ package repmesh.sensor.read;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The ways in which nfdump prints a record, all read under the names of its CSV. */
@@ -49,6 +49,9 @@ final class NfdumpLayouts {
           "ipkt", List.of("in_packets"),
           "ibyt", List.of("in_bytes"));
 
+  private static final JsonFields JSON =
+      new JsonFields(
+          IN_JSON.values().stream().flatMap(List::stream).collect(Collectors.joining(" ")));
   private static final Pattern BETWEEN_OBJECTS = Pattern.compile("(?<=\\})\\s*,\\s*(?=\\{)");
   private static final int MAX_OBJECT_CHARS = 16_384;
 
@@ -121,7 +124,7 @@ final class NfdumpLayouts {
       object.setLength(0);
       String objects = text.substring(text.startsWith("[") ? 1 : 0, text.lastIndexOf('}') + 1);
       for (String each : BETWEEN_OBJECTS.splitAsStream(objects).toList()) {
-        out.accept(renamed(JsonRow.parse(each, Set.of())));
+        out.accept(renamed(JSON.row(each)));
       }
     }
     return ends;

@@ -2,7 +2,6 @@ package repmesh.sensor.read;
 
 import java.time.ZoneOffset;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
@@ -12,7 +11,12 @@ import repmesh.sensor.read.Flow.Fate;
 /** Zeek's conn and notice logs, as TSV or JSON. A record's fields tell which log it is from. */
 final class ZeekReader implements LogReader {
   private static final String FIELDS = "#fields\t";
-  private static final Set<String> NESTED = Set.of("id");
+  private static final JsonFields IN_JSON =
+      new JsonFields(
+          """
+          ts id.orig_h id.orig_p id.resp_h id.resp_p proto duration conn_state history
+          orig_bytes orig_ip_bytes orig_pkts resp_bytes resp_pkts note src
+          """);
 
   /** Zeek's test tool hides times so. Such a record is as old as can be. */
   private static final String MASKED_TIME = "XXXXXXXXXX.XXXXXX";
@@ -42,7 +46,7 @@ final class ZeekReader implements LogReader {
 
   private Row row(String line) {
     if (line.startsWith("{")) {
-      return JsonRow.parse(line, NESTED);
+      return IN_JSON.row(line);
     }
     if (columns == null) {
       throw new BadLine("it is not JSON, and no #fields line came before it");
