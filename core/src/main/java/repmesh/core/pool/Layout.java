@@ -38,7 +38,7 @@ record Layout(
         Math.clamp(tenth / Overflow.CELL_BYTES, 1, 1 << 16),
         buckets,
         2 * chunkRecords,
-        memoryBytes / 5);
+        memoryBytes / 8);
   }
 
   /**
