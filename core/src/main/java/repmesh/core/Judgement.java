@@ -148,8 +148,9 @@ public final class Judgement implements CatchUp.Learner {
   public void adopt(int part, List<byte[]> snapshots, int liarsAtMost) {
     if (part != TRUST_PART) {
       pool.adopt(snapshots, liarsAtMost, self.nowMillis());
-    } else if (!fresh) {
-      // A fresh node's own scores are newer than any snapshot.
+    } else if (fresh) {
+      trust.align(snapshots, liarsAtMost, self.nowMillis());
+    } else {
       trust.adopt(snapshots, liarsAtMost, self.nowMillis());
       reweigh();
     }

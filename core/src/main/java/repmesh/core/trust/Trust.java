@@ -23,6 +23,9 @@ public final class Trust {
 
   private static final long PUBLISH_EVERY_MILLIS = 500;
 
+  /** More than two honest nodes' mesh times differ. */
+  private static final long SKEW_MILLIS = 2_000;
+
   private final Ledger verdicts = new Ledger();
   private final Ledger confirmations = new Ledger();
   private final Docket docket = new Docket();
@@ -40,6 +43,14 @@ public final class Trust {
 
   /** From a catch-up until all that it brought has been heard. */
   private boolean isEndingReplay;
+
+  /** A peer's {@link #snapshot}. */
+  private record Shown(
+      Debt[] verdicts,
+      Debt[] confirmations,
+      Charges charges,
+      byte[] openVerdicts,
+      byte[] openConfirmations) {}
 
   public Trust(Directory directory, Evidence evidence) {
     this.directory = directory;
@@ -177,37 +188,58 @@ public final class Trust {
     return out.toBytes();
   }
 
+  /**
+   * For a node that has missed nothing. Nodes score a few claims differently, and without this the
+   * differences would add up for hours. Open minutes are left alone, since there this node's own
+   * counts are newer than any snapshot.
+   */
+  public void align(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
+    advance(nowMillis);
+    // Peers may have closed a minute that is still open here, and it would count twice.
+    if (Minutes.of(nowMillis + SKEW_MILLIS) == Minutes.of(nowMillis)) {
+      adoptClosed(read(snapshots), liarsAtMost);
+    }
+  }
+
   /** After catching up on news. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     advance(nowMillis);
-    var ofVerdicts = new ArrayList<Debt[]>();
-    var ofConfirmations = new ArrayList<Debt[]>();
-    var ofCharges = new ArrayList<Charges>();
-    var openVerdicts = new ArrayList<byte[]>();
-    var openConfirmations = new ArrayList<byte[]>();
-    for (byte[] snapshot : snapshots) {
-      try {
-        var in = new ByteReader(snapshot);
-        ofVerdicts.add(verdicts.readClosed(in));
-        ofConfirmations.add(confirmations.readClosed(in));
-        ofCharges.add(Charges.read(in));
-        openVerdicts.add(in.bytes());
-        openConfirmations.add(in.bytes());
-      } catch (MalformedException _) {
-        // The peer knows nothing or is lying. Either way the others decide.
-      }
-    }
-    verdicts.adopt(ofVerdicts, rows(), liarsAtMost);
-    confirmations.adopt(ofConfirmations, rows(), liarsAtMost);
-    charges.adopt(ofCharges, liarsAtMost);
-    verdicts.adoptOpen(openVerdicts, rows(), liarsAtMost);
-    confirmations.adoptOpen(openConfirmations, rows(), liarsAtMost);
+    List<Shown> peers = read(snapshots);
+    adoptClosed(peers, liarsAtMost);
+    verdicts.adoptOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
+    confirmations.adoptOpen(
+        peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);
     isInformed = true;
     isEndingReplay = true;
     opinions.caughtUp(nowMillis);
     outcomes.rehearAll();
     hearOutcomes(nowMillis);
     publish();
+  }
+
+  private List<Shown> read(List<byte[]> snapshots) {
+    var peers = new ArrayList<Shown>();
+    for (byte[] snapshot : snapshots) {
+      try {
+        var in = new ByteReader(snapshot);
+        peers.add(
+            new Shown(
+                verdicts.readClosed(in),
+                confirmations.readClosed(in),
+                Charges.read(in),
+                in.bytes(),
+                in.bytes()));
+      } catch (MalformedException _) {
+        // The peer knows nothing or is lying. Either way the others decide.
+      }
+    }
+    return peers;
+  }
+
+  private void adoptClosed(List<Shown> peers, int liarsAtMost) {
+    verdicts.adopt(peers.stream().map(Shown::verdicts).toList(), rows(), liarsAtMost);
+    confirmations.adopt(peers.stream().map(Shown::confirmations).toList(), rows(), liarsAtMost);
+    charges.adopt(peers.stream().map(Shown::charges).toList(), liarsAtMost);
   }
 
   private void hearOutcomes(long nowMillis) {

@@ -88,6 +88,36 @@ class RestartTest {
   }
 
   @Test
+  void aFreshNodeTakesItsPeersClosedMinutesAndKeepsWhatItHasJustLearned() {
+    Observer node = caughtUp();
+    catchOut(peer, 0, 20);
+    catchOut(node, 0, 30);
+    peer.passMinutes(12);
+    node.passMinutes(12);
+    node.tell(1, ATTACK, 100, 100);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 100, 100);
+    node.passSeconds(2);
+    node.trust.align(Collections.nCopies(9, peer.trust.snapshot()), LIARS, node.nowMillis);
+    node.passSeconds(1);
+    assertThat(node.credibility(0)).isEqualTo(peer.credibility(0)).isLessThan(0.7);
+    assertThat(node.credibility(1)).isLessThan(0.1);
+  }
+
+  @Test
+  void aPeerWhoseMinuteHasTurnedFirstDoesNotMakeItCountTwice() {
+    Observer node = caughtUp();
+    catchOut(peer, 0, 20);
+    catchOut(node, 0, 20);
+    peer.passMinutes(11);
+    node.passMinutes(10);
+    node.passSeconds(57);
+    Weights before = node.trust.weights();
+    node.trust.align(Collections.nCopies(9, peer.trust.snapshot()), LIARS, node.nowMillis);
+    node.pass(1, 500);
+    assertThat(node.trust.weights()).isEqualTo(before);
+  }
+
+  @Test
   void damagedSnapshotsAreHarmless() {
     var random = new Random(1);
     byte[] good = peer.trust.snapshot();
