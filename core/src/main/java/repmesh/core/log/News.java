@@ -33,11 +33,11 @@ public record News(List<Item> items, List<Notice> notices) {
   }
 
   public static News read(ByteReader in) {
-    return new News(ItemCode.read(in), in.list(MAX_ITEMS, Notice::read));
+    return new News(ItemCode.read(in), Notice.readAll(in));
   }
 
   public void write(ByteWriter out) {
     ItemCode.write(items, out);
-    out.list(notices, Notice::write);
+    Notice.writeAll(notices, out);
   }
 }

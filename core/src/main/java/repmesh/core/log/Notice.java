@@ -1,5 +1,7 @@
 package repmesh.core.log;
 
+import java.util.ArrayList;
+import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 
@@ -11,15 +13,40 @@ import repmesh.core.bytes.ByteWriter;
  * @param quorumMillis the quorum's time
  */
 public record Notice(Prefix prefix, boolean attack, boolean second, long quorumMillis) {
-  static Notice read(ByteReader in) {
-    Prefix prefix = Prefix.read(in);
-    int flags = in.upTo(3);
-    return new Notice(prefix, (flags & 1) != 0, (flags & 2) != 0, in.number());
+  private static final int FLAG_BITS = 2;
+
+  /** A time further than this from the one before it is written in full. */
+  private static final long LONGEST_STEP_MILLIS = 1L << 30;
+
+  static List<Notice> readAll(ByteReader in) {
+    var notices = new ArrayList<Notice>();
+    long millis = 0;
+    for (int left = in.upTo(News.MAX_ITEMS); left > 0; left--) {
+      Prefix prefix = Prefix.read(in);
+      long code = in.number();
+      long step = code >> FLAG_BITS;
+      millis = step == 0 ? in.number() : millis + (step % 2 == 0 ? -step / 2 : step / 2);
+      ByteReader.require(millis >= 0 && millis <= ByteReader.MAX_NUMBER, "a time is out of range");
+      notices.add(new Notice(prefix, (code & 1) != 0, (code & 2) != 0, millis));
+    }
+    return notices;
   }
 
-  void write(ByteWriter out) {
-    prefix.write(out);
-    out.u8((attack ? 1 : 0) | (second ? 2 : 0));
-    out.number(quorumMillis);
+  /** When every seat sends many, their times are close, so most go as a step from the last. */
+  static void writeAll(List<Notice> notices, ByteWriter out) {
+    out.number(notices.size());
+    for (int i = 0; i < notices.size(); i++) {
+      Notice next = notices.get(i);
+      long stepMillis = i == 0 ? Long.MAX_VALUE : next.quorumMillis - notices.get(i - 1).quorumMillis;
+      int flags = (next.attack ? 1 : 0) | (next.second ? 2 : 0);
+      next.prefix.write(out);
+      if (Math.abs(stepMillis) > LONGEST_STEP_MILLIS) {
+        out.number(flags);
+        out.number(next.quorumMillis);
+      } else {
+        long step = stepMillis < 0 ? -2 * stepMillis : 2 * stepMillis + 1;
+        out.number(step << FLAG_BITS | flags);
+      }
+    }
   }
 }

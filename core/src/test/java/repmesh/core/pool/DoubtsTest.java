@@ -10,6 +10,8 @@ import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Notice;
 import repmesh.core.pool.Snapshot.Row;
 
@@ -28,14 +30,16 @@ class DoubtsTest {
     assertThat(mesh.questions).isZero();
   }
 
-  @Test
-  void aNodeThatLacksSomeEvidenceFollowsWithoutMakingEverySeatSecond() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatLacksSomeEvidenceMakesEverySeatSecondOnlyIfNobodyAnswersIt(boolean isAnswered) {
     TestMesh mesh = mesh();
+    mesh.canvasses = isAnswered;
     mesh.tell(ATTACK, 0, 10);
     mesh.send(10, TestNode.news(ATTACK, PREFIX, 75), node -> node != 0);
     mesh.pass(7_000);
     assertThat(mesh.blocking()).isEqualTo(HONEST);
-    assertThat(mesh.seconds()).isZero();
+    assertThat(mesh.seconds()).isEqualTo(isAnswered ? 0 : HONEST);
   }
 
   @Test
