@@ -23,7 +23,7 @@ import repmesh.core.trust.Weights;
  * two in step, saves them, and trades them with nodes that catch up.
  */
 public final class Judgement implements CatchUp.Learner {
-  private static final int TRUST_PART = CatchUp.HEADS + 1;
+  private static final int TRUST_PART = CatchUp.CREDIBILITY;
   private static final int FIRST_POOL_PART = TRUST_PART + 1;
   private static final int LAST_PART = TRUST_PART + Pool.SNAPSHOT_PARTS;
   private static final long CHECKPOINT_MILLIS = 5_000;

@@ -37,7 +37,8 @@ public record Notice(Prefix prefix, boolean attack, boolean second, long quorumM
     out.number(notices.size());
     for (int i = 0; i < notices.size(); i++) {
       Notice next = notices.get(i);
-      long stepMillis = i == 0 ? Long.MAX_VALUE : next.quorumMillis - notices.get(i - 1).quorumMillis;
+      long stepMillis =
+          i == 0 ? Long.MAX_VALUE : next.quorumMillis - notices.get(i - 1).quorumMillis;
       int flags = (next.attack ? 1 : 0) | (next.second ? 2 : 0);
       next.prefix.write(out);
       if (Math.abs(stepMillis) > LONGEST_STEP_MILLIS) {

@@ -29,6 +29,9 @@ public final class CatchUp {
   /** The part that holds log heads. Those after it belong to the {@link Learner}. */
   public static final int HEADS = 0;
 
+  /** The part that holds credibility. */
+  public static final int CREDIBILITY = 1;
+
   /** From this part on, several in a row can be asked for and adopted as one. */
   public static final int FIRST_SLICE = 2;
 

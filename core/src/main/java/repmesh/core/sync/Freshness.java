@@ -36,6 +36,7 @@ public final class Freshness {
   private final Probes probes;
   private final CatchUp.Learner learner;
   private final Consumer<Condition> onChange;
+  private final Alignment alignment;
   private final Every review = new Every(200);
   private final Arrears arrears = new Arrears();
   private Condition condition = Condition.SYNCING;
@@ -60,6 +61,7 @@ public final class Freshness {
     this.probes = probes;
     this.learner = learner;
     this.onChange = onChange;
+    this.alignment = new Alignment(self, probes, learner);
     this.startedMillis = self.uptimeMillis();
   }
 
@@ -78,6 +80,7 @@ public final class Freshness {
   }
 
   public void snapshot(int peer, Message.Snapshot snapshot) {
+    alignment.take(peer, snapshot);
     if (catchUp != null) {
       catchUp.take(peer, snapshot);
       snapshotBytes += snapshot.content().length;
@@ -93,6 +96,9 @@ public final class Freshness {
   public void tick() {
     long now = self.uptimeMillis();
     boolean fresh = condition() == Condition.FRESH;
+    if (fresh) {
+      alignment.tick();
+    }
     int retired = self.roster().rows().size() - self.roster().seatCount();
     if (retired != retiredKeys) {
       // The last pages of a retired key come only by catching up, once others have them.
@@ -165,6 +171,7 @@ public final class Freshness {
   private void become(Condition next) {
     if (condition != next) {
       condition = next;
+      alignment.postpone();
       onChange.accept(next);
     }
   }
