@@ -94,13 +94,14 @@ public final class DropBench {
   }
 
   private void timeAmidChurn() throws IOException {
-    try (var churn = Executors.newSingleThreadScheduledExecutor();
+    try (var posters = Executors.newVirtualThreadPerTaskExecutor();
+        var churn = Executors.newSingleThreadScheduledExecutor();
         BlockFeed feed = cluster.api(ENFORCER).followBlocks()) {
       int batch = Math.ceilDiv(plan.churn, CHURN_BATCHES_PER_SECOND);
       if (batch > 0) {
         var _ =
             churn.scheduleAtFixedRate(
-                () -> Thread.startVirtualThread(() -> accuse(draw(batch))),
+                () -> posters.execute(() -> accuse(draw(batch))),
                 0,
                 1_000 / CHURN_BATCHES_PER_SECOND,
                 TimeUnit.MILLISECONDS);
