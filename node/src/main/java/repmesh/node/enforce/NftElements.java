@@ -1,11 +1,9 @@
 package repmesh.node.enforce;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.log.Prefix;
 
@@ -17,6 +15,8 @@ final class NftElements {
   /** Three passes over so many IPv6 elements fit the buffer, and one an attribute's 64 KiB. */
   private static final int PER_TRANSACTION = 1_000;
 
+  private static final int BATCH_BEGIN = 0x10;
+  private static final int BATCH_END = 0x11;
   private static final int SUBSYSTEM = 10;
   private static final int GET_RULE = SUBSYSTEM << 8 | 7;
   private static final int NEW_ELEMENTS = SUBSYSTEM << 8 | 12;
@@ -25,6 +25,7 @@ final class NftElements {
 
   private static final int REQUEST = 1;
   private static final int DUMP = 0x300;
+  private static final int CREATE = 0x400;
   private static final byte INET = 1;
 
   private static final int NESTED = 0x8000;
@@ -65,15 +66,13 @@ final class NftElements {
   void edit(Edit edit, String set, List<Prefix> prefixes, long timeoutMillis) throws IOException {
     for (int from = 0; from < prefixes.size(); from += PER_TRANSACTION) {
       List<Prefix> some = prefixes.subList(from, Math.min(prefixes.size(), from + PER_TRANSACTION));
-      var command = new ArrayList<>(List.of("nft"));
+      out = netlink.request();
+      message(BATCH_BEGIN, 0, () -> {});
       for (int step : edit.steps) {
-        boolean adds = step == NEW_ELEMENTS;
-        String timeout = adds ? " timeout " + timeoutMillis / 1000 + "s" : "";
-        command.add("%s element inet %s %s {".formatted(adds ? "add" : "delete", table, set));
-        command.add(some.stream().map(one -> Addresses.text(one) + timeout).collect(joining(",")));
-        command.add("};");
+        message(step, CREATE, () -> elements(set, some, step == NEW_ELEMENTS ? timeoutMillis : 0));
       }
-      Program.run(command);
+      message(BATCH_END, 0, () -> {});
+      netlink.exchange();
     }
   }
 
