@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import repmesh.core.log.Prefix;
 
 /** Ranks what is known of a prefix into its state, and tells the listener of each change. */
@@ -77,11 +78,11 @@ final class States {
   }
 
   void allow(Allowlist next) {
-    changeAll(() -> allowlist = next);
+    changeAll(prefix -> allowlist.covers(prefix) != next.covers(prefix), () -> allowlist = next);
   }
 
   void open() {
-    changeAll(() -> open = true);
+    changeAll(_ -> true, () -> open = true);
   }
 
   boolean isOpen() {
@@ -117,19 +118,28 @@ final class States {
 
   /** Every prefix that is blocked, watched or sighted, allowed or not. It takes a while. */
   Map<Prefix, State> all() {
+    return all(_ -> true);
+  }
+
+  private Map<Prefix, State> all(Predicate<Prefix> wanted) {
     var all = new LinkedHashMap<Prefix, State>();
     docket
         .all()
-        .filter(Case::isBlocked)
+        .filter(next -> next.isBlocked() && wanted.test(next.prefix))
         .forEach(next -> all.put(next.prefix, of(next.prefix, true)));
-    Consumer<Prefix> note = prefix -> all.computeIfAbsent(prefix, _ -> of(prefix, false));
+    Consumer<Prefix> note =
+        prefix -> {
+          if (wanted.test(prefix)) {
+            all.computeIfAbsent(prefix, _ -> of(prefix, false));
+          }
+        };
     certain.prefixes().forEach(note);
     cabinet.forEachWatched(note);
     return all;
   }
 
-  private void changeAll(Runnable change) {
-    Map<Prefix, State> before = all();
+  private void changeAll(Predicate<Prefix> affected, Runnable change) {
+    Map<Prefix, State> before = all(affected);
     change.run();
     before.forEach((prefix, state) -> announce(prefix, state, of(prefix)));
   }
