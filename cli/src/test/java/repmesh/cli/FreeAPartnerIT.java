@@ -29,7 +29,8 @@ class FreeAPartnerIT {
 
   @Test
   void oneCommandFreesAPartnerEverywhereAndItSticks() {
-    Path fleet = MESH.cluster().dir().resolve("cluster.json");
+    Path dir = MESH.cluster().dir();
+    Path fleet = dir.resolve("cluster.json");
     List<Api> down = List.of(MESH.node(4));
     accuse();
     soonBlockedAt(MESH.nodes(), List.of(BLOCKED));
@@ -53,7 +54,10 @@ class FreeAPartnerIT {
     assertThat(repmesh("allow", "list", "--fleet", fleet).succeeds().out())
         .contains("At 5 of 5 nodes:", PARTNER, "ticket 7");
 
-    MESH.nodes().subList(2, 4).forEach(node -> node.confirm(List.of(BLOCKED), false));
+    for (String name : List.of("sensor-2", "sensor-3")) {
+      repmesh("confirm", BLOCKED, "--outcome", "benign", "--cluster", dir, "--node", name)
+          .succeeds();
+    }
     soonAt(MESH.nodes(), node -> assertThat(node.blocks()).isEmpty());
     repmesh("allow", "remove", PARTNER, "--fleet", fleet).succeeds();
     nowAt(MESH.nodes(), node -> assertThat(node.state(PARTNER)).isEqualTo("none"));

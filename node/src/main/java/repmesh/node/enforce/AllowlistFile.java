@@ -50,6 +50,10 @@ record AllowlistFile(Path path) {
 
   /** Differs whenever the content may. */
   String version() {
+    // The usual case, which is not to cost an exception at every look.
+    if (!Files.exists(path)) {
+      return "";
+    }
     try {
       var seen = Files.readAttributes(path, BasicFileAttributes.class);
       return seen.fileKey() + " " + seen.lastModifiedTime() + " " + seen.size();

@@ -12,7 +12,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Stream;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.Enforcing;
@@ -45,8 +44,8 @@ final class CidrList implements Device {
   public void open(long nowMillis) throws IOException {
     // What is known already stays, or a file that was deleted would come back short.
     if (listed.isEmpty() && Files.exists(target.file())) {
-      try (Stream<String> lines = Files.lines(target.file(), UTF_8)) {
-        lines.forEach(this::inherit);
+      try {
+        new String(Files.readAllBytes(target.file()), UTF_8).lines().forEach(this::inherit);
       } catch (IOException e) {
         throw new IOException(TextFile.failure("read the list", target.file(), e).getMessage(), e);
       }

@@ -29,7 +29,7 @@ final class Mailbox {
     notifyAll();
   }
 
-  /** Each sender bounds its own errands, by awaiting one before it sends the next. */
+  /** An errand is a rare event, or its sender awaits it before sending the next. */
   synchronized void send(Runnable errand) {
     errands.add(errand);
     notifyAll();

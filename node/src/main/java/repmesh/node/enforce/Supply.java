@@ -112,7 +112,8 @@ final class Supply {
     sendDifference(nowMillis);
     renew(nowMillis);
     if (!renewals.isEmpty()) {
-      return Math.min(nowMillis, device.tend(nowMillis));
+      device.tend(nowMillis);
+      return nowMillis;
     }
     if (sure && step == Step.LOADING) {
       device.sweep(selection.pieces());

@@ -87,6 +87,10 @@ class ConfigTest {
           treshold=0.3                | unknown key treshold
           api.port=1                  | unknown key api.port
           threshold                   | KEY=VALUE
+          enforce.list.cap=5          | enforce.list.mode must be
+          enforce.bird.mode=on        | enforce.bird.mode must be
+          enforce.crowdsec.mode=shadow | enforce.crowdsec.keys needs a key
+          enforce.lease_seconds=1     | enforce.lease_seconds must be a whole number
           threshold=0.2               | threshold must be from 0.21
           threshold=1.5               | threshold must be from 0.21
           threshold=nan               | threshold must be
