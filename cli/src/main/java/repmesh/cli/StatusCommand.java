@@ -31,6 +31,9 @@ final class StatusCommand implements Callable<Integer> {
         table.row("", "%s: %s".formatted(site.required("site").asString(), heard(site)));
       }
     }
+    for (JsonNode enforcer : status.path("enforcers")) {
+      table.row(enforcer.required("name").asString(), work(enforcer));
+    }
     status.required("warnings").forEach(warning -> table.row("WARNING", warning.asString()));
     result.print(table.toString(), ((ObjectNode) status).set("mesh", mesh));
     return 0;
@@ -68,6 +71,15 @@ final class StatusCommand implements Callable<Integer> {
         .row(
             "seats",
             "%s, %,d on probation".formatted(heard(mesh), mesh.required("on_probation").asLong()));
+  }
+
+  private static String work(JsonNode enforcer) {
+    boolean shadow = enforcer.required("mode").asString().equals("shadow");
+    long overCap = enforcer.required("over_cap").asLong();
+    return (enforcer.required("problem").isNull() ? "" : "BROKEN: ")
+        + (shadow ? "in shadow mode, it would hold" : "it is to hold")
+        + " %,d prefixes".formatted(enforcer.required("prefixes").asLong())
+        + (overCap == 0 ? "" : "; its cap leaves out %,d".formatted(overCap));
   }
 
   private static String heard(JsonNode group) {
