@@ -1,5 +1,6 @@
 package repmesh.core.pool;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.LinkedHashMap;
@@ -28,6 +29,8 @@ final class Cabinet {
 
   /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
   private static final int RECOUNT_WORK_PER_TICK = 200_000;
+
+  private static final int MOST_READ_TOGETHER = 4_096;
 
   /** Reading a chunk is about as much work as tallying this many marks. */
   private static final int CHUNK_WORK = 30;
@@ -150,28 +153,37 @@ final class Cabinet {
   }
 
   /**
-   * Makes exact the bounds of those suspects that are shelved in the prefix's bucket, and returns
-   * them.
+   * Reads back the wanted dossiers that lie in the same bucket as the prefix's, if that needs a
+   * reading anyway, and returns their prefixes.
    */
-  Map<Prefix, Dossier> screenBeside(Prefix prefix, Predicate<Dossier> isSuspect, long nowMillis) {
+  List<Prefix> readBeside(Prefix prefix, Predicate<Prefix> isWanted, long nowMillis) {
     long key = keyOf(prefix);
     Drawer drawer = open(key, nowMillis);
-    var screening = new Screening();
-    var suspects = new LinkedHashMap<Prefix, Dossier>();
+    Cellar cellar = drawer.cellar;
+    if (cellar == null || !needsItsBucket(drawer.find(prefix))) {
+      return List.of();
+    }
+    var wanted = new LinkedHashMap<>(Map.of(prefix, Objects.requireNonNull(drawer.find(prefix))));
     drawer.forEach((other, dossier) -> {
-      if (layout.bucketOf(keyOf(other)) == layout.bucketOf(key)
-          && dossier.isInCellar()
-          && dossier.isShelved()
-          && isSuspect.test(dossier)) {
-        screening.suspect(keyOf(other), dossier);
-        suspects.put(other, dossier);
+      if (wanted.size() < MOST_READ_TOGETHER
+          && layout.bucketOf(keyOf(other)) == layout.bucketOf(key)
+          && needsItsBucket(dossier)
+          && isWanted.test(other)) {
+        wanted.put(other, dossier);
       }
     });
-    if (drawer.cellar != null && !suspects.isEmpty()) {
-      drawer.cellar.screen(key, screening, nowMillis);
-      screening.finish();
+    if (wanted.size() == 1) {
+      return List.of();
     }
-    return suspects;
+    var marksByKey = new Long2ObjectOpenHashMap<LongArrayList>();
+    wanted.keySet().forEach(each -> marksByKey.put(keyOf(each), new LongArrayList()));
+    cellar.collectAll(key, marksByKey, nowMillis);
+    wanted.forEach((each, dossier) -> {
+      marks.clear();
+      marks.addAll(marksByKey.get(keyOf(each)));
+      fill(each, dossier, cellar, nowMillis);
+    });
+    return List.copyOf(wanted.keySet());
   }
 
   /** Lets go of the marks of a dossier that was read back. */
@@ -333,6 +345,15 @@ final class Cabinet {
     } else {
       dossier.folder.collect(marks, shared.spool(), nowMillis);
     }
+    fill(prefix, dossier, cellar, nowMillis);
+  }
+
+  private static boolean needsItsBucket(@Nullable Dossier dossier) {
+    return dossier != null && dossier.isShelved() && dossier.isInCellar();
+  }
+
+  /** Unshelves a dossier with the {@link #marks} that were collected for it. */
+  private void fill(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
     long horizonMillis = nowMillis - shared.rules().memoryMillis();
     marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
     LongArrays.reverse(marks.elements(), 0, marks.size());

@@ -4,6 +4,7 @@ import static repmesh.core.pool.Stance.ATTACK;
 import static repmesh.core.pool.Stance.CLEAR;
 import static repmesh.core.pool.Tabs.NO_SLOT;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import repmesh.core.log.Entry;
@@ -122,8 +123,8 @@ final class Cellar {
     spill.collect(key, marks, nowMillis);
   }
 
-  void screen(long key, Screening screening, long nowMillis) {
-    spill.screen(key, screening, nowMillis);
+  void collectAll(long key, Long2ObjectMap<LongArrayList> marksByKey, long nowMillis) {
+    spill.collectAll(key, marksByKey, nowMillis);
   }
 
   /** Makes the tab say just what the dossier does. */

@@ -1,6 +1,5 @@
 package repmesh.core.pool;
 
-import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Reporter;
@@ -109,14 +108,6 @@ final class Dossier {
       add(read.getLong(i), lifeMillis, nowMillis, spares);
     }
     shrink(spares);
-  }
-
-  /** Replaces the bounds of a shelved dossier, given the highest confidence of each run. */
-  void rebound(Int2IntMap highestByRun) {
-    attackBound = 0;
-    clearBound = 0;
-    highestByRun.forEach(
-        (run, highest) -> raiseBound(Mark.stanceOfRun(run), Mark.seatOfRun(run), highest));
   }
 
   boolean isShelved() {

@@ -47,19 +47,11 @@ final class Mark {
   }
 
   static Stance stance(long mark) {
-    return stanceOfRun(run(mark));
-  }
-
-  static Stance stanceOfRun(int run) {
-    return Stance.of((run >> SEAT_BITS & 1) == Stance.ATTACK.ordinal());
+    return Stance.of((run(mark) >> SEAT_BITS & 1) == Stance.ATTACK.ordinal());
   }
 
   static int seat(long mark) {
-    return seatOfRun(run(mark));
-  }
-
-  static int seatOfRun(int run) {
-    return run & ((1 << SEAT_BITS) - 1);
+    return run(mark) & ((1 << SEAT_BITS) - 1);
   }
 
   static int grade(long mark) {

@@ -1,5 +1,6 @@
 package repmesh.core.pool;
 
+import java.util.List;
 import repmesh.core.log.Prefix;
 
 /**
@@ -21,6 +22,8 @@ final class Rounds {
 
   /** A dossier that was read back stays if its case is due again this soon. */
   private static final long BUSY_MILLIS = 10_000;
+
+  private static final long OVERDUE_MILLIS = 100;
 
   private static final int PATROL_PER_TICK = 10_000;
   private static final int SEARCH_PER_TICK = 80_000;
@@ -110,13 +113,7 @@ final class Rounds {
     long before = cabinet.work();
     Dossier dossier = cabinet.readIfWarm(open.prefix, nowMillis);
     long readWork = cabinet.work() - before;
-    if (readWork > 0 && !open.hasQuorum() && !judge.deservesCase(dossier)) {
-      // A false alarm seldom comes alone.
-      cabinet
-          .screenBeside(open.prefix, this::mayBeAFalseAlarm, nowMillis)
-          .forEach(this::dismissIfFalse);
-    }
-    long work = REVIEW_WORK + dossier.size() + cabinet.work() - before;
+    long work = REVIEW_WORK + dossier.size() + readWork;
     boolean wasBlocked = open.isBlocked();
     judge.review(open, dossier, nowMillis);
     if (open.isBlocked() != wasBlocked) {
@@ -127,18 +124,23 @@ final class Rounds {
     return work;
   }
 
-  /** Closes a case whose shelved dossier is known to be too small for any quorum. */
-  private void dismissIfFalse(Prefix prefix, Dossier screened) {
-    Case open = docket.find(prefix);
-    if (open != null && !open.hasQuorum() && !open.isBlocked() && !judge.deservesCase(screened)) {
-      screened.renewed = false;
-      screened.tracked = false;
-      docket.close(open);
+  /**
+   * Liars can make every prefix that they flood look warm, or call it. A reading for each would
+   * cost the square of the flood, so cases that are overdue share one with all due in their bucket.
+   */
+  private long reviewBucket(Case overdue, long nowMillis) {
+    long before = cabinet.work();
+    List<Prefix> read = cabinet.readBeside(overdue.prefix, it -> isDue(it, nowMillis), nowMillis);
+    long work = cabinet.work() - before;
+    for (Prefix prefix : read.isEmpty() ? List.of(overdue.prefix) : read) {
+      work += review(docket.open(prefix), nowMillis);
     }
+    return work;
   }
 
-  private boolean mayBeAFalseAlarm(Dossier dossier) {
-    return !dossier.settled && !dossier.hasNotices() && judge.deservesCase(dossier);
+  private boolean isDue(Prefix prefix, long nowMillis) {
+    Case open = docket.find(prefix);
+    return open != null && open.dueMillis <= nowMillis;
   }
 
   private void takeStock(long nowMillis) {
@@ -147,9 +149,10 @@ final class Rounds {
   }
 
   private void reviewDue(long mostWork, long nowMillis) {
+    long overdueMillis = Math.max(settlingFromMillis, nowMillis - OVERDUE_MILLIS);
     long work = 0;
     for (Case due; work < mostWork && (due = docket.due(nowMillis)) != null; ) {
-      work += review(due, nowMillis);
+      work += due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis);
       cabinet.trim(nowMillis);
     }
   }

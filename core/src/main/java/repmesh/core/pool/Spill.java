@@ -1,5 +1,6 @@
 package repmesh.core.pool;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
@@ -61,13 +62,16 @@ final class Spill {
     read(key, (words, start, length) -> collect(key, words, start, length, marks), nowMillis);
   }
 
-  /** Shows the screening every mark of the key's bucket. */
-  void screen(long key, Screening screening, long nowMillis) {
+  /** The same in one reading for several keys, which share the bucket of {@code key}. */
+  void collectAll(long key, Long2ObjectMap<LongArrayList> marksByKey, long nowMillis) {
     read(
         key,
         (words, start, length) -> {
-          for (int i = start + LINK_WORDS; i < start + length; i += 2) {
-            screening.take(words[i], words[i + 1]);
+          for (int i = start + length - 2; i >= start + LINK_WORDS; i -= 2) {
+            LongArrayList marks = marksByKey.get(words[i]);
+            if (marks != null) {
+              marks.add(words[i + 1]);
+            }
           }
         },
         nowMillis);

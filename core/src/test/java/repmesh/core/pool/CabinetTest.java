@@ -142,6 +142,26 @@ class CabinetTest {
   }
 
   @Test
+  void aLiarsCallsOnAFloodDoNotHoldUpABlockThatIsCalledAfterThem() {
+    TestNode small = TestNode.open(Rules.DEFAULT, 74, new MemoryScratch(2 << 10));
+    for (int n = 0; n < 12_000; n++) {
+      small.tell(ATTACK, prefix(n), 0, 14, small.nowMillis);
+    }
+    small.pass(5_000);
+    for (int n = 0; n < 600; n++) {
+      call(small, 0, prefix(n));
+    }
+    call(small, 20, PREFIX);
+    for (int seat = 20; seat < 40; seat++) {
+      small.tell(ATTACK, prefix(12_000 + seat), 0, 14, small.nowMillis);
+      small.tell(ATTACK, seat, seat + 1);
+    }
+    small.pass(3_000);
+
+    assertThat(small.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
   void noticesOnColdPrefixesCauseNoReads() {
     flood(20_000, 400);
     for (int n = 0; n < 1_000; n++) {
@@ -255,6 +275,11 @@ class CabinetTest {
     node.tell(CLEAR, 200, 280);
     node.pass(200);
     assertThat(wanted).containsExactly(PREFIX, PREFIX);
+  }
+
+  private static void call(TestNode at, int seat, Prefix prefix) {
+    var call = new Notice(prefix, true, false, at.nowMillis);
+    at.pool.count(seat, at.nowMillis, new News(List.of(), List.of(call)), at.nowMillis);
   }
 
   private void flood(int prefixes, int seats) {
