@@ -29,8 +29,8 @@ final class Judge {
   /** How long a block at the edge takes to reach every node, as a rule. */
   private static final long SPREAD_MILLIS = 4_200;
 
-  /** A quorum that ended longer ago is left alone: the others would soon be unable to check it. */
-  private static final long FINDING_MILLIS = 35_000;
+  /** A quorum whose evidence goes sooner than this is left alone: others could not check it. */
+  private static final long CHECKING_MILLIS = 25_000;
 
   /** How long the weights of two nodes may be a whole step apart. */
   private static final long RECHECK_MILLIS = 2_000;
@@ -110,7 +110,7 @@ final class Judge {
     long bar = scales.seats().threshold();
     if ((long) dossier.bound(stance) * Weights.FULL >= bar) {
       long after =
-          Math.max(open.quorumMillis(stance), nowMillis - rules.lifeMillis() - FINDING_MILLIS);
+          Math.max(open.quorumMillis(stance), nowMillis - rules.memoryMillis() + CHECKING_MILLIS);
       open.raise(
           stance, tally.quorumMillis(dossier, stance, scales.current(), bar, after, nowMillis));
     }

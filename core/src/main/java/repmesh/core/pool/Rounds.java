@@ -152,7 +152,8 @@ final class Rounds {
     long overdueMillis = Math.max(settlingFromMillis, nowMillis - OVERDUE_MILLIS);
     long work = 0;
     for (Case due; work < mostWork && (due = docket.due(nowMillis)) != null; ) {
-      work += due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis);
+      work +=
+          due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis);
       cabinet.trim(nowMillis);
     }
   }

@@ -155,9 +155,10 @@ class AgreementTest {
   @ParameterizedTest
   @ValueSource(ints = {30_000, 34_000, 36_000, 50_000, 59_500})
   void votesShownToOneNodeAtTheLastMomentDoNotSplitTheMesh(int endedMillis) {
-    weighSeat(0, node -> node == 0 ? Weights.FULL : 0);
+    // Only with the usual life is evidence dropped a minute after it has ended.
+    weighSeat(Rules.DEFAULT, 0, node -> node == 0 ? Weights.FULL : 0);
     mesh.tell(ATTACK, 0, 2);
-    mesh.pass(RULES.lifeMillis() + endedMillis);
+    mesh.pass(Rules.DEFAULT.lifeMillis() + endedMillis);
     mesh.nodes.getFirst().tell(ATTACK, PREFIX, HONEST, 100, START_MILLIS);
     mesh.pass(1_000);
     mesh.nodes.forEach(node -> node.tell(ATTACK, PREFIX, HONEST, 100, START_MILLIS));
@@ -336,9 +337,13 @@ class AgreementTest {
   }
 
   private void weighSeat(int seat, IntUnaryOperator weightAtNode) {
+    weighSeat(RULES, seat, weightAtNode);
+  }
+
+  private void weighSeat(Rules rules, int seat, IntUnaryOperator weightAtNode) {
     mesh =
         new TestMesh(
-            RULES,
+            rules,
             100,
             HONEST,
             1,

@@ -228,6 +228,16 @@ class PoolTest {
   }
 
   @Test
+  void aQuorumThatNoNodeWasFreshToFindBlocksForAsLongAsItsEvidenceIsKept() {
+    var starting = new TestNode(new Rules(0.21, 45_000, 3_600_000), TestNode.roster(6), 5, 1);
+    starting.tell(ATTACK, 0, 2);
+    starting.pass(120_000);
+    starting.pool.open(starting.nowMillis);
+
+    assertThat(starting.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
   void clearsLiftABlockWhoseEvidenceIsGone() {
     node.tell(ATTACK, 0, 21);
     node.pass(2 * LIFE);
