@@ -66,8 +66,51 @@ once made one of them likelier, since a block can now outlive a liar's page that
 | Liars who were all of a log's witnesses got a page acknowledged on two disks. | seed 8548 on `57ed41f`, which passes there with the fix | Private keepers ([custody](custody.md)) |
 | A node took a peer's old clock reading for a majority after that peer had gone down. | seed 117 | Readings are dropped with the link |
 | A node that restarted while cut off began to replay its disk only after the heal, and took up to 15.5 s to be fresh. | the checker, on a starved machine | It replays at once if its disk vouches for its clock |
-| **Open:** five of 10,000 seeds on `ba7d1fc`. | [testing](../docs/testing.md#results) | |
+| Six of 10,000 seeds on `ba7d1fc`. | [testing](../docs/testing.md#results) | [Below](#the-last-of-the-10000-seeds) |
 | **Open:** a node that is short of CPU can lag by tens of seconds and still say fresh, and then shows late blocks and ones that were lifted. | [300 nodes on too few cores](../docs/real-machines.md), and long runs of the rig | |
+
+## The last of the 10,000 seeds
+
+All simulated. The first three are from `ba7d1fc`, and the others from sweeps after their fixes. Each
+test was seen to fail with its fix taken out.
+
+| bug | seed | fix | test |
+|---|---|---|---|
+| After a key was rotated and the power failed everywhere, two nodes still had the old key's last page. They counted it from their own disks. The others took it only on the word of more than *f*, so never. | 873, 6203 | A retired key's page counts if it is stamped before the next key's first page, whoever has it. | `RetirementsTest` |
+| Two flooders in 11 seats are nearly a quorum, so every prefix of the flood looked warm on the disk. Each got a case and a reading of its whole bucket, and a restarted node waited for them all. | 3143 | Overdue cases share one reading of their bucket. For 4,000 prefixes that is under 40,200 chunks instead of 997,163, and the seed's node was fresh 5.2 s after its start. | `CabinetTest` |
+| Credibility counted the verdicts that it found as its work, and not the reading that found them. Liars who confirmed their own flood made a tick take thousands of readings. It was no loop. | 2192, which did not end | Readings count, and a tick that overspends is paid for by the next. With the first form of these fixes the seed passed, in 22 minutes of CPU: it has 99 nodes and 19 flooders. | `TrustTest` |
+| A liar called the prefixes of a flood, and a real call waited 10 s behind 167 of those. | 11153 on `ea60e2f`, not replayed with the fix | The same shared reading. | `CabinetTest` |
+| The mesh had no majority for 78 s, longer than a life of 45 s and the 35 s in which an ended quorum was still looked for. No node ever found that block. | `--nodes 6 --seeds 46`, just before `d85dc5f` | A quorum is looked for until 25 s before its evidence goes. With the usual life that is the same time as before. | `PoolTest` |
+
+**The retired key.** A count of who has the page cannot work: liars can make up the count at one node
+and not at the next. The time at which a node heard of the roster differs between nodes, and is late at
+a wiped one. The time of signing may be days before the old key stops. The next key's first page is
+the one moment that all see alike. The price: a thief can backdate votes until one verdict life after
+that page, and not just after the roster. Pages stamped later still need more than *f* peers.
+
+**The flood.** My first fix read a bucket only to tighten the bounds of its suspects, and dismissed each
+when its turn came. The liars' repeats had loosened the bounds again by then, and 3143 still failed.
+Dismissing them at once passed (`ea60e2f`), but could not dismiss a prefix that had been called. Reviewing
+them all from one reading is less code and covers both.
+
+Left as it is: under such a flood a node with its evidence on the disk spends its whole budget for
+reviews, and hears confirmations late. And a quorum is still never found if no node is fresh until its
+evidence is gone, 11 minutes later.
+
+Two checks changed:
+
+- Seed 10801 on `ea60e2f` called a node cut off from the start of a cut that stopped only what came in.
+  A cut the other way followed, and questions asked until 2.5 s later were really answered. A silence
+  is now timed from the last question that got out, if the link lasted until the answer could come in.
+- The test of votes shown at the last moment used a life of 60 s. Since evidence came to be kept for
+  11 minutes, its moments were nine minutes from the last. It now uses the usual life, with the same
+  five times and the same answers.
+
+**The simulator's speed.** Its profile is flat. Pages in arrays instead of trees saved 8% of the CPU on
+60 seeds of 11 nodes, with the same digests (one run each, at a load average over 50, together with a
+change to the scratch that was not kept). Another garbage collector saved nothing. Credibility heard
+every case again in every tick, which was a third of the time with evidence on the disk; it now does so
+five times a second, which is a tenth.
 
 ## By a review
 

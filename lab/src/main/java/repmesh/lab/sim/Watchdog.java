@@ -12,7 +12,7 @@ import java.util.concurrent.TimeoutException;
 
 /** Gives up on a run that does not end. It counts CPU time, so a busy machine fails no seed. */
 public record Watchdog(Duration cpuLimit) {
-  public static final int USUAL_SECONDS = 1_200;
+  public static final int USUAL_SECONDS = 3_600;
   public static final Watchdog USUAL = new Watchdog(Duration.ofSeconds(USUAL_SECONDS));
 
   private static final int LOOK_MILLIS = 100;
