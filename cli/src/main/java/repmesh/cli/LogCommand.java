@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import repmesh.node.config.RosterFile;
 import tools.jackson.databind.JsonNode;
 
 /** {@code repmesh log}: what a reporter has said. Entries are printed as they come. */
@@ -32,13 +33,14 @@ final class LogCommand implements Callable<Integer> {
   @Parameters(
       arity = "0..1",
       paramLabel = "REPORTER",
-      description = "A name or an id. Default: the node itself.")
+      description = "A name or an id; for a retired key, the whole id. Default: the node itself.")
   private @Nullable String who;
 
   @Option(
       names = "--from",
       paramLabel = "SEQ",
-      description = "The first entry's number. Default: so that the last entry is shown.")
+      description =
+          "The first entry's number. Default: so that the last entry is shown, or 1 for a retired key.")
   private @Nullable Long fromSeq;
 
   @Option(
@@ -62,6 +64,10 @@ final class LogCommand implements Callable<Integer> {
     if (limit < 1 || (fromSeq != null && fromSeq < 1)) {
       throw new ParameterException(command.commandLine(), "--from and --limit are from 1 up.");
     }
+    if (who != null && isRetiredKey(who)) {
+      print(who, fromSeq != null ? fromSeq : 1, all ? Long.MAX_VALUE : limit, 0);
+      return 0;
+    }
     JsonNode reporter =
         ReportersCommand.find(
             who == null ? node.getJson("/v1/status").required("id").asString() : who, node);
@@ -70,6 +76,13 @@ final class LogCommand implements Callable<Integer> {
     long first = fromSeq != null ? fromSeq : all ? 1 : Math.max(1, lastSeq - limit + 1);
     print(id, first, all ? Long.MAX_VALUE : limit, lastSeq);
     return 0;
+  }
+
+  /** The list of reporters leaves such a key out, so the end of its log is not known. */
+  private boolean isRetiredKey(String id) throws IOException, InterruptedException {
+    return id.matches("[0-9a-f]{64}")
+        && RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
+            .anyMatch(row -> row.retired() && row.key().toString().equals(id));
   }
 
   /** A log that is being written has no end, so this stops once it has passed {@code lastSeq}. */

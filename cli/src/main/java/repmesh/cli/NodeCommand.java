@@ -26,7 +26,8 @@ final class NodeCommand implements Callable<Integer> {
       names = "--config",
       required = true,
       paramLabel = "FILE",
-      description = "The node's settings; see deploy/repmesh.toml.")
+      description =
+          "The node's settings; deploy/repmesh.toml, or /usr/share/repmesh/repmesh.toml, explains them.")
   private Path config;
 
   @Option(

@@ -3,10 +3,13 @@ package repmesh.cli;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,6 +43,32 @@ final class RosterCommand {
   static final class Named {
     @Option(names = "--name", required = true, paramLabel = "NAME", description = "The seat.")
     private String name;
+  }
+
+  /** The seats to retire. */
+  @Command
+  static final class Leavers {
+    @Option(names = "--name", paramLabel = "NAME", description = "A seat. Repeat for each.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(names = "--site", paramLabel = "SITE", description = "Or every seat of a site.")
+    private @Nullable String site;
+
+    List<String> in(Roster roster) {
+      if (site == null) {
+        return names;
+      }
+      List<String> there =
+          roster.seats().stream()
+              .filter(seat -> seat.site().equals(site))
+              .map(Reporter::name)
+              .toList();
+      if (there.isEmpty()) {
+        throw new ConfigException(
+            "no seat is at a site named %s; `repmesh roster show` lists them".formatted(site));
+      }
+      return there;
+    }
   }
 
   /** A seat's key. */
@@ -125,9 +154,17 @@ final class RosterCommand {
     change(target, roster -> roster.add(applicant, System.currentTimeMillis()));
   }
 
-  @Command(description = "Retire a seat that is gone for good.")
-  void retire(@Mixin Target target, @Mixin Named seat) {
-    change(target, roster -> roster.retire(seat.name));
+  @Command(description = "Retire seats that are gone for good.")
+  void retire(@Mixin Target target, @ArgGroup(multiplicity = "1") Leavers leavers) {
+    change(
+        target,
+        roster -> {
+          Roster next = roster;
+          for (String name : leavers.in(roster)) {
+            next = next.retire(name);
+          }
+          return next;
+        });
   }
 
   @Command(description = "Give a seat a new key. It keeps its record.")

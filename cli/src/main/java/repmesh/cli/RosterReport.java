@@ -13,6 +13,8 @@ import repmesh.node.crypto.Ed25519;
 
 /** A roster, described for the operator who has it in hand. */
 final class RosterReport {
+  private static final int SEATS_TO_NEED_TWO = 5;
+
   private final Roster roster;
 
   /** Why a node would refuse it whatever roster it has, if it would. */
@@ -24,11 +26,12 @@ final class RosterReport {
   }
 
   String summary() {
-    return "%s, version %d, %d seats: %s"
+    return "%s, version %d, %d seats%s: %s"
         .formatted(
             roster.charter().name(),
             roster.version(),
             roster.seatCount(),
+            roster.seatCount() < SEATS_TO_NEED_TWO ? ", so any one of them can block anything" : "",
             problem == null ? "signed, and ready to publish" : problem);
   }
 

@@ -85,6 +85,21 @@ class OperatorTest {
   }
 
   @Test
+  void aWholeSiteIsRetiredAtOnce() {
+    for (String name : List.of("d", "e")) {
+      run("key new ./%s.key".formatted(name)).succeeds();
+      run("roster add ./roster --site far --name %s --address %<s:1 --key ".formatted(name)
+              + id(name))
+          .succeeds();
+    }
+
+    run("roster retire ./roster --site near").failsWith(1, "no seat is at a site named near");
+    run("roster retire ./roster").failsWith(2, "--name", "--site");
+    assertThat(run("roster retire ./roster --site far").succeeds().out())
+        .contains("3 seats, so any one of them can block anything");
+  }
+
+  @Test
   void aMistakeIsNamedAndChangesNoFile() throws IOException {
     String roster = Files.readString(folder.resolve("roster"));
     String create = " --mesh m --seats ./seats.csv --needed 1 --enrolment-key " + id("e1");

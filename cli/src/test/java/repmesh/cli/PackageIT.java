@@ -10,6 +10,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -44,7 +45,7 @@ class PackageIT {
   }
 
   @Test
-  void theGuideLeadsFromThePackageAloneToABlockEverywhere() throws IOException {
+  void theGuideLeadsFromThePackageAloneToABlockEverywhereAndASensorsVerdict() throws IOException {
     foundAMesh();
     for (String name : SEATS) {
       repmesh("node --check --config %s.toml".formatted(name)).succeeds();
@@ -62,6 +63,11 @@ class PackageIT {
       String blocks = "blocks --config %s.toml".formatted(name);
       await().atMost(PATIENCE).until(() -> repmesh(blocks).out().contains("198.51.100.0/24"));
     }
+    Files.writeString(folder.resolve("eve.json"), alertAt(Instant.now()));
+    repmesh("sense --format eve eve.json --home 192.0.2.0/24 --state place --config a.toml")
+        .succeeds();
+    assertThat(repmesh("log --config a.toml").succeeds().out()).contains("203.0.113.0/24");
+
     Process node = nodes.getFirst();
     assertThat(Path.of(node.info().command().orElseThrow())).startsWith(root);
     assertThat(Files.readAllLines(Path.of("/proc/" + node.pid() + "/maps")))
@@ -105,6 +111,15 @@ class PackageIT {
     String create = "roster create roster.json --mesh m --seats seats.csv --needed 1";
     repmesh(create + " --enrolment-key " + newKey("alice")).succeeds();
     repmesh("roster sign roster.json --with alice.key").succeeds();
+  }
+
+  private static String alertAt(Instant time) {
+    return """
+    {"timestamp":"%s","event_type":"alert","src_ip":"203.0.113.7","dest_ip":"192.0.2.1",\
+    "proto":"TCP","app_proto":"http","flow":{"pkts_toserver":5,"pkts_toclient":4},\
+    "alert":{"signature":"ET EXPLOIT x","category":"Web Application Attack","severity":1}}
+    """
+        .formatted(time);
   }
 
   private String newKey(String name) throws IOException {

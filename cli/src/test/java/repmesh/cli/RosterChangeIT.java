@@ -112,6 +112,11 @@ class RosterChangeIT {
           assertThat(node.reporter(retired.id())).isEmpty();
           assertThat(prefixes(node.log(retired.id(), false))).containsAll(addresses(5, 2));
         });
+    assertThat(
+            Run.repmesh("log", retired.id(), "--all", "--cluster", MESH.cluster().dir())
+                .succeeds()
+                .out())
+        .contains(addresses(5, 2));
   }
 
   /** Hands the roster to one node, and waits until it has spread. */

@@ -20,12 +20,14 @@ import repmesh.core.MeshNode;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
 import repmesh.core.wire.Message;
 import repmesh.node.api.Api;
 import repmesh.node.api.Events;
 import repmesh.node.config.Config;
+import repmesh.node.config.ConfigException;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
@@ -150,7 +152,12 @@ public final class Node implements AutoCloseable {
   }
 
   private static MeshNode newCore(Config config, Credentials own, Host host, Announcer announcer) {
-    return new MeshNode(host, config.rules(), own.roster(), own.invitation(), announcer);
+    try {
+      return new MeshNode(host, config.rules(), own.roster(), own.invitation(), announcer);
+    } catch (RefusedException e) {
+      throw new ConfigException(
+          e.getMessage() + "; check that key_file is this node's, and roster_file the newest");
+    }
   }
 
   private Map<String, Long> gauges(Config config) {
