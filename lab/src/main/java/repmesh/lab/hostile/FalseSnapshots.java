@@ -16,6 +16,7 @@ final class FalseSnapshots implements Tactic {
   private static final int CREDIBILITY_PART = 1;
 
   private final Means means;
+  private int lies;
 
   FalseSnapshots(Means means) {
     this.means = means;
@@ -55,7 +56,8 @@ final class FalseSnapshots implements Tactic {
 
   /** Blocks the innocent, and lifts the accused. Times are written one higher, and 0 is never. */
   private byte[] blocks() {
-    var prefixes = new TreeSet<>(means.accused());
+    // A reader stops at the first row that is out of its order, so every other lie is one row.
+    var prefixes = new TreeSet<Prefix>(lies++ % 2 == 0 ? List.of() : means.accused());
     prefixes.add(means.innocent());
     var out = new ByteWriter();
     for (Prefix prefix : prefixes) {
