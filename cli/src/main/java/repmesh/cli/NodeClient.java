@@ -165,7 +165,7 @@ final class NodeClient implements AutoCloseable {
     if (isFrom(failure, CertPathBuilderException.class)
         || isFrom(failure, CertPathValidatorException.class)
         || isFrom(failure, InvalidAlgorithmParameterException.class)) {
-      return "the certificate of %s is not trusted; give its authority's with --ca FILE";
+      return "the certificate of %s is not trusted; check the port, and give its authority's with --ca FILE";
     }
     if (isFrom(failure, CertificateException.class)) {
       return "the certificate of %s is not valid for that name; use a name that it lists";

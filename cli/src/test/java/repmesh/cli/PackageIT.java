@@ -9,6 +9,7 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -83,8 +84,11 @@ class PackageIT {
   void systemdFindsTheUnitSoundAndConfined(String unit) throws IOException {
     assumeTrue(Files.isExecutable(Path.of("/usr/bin/systemd-analyze")), "this needs systemd");
     String inRoot = "--root=" + root;
+    // The least of a system that the units refer to.
     Path target = root.resolve("usr/lib/systemd/system/sysinit.target");
     Files.writeString(target, "[Unit]\nDefaultDependencies=no\n");
+    Path shell = Files.createDirectories(root.resolve("bin")).resolve("sh");
+    Files.copy(Path.of("/bin/sh"), shell, StandardCopyOption.REPLACE_EXISTING);
 
     assertThat(tool("systemd-analyze", "verify", inRoot, unit).succeeds().err()).isEmpty();
     // Exposure goes from 0 to 100, and a service with no sandbox has over 90.
