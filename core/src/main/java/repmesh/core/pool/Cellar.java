@@ -56,7 +56,7 @@ final class Cellar {
     this.shared = shared;
     spill = new Spill(shared.spool, shared.layout);
     tabs = new Tabs(shared.layout.tabSets());
-    overflow = new Overflow(shared.layout.overflowCells());
+    overflow = new Overflow(shared.layout.overflowCells(), shared.layout.tabSets());
     unit = 1 + (int) (seats().threshold() / Weights.FULL / Tab.MAX_BOUND);
     agedMillis = nowMillis;
   }
@@ -96,7 +96,7 @@ final class Cellar {
   }
 
   long touch(long key) {
-    return spill.touch(key) + tabs.touch(key);
+    return spill.touch(key) + tabs.touch(key) + overflow.touch(key);
   }
 
   /** Takes over a dossier that was in memory only, or in a folder. */

@@ -11,17 +11,25 @@ final class Overflow {
 
   static final int CELL_BYTES = GENERATIONS * Character.BYTES;
 
-  private final int cells;
+  private final int sets;
+  private final int cellsPerSet;
   private char[] counters = {};
   private int generation;
   private int highest;
 
-  Overflow(int cells) {
-    this.cells = cells;
+  /** The prefixes of one set of tabs push each other out, so their cells lie together. */
+  Overflow(int cells, int sets) {
+    this.sets = sets;
+    this.cellsPerSet = Math.max(1, cells / sets);
+  }
+
+  /** Loads the cells of the key's set. */
+  long touch(long key) {
+    return highest == 0 ? 0 : counters[firstOf(key)];
   }
 
   void add(long key, int bound) {
-    counters = counters.length == 0 ? new char[cells * GENERATIONS] : counters;
+    counters = counters.length == 0 ? new char[sets * cellsPerSet * GENERATIONS] : counters;
     int index = firstOf(key) + generation;
     counters[index] = (char) Math.min(Tab.MAX_BOUND, counters[index] + bound);
     highest = Math.max(highest, sumFrom(firstOf(key)));
@@ -55,6 +63,7 @@ final class Overflow {
   }
 
   private int firstOf(long key) {
-    return Layout.place(key, 3, cells) * GENERATIONS;
+    return (Layout.place(key, 2, sets) * cellsPerSet + Layout.place(key, 3, cellsPerSet))
+        * GENERATIONS;
   }
 }
