@@ -41,7 +41,7 @@ class SenseIT {
   }
 
   @Test
-  void everyScanIsLoggedOnceThroughCrashesRotationsAndAnOutageOfTheNode() throws IOException {
+  void everyScanIsLoggedOnceThroughCrashesOfTheSensorAndRotations() throws IOException {
     Api node = MESH.node(0);
     var scanners = new ArrayList<String>();
     append("");
@@ -97,6 +97,20 @@ class SenseIT {
                     "12.1.1.0/24 0.65",
                     "12.1.2.0/24 0.55",
                     "12.9.5.0/24 benign"));
+  }
+
+  @Test
+  void theSecondLookGoesOnAfterTheNodeHasRestarted() throws IOException {
+    Api node = MESH.node(2);
+    append(guesses("14.1.1.7", 13) + guesses("14.1.9.7", 18));
+    follow(node);
+    within(STARTING).untilAsserted(() -> assertThat(logged(node, "14.")).hasSize(1));
+    MESH.faults().kill(List.of(node.name()));
+    MESH.nodes().subList(3, 6).forEach(other -> other.attack(List.of("14.1.1.0/24"), 0.1));
+    MESH.restart(List.of(node));
+    within(STARTING)
+        .untilAsserted(
+            () -> assertThat(logged(node, "14.")).containsExactly("14.1.9.0/24", "14.1.1.0/24"));
   }
 
   @Test

@@ -25,6 +25,9 @@ public final class Sensor {
   /** How long a sensor whose log has ended waits for the node to answer anything. */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** And how long for the node to say which of its traces are watched. */
+  private static final Duration ASKING = Duration.ofSeconds(5);
+
   private final Detectors detectors;
   private final Intake intake;
   private final Outlet outlet;
@@ -81,9 +84,13 @@ public final class Sensor {
   }
 
   private void finish(@Nullable SecondLook secondLook) throws IOException, InterruptedException {
-    long progressNanos = System.nanoTime();
+    long endedNanos = System.nanoTime();
+    long progressNanos = endedNanos;
     while (!isStopping && System.nanoTime() - progressNanos < PATIENCE.toNanos()) {
-      boolean isAsking = secondLook != null && secondLook.hasQuestions();
+      boolean isAsking =
+          secondLook != null
+              && secondLook.hasQuestions()
+              && System.nanoTime() - endedNanos < ASKING.toNanos();
       int before = outlet.waiting();
       tick();
       if (!isAsking && outlet.waiting() == 0) {

@@ -18,7 +18,7 @@ import repmesh.core.log.Prefix;
 import repmesh.sensor.detect.SecondLook;
 import repmesh.sensor.detect.Vouching;
 
-/** Learns from the node what the mesh suspects, on two threads of its own. */
+/** Learns from the node what the mesh suspects, on threads of its own. */
 public final class Lookout implements AutoCloseable {
   private static final String ID = "id: ";
   private static final String DATA = "data: ";
@@ -31,6 +31,9 @@ public final class Lookout implements AutoCloseable {
   /** An answer may cost the node a read from its disk. */
   private static final Duration BETWEEN_QUESTIONS = Duration.ofMillis(5);
 
+  /** A node comments on an idle stream far more often than this. */
+  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(1);
+
   private interface Step {
     void run() throws IOException, InterruptedException;
   }
@@ -40,6 +43,8 @@ public final class Lookout implements AutoCloseable {
   private final Vouching vouching;
   private final List<Thread> threads = new ArrayList<>();
   private String lastEventId = FROM_SCRATCH;
+  private volatile InputStream events = InputStream.nullInputStream();
+  private volatile long heardNanos;
 
   /** With no {@code secondLook}, it only looks out for partners. */
   public Lookout(NodeApi node, @Nullable SecondLook secondLook, Vouching vouching) {
@@ -47,6 +52,7 @@ public final class Lookout implements AutoCloseable {
     this.secondLook = secondLook;
     this.vouching = vouching;
     threads.add(repeat(this::listen, AFTER_FAILURE));
+    threads.add(repeat(this::hangUpOnSilence, LONGEST_SILENCE));
     if (secondLook != null) {
       threads.add(repeat(() -> ask(secondLook), BETWEEN_QUESTIONS));
     }
@@ -82,11 +88,14 @@ public final class Lookout implements AutoCloseable {
 
   private void listen() throws IOException, InterruptedException {
     HttpRequest request =
-        node.endless("/v1/events?states=watch,block").header("Last-Event-ID", lastEventId).build();
-    HttpResponse<InputStream> response = node.http().send(request, BodyHandlers.ofInputStream());
-    try (var lines = new BufferedReader(new InputStreamReader(response.body(), UTF_8))) {
+        node.request("/v1/events?states=watch,block").header("Last-Event-ID", lastEventId).build();
+    InputStream body = node.http().send(request, BodyHandlers.ofInputStream()).body();
+    heardNanos = System.nanoTime();
+    events = body;
+    try (var lines = new BufferedReader(new InputStreamReader(body, UTF_8))) {
       String id = lastEventId;
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
+        heardNanos = System.nanoTime();
         if (line.startsWith(ID)) {
           id = line.substring(ID.length());
         } else if (line.startsWith(DATA)) {
@@ -94,6 +103,13 @@ public final class Lookout implements AutoCloseable {
           lastEventId = id;
         }
       }
+    }
+  }
+
+  /** A node's machine that loses power closes no connection. */
+  private void hangUpOnSilence() throws IOException {
+    if (System.nanoTime() - heardNanos > LONGEST_SILENCE.toNanos()) {
+      events.close();
     }
   }
 

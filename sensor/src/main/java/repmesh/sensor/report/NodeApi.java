@@ -26,11 +26,9 @@ public record NodeApi(URI url, String token, HttpClient http) {
   }
 
   HttpRequest.Builder request(String path) {
-    return endless(path).timeout(PATIENCE);
-  }
-
-  HttpRequest.Builder endless(String path) {
-    return HttpRequest.newBuilder(url.resolve(path)).header("Authorization", "Bearer " + token);
+    return HttpRequest.newBuilder(url.resolve(path))
+        .header("Authorization", "Bearer " + token)
+        .timeout(PATIENCE);
   }
 
   /** A text field of a JSON object, or "" if the body is anything else. */
