@@ -112,6 +112,18 @@ change to the scratch that was not kept). Another garbage collector saved nothin
 every case again in every tick, which was a third of the time with evidence on the disk; it now does so
 five times a second, which is a tenth.
 
+## At the edge of the threshold
+
+[That page](edge-of-the-threshold.md) has the figures.
+
+| bug | shown by | fix |
+|---|---|---|
+| Reviews went by strict priority, and the loose bounds of a flood's prefixes got them into the first lane. A node with little memory did not review a called quorum for 10 s. | seeds 3216 and 9147 on `ef00eb2` | The lanes take turns, and the first is only for prefixes that have had a quorum. |
+| A notice up to 3 s later than one already heard was dropped as an echo. If a clear quorum then turned up between the two times, some nodes lifted and others did not, for 32 s in the run that showed it. | `AgreementTest`, seed 401 | Only a notice that is no later is dropped. |
+| Opposite quorums came faster than an agreement took, so one split ran into the next. | `AgreementTest`, 14 of 1,500 seeds | Nobody waits to speak on a contested prefix. |
+| An accuser could lift a block by forking, at any node that had heard no call within 7 s. | reading | The rule is gone. A node that cannot call tells its sample. |
+| Nodes' scores of closed minutes were never compared, so their differences added up. | runs of 15 minutes | Fresh nodes take their sample's median. |
+
 ## By a review
 
 From reading custody, gossip and sync as an attacker, by someone who had not written them.

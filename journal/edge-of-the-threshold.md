@@ -50,10 +50,22 @@ The last row was a real hole. A node seconded an old attack quorum that beat its
 then waited. The others held a newer clear quorum and a newer attack quorum, so they had no reason to
 answer or to speak.
 
-Seeds 409, 447, 639, 901 and 1204 still fail. In the traces that we read, three or more opposite
-quorums, each seen by only some nodes, came within 10 s, so that each split began before the last had
-ended. A shorter wait for a lift would help, and would let a contest flap sooner. The everyday suite
-runs the first 40 seeds.
+By `ef00eb2` a node waited 2 s before it seconded, to spare an overloaded mesh, and nobody had run the
+sweep again. In the traces, three or more opposite quorums, each seen by only some nodes, came within
+10 s, so that each split began before the last had ended.
+
+| version | seeds that fail | longest split |
+|---|---|---|
+| `ef00eb2` | 14 of 1,500 | 18.9 s |
+| no lottery and no wait once a prefix is past its first lift | 2 of 2,000 | 31.9 s |
+| and a notice is dropped only if it is no later than one already heard | 0 of 4,000 | 8.2 s |
+| the same, with no wait for the first lift either | 0 of 4,000 | 8.2 s |
+| the third row, and each seed also with direct questions (below) | 0 of 10,000 | 8.4 s |
+
+The waits only save notices, and contested prefixes are few, so there they can go. The fourth row would
+cost a call from every seat for each ordinary lift and gains nothing. The 32 s was another bug, which the
+first change only uncovered ([which](bugs-found.md#at-the-edge-of-the-threshold)). What is left is the 7 s
+that a contested lift waits. The everyday suite runs the first 40 seeds.
 
 ## What the simulator found
 
@@ -63,8 +75,58 @@ Six of 10,000 seeds on 57ed41f ended with a lone block (`./repmesh simulate --se
 |---|---|---|
 | 1553, 4572, 6203 | One node saved a block, and a power loss everywhere took the liar's deciding vote. | A recent quorum from the node's own disk must be borne out by peers or by the news. |
 | 423 | Nodes that were briefly behind caught up after a change of roster, and threw away the old floor with their history of weights. | Only a node that was stale throws it away. |
-| 7348 | The one node that counted a forker's vote had a full disk, so it could not call. | It takes the block back after 7 s. |
+| 7348 | The one node that counted a forker's vote had a full disk, so it could not call. | It tells its sample directly. At first it took the block back. |
 | 2960 | Under a flood, nodes with 2 KiB for evidence had so many loose bounds to recount that a lift waited behind them. | Cases with a quorum or a notice go first, and reading is bounded by work. |
 
-Taking a block back bends the rule that only expiry or clears lift one. We chose that over an hour of
-disagreement; it needs a proved fork and no call from anyone.
+Two more, 3216 and 9147 of a later sweep, were no fault of the agreement. The late nodes had the evidence
+and the call, and blocked the moment that anyone asked them. Their review had waited behind a flood's.
+With the lanes taking turns 9147 passed on that commit, and 3216 failed later in another way: a node with
+2 KiB for evidence was still syncing after 17 s.
+
+## Giving up a block
+
+We had two such rules, and read both as a liar would.
+
+- **A block that rested on a forker** was taken back if no call had come in 7 s. Any accuser could set
+  that off by forking, wherever calls were slow, which is a lift without a quorum. Nor did it stop a
+  liar who added a call to its vote. It is gone: the node tells its sample, which needs no disk, and the
+  others follow as they would a call.
+- **A recent block from the node's own disk** is dropped unless *f* peers or the news bear it out. At
+  least 2*f* + 1 answer, so it takes two honest ones that lack it, whatever liars say. It stays. Liars can
+  do the opposite, and keep a lone block alive by bearing it out. They can also move its `since`.
+
+## What an agreement costs
+
+On 300 overloaded nodes, one that was late made every seat second each block ([overload](overload.md)).
+
+| option | outcome |
+|---|---|
+| A late node asks its private sample first, and one that is behind never asks for seconds | Chosen. With one of 41 pools short of a verdict, seconds fall from 41 to 0 (simulated, `DoubtsTest`). It also reaches a node whose weights are far too low. |
+| A notice's time goes as a step from the one before | Chosen. 11 bytes become 6 in a page of many notices within 2 s (`NoticeTest`). |
+| Hold at *f* + 1 seconds, since logs reach everyone anyway | A quarter of the notices. Not built: *f* changes with the roster, and liars could time their seconds to split the mesh on that. |
+| Only as many second as are needed, by lottery | About half. Not built: it adds a wait, and those who stay silent must file every second to know that they may. |
+| Holders never answer a lone second, and leave it to the sample | Not built: it needs 60% of the seats in reach, and a liar would call at 20% instead. |
+
+So honest lag no longer costs notices, but liars can still draw one from every seat for a block. A liar's
+call at 20.5% looks exactly like that of an honest node that sees 21%, and we found no way to answer it
+with less than a fixed share of the seats. At 3,000 seats that is 18 to 33 kB a block for each node
+(extrapolated). The rig does not model it.
+
+## Weights that drift
+
+Nodes hear the same confirmations at different moments, with different says, and score a few claims
+differently. Errors fade by half in 3 hours, so the differences add up. A fresh node now takes its
+sample's median for the closed minutes and for the charges. Open minutes are left alone: a snapshot that
+is a moment old would undo what the node has just learned of a liar.
+
+Simulated: `./repmesh simulate --scenario long-random --nodes 8 --seeds 1..12`, with all evidence in
+memory and a probe that was not kept. It took the most by which any tally could differ between two fresh
+nodes for 10 s on end.
+
+| version | worst run | median run | runs over 1 point | runs that never reach 0.05 |
+|---|---|---|---|---|
+| before | 1.08 points | 0.50 | 3 | 1 |
+| with the median of closed minutes | 0.86 | 0.33 | 0 | 4 |
+
+These runs last about 15 minutes, of which 11 are open, so they understate the gain. The difference is
+now bounded by what 11 minutes can bring, not by a point. In meshes of over 32 seats it was not measured.
