@@ -38,7 +38,7 @@ Each timed once by hand, with 400,000 /24s in one hash set, at a load of 16:
 | `flush set` | 2.2 |
 
 - The first plan was to check the table's health with `--terse list table`. It prints no element, but
-  reads them all. The check now counts rules and looks up one element over netlink, every second.
+  reads them all. The check now counts rules and looks up one element of each set over netlink, every second.
 - The first plan for a restart was one transaction that flushes the sets and refills them. In a user
   namespace, as in an unprivileged container, `nft` already failed at 20,000 elements with "Message too
   long". So spare sets are filled, the usual ones are deleted and filled anew, and the spares go, all in

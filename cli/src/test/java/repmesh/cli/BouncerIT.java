@@ -12,7 +12,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 class BouncerIT {
   private static final String ATTACKER = "198.51.100.7";
   private static final String ATTACKER_V6 = "2001:db8::7";
-  private static final String NEIGHBOUR = "198.51.100.200";
+  private static final String CUSTOMER = "100.64.0.200";
   private static final String PARTNER = "203.0.113.9";
   private static final String KEY = "the-key-of-a-bouncer";
 
@@ -34,10 +34,10 @@ class BouncerIT {
 
   @Test
   void theBouncerFollowsBlocksAndLiftsAcrossARestartOfTheNode() throws IOException {
-    try (var outside = new Outside(ATTACKER, ATTACKER_V6, NEIGHBOUR, PARTNER);
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, CUSTOMER, PARTNER);
         var edge = new Edge("enforce.crowdsec.mode=enforce", "enforce.crowdsec.keys=" + KEY)) {
       edge.smear("203.0.113.0/24");
-      edge.block("198.51.100.0/24");
+      edge.block("198.51.100.0/24", "100.64.0.0/24");
       outside.assertNeverDropped(ATTACKER);
       String config =
           Daemon.documented("yaml")
@@ -46,19 +46,18 @@ class BouncerIT {
 
       try (var _ = new Daemon("crowdsec-firewall-bouncer -c config", config + QUIET)) {
         outside.awaitDropped(ATTACKER);
-        outside.awaitDropped(NEIGHBOUR);
+        outside.awaitDropped(CUSTOMER);
         edge.block("2001:db8::7/128");
         outside.awaitDropped(ATTACKER_V6);
-        edge.allow("add", "198.51.100.128/25");
-        outside.awaitPassing(NEIGHBOUR);
-        outside.awaitDropped(ATTACKER);
         long passed = outside.passed(ATTACKER);
 
         edge.kill();
         edge.lift("2001:db8::7/128");
-        edge.start();
+        edge.startAlone(() -> {
+          edge.allow("add", "100.64.0.128/25");
+          outside.awaitPassing(CUSTOMER);
+        });
         outside.awaitPassing(ATTACKER_V6);
-        outside.awaitPassing(NEIGHBOUR);
         assertThat(outside.passed(ATTACKER)).isEqualTo(passed);
 
         edge.lift("198.51.100.0/24");

@@ -86,6 +86,16 @@ final class Edge implements AutoCloseable {
     cluster.awaitFresh(ITSELF);
   }
 
+  /** Does something while the node runs again, but cannot have caught up. */
+  void startAlone(Runnable meanwhile) {
+    List<String> others = cluster.names().stream().filter(name -> !name.equals(NAME)).toList();
+    faults.pause(others);
+    cluster.start(ITSELF);
+    meanwhile.run();
+    faults.resume(others);
+    cluster.awaitFresh(cluster.names());
+  }
+
   JsonNode enforcer() {
     return node().get("/v1/status").body().required("enforcers").required(0);
   }

@@ -3,6 +3,7 @@ package repmesh.node.enforce;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,8 @@ final class Nftables implements Device {
   /** Whether sets were there before, and so may hold anything. */
   private boolean inherited;
 
-  /** One element that must be there, to notice a set that has been flushed. */
-  private @Nullable Prefix sample;
+  /** An element of each set, to notice a flush. It is an old one: a new one may have come since. */
+  private final Map<NftSet, Prefix> samples = new HashMap<>();
 
   private long checkAtMillis;
 
@@ -58,7 +59,7 @@ final class Nftables implements Device {
     sets.clear();
     findSets();
     inherited = !sets.isEmpty();
-    sample = null;
+    samples.clear();
     layOut(List.of());
     elements = new NftElements(table);
   }
@@ -71,17 +72,14 @@ final class Nftables implements Device {
     }
     for (var some : additions.entrySet()) {
       elements().edit(Edit.RENEW, some.getKey().name(), some.getValue(), leaseMillis);
+      samples.putIfAbsent(some.getKey(), some.getValue().getFirst());
     }
     for (var some : bySet(removed).entrySet()) {
       if (sets.contains(some.getKey())) {
         elements().edit(Edit.REMOVE, some.getKey().name(), some.getValue(), leaseMillis);
       }
     }
-    if (!added.isEmpty()) {
-      sample = added.getLast();
-    } else if (sample != null && removed.contains(sample)) {
-      sample = null;
-    }
+    removed.forEach(prefix -> samples.remove(NftSet.of(prefix), prefix));
   }
 
   /**
@@ -114,8 +112,8 @@ final class Nftables implements Device {
       if (elements().countRules(CHAIN) != sets.size()) {
         throw new IOException("something else has changed the rules in the node's table");
       }
-      if (sample != null) {
-        elements().require(NftSet.of(sample).name(), sample);
+      for (var sample : samples.entrySet()) {
+        elements().require(sample.getKey().name(), sample.getValue());
       }
     }
     return checkAtMillis;
