@@ -37,6 +37,10 @@ every decided prefix and looked each one up again, on the core's thread. It now 
 the change concerns (`8a17b1c`). It still walks them all once, so a change of the allowlist is the one
 thing here that pauses the core, for less than that figure.
 
+To see whether the tests with real packets can fail, the enforcer was made to sweep as soon as it
+starts. `NftablesIT` and `BirdIT` failed, but `BouncerIT` passed: the node had caught up between two
+polls. It now keeps the node syncing until the bouncer has polled, and fails too.
+
 ## Left open
 
 - Reloading a list of 400,000 rewrites all of it. That is the nature of a file.

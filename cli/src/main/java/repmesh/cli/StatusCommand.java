@@ -76,9 +76,10 @@ final class StatusCommand implements Callable<Integer> {
   private static String work(JsonNode enforcer) {
     boolean shadow = enforcer.required("mode").asString().equals("shadow");
     long overCap = enforcer.required("over_cap").asLong();
+    long prefixes = enforcer.required("prefixes").asLong();
     return (enforcer.required("problem").isNull() ? "" : "BROKEN: ")
         + (shadow ? "in shadow mode, it would hold" : "it is to hold")
-        + " %,d prefixes".formatted(enforcer.required("prefixes").asLong())
+        + " %,d %s".formatted(prefixes, prefixes == 1 ? "prefix" : "prefixes")
         + (overCap == 0 ? "" : "; its cap leaves out %,d".formatted(overCap));
   }
 
