@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Scratch;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Weights;
 
@@ -71,10 +72,10 @@ final class Cabinet {
     cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
   }
 
-  /** Makes verdicts on these prefixes quicker to file. */
-  void prefetch(List<Prefix> prefixes) {
+  /** Makes these items quicker to file. */
+  void prefetch(List<News.Item> items) {
     if (cellars == drawers.length) {
-      prefetch.touch(prefixes, drawers);
+      prefetch.touch(items, drawers);
     }
   }
 
@@ -435,17 +436,11 @@ final class Cabinet {
     return drawer == null ? null : drawer.cellar;
   }
 
-  /** Whether the key surely has no dossier, and its drawer has a cellar. */
-  boolean isOnlyInCellar(long key) {
-    Drawer drawer = drawers[indexOf(key)];
-    return drawer != null && !drawer.mayHold(key);
-  }
-
-  int indexOf(long key) {
+  private int indexOf(long key) {
     return Layout.place(key, 0, drawers.length);
   }
 
-  long keyOf(Prefix prefix) {
+  private long keyOf(Prefix prefix) {
     return Drawer.keyOf(prefix, shared.salt());
   }
 }

@@ -49,11 +49,6 @@ record Layout(
     return (long) (memoryBytes * Math.clamp(seats / 100.0, 0.6, 1));
   }
 
-  /** How many verdicts may wait for one drawer. */
-  int trayCapacity() {
-    return Math.clamp(memoryBytes / drawers / 640, 4, 2_048);
-  }
-
   int bucketOf(long key) {
     return place(key, 1, buckets);
   }

@@ -4,8 +4,6 @@ import static repmesh.core.pool.Stance.ATTACK;
 import static repmesh.core.pool.Stance.CLEAR;
 import static repmesh.core.pool.Stance.NEVER;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -47,13 +45,7 @@ public final class Pool implements Evidence, Demand {
   private final States states;
   private final Rounds rounds;
   private final Intake intake;
-  private final Trays trays;
   private final Restored restored;
-
-  /** The verdicts of a page that cannot wait. */
-  private final List<Prefix> urgentPrefixes = new ArrayList<>();
-
-  private final LongList urgentMarks = new LongArrayList();
   private final Doubts doubts;
 
   /** The present as of the last call, for the calls that do not give it. */
@@ -88,7 +80,6 @@ public final class Pool implements Evidence, Demand {
     rounds = new Rounds(cabinet, docket, scales, judge, states);
     restored = new Restored(rules, docket);
     intake = new Intake(scales, cabinet, docket, judge, rounds);
-    trays = new Trays(cabinet, scales, intake, Layout.of(scratch.memoryBytes()).trayCapacity());
   }
 
   /** The roster changed. */
@@ -108,8 +99,7 @@ public final class Pool implements Evidence, Demand {
     lastMillis = nowMillis;
     scales.heard(seat, stampMillis, nowMillis);
     long horizonMillis = nowMillis - rules.memoryMillis();
-    urgentPrefixes.clear();
-    urgentMarks.clear();
+    cabinet.prefetch(news.items());
     for (News.Item item : news.items()) {
       long loggedMillis = stampMillis - item.ageMillis();
       if (item.kind() != Kind.CONFIRM_ATTACK
@@ -117,10 +107,6 @@ public final class Pool implements Evidence, Demand {
           && loggedMillis >= horizonMillis) {
         countVerdict(seat, loggedMillis, item, nowMillis);
       }
-    }
-    cabinet.prefetch(urgentPrefixes);
-    for (int i = 0; i < urgentPrefixes.size(); i++) {
-      intake.verdict(urgentPrefixes.get(i), urgentMarks.getLong(i), nowMillis);
     }
     for (Notice notice : news.notices()) {
       long quorumMillis = notice.quorumMillis();
@@ -168,14 +154,12 @@ public final class Pool implements Evidence, Demand {
    * the work that would otherwise make {@link #open} take long.
    */
   public boolean settle(long nowMillis) {
-    trays.emptyAll(nowMillis);
     restored.resolve(nowMillis);
     return rounds.settle(nowMillis);
   }
 
   /** The node has caught up, its weights too. Until the first time only local decisions show. */
   public void open(long nowMillis) {
-    trays.emptyAll(nowMillis);
     restored.resolve(nowMillis);
     rounds.caughtUp(nowMillis);
     if (!states.isOpen()) {
@@ -189,7 +173,6 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     states.tick(nowMillis);
     outbox.tick(nowMillis);
-    trays.tick(nowMillis);
     rounds.tick(nowMillis);
     cabinet.tick(nowMillis);
     cabinet.trim(nowMillis);
@@ -223,7 +206,7 @@ public final class Pool implements Evidence, Demand {
         open != null && dossier != null && dossier.tracked
             ? (open.dueRise - scales.rise()) / Weights.FULL
             : 0;
-    return (int) Math.max(0, Math.max(byBound, byTally) - trays.bound(prefix));
+    return (int) Math.max(0, Math.max(byBound, byTally));
   }
 
   @Override
@@ -246,7 +229,6 @@ public final class Pool implements Evidence, Demand {
     if (!states.isOpen()) {
       return new Decision(prefix, states.of(prefix), 0, 0, 0);
     }
-    trays.fetch(prefix, nowMillis);
     cabinet.trim(nowMillis);
     Dossier dossier = cabinet.read(prefix, nowMillis);
     Case open = docket.find(prefix);
@@ -327,7 +309,6 @@ public final class Pool implements Evidence, Demand {
   /** Benign confirmations come as clear verdicts. Of a seat's repeats, the first and last stay. */
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
-    trays.fetch(prefix, lastMillis);
     cabinet.trim(lastMillis);
     Dossier dossier = cabinet.read(prefix, lastMillis);
     for (Stance stance : Stance.values()) {
@@ -374,10 +355,7 @@ public final class Pool implements Evidence, Demand {
   private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
     Stance stance = Stance.of(item.kind() == Kind.ATTACK);
     long mark = Mark.verdict(stance, seat, item.confidence(), stampMillis);
-    if (!trays.hold(item.prefix(), mark, nowMillis)) {
-      urgentPrefixes.add(item.prefix());
-      urgentMarks.add(mark);
-    }
+    intake.verdict(item.prefix(), mark, nowMillis);
     long diesMillis = stampMillis + rules.lifeMillis();
     if (stance == ATTACK && seat == ownSeat && diesMillis > nowMillis) {
       states.sight(item.prefix(), item.confidence(), diesMillis);

@@ -2,10 +2,11 @@ package repmesh.core.pool;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 
 /**
- * Touches the memory that some verdicts will need, and changes nothing. Waiting for memory is most
+ * Touches the memory that a page's items will need, and changes nothing. Waiting for memory is most
  * of what a verdict costs. Loads that do not wait for each other overlap, so each step of the way
  * is taken for all the items before the next.
  */
@@ -23,12 +24,12 @@ final class Prefetch {
     this.salt = salt;
   }
 
-  void touch(List<Prefix> items, @Nullable Drawer[] drawers) {
+  void touch(List<News.Item> items, @Nullable Drawer[] drawers) {
     int count = Math.min(items.size(), MOST_ITEMS);
     int cold = 0;
     int warm = count;
     for (int i = 0; i < count; i++) {
-      Prefix prefix = items.get(i);
+      Prefix prefix = items.get(i).prefix();
       long key = Drawer.keyOf(prefix, salt);
       Drawer drawer = drawers[Layout.place(key, 0, drawers.length)];
       if (drawer != null) {

@@ -102,31 +102,6 @@ class CabinetTest {
     assertThat(little.blocks()).isEqualTo(much.blocks());
   }
 
-  @Property(tries = 5)
-  void verdictsThatWaitInTraysDelayNoBlock(@ForAll long seed) {
-    var random = new Random(seed);
-    TestNode much = TestNode.open(RULES, 500);
-    TestNode little = TestNode.open(RULES, 500, new MemoryScratch(1L << random.nextInt(16, 23)));
-    int blocks = 0;
-    for (int step = 0; step < 40_000; step++) {
-      Prefix prefix = prefix(random.nextInt(1 + random.nextInt(1 + random.nextInt(2_000))));
-      News news = TestNode.news(ATTACK, prefix, random.nextInt(80, 101));
-      int seat = random.nextInt(500);
-      for (TestNode next : List.of(much, little)) {
-        next.changes.clear();
-        next.pass(step % 100 == 0 ? 50 : 0);
-        next.pool.count(seat, next.nowMillis, news, next.nowMillis);
-      }
-      assertThat(blockedNow(little)).isEqualTo(blockedNow(much));
-      blocks += blockedNow(much).size();
-    }
-    assertThat(blocks).isGreaterThan(10);
-    for (int n = 0; n < 2_000; n++) {
-      assertThat(little.pool.decide(prefix(n), little.nowMillis))
-          .isEqualTo(much.pool.decide(prefix(n), much.nowMillis));
-    }
-  }
-
   @Test
   void coldPrefixesAreNeverReadAndTheirChunksGoInTime() {
     flood(20_000, 400);
