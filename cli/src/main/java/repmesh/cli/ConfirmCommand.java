@@ -1,7 +1,6 @@
 package repmesh.cli;
 
 import java.io.IOException;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,24 +21,21 @@ import tools.jackson.databind.node.JsonNodeFactory;
       "  repmesh confirm --file partners.txt --outcome benign"
     })
 final class ConfirmCommand implements Callable<Integer> {
-  /** What a confirmation says. */
-  enum Outcome {
-    ATTACK,
-    BENIGN
-  }
-
-  @Option(names = "--outcome", required = true, description = "attack or benign.")
-  private Outcome outcome;
+  @Option(
+      names = "--outcome",
+      paramLabel = "WORD",
+      converter = Words.Outcomes.class,
+      completionCandidates = Words.Outcomes.class,
+      required = true,
+      description = "attack or benign.")
+  private String outcome;
 
   @Mixin private Posting posting;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
     posting.post(
-        "/v1/confirmations",
-        JsonNodeFactory.instance
-            .objectNode()
-            .put("outcome", outcome.name().toLowerCase(Locale.ROOT)));
+        "/v1/confirmations", JsonNodeFactory.instance.objectNode().put("outcome", outcome));
     return 0;
   }
 }

@@ -1,7 +1,6 @@
 package repmesh.cli;
 
 import java.io.IOException;
-import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -9,7 +8,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
-import repmesh.core.log.Category;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code repmesh report}: a verdict by hand. */
@@ -23,26 +21,25 @@ import tools.jackson.databind.node.JsonNodeFactory;
       "  repmesh report --file attackers.txt --category ddos"
     })
 final class ReportCommand implements Callable<Integer> {
-  /** What a verdict says. */
-  enum Stance {
-    ATTACK,
-    CLEAR
-  }
-
   @Spec private CommandSpec command;
 
   @Option(
       names = "--stance",
+      paramLabel = "WORD",
+      converter = Words.Stances.class,
+      completionCandidates = Words.Stances.class,
       defaultValue = "attack",
       description = "attack or clear. Default: ${DEFAULT-VALUE}.")
-  private Stance stance;
+  private String stance;
 
   @Option(
       names = "--category",
+      paramLabel = "WORD",
+      converter = Words.Categories.class,
+      completionCandidates = Words.Categories.class,
       defaultValue = "other",
-      description =
-          "scan, bruteforce, ddos, exploit, spam, c2 or other. Default: ${DEFAULT-VALUE}.")
-  private Category category;
+      description = "${COMPLETION-CANDIDATES}. Default: ${DEFAULT-VALUE}.")
+  private String category;
 
   @Option(
       names = "--confidence",
@@ -63,8 +60,8 @@ final class ReportCommand implements Callable<Integer> {
         "/v1/verdicts",
         JsonNodeFactory.instance
             .objectNode()
-            .put("stance", stance.name().toLowerCase(Locale.ROOT))
-            .put("category", category.name().toLowerCase(Locale.ROOT))
+            .put("stance", stance)
+            .put("category", category)
             .put("confidence", confidence));
     return 0;
   }
