@@ -69,9 +69,9 @@ final class Inquiry {
     this.sweep = new Sweep(means, subject.prefix(), round, List.copyOf(leads), this::found);
   }
 
-  /** Starts the next round if one is due, and tells whether the inquiry is over. */
+  /** Called once a tick. Starts the next round if one is due, and tells whether all is over. */
   boolean advance() {
-    while (!done && sweep.isOver()) {
+    if (!done && sweep.isOver()) {
       sweep.stop();
       List<Lead> missed = sweep.leads().stream().filter(this::isMissed).toList();
       unreachable = (int) missed.stream().filter(lead -> !lead.log().retired()).count();
@@ -83,6 +83,7 @@ final class Inquiry {
         sweep = new Sweep(means, subject.prefix(), round, widened(next), this::found);
       }
     }
+    sweep.begin();
     return done;
   }
 

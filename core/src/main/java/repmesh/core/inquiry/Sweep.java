@@ -24,6 +24,8 @@ final class Sweep {
   /** Bounds what a witness gains by answering slowly, or for ever. */
   private static final long LIMIT_MILLIS = 120_000;
 
+  private static final int BEGUN_PER_TICK = 128;
+
   /** Up to so many seats, dialling them all is cheap, and they share a long search. */
   private static final int SEATS_TO_SPREAD_OVER = 200;
 
@@ -40,6 +42,7 @@ final class Sweep {
   private final Finder finder;
   private final long deadlineMillis;
   private final Set<Lead> searchedThrough = new HashSet<>();
+  private int begun;
   private int ended;
   private boolean stopped;
 
@@ -51,7 +54,13 @@ final class Sweep {
     this.leads = leads;
     this.finder = finder;
     this.deadlineMillis = self.uptimeMillis() + LIMIT_MILLIS;
-    leads.forEach(lead -> new Trail(lead).ask(0));
+  }
+
+  /** Sets off on more of the leads. Called once a tick. */
+  void begin() {
+    for (int left = BEGUN_PER_TICK; left > 0 && begun < leads.size() && !stopped; left--) {
+      new Trail(leads.get(begun++)).ask(0);
+    }
   }
 
   List<Lead> leads() {

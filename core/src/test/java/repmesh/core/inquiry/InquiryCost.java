@@ -23,7 +23,9 @@ final class InquiryCost {
     var mesh = new Witnesses(Seats.roster(sites), 300);
     Prefix prefix = Prefix.parse("198.51.100.0/24");
     mesh.say(Kind.ATTACK, prefix, 100, 0, (int) (seats * Double.parseDouble(args[1])));
-    measure("live", mesh, prefix);
+    for (int warming = 0; warming < 5; warming++) {
+      measure("live", mesh, prefix);
+    }
     mesh.pass(65 * 60_000);
     measure("held", mesh, prefix);
   }
@@ -34,10 +36,13 @@ final class InquiryCost {
     mesh.library.readBytes = 0;
     long startMillis = mesh.uptimeMillis();
     long startNanos = System.nanoTime();
-    Explanation why = mesh.why(new Question(prefix, true, true));
+    var question = new Question(prefix, true, true);
+    mesh.inquiries.ask(question, () -> false, _ -> {});
+    long beginNanos = System.nanoTime() - startNanos;
+    Explanation why = mesh.why(question);
     System.out.printf(
         "%s: %d verdicts in %.1f s; %d searches at %d witnesses read %.1f MB, and sent %.1f MB;"
-            + " pages %.1f MB; all of it took %.1f s of this machine%n",
+            + " pages %.1f MB; on this machine %.1f ms to begin, %.1f s in all%n",
         name,
         why.exhibits().size(),
         (mesh.uptimeMillis() - startMillis) / 1e3,
@@ -50,6 +55,7 @@ final class InquiryCost {
                 .mapToInt(Page::weight)
                 .sum()
             / 1e6,
+        beginNanos / 1e6,
         (System.nanoTime() - startNanos) / 1e9);
   }
 }
