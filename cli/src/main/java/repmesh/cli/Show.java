@@ -19,7 +19,8 @@ final class Show {
 
   /** Shares too small for one decimal get three, since one seat of 3,000 is 0.033%. */
   static String percent(double share) {
-    return String.format(Locale.ROOT, share > 0 && share < 0.01 ? "%.3f%%" : "%.1f%%", 100 * share);
+    return String.format(
+        Locale.ROOT, share > 0 && share < 0.001 ? "%.3f%%" : "%.1f%%", 100 * share);
   }
 
   static String decimal(JsonNode number) {

@@ -98,7 +98,14 @@ class DailyCommandsIT {
     JsonNode receipt = json(1, report, list);
     assertThat(json(1, report, list)).isEqualTo(receipt);
     assertThat(at(2, report, list).succeeds().err()).contains("1200/1200");
+    at(4, report, list).succeeds();
     soonBlockedAt(MESH.nodes(), attackers);
+
+    Path proof = folder.resolve("proof.json");
+    soonAt(List.of(MESH.node(0)), node -> assertThat(support(node, "10.1.0.5/32")).isEqualTo(0.4));
+    at(0, "why 10.1.0.5 --proof %s", proof).succeeds();
+    assertThat(Files.size(proof)).as("more than is sent at once").isGreaterThan(32 << 10);
+    verify(proof).succeeds();
 
     JsonNode entries = json(0, "log sensor-1 --all --from %s", receipt.get("first_seq"));
     assertThat(entries.findValuesAsString("prefix")).isEqualTo(attackers);
@@ -176,9 +183,10 @@ class DailyCommandsIT {
         tab repmesh wh
         tab repmesh why --pr
         tab repmesh report --category br
-        """;
+        """
+            .formatted(script);
 
-    Run bash = Run.finish(new ProcessBuilder("bash", "-c", tab.formatted(script)).start());
+    Run bash = Run.finish(new ProcessBuilder("bash", "-c", tab).start());
 
     assertThat(bash.out().lines()).containsExactly("why", "--proof", "bruteforce");
   }
