@@ -122,6 +122,7 @@ five times a second, which is a tenth.
 | A notice up to 3 s later than one already heard was dropped as an echo. If a clear quorum then turned up between the two times, some nodes lifted and others did not, for 32 s in the run that showed it. | `AgreementTest`, seed 401 | Only a notice that is no later is dropped. |
 | Opposite quorums came faster than an agreement took, so one split ran into the next. | `AgreementTest`, 14 of 1,500 seeds | Nobody waits to speak on a contested prefix. |
 | An accuser could lift a block by forking, at any node that had heard no call within 7 s. | reading | The rule is gone. A node that cannot call tells its sample. |
+| A restarted node took its peers' counts, and ended its replay while the confirmers' say was just short of a quorum. When the say rose it scored 88 claims again, weighed a seat at 0.79 where the others had 0.58, and blocked alone. | seed 318 on `de2fbac`; `RestartTest` | It remembers how many of the peers' counts it has not found, and old confirmations use those up first. |
 | Nodes' scores of closed minutes were never compared, so their differences added up. | runs of 15 minutes | Fresh nodes take their sample's median. |
 
 ## By a review

@@ -23,6 +23,12 @@ final class Account {
   /** For so many of the counts, the restored one stands even if the replay finds more. */
   private int adopted;
 
+  /**
+   * Of the counts that were restored, how many the replay did not find. Their confirmers lack the
+   * say that they had, and may regain it.
+   */
+  private final int[] unfound = new int[COUNTS];
+
   private Debt closed;
   private @Nullable Debt current;
 
@@ -33,6 +39,16 @@ final class Account {
   void add(int openMinute, boolean wrong, int claims) {
     counted[2 * openMinute + (wrong ? 0 : 1)] += claims;
     current = null;
+  }
+
+  /** Scores a claim that may be among those that were restored. */
+  void addOld(int openMinute, boolean wrong) {
+    int index = 2 * openMinute + (wrong ? 0 : 1);
+    if (unfound[index] > 0) {
+      unfound[index]--;
+    } else {
+      add(openMinute, wrong, 1);
+    }
   }
 
   Debt debt() {
@@ -65,6 +81,7 @@ final class Account {
     owe(debtAfter(minutes));
     shift(counted, minutes);
     shift(restored, minutes);
+    shift(unfound, minutes);
     adopted = Math.clamp(adopted - 2L * minutes, 0, adopted);
   }
 
@@ -81,8 +98,9 @@ final class Account {
     current = null;
   }
 
-  /** The replay is over, so whatever is counted from now on is new. */
+  /** The replay is over, so whatever a new confirmation leads to is new. */
   void endReplay() {
+    Arrays.setAll(unfound, i -> Math.max(0, unfound[i] + count(i) - counted[i]));
     Arrays.setAll(counted, this::count);
     Arrays.fill(restored, 0);
     adopted = 0;

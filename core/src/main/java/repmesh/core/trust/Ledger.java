@@ -31,6 +31,14 @@ final class Ledger {
     }
   }
 
+  /** Scores a claim on confirmations from before the node caught up. */
+  void addOld(int seat, int minute, boolean wrong) {
+    Account account = accounts.get(seat);
+    if (account != null && isOpen(minute)) {
+      account.addOld(minute - firstOpen, wrong);
+    }
+  }
+
   Debt debt(int seat) {
     return accounts.get(seat).debt();
   }

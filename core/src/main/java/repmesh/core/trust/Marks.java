@@ -24,7 +24,11 @@ final class Marks {
     private final IntArrayList found = new IntArrayList();
     private final int firstOpen;
 
-    Findings(int firstOpen) {
+    /** Whether they rest only on confirmations from before the node caught up. */
+    private final boolean areOld;
+
+    Findings(int firstOpen, boolean areOld) {
+      this.areOld = areOld;
       this.firstOpen = firstOpen;
     }
 
@@ -49,7 +53,7 @@ final class Marks {
       }
       int mark = old < marks.length && claim(marks[old]) == claim ? marks[old++] : NO_MARK;
       for (; i < found.length && claim(found[i]) == claim; i++) {
-        mark = enter(mark, found[i], findings.firstOpen, ledger);
+        mark = enter(mark, found[i], findings, ledger);
       }
       next.add(mark);
     }
@@ -58,9 +62,9 @@ final class Marks {
   }
 
   /** Returns the claim's mark after a finding. A quorum that arrives late may yet bear it out. */
-  private static int enter(int mark, int finding, int firstOpen, Ledger ledger) {
+  private static int enter(int mark, int finding, Findings findings, Ledger ledger) {
     int seat = claim(finding) / 2;
-    int minute = firstOpen + minute(finding);
+    int minute = findings.firstOpen + minute(finding);
     if (mark != NO_MARK) {
       int since = Math.floorMod(minute - minute(mark) + Minutes.OPEN, MINUTES) - Minutes.OPEN;
       if (since == 0 && isWrong(mark) && !isWrong(finding)) {
@@ -69,7 +73,11 @@ final class Marks {
         return mark;
       }
     }
-    ledger.add(seat, minute, isWrong(finding), 1);
+    if (findings.areOld) {
+      ledger.addOld(seat, minute, isWrong(finding));
+    } else {
+      ledger.add(seat, minute, isWrong(finding), 1);
+    }
     return pack(claim(finding), minute, isWrong(finding));
   }
 

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Conduct.Mistake;
@@ -83,6 +84,7 @@ final class Outcomes {
   private final Object2ObjectLinkedOpenHashMap<Prefix, Case> cases =
       new Object2ObjectLinkedOpenHashMap<>();
   private long work;
+  private long caughtUpMillis;
   private long rehearingCredit;
   private final Int2ObjectMap<Mistake> lastMistakes = new Int2ObjectOpenHashMap<>();
 
@@ -101,7 +103,8 @@ final class Outcomes {
   }
 
   /** After a catch-up, any confirmation may have come before the verdicts that it judges. */
-  void rehearAll() {
+  void rehearAll(long nowMillis) {
+    caughtUpMillis = nowMillis;
     waiting.addAll(cases.keySet());
     cases.values().forEach(heard -> heard.restMillis = 0);
   }
@@ -164,7 +167,10 @@ final class Outcomes {
     if (!quorums.exist()) {
       return;
     }
-    var ofVerdicts = new Marks.Findings(Minutes.firstOpen(nowMillis));
+    boolean isOld =
+        Arrays.stream(confirmers, 0, count)
+            .allMatch(next -> Confirmers.stampMillis(next) < caughtUpMillis);
+    var ofVerdicts = new Marks.Findings(Minutes.firstOpen(nowMillis), isOld);
     long diskWorkBefore = evidence.diskWork();
     evidence.forEachVerdict(
         prefix,
@@ -179,7 +185,7 @@ final class Outcomes {
         });
     work += evidence.diskWork() - diskWorkBefore;
     heard.verdicts.enter(ofVerdicts, verdicts);
-    var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis));
+    var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis), isOld);
     for (int i = 0; i < count; i++) {
       quorums.judgeConfirmer(confirmers[i], ofConfirmers);
     }

@@ -212,7 +212,9 @@ public final class Trust {
     isInformed = true;
     isEndingReplay = true;
     opinions.caughtUp(nowMillis);
-    outcomes.rehearAll();
+    // The replay ends under the say that was adopted, not the one from the disk.
+    publish();
+    outcomes.rehearAll(nowMillis);
     hearOutcomes(nowMillis);
     publish();
   }

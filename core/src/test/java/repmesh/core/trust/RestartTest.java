@@ -2,6 +2,7 @@ package repmesh.core.trust;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CONFIRM_ATTACK;
 import static repmesh.core.log.Kind.CONFIRM_BENIGN;
 
 import java.util.ArrayList;
@@ -61,6 +62,29 @@ class RestartTest {
     replay(node);
     node.trust.adopt(snapshots, LIARS, node.nowMillis);
     assertThat(node.trust.weights()).isEqualTo(peer.trust.weights());
+  }
+
+  /** Four confirmers are a quorum only while all of them are in full credit. */
+  @Test
+  void whatPeersScoredUnderAnEarlierSayIsNotScoredAgainWhenThatSayReturns() {
+    peer.tell(0, ATTACK, 0, 20);
+    peer.tellAll(12, 16, CONFIRM_BENIGN, 0, 20);
+    peer.passSeconds(2);
+    peer.tell(12, ATTACK, 100, 6);
+    peer.tellAll(16, 20, CONFIRM_BENIGN, 100, 6);
+    peer.passSeconds(2);
+    Observer node = start();
+    node.trust.restore(peer.trust.checkpoint());
+    replay(node);
+    node.trust.adopt(Collections.nCopies(9, peer.trust.snapshot()), LIARS, node.nowMillis);
+    for (Observer each : List.of(peer, node)) {
+      each.passSeconds(1);
+      each.tell(12, ATTACK, 200, 100);
+      each.tellAll(16, 20, CONFIRM_ATTACK, 200, 100);
+      each.passSeconds(5);
+    }
+    assertThat(node.credibility(12)).isOne();
+    assertThat(node.credibility(0)).isEqualTo(peer.credibility(0)).isLessThan(0.7);
   }
 
   @Test
