@@ -1,7 +1,7 @@
 // The newest blocks. The page never holds more than a screenful or two, however many the node has.
 
 import { follow, get, repeat } from "./api.js";
-import { $, clock, count, el, pill, refill, whyLink } from "./dom.js";
+import { $, clock, count, el, pill, refill, when, whyLink } from "./dom.js";
 
 const ROWS = 100;
 const DRAW_MS = 250;
@@ -102,7 +102,7 @@ function drawSoon() {
 }
 
 function line([prefix, { since, endedAs }]) {
-  const link = whyLink(prefix, el("span.mono", prefix), endedAs && pill("none", endedAs), el("time", clock(since)));
+  const link = whyLink(prefix, el("span.mono", prefix), endedAs && pill("none", endedAs), el("time", when(since)));
   return el(endedAs ? "li.ended" : "li", link);
 }
 

@@ -1,7 +1,7 @@
 // Each site's credibility over time. The lowest few get a colour and a name; the rest are grey.
 
 import { get, ignoreOutage, repeat } from "./api.js";
-import { $, clock, el, plural, refill } from "./dom.js";
+import { $, clock, el, plural, refill, when } from "./dom.js";
 import uPlot from "./uPlot.esm.js";
 
 const REFRESH_MS = 4_000;
@@ -103,6 +103,6 @@ function showLegend() {
       .filter((site) => coloured.includes(site.site))
       .map((site, i) => key(COLOURS[i], `${site.site} `, el("b", valuesOf(site)[index]?.toFixed(2) ?? "–"))),
     others > 0 && key(GREY, plural(others, "other")),
-    el("time", clock(history.at_ms[index])),
+    el("time", when(history.at_ms[index])),
   );
 }

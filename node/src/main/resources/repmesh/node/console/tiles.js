@@ -33,7 +33,9 @@ export function showTiles(mesh, status) {
 }
 
 export function showTrends({ at_ms: at, blocks, watched, heard, credibility, news_items: news }) {
-  const rates = at.slice(1).map((ms, i) => (1_000 * (news[i + 1] - news[i])) / (ms - at[i]));
+  // News comes in pages, so a rate over a single step is mostly noise.
+  const steps = Math.ceil(at.length / 30);
+  const rates = at.slice(steps).map((ms, i) => (1_000 * (news[i + steps] - news[i])) / (ms - at[i]));
   refill(tiles.news.value, rates.length ? count(rates.at(-1)) : "–");
   refill(tiles.blocks.trend, sparkline(blocks));
   refill(tiles.watched.trend, sparkline(watched));

@@ -1,11 +1,12 @@
 // The search: a prefix's state, its support against the threshold, and who said what.
 
 import { get, sleep } from "./api.js";
-import { $, bar, clock, count, credibilityCell, el, fill, percent, pill, plural, set, table, whyLink } from "./dom.js";
+import { $, bar, clock, count, credibilityCell, el, fill, percent, pill, plural, set, table, when, whyLink } from "./dom.js";
 
 const ROWS = 200;
 const PATIENCE_MS = 15_000;
 const SEARCHING_PAUSE_MS = 500;
+const STATES = { block: "blocked", local: "blocked here", watch: "on watch", allowed: "allowed", none: "not blocked" };
 
 /** Only the latest question may draw. */
 let questions = 0;
@@ -57,12 +58,14 @@ async function ask() {
   }
 }
 
+const statePill = (state) => pill(state, STATES[state]);
+
 function heading(title, ...marks) {
   return el("h2", el("span.mono", title), marks, set(el("a.close", "Close"), { href: "#" }));
 }
 
 function draw(why) {
-  const marks = [pill(why.state), why.stale && pill("stale"), el("small", `as of ${clock(Date.now())}`)];
+  const marks = [statePill(why.state), why.stale && pill("stale"), el("small", `as of ${clock(Date.now())}`)];
   fill(
     $("why"),
     heading(why.prefix, ...marks),
@@ -96,13 +99,13 @@ function facts(why) {
     "dl",
     fact("Threshold", percent(why.threshold)),
     fact("Sites", count(Math.max(why.sites, why.evidence.sites))),
-    why.since && fact("Since", clock(why.since)),
-    why.until && fact("Until", clock(why.until)),
+    why.since && fact("Since", when(why.since)),
+    why.until && fact("Until", when(why.until)),
   );
 }
 
 function others(prefixes) {
-  const links = prefixes.map(({ prefix, state }) => whyLink(prefix, el("span.mono", prefix), pill(state)));
+  const links = prefixes.map(({ prefix, state }) => whyLink(prefix, el("span.mono", prefix), statePill(state)));
   return links.length > 0 && el("p.others", "Also within", links);
 }
 
@@ -115,7 +118,7 @@ function verdicts(all) {
       el(`td.${verdict.stance}`, verdict.stance === "attack" ? verdict.category ?? "attack" : "clear"),
       el("td.num", verdict.confidence.toFixed(2)),
       credibilityCell(verdict.credibility),
-      el("td.num.soft", clock(verdict.at)),
+      el("td.num.soft", when(verdict.at)),
     );
   const headings = ["Reporter", "Site", "Says", "#Confidence", "Credibility", "#At"];
   return all.length > 0 && el("div.scroll", table(headings, all.slice(0, ROWS).map(row)));

@@ -2,6 +2,7 @@ package repmesh.node.api;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +52,7 @@ final class ConsoleBench {
             "a search, to the decision",
             () -> {
               browser.enter("#subject", address);
-              browser.see("#why h2", "BLOCK");
+              browser.see("#why h2", "/24 BLOCKED");
             });
       }
       browser.open("about:blank");
@@ -70,6 +71,10 @@ final class ConsoleBench {
         report("from navigation to 3,000 reporters", browser.number("performance.now()"));
       }
       reportPage("with 3,000 reporters", browser);
+      browser.open("about:blank");
+      for (String path : List.of("/v1/status", "/v1/mesh", "/v1/reporters", "/metrics")) {
+        reportMedian(mesh.client(0), path);
+      }
     }
   }
 
@@ -108,6 +113,19 @@ final class ConsoleBench {
     }
     answered.join();
     return TimeUnit.NANOSECONDS.toMillis(longestNanos);
+  }
+
+  private static void reportMedian(CheckedClient client, String path) throws IOException {
+    var micros = new long[101];
+    try (RawClient asker = client.connect()) {
+      for (int i = 0; i < micros.length; i++) {
+        long startNanos = System.nanoTime();
+        asker.send(RawClient.head("GET", path)).reply();
+        micros[i] = TimeUnit.NANOSECONDS.toMicros(System.nanoTime() - startNanos);
+      }
+    }
+    Arrays.sort(micros);
+    System.out.println(path + ", the median answer: " + micros[micros.length / 2] + " us");
   }
 
   private static void reportPage(String when, Browser browser) {

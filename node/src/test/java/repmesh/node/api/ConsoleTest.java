@@ -76,12 +76,12 @@ final class ConsoleTest {
     browser.see(BLOCKS, rows -> rows.startsWith("198.51.100.0/24"));
 
     browser.click("#block-list a");
-    browser.see("#why h2", "198.51.100.0/24", "BLOCK");
+    browser.see("#why h2", "198.51.100.0/24 BLOCKED");
     browser.see("#why tbody", "node-0 site-0 scan 0.90", "node-1 site-1 scan 0.90");
     browser.see("#why dl", "Threshold 21.0%", "Until");
 
     mesh.say("clear", prefix, 2, 3);
-    browser.see("#why h2", heading -> heading.singleElement().asString().doesNotContain("BLOCK"));
+    browser.see("#why h2", "198.51.100.0/24 NOT BLOCKED");
     browser.see("#block-list .ended", "198.51.100.0/24 lifted");
   }
 
@@ -91,7 +91,7 @@ final class ConsoleTest {
     signIn(mesh, 5);
     browser.see(BLOCKS, "2001:db8:7::/48");
     browser.enter("#subject", "2001:db8:7::25");
-    browser.see("#why h2", "2001:db8:7::/48", "BLOCK");
+    browser.see("#why h2", "2001:db8:7::/48 BLOCKED");
     browser.enter("#subject", "192.0.2.300");
     browser.see("#why .error", "192.0.2.300");
   }
