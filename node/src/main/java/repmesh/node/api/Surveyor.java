@@ -15,10 +15,12 @@ import repmesh.node.monitor.Survey;
  * work however many consoles, scrapers and probes are asking. For the API's thread only.
  */
 final class Surveyor {
+  private static final Logbook LOG = Logbook.of(Surveyor.class);
+
   private final CoreCalls core;
   private final Events events;
   private final History history = new History();
-  private final Chronicle chronicle = new Chronicle(Logbook.of(Chronicle.class));
+  private final Chronicle chronicle = new Chronicle(LOG);
   private CompletableFuture<Survey> latest = new CompletableFuture<>();
   private boolean waiting;
   private long askedNanos = System.nanoTime();
@@ -34,7 +36,15 @@ final class Surveyor {
     if (!waiting) {
       waiting = true;
       askedNanos = System.nanoTime();
-      var _ = core.ask(Roll::call).thenAccept(this::take).whenComplete((_, _) -> waiting = false);
+      var _ =
+          core.ask(Roll::call)
+              .thenAccept(this::take)
+              .whenComplete((_, failure) -> {
+                waiting = false;
+                if (failure != null) {
+                  LOG.error("a bug: a survey failed", failure);
+                }
+              });
     }
   }
 

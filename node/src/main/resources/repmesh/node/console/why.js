@@ -66,12 +66,14 @@ function heading(title, ...marks) {
 
 function draw(why) {
   const marks = [statePill(why.state), why.stale && pill("stale"), el("small", `as of ${clock(Date.now())}`)];
+  const scrolled = $("why").querySelector(".scroll")?.scrollTop ?? 0;
   fill(
     $("why"),
     heading(why.prefix, ...marks),
     el("div.finding", el("p", why.summary), scale(why), facts(why), others(why.others)),
     el("div.evidence", verdicts(why.verdicts), el("p.soft", progress(why))),
   );
+  $("why").querySelector(".scroll")?.scrollTo(0, scrolled);
 }
 
 /** Support beside the threshold, on a scale that leaves room beyond both. */
