@@ -235,7 +235,7 @@ public final class MeshNode {
 
   /** The age of the reporter's last page here, or {@link Long#MAX_VALUE} if there is none. */
   public long silenceMillis(int reporter) {
-    long stampMillis = gossip.logs().head(reporter).stampMillis();
+    long stampMillis = gossip.logs().stampMillis(reporter);
     return stampMillis == 0 ? Long.MAX_VALUE : Math.max(0, self.nowMillis() - stampMillis);
   }
 

@@ -1,5 +1,8 @@
 package repmesh.core.bytes;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public final class ByteReader {
   /** Leaves room to add a few numbers up without overflow. */
   public static final long MAX_NUMBER = (1L << 56) - 1;
+
+  static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] bytes;
   private int at;
@@ -73,11 +78,9 @@ public final class ByteReader {
   }
 
   public long fixed64() {
-    long value = 0;
-    for (int i = 0; i < 8; i++) {
-      value = value << 8 | u8();
-    }
-    return value;
+    require(remaining() >= Long.BYTES, "cut short");
+    at += Long.BYTES;
+    return (long) LONGS.get(bytes, at - Long.BYTES);
   }
 
   public byte[] raw(int length) {

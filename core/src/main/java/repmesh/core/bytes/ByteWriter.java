@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds what {@link ByteReader} reads. */
 public final class ByteWriter {
-  private byte[] buffer = new byte[128];
+  private byte[] buffer = new byte[256];
   private int size;
 
   public void u8(int value) {
@@ -34,9 +34,9 @@ public final class ByteWriter {
   }
 
   public void fixed64(long value) {
-    for (int shift = 56; shift >= 0; shift -= 8) {
-      u8((int) (value >>> shift));
-    }
+    room(Long.BYTES);
+    ByteReader.LONGS.set(buffer, size, value);
+    size += Long.BYTES;
   }
 
   /** Writes bytes whose length the reader knows. */

@@ -193,7 +193,7 @@ public final class Gossip {
     List<Relayed> pages = batch.pages;
     while (pages.size() > 1 && mayOffer(batch.peer) && mayGoUnsealed(pages.getFirst().reporter())) {
       List<Sequel> run = Sequel.runAtStartOf(pages);
-      long lastStampMillis = logs.head(pages.getFirst().reporter()).stampMillis();
+      long lastStampMillis = logs.stampMillis(pages.getFirst().reporter());
       if (run.isEmpty() || logs.offer(run) != Logs.Result.ACCEPTED) {
         break;
       }
@@ -225,7 +225,7 @@ public final class Gossip {
         };
     if (result == Logs.Result.ACCEPTED) {
       followers.relay(page, peer);
-      cameUnasked(page.reporter(), logs.head(page.reporter()).stampMillis());
+      cameUnasked(page.reporter(), logs.stampMillis(page.reporter()));
       return;
     }
     if (result == Logs.Result.KNOWN) {
@@ -277,9 +277,9 @@ public final class Gossip {
 
   /** Follows the log a little further from this node's own disk, and tells whether it could. */
   private boolean replayStep(int log) {
-    long before = logs.head(log).number();
+    long before = logs.reached(log);
     Run.among(recent.run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
         .forEach(run -> logs.offer(run, self.number()));
-    return logs.head(log).number() > before;
+    return logs.reached(log) > before;
   }
 }

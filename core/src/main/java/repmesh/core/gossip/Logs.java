@@ -1,11 +1,8 @@
 package repmesh.core.gossip;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
@@ -29,7 +26,6 @@ public final class Logs {
   private static final long FUTURE_MILLIS = 2_000;
 
   private static final long TIME_TO_PULL_MILLIS = 10_000;
-  private static final int HASHES_KEPT = 16;
 
   /** What became of a page. */
   enum Result {
@@ -46,29 +42,13 @@ public final class Logs {
     void accepted(Bulletin bulletin, News news);
   }
 
-  private static final class Track {
-    SealedHeader head;
-    final @Nullable Hash[] hashes = new Hash[HASHES_KEPT];
-    long serial;
-
-    Track(int reporter) {
-      head = new SealedHeader(Header.origin(reporter), new byte[0]);
-      hashes[0] = Hash.NONE;
-    }
-
-    Hash headHash() {
-      return Objects.requireNonNull(hashes[slot(head.header().number())]);
-    }
-  }
-
   private final Self self;
   private final RecentNews recent;
   private final Registry registry;
   private final long memoryMillis;
   private final Listener listener;
-  private final Int2ObjectMap<Track> tracks = new Int2ObjectLinkedOpenHashMap<>();
+  private final Tracks tracks = new Tracks();
   private final Retirements retirements;
-  private long serial;
 
   Logs(
       Self self,
@@ -87,17 +67,22 @@ public final class Logs {
 
   /** The last page followed, or the log's origin. */
   public Header head(int reporter) {
-    Track track = tracks.get(reporter);
-    return track == null ? Header.origin(reporter) : track.head.header();
+    return tracks.head(reporter);
+  }
+
+  /** The number of the {@link #head}. */
+  public long reached(int reporter) {
+    return tracks.number(reporter);
+  }
+
+  /** The stamp of the {@link #head}. */
+  public long stampMillis(int reporter) {
+    return tracks.stampMillis(reporter);
   }
 
   /** Whether this node takes the next page of the log. */
   public boolean isFollowed(int reporter) {
-    if (!counts(reporter)) {
-      return false;
-    }
-    Header head = head(reporter);
-    return retirements.mayGoOn(head, head.stampMillis());
+    return counts(reporter) && retirements.counts(reporter, reached(reporter) + 1, stampMillis(reporter));
   }
 
   /** Whether the log is a known reporter's, and has not forked. */
@@ -110,17 +95,11 @@ public final class Logs {
     retirements.vouchFor(reporter, number);
   }
 
-  /** The heads whose news is young enough to matter, and changed after {@code serial}. */
-  public List<Header> headsChangedAfter(long serial) {
-    long horizon = horizonMillis();
-    var heads = new ArrayList<Header>();
-    for (Track track : tracks.values()) {
-      Header head = track.head.header();
-      if (track.serial > serial && head.stampMillis() >= horizon && counts(head.reporter())) {
-        heads.add(head);
-      }
-    }
-    return heads;
+  /** The logs whose heads are young enough to matter, and changed after {@code serial}. */
+  IntList changedAfter(long serial) {
+    IntList changed = tracks.changedAfter(serial, horizonMillis());
+    changed.removeIf((int log) -> !counts(log));
+    return changed;
   }
 
   /**
@@ -129,12 +108,12 @@ public final class Logs {
    */
   public List<Header> headsThatCanBePulled() {
     long oldest = horizonMillis() + TIME_TO_PULL_MILLIS;
-    return headsChangedAfter(0).stream().filter(head -> head.stampMillis() >= oldest).toList();
+    return tracks.changedAfter(0, oldest).intStream().filter(this::counts).mapToObj(this::head).toList();
   }
 
   /** Counts the changes of heads. */
   long serial() {
-    return serial;
+    return tracks.serial();
   }
 
   /** News stamped before this no longer matters. */
@@ -144,11 +123,7 @@ public final class Logs {
 
   /** The hash of one of the last few pages followed. */
   @Nullable Hash hash(int reporter, long number) {
-    Track track = tracks.get(reporter);
-    long behind = track == null ? -1 : track.head.header().number() - number;
-    return track == null || number < 0 || behind < 0 || behind >= HASHES_KEPT
-        ? null
-        : track.hashes[slot(number)];
+    return tracks.hash(reporter, number);
   }
 
   /** Takes pages from a peer, or from this node itself if their seal needs no checking. */
@@ -157,10 +132,9 @@ public final class Logs {
     if (!isFollowed(last.reporter()) || !isTimely(last)) {
       return Result.REFUSED;
     }
-    Track track = tracks.computeIfAbsent(last.reporter(), Track::new);
-    Header head = track.head.header();
+    Header head = head(last.reporter());
     if (last.number() <= head.number()) {
-      compare(run.last().sealed(), run.hashes().getLast(), track.head, from);
+      compare(run.last().sealed(), run.hashes().getLast(), from);
       return Result.KNOWN;
     }
     long horizon = Math.min(horizonMillis(), last.stampMillis());
@@ -173,15 +147,15 @@ public final class Logs {
       if (head.stampMillis() >= horizon || next.previousStampMillis() >= horizon) {
         return Result.AFTER_A_GAP;
       }
-    } else if (!next.follows(head, track.headHash())) {
+    } else if (!next.follows(head, tracks.headHash(head.reporter()))) {
       if (head.number() > 0) {
-        registry.accuse(rest.against(track.head), from);
+        registry.accuse(rest.against(tracks.sealedHead(head.reporter())), from);
       }
       return Result.REFUSED;
     }
     List<News> news = admit(head, rest);
     return news != null && self.isGenuine(rest.last().sealed(), from)
-        ? accept(track, rest, news)
+        ? accept(rest, news)
         : Result.REFUSED;
   }
 
@@ -191,24 +165,27 @@ public final class Logs {
     if (!isFollowed(sequel.reporter())) {
       return Result.REFUSED;
     }
-    Track track = tracks.computeIfAbsent(sequel.reporter(), Track::new);
-    Header head = track.head.header();
+    Header head = head(sequel.reporter());
     if (sequel.number() != head.number() + 1) {
       return sequel.number() <= head.number() ? Result.KNOWN : Result.AFTER_A_GAP;
     }
-    Run run = Run.after(head, track.headHash(), sequels);
-    boolean fits =
-        run.pages().stream()
-                .map(Bulletin::header)
-                .allMatch(page -> page.isInRange() && isTimely(page))
-            && retirements.mayGoOn(head, run.first().stampMillis());
-    List<News> news = fits ? admit(head, run) : null;
+    Run run = Run.after(head, tracks.headHash(head.reporter()), sequels);
+    List<News> news = fits(head, run) ? admit(head, run) : null;
     if (news == null) {
       return Result.REFUSED;
     }
     return run.last().sealed().isGenuine(self.directory(), self.verifier())
-        ? accept(track, run, news)
+        ? accept(run, news)
         : Result.ILL_FITTING;
+  }
+
+  private boolean fits(Header head, Run run) {
+    for (Bulletin page : run.pages()) {
+      if (!page.header().isInRange() || !isTimely(page.header())) {
+        return false;
+      }
+    }
+    return retirements.mayGoOn(head, run.first().stampMillis());
   }
 
   private boolean isTimely(Header page) {
@@ -238,17 +215,12 @@ public final class Logs {
     return all;
   }
 
-  private Result accept(Track track, Run run, List<News> news) {
+  private Result accept(Run run, List<News> news) {
     int reporter = run.first().reporter();
-    if (run.first().number() > track.head.header().number() + 1) {
-      Arrays.fill(track.hashes, null);
-    }
-    track.head = run.last().sealed();
-    track.serial = ++serial;
+    tracks.advance(run);
     self.count("seals_followed");
     for (int i = 0; i < news.size(); i++) {
       Bulletin page = run.pages().get(i);
-      track.hashes[slot(page.number())] = run.hashes().get(i);
       // The seal that vouches for the end of a retired key's log may lie beyond that end.
       boolean counts = retirements.counts(reporter, page.number(), page.header().stampMillis());
       listener.accepted(page, counts ? news.get(i) : News.NONE);
@@ -256,19 +228,15 @@ public final class Logs {
     return Result.ACCEPTED;
   }
 
-  private void compare(SealedHeader other, Hash otherHash, SealedHeader head, int from) {
+  private void compare(SealedHeader other, Hash otherHash, int from) {
     Header header = other.header();
     Hash known = hash(header.reporter(), header.number());
-    if (known == null && ForkProof.conflict(header, head.header())) {
-      registry.accuse(new ForkProof(other, head), from);
+    if (known == null && ForkProof.conflict(header, head(header.reporter()))) {
+      registry.accuse(new ForkProof(other, tracks.sealedHead(header.reporter())), from);
     } else if (known != null && !known.equals(otherHash)) {
       Run.among(recent.run(header.reporter(), header.number(), 0, 0), _ -> true).stream()
           .filter(ours -> ours.first().number() == header.number() && !ours.first().equals(header))
           .forEach(ours -> registry.accuse(ours.against(other), from));
     }
-  }
-
-  private static int slot(long number) {
-    return (int) (number % HASHES_KEPT);
   }
 }

@@ -80,7 +80,7 @@ final class Pulls {
   void answered(int peer, int served) {
     Wants wants = wants(peer);
     for (Position position : wants.asked.subList(0, Math.clamp(served, 1, wants.asked.size()))) {
-      if (logs.head(position.reporter()).number() < position.number()) {
+      if (logs.reached(position.reporter()) < position.number()) {
         wants.claimed.remove(position.reporter());
       }
     }
@@ -115,12 +115,12 @@ final class Pulls {
         .int2LongEntrySet()
         .removeIf(want ->
             !logs.isFollowed(want.getIntKey())
-                || logs.head(want.getIntKey()).number() >= want.getLongValue());
+                || logs.reached(want.getIntKey()) >= want.getLongValue());
     var positions = new ArrayList<Position>();
     wants
         .claimed
         .keySet()
-        .forEach((int log) -> positions.add(new Position(log, logs.head(log).number() + 1)));
+        .forEach((int log) -> positions.add(new Position(log, logs.reached(log) + 1)));
     // In a long catch-up, peers then mostly send different logs.
     Collections.shuffle(positions, self.random());
     wants.suspect.forEach((log, number) -> positions.addFirst(new Position(log, number)));

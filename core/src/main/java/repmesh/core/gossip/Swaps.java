@@ -9,10 +9,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
-import repmesh.core.log.Header;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Head;
@@ -87,7 +87,7 @@ public final class Swaps {
       registry.sendAll(peer);
     }
     if (heads.wantsReply()) {
-      send(peer, false);
+      send(peer, heads);
     }
   }
 
@@ -115,7 +115,7 @@ public final class Swaps {
     if (swap.isDue(now)) {
       choose(now);
       if (!chosen.isEmpty()) {
-        send(chosen.getInt(Math.floorMod(turn++, chosen.size())), true);
+        send(chosen.getInt(Math.floorMod(turn++, chosen.size())), null);
       }
     }
     return shown.isEmpty()
@@ -139,7 +139,8 @@ public final class Swaps {
     }
   }
 
-  private void send(int peer, boolean wantsReply) {
+  /** Opens a swap, or answers {@code theirs}. */
+  private void send(int peer, @Nullable Heads theirs) {
     Partner partner = partner(peer);
     long salt = self.random().nextLong();
     var heads = new ArrayList<Head>();
@@ -147,13 +148,11 @@ public final class Swaps {
     boolean brief = now < partner.inFullAtMillis;
     // Until there is a link, what is sent may be dropped, and serves only to dial.
     if (self.isLinked(peer)) {
-      for (Header head : logs.headsChangedAfter(brief ? partner.sentSerial : 0)) {
-        heads.add(
-            new Head(
-                head.reporter(),
-                brief ? head.number() % Heads.BRIEF_MODULUS : head.number(),
-                fingerprint(
-                    salt, Objects.requireNonNull(logs.hash(head.reporter(), head.number())))));
+      IntList changed = logs.changedAfter(brief ? partner.sentSerial : 0);
+      for (int log : brief && theirs != null ? lessWhatTheyHave(changed, theirs) : changed) {
+        long number = logs.reached(log);
+        int fingerprint = fingerprint(salt, Objects.requireNonNull(logs.hash(log, number)));
+        heads.add(new Head(log, brief ? number % Heads.BRIEF_MODULUS : number, fingerprint));
       }
       partner.sentSerial = logs.serial();
       if (!brief) {
@@ -161,27 +160,48 @@ public final class Swaps {
             now + Math.max(IN_FULL_MILLIS, IN_FULL_MILLIS_PER_HEAD * heads.size());
       }
     }
-    self.send(peer, new Heads(salt, heads, brief, registry.digest(), wantsReply));
+    self.send(peer, new Heads(salt, heads, brief, registry.digest(), theirs == null));
+  }
+
+  /** Where both are at the same page, one comparison is enough. Both lists are in order. */
+  private IntList lessWhatTheyHave(IntList changed, Heads theirs) {
+    IntList rest = new IntArrayList();
+    List<Head> heads = theirs.heads();
+    int at = 0;
+    for (int log : changed) {
+      while (at < heads.size() && heads.get(at).reporter() < log) {
+        at++;
+      }
+      if (at == heads.size()
+          || heads.get(at).reporter() != log
+          || numberOf(heads.get(at), theirs) != logs.reached(log)) {
+        rest.add(log);
+      }
+    }
+    return rest;
   }
 
   private void compare(Shown theirs) {
     for (Head head : theirs.heads().heads()) {
-      if (!logs.isFollowed(head.reporter())) {
-        continue;
-      }
-      long reached = logs.head(head.reporter()).number();
-      long number = theirs.heads().brief() ? nearest(head.number(), reached) : head.number();
-      Hash ours = logs.hash(head.reporter(), number);
-      if (number > reached) {
-        if (!lateness.explains(self.nowMillis() - logs.head(head.reporter()).stampMillis())) {
-          pulls.want(theirs.peer(), head.reporter(), number);
+      int log = head.reporter();
+      long number = numberOf(head, theirs.heads());
+      if (number > logs.reached(log)) {
+        if (logs.isFollowed(log) && !lateness.explains(self.nowMillis() - logs.stampMillis(log))) {
+          pulls.want(theirs.peer(), log, number);
         }
-      } else if (number > 0
-          && ours != null
-          && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()) {
-        pulls.suspect(theirs.peer(), head.reporter(), number);
+      } else if (number > 0) {
+        Hash ours = logs.hash(log, number);
+        if (ours != null
+            && fingerprint(theirs.heads().salt(), ours) != head.fingerprint()
+            && logs.isFollowed(log)) {
+          pulls.suspect(theirs.peer(), log, number);
+        }
       }
     }
+  }
+
+  private long numberOf(Head head, Heads among) {
+    return among.brief() ? nearest(head.number(), logs.reached(head.reporter())) : head.number();
   }
 
   /**

@@ -230,7 +230,7 @@ public final class CatchUp {
   /** No decision rests on a guest, and one with a lying sponsor may never be had. */
   private long lacks(int log, long number) {
     return !Reporter.isGuest(log) && gossip.logs().counts(log)
-        ? Math.max(0, number - gossip.logs().head(log).number())
+        ? Math.max(0, number - gossip.logs().reached(log))
         : 0;
   }
 }

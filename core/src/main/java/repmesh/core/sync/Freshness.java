@@ -162,7 +162,7 @@ public final class Freshness {
   private long majorityStampMillis() {
     long[] stamps =
         self.roster().seats().stream()
-            .mapToLong(seat -> gossip.logs().head(seat.number()).stampMillis())
+            .mapToLong(seat -> gossip.logs().stampMillis(seat.number()))
             .sorted()
             .toArray();
     return stamps[(stamps.length - 1) / 2];
