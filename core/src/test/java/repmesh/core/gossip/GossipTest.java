@@ -223,6 +223,23 @@ class GossipTest {
         .isEqualTo(List.of(new Position(AUTHOR, 127)));
   }
 
+  @Test
+  void aReplyLeavesOutOnlyTheHeadsThatThePartnerHasJustShown() {
+    assertThat(replyTo(List.of())).isEmpty();
+
+    node.takes(PEER, log.subList(0, 2));
+    assertThat(replyTo(List.of(new Head(AUTHOR, 1, 0)))).extracting(Head::number).containsExactly(2L);
+
+    node.takes(PEER, log.subList(2, 3));
+    assertThat(replyTo(List.of(new Head(AUTHOR, 3, 0)))).isEmpty();
+  }
+
+  private List<Head> replyTo(List<Head> shown) {
+    node.sent.clear();
+    node.gossip.heads(PEER, new Heads(0, shown, true, 0, true));
+    return ((Heads) node.sent.getLast()).heads();
+  }
+
   private List<Pull> pullsAfterBriefHead(long number) {
     node.gossip.heads(PEER, new Heads(0, List.of(new Head(AUTHOR, number, 0)), true, 0, false));
     node.uptimeMillis += 500;
