@@ -3,17 +3,18 @@ package repmesh.node;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.time.Duration;
+import java.util.Set;
 
 /**
- * Keeps the heap near what is in use. The serial collector leaves old garbage alone until the heap
- * has reached its maximum, so any node would in time be as large as the largest may be.
+ * Keeps the heap near what is in use. A collector goes by shares of the heap, so it either leaves
+ * old garbage until any node is as large as the largest may be, or looks for it without end.
  */
 public final class HeapTrim {
-  /** The serial collector's name for it. The others need no help. */
-  private static final String OLD_GENERATION = "Tenured Gen";
+  /** As G1 and the serial collector name it. The others need no help. */
+  private static final Set<String> OLD_GENERATION = Set.of("G1 Old Gen", "Tenured Gen");
 
-  /** Less would bring pauses more often. */
-  private static final long GARBAGE_BYTES = 40 << 20;
+  /** Less would have the collector walk the whole heap more often. */
+  private static final long GARBAGE_BYTES = 24 << 20;
 
   private static final Duration LOOK = Duration.ofSeconds(1);
 
@@ -31,7 +32,7 @@ public final class HeapTrim {
     try {
       Thread.sleep(FIRST_LOOK);
       for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
-        if (pool.getName().equals(OLD_GENERATION)) {
+        if (OLD_GENERATION.contains(pool.getName())) {
           keepTrim(pool);
         }
       }
@@ -41,9 +42,14 @@ public final class HeapTrim {
   }
 
   private static void keepTrim(MemoryPoolMXBean old) throws InterruptedException {
+    long leastBytes = 0;
     while (true) {
-      if (old.getUsage().getUsed() > old.getCollectionUsage().getUsed() + GARBAGE_BYTES) {
+      long usedBytes = old.getUsage().getUsed();
+      // G1 frees what it found over the next few pauses.
+      leastBytes = Math.min(leastBytes, usedBytes);
+      if (usedBytes > leastBytes + GARBAGE_BYTES) {
         System.gc();
+        leastBytes = old.getUsage().getUsed();
       }
       Thread.sleep(LOOK);
     }

@@ -15,7 +15,8 @@ public final class ByteReader {
   /** Leaves room to add a few numbers up without overflow. */
   public static final long MAX_NUMBER = (1L << 56) - 1;
 
-  static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] bytes;
   private int at;

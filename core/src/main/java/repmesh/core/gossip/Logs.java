@@ -82,7 +82,8 @@ public final class Logs {
 
   /** Whether this node takes the next page of the log. */
   public boolean isFollowed(int reporter) {
-    return counts(reporter) && retirements.counts(reporter, reached(reporter) + 1, stampMillis(reporter));
+    return counts(reporter)
+        && retirements.counts(reporter, reached(reporter) + 1, stampMillis(reporter));
   }
 
   /** Whether the log is a known reporter's, and has not forked. */
@@ -108,7 +109,12 @@ public final class Logs {
    */
   public List<Header> headsThatCanBePulled() {
     long oldest = horizonMillis() + TIME_TO_PULL_MILLIS;
-    return tracks.changedAfter(0, oldest).intStream().filter(this::counts).mapToObj(this::head).toList();
+    return tracks
+        .changedAfter(0, oldest)
+        .intStream()
+        .filter(this::counts)
+        .mapToObj(this::head)
+        .toList();
   }
 
   /** Counts the changes of heads. */

@@ -228,7 +228,9 @@ class GossipTest {
     assertThat(replyTo(List.of())).isEmpty();
 
     node.takes(PEER, log.subList(0, 2));
-    assertThat(replyTo(List.of(new Head(AUTHOR, 1, 0)))).extracting(Head::number).containsExactly(2L);
+    assertThat(replyTo(List.of(new Head(AUTHOR, 1, 0))))
+        .extracting(Head::number)
+        .containsExactly(2L);
 
     node.takes(PEER, log.subList(2, 3));
     assertThat(replyTo(List.of(new Head(AUTHOR, 3, 0)))).isEmpty();

@@ -99,7 +99,16 @@ class TracksTest {
     random.nextBytes(seal);
     var header =
         new Header(
-            log, number, stamp - 7, stamp, stamp + 9, number * 5, 3, anyHash(), anyHash(), anyHash());
+            log,
+            number,
+            stamp - 7,
+            stamp,
+            stamp + 9,
+            number * 5,
+            3,
+            anyHash(),
+            anyHash(),
+            anyHash());
     return new Bulletin(header, new byte[0], seal);
   }
 
