@@ -40,6 +40,10 @@ public final class Judgement implements CatchUp.Learner {
   private int checkpoints;
   private boolean restored;
   private boolean fresh;
+
+  /** Whether the peers' word on credibility has been taken since the node last fell behind. */
+  private boolean hasAdopted;
+
   private boolean blocksChanged;
   private long saveBlocksAtMillis;
 
@@ -87,6 +91,7 @@ public final class Judgement implements CatchUp.Learner {
     if (fresh) {
       pool.open(self.nowMillis());
     } else {
+      hasAdopted = false;
       pool.lag();
     }
   }
@@ -119,7 +124,11 @@ public final class Judgement implements CatchUp.Learner {
     // By a wrong clock, saved blocks would expire and credibility would fade.
     if (self.knowsTheTimeRoughly()) {
       restoreOnce();
-      trust.tick(self.nowMillis());
+      if (!hasAdopted && pool.hasBeenAway(self.nowMillis())) {
+        trust.adjourn(self.nowMillis());
+      } else {
+        trust.tick(self.nowMillis());
+      }
       reweigh();
       if (checkpoint.isDue(self.uptimeMillis())) {
         save(TRUST_PART + checkpoints++ % LAST_PART);
@@ -152,6 +161,7 @@ public final class Judgement implements CatchUp.Learner {
       trust.align(snapshots, liarsAtMost, self.nowMillis());
     } else {
       trust.adopt(snapshots, liarsAtMost, self.nowMillis());
+      hasAdopted = true;
       reweigh();
     }
   }

@@ -115,12 +115,13 @@ public final class Gossip {
   public void pulled(int peer, Pulled pulled) {
     boolean awaited = pulls.awaits(peer);
     long bytes = pulled.bulletins().stream().mapToLong(Bulletin::weight).sum();
+    long takenBytes = 0;
     int log = -1;
     for (Run run : Run.among(pulled.bulletins(), this::keepsItsSeal)) {
       if (!mayOffer(peer) || logs.offer(run, peer) != Logs.Result.ACCEPTED) {
         continue;
       }
-      bytes -= run.weight();
+      takenBytes += run.weight();
       self.count("pages_pulled", run.pages().size());
       Header last = run.last().header();
       if (isYoungerThan(YOUNG_MILLIS, last)) {
@@ -131,9 +132,9 @@ public final class Gossip {
       }
       log = last.reporter();
     }
-    self.rations().charge(peer, bytes);
+    self.rations().charge(peer, bytes - takenBytes);
     if (awaited) {
-      pulls.answered(peer, pulled.served());
+      pulls.answered(peer, pulled.served(), takenBytes);
     }
   }
 

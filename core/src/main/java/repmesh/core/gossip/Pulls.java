@@ -3,12 +3,12 @@ package repmesh.core.gossip;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
+import repmesh.core.log.Header;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
@@ -23,10 +23,26 @@ final class Pulls {
   private static final int MAX_POSITIONS = 256;
   private static final int MAX_ANSWER_BYTES = 64 << 10;
 
+  /** A log whose last page here is this old may fill an answer by itself. */
+  private static final long FAR_MILLIS = 60_000;
+
+  /**
+   * Enough long pulls to keep the node busy. More would only queue up in front of its work as a
+   * witness, and bring the same pages twice.
+   */
+  private static final int MOST_LONG_PULLS = 12;
+
+  /** A long pull takes up a place no longer than this, so slow peers cannot hold up the rest. */
+  private static final long PLACE_MILLIS = 150;
+
   private final Self self;
   private final Logs logs;
   private final RecentNews recent;
-  private final Int2ObjectMap<Wants> byPeer = new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectLinkedOpenHashMap<Wants> byPeer = new Int2ObjectLinkedOpenHashMap<>();
+  private final List<LongPull> longPulls = new ArrayList<>();
+
+  /** An open request, and the log that its answer begins with. */
+  private record LongPull(int peer, int log, long untilMillis) {}
 
   private static final class Wants {
     final Int2LongMap claimed = new Int2LongLinkedOpenHashMap();
@@ -36,6 +52,9 @@ final class Pulls {
 
     List<Position> asked = List.of();
     long deadlineMillis;
+
+    /** Whether its last answer was large and new, so that the next request is a long pull. */
+    boolean hasMore;
   }
 
   Pulls(Self self, Logs logs, RecentNews recent) {
@@ -56,18 +75,21 @@ final class Pulls {
     byPeer.remove(peer);
   }
 
-  /** Sends to each peer that has no request open. */
+  /** Sends to each peer that has no request open. Long pulls take turns. */
   void flush() {
-    if (!byPeer.isEmpty()) {
-      long now = self.uptimeMillis();
-      byPeer
-          .int2ObjectEntrySet()
-          .removeIf(entry -> {
-            Wants wants = entry.getValue();
-            return wants.asked.isEmpty()
-                ? !ask(entry.getIntKey(), wants)
-                : now >= wants.deadlineMillis;
-          });
+    if (byPeer.isEmpty()) {
+      return;
+    }
+    long now = self.uptimeMillis();
+    longPulls.removeIf(pull -> now >= pull.untilMillis() || !awaits(pull.peer()));
+    for (int peer : byPeer.keySet().toIntArray()) {
+      Wants wants = byPeer.get(peer);
+      if (wants.asked.isEmpty() && wants.hasMore && longPulls.size() >= MOST_LONG_PULLS) {
+        continue;
+      }
+      if (wants.asked.isEmpty() ? !ask(peer, wants) : now >= wants.deadlineMillis) {
+        byPeer.remove(peer);
+      }
     }
   }
 
@@ -76,14 +98,15 @@ final class Pulls {
     return wants != null && !wants.asked.isEmpty();
   }
 
-  /** The pages of the peer's answer have been offered. */
-  void answered(int peer, int served) {
+  /** The pages of the peer's answer have been offered, and so many bytes of them were new. */
+  void answered(int peer, int served, long takenBytes) {
     Wants wants = wants(peer);
     for (Position position : wants.asked.subList(0, Math.clamp(served, 1, wants.asked.size()))) {
       if (logs.reached(position.reporter()) < position.number()) {
         wants.claimed.remove(position.reporter());
       }
     }
+    wants.hasMore = takenBytes >= MAX_ANSWER_BYTES / 2;
     wants.asked = List.of();
   }
 
@@ -110,19 +133,7 @@ final class Pulls {
   }
 
   private boolean ask(int peer, Wants wants) {
-    wants
-        .claimed
-        .int2LongEntrySet()
-        .removeIf(want ->
-            !logs.isFollowed(want.getIntKey())
-                || logs.reached(want.getIntKey()) >= want.getLongValue());
-    var positions = new ArrayList<Position>();
-    wants
-        .claimed
-        .keySet()
-        .forEach((int log) -> positions.add(new Position(log, logs.reached(log) + 1)));
-    // In a long catch-up, peers then mostly send different logs.
-    Collections.shuffle(positions, self.random());
+    List<Position> positions = drawClaims(wants);
     wants.suspect.forEach((log, number) -> positions.addFirst(new Position(log, number)));
     wants.suspect.clear();
     if (positions.isEmpty()) {
@@ -130,8 +141,48 @@ final class Pulls {
     }
     wants.asked = List.copyOf(positions.subList(0, Math.min(positions.size(), MAX_POSITIONS)));
     wants.deadlineMillis = self.uptimeMillis() + TIMEOUT_MILLIS;
+    if (wants.hasMore) {
+      int log = positions.getFirst().reporter();
+      longPulls.add(new LongPull(peer, log, self.uptimeMillis() + PLACE_MILLIS));
+      byPeer.getAndMoveToLast(peer);
+    }
     self.send(peer, new Pull(wants.asked, Math.max(0, logs.horizonMillis())));
     return true;
+  }
+
+  /**
+   * Some of what a peer claims and this node still lacks, at random, so that peers mostly send
+   * different logs. Those that are furthest behind come first: a log that is caught up early is
+   * followed live from then on, at several times the cost for each page.
+   */
+  private List<Position> drawClaims(Wants wants) {
+    var heads = new ArrayList<Header>();
+    int[] claims = wants.claimed.keySet().toIntArray();
+    for (int left = claims.length; left > 0 && heads.size() < MAX_POSITIONS; left--) {
+      int drawn = self.random().nextInt(left);
+      int log = claims[drawn];
+      claims[drawn] = claims[left - 1];
+      Header head = logs.head(log);
+      if (head.number() < wants.claimed.get(log) && logs.isFollowed(log)) {
+        heads.add(head);
+      } else {
+        wants.claimed.remove(log);
+      }
+    }
+    long now = self.nowMillis();
+    heads.sort(Comparator.comparingLong(head -> -urgency(head, now)));
+    var positions = new ArrayList<Position>();
+    heads.forEach(head -> positions.add(new Position(head.reporter(), head.number() + 1)));
+    return positions;
+  }
+
+  private long urgency(Header head, long nowMillis) {
+    for (LongPull pull : longPulls) {
+      if (pull.log() == head.reporter()) {
+        return -1;
+      }
+    }
+    return (nowMillis - head.stampMillis()) / FAR_MILLIS;
   }
 
   private Wants wants(int peer) {

@@ -149,6 +149,11 @@ public final class Pool implements Evidence, Demand {
     scales.turnedStale();
   }
 
+  /** Whether the node has missed so much that it must catch up before it finds any quorum. */
+  public boolean hasBeenAway(long nowMillis) {
+    return scales.hasBeenAway(nowMillis);
+  }
+
   /**
    * The node has caught up, and will open the pool once this says true. Each call does a part of
    * the work that would otherwise make {@link #open} take long.

@@ -104,6 +104,10 @@ final class Scales {
     return progress.isCurrent(nowMillis);
   }
 
+  boolean hasBeenAway(long nowMillis) {
+    return progress.hasBeenAway(nowMillis);
+  }
+
   Seats seats() {
     return seats;
   }

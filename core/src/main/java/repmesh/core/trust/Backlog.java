@@ -22,6 +22,9 @@ final class Backlog {
   private static final int MOST_IN_HAND = 1 << 13;
   private static final int MOST_PER_SEAT = 1 << 14;
 
+  /** What a node that was behind still hears: a small mesh's whole memory, a large one's end. */
+  private static final int MOST_AFTER_A_REPLAY = 1 << 17;
+
   record Confirmation(int seat, Prefix prefix, boolean attack, long stampMillis, long dueMillis) {}
 
   private final Int2ObjectLinkedOpenHashMap<Queue<Confirmation>> bySeat =
@@ -31,6 +34,24 @@ final class Backlog {
 
   /** Those stamped up to this time need not wait for verdicts. */
   private long caughtUpMillis;
+
+  private int latestPerSeat;
+
+  /** False once a look at every seat has found no more that are due in this tick. */
+  private boolean hasLeftSome;
+
+  void resize(int rows) {
+    latestPerSeat = Math.ceilDiv(MOST_AFTER_A_REPLAY, rows);
+  }
+
+  /** Drops all but the latest of each seat. What the others taught comes with the peers' word. */
+  void keepLatest() {
+    for (Queue<Confirmation> queue : bySeat.values()) {
+      while (queue.size() > latestPerSeat) {
+        queue.remove();
+      }
+    }
+  }
 
   /** One that comes late waits longer: the verdicts that it judges are probably late too. */
   void add(int seat, Prefix prefix, boolean attack, long stampMillis, long nowMillis) {
@@ -55,11 +76,10 @@ final class Backlog {
 
   /** Hands over those that are due, until {@code hear} returns false. */
   void drain(long nowMillis, Predicate<Confirmation> hear) {
+    hasLeftSome = true;
     takeDue(nowMillis);
     while (!inHand.isEmpty() && hear.test(inHand.remove())) {
-      if (inHand.isEmpty()) {
-        takeDue(nowMillis);
-      }
+      takeDue(nowMillis);
     }
   }
 
@@ -71,7 +91,7 @@ final class Backlog {
   }
 
   private void takeDue(long nowMillis) {
-    if (!inHand.isEmpty()) {
+    if (!inHand.isEmpty() || !hasLeftSome) {
       return;
     }
     for (int passedOver = 0; passedOver < bySeat.size() && inHand.size() < MOST_IN_HAND; ) {
@@ -94,5 +114,6 @@ final class Backlog {
         bySeat.remove(seat);
       }
     }
+    hasLeftSome = inHand.size() == MOST_IN_HAND;
   }
 }

@@ -1,7 +1,6 @@
 package repmesh.core.trust;
 
 import java.util.Arrays;
-import java.util.BitSet;
 
 /**
  * Every confirmer's {@link Opinion} of every seat, and for each seat their sum without the harshest
@@ -26,7 +25,7 @@ final class Graph {
   /**
    * The seats of which a confirmer is known to hold the best opinion there is, as of some minute.
    */
-  private record Spotless(char best, BitSet seats) {}
+  private record Spotless(char best, long[] seats) {}
 
   void resize(int rows) {
     spotless = new Spotless[rows];
@@ -51,14 +50,32 @@ final class Graph {
   }
 
   /**
-   * Seats whose opinion is {@code best}, to which the caller may add. There are millions of
-   * opinions, and this saves fetching nearly all of them.
+   * Credits each of a {@link Roll}'s seats with a right claim, and returns how many opinions that
+   * changed. Most of the millions are as good as they can be, and are not even fetched.
    */
-  BitSet knownToHold(int confirmer, char best) {
+  int credit(int confirmer, long[] seats, int mostFinds, int minute) {
+    char best = Opinion.best(mostFinds, minute);
     if (spotless[confirmer] == null || spotless[confirmer].best != best) {
-      spotless[confirmer] = new Spotless(best, new BitSet(rows()));
+      spotless[confirmer] = new Spotless(best, new long[Roll.wordsFor(rows())]);
     }
-    return spotless[confirmer].seats;
+    long[] known = spotless[confirmer].seats;
+    char[] opinions = opinionsOf(confirmer);
+    int say = steps[confirmer];
+    int changed = 0;
+    for (int word = 0; word < seats.length; word++) {
+      for (long left = seats[word] & ~known[word]; left != 0; left &= left - 1) {
+        int seat = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        char before = opinions[seat];
+        if (before != best && seat != confirmer) {
+          opinions[seat] = Opinion.afterRight(before, mostFinds, minute);
+          enter(seat, before, -say);
+          enter(seat, opinions[seat], say);
+          changed++;
+        }
+        known[word] |= opinions[seat] == best ? 1L << seat : 0;
+      }
+    }
+    return changed;
   }
 
   /** Changes one of the {@link #opinionsOf} a confirmer. */
@@ -69,7 +86,7 @@ final class Graph {
       enter(seat, opinion, steps[confirmer]);
     }
     if (spotless[confirmer] != null && opinions[seat] == spotless[confirmer].best) {
-      spotless[confirmer].seats.clear(seat);
+      spotless[confirmer].seats[seat / Long.SIZE] &= ~(1L << seat);
     }
     opinions[seat] = opinion;
   }

@@ -1,7 +1,5 @@
 package repmesh.core.trust;
 
-import java.util.Arrays;
-import java.util.BitSet;
 import repmesh.core.log.Prefix;
 import repmesh.core.trust.Backlog.Confirmation;
 import repmesh.core.trust.Transcripts.Transcript;
@@ -24,7 +22,6 @@ final class Opinions {
   private final Graph graph = new Graph();
   private final Backlog backlog = new Backlog();
   private final Finds finds = new Finds();
-  private boolean[] judged = {};
   private char[] found = {};
   private Stakes stakes = Stakes.of(0);
   private long sweptMillis;
@@ -38,7 +35,7 @@ final class Opinions {
   void resize(int rows, int liarsAtMost) {
     graph.resize(rows);
     transcripts.resize(rows);
-    judged = new boolean[2 * rows];
+    backlog.resize(rows);
     found = new char[rows];
     stakes = Stakes.of(liarsAtMost);
   }
@@ -46,6 +43,12 @@ final class Opinions {
   /** Takes a confirmation that is no repeat. */
   void confirmed(int seat, Prefix prefix, boolean attack, long stampMillis, long nowMillis) {
     backlog.add(seat, prefix, attack, stampMillis, nowMillis);
+  }
+
+  /** A tick in which nothing may be heard. */
+  void adjourn(long nowMillis) {
+    sweep(nowMillis);
+    backlog.keepLatest();
   }
 
   void caughtUp(long nowMillis) {
@@ -72,104 +75,65 @@ final class Opinions {
     return graph.trimmedFinds(seat, say.liarsAtMost()) / stakes.findsPerError();
   }
 
+  /** Holds one confirmation against the verdicts that came before it, each claim once. */
   private void hear(Confirmation confirmation, Say say, long nowMillis) {
     work += WORK_PER_HEARING;
     int minute = Minutes.of(Math.min(confirmation.stampMillis(), nowMillis));
     if (minute >= Minutes.firstOpen(nowMillis)) {
-      var hearing = new Hearing(confirmation, say, minute);
       long workBefore = transcripts.work();
       Transcript transcript = transcripts.of(confirmation.prefix(), nowMillis);
       work += transcripts.work() - workBefore;
-      hearing.hold(transcript.attacks(), true);
-      hearing.hold(transcript.clears(), false);
-      if (hearing.hasFinds) {
-        finds.store(confirmation.prefix(), found, Minutes.of(nowMillis));
+      if (confirmation.attack()) {
+        credit(confirmation, transcript.attacks(), minute);
+        blame(confirmation, transcript.clears(), say, minute, nowMillis);
+      } else {
+        blame(confirmation, transcript.attacks(), say, minute, nowMillis);
+        credit(confirmation, transcript.clears(), minute);
       }
     }
   }
 
-  /** Holds one confirmation against the verdicts that came before it, each claim once. */
-  private final class Hearing {
-    private final Confirmation by;
-    private final int minute;
-    private final char[] opinions;
+  private void credit(Confirmation by, Roll agreeing, int minute) {
+    long[] seats = agreeing.seatsUpTo(by.stampMillis());
+    work += agreeing.size() / GLANCES_PER_WORK;
+    work += graph.credit(by.seat(), seats, stakes.mostFinds(), minute);
+  }
 
-    /** Verdicts that a quorum bore out were not wrong: the prefix has changed since. */
-    private final long borneOutMillis;
-
-    private boolean hasFinds;
-
-    Hearing(Confirmation by, Say say, int minute) {
-      this.by = by;
-      this.minute = minute;
-      opinions = graph.opinionsOf(by.seat());
-      finds.load(by.prefix(), found);
-      borneOutMillis = Confirmers.quorumMillis(docket.confirmers(by.prefix()), !by.attack(), say);
-      Arrays.fill(judged, false);
+  private void blame(Confirmation by, Roll opposed, Say say, int minute, long nowMillis) {
+    if (opposed.size() == 0) {
+      return;
     }
-
-    void hold(long[] verdicts, boolean attack) {
-      if (attack == by.attack()) {
-        credit(verdicts);
-      } else {
-        blame(verdicts);
+    work += opposed.size();
+    // Verdicts that a quorum bore out were not wrong: the prefix has changed since.
+    long borneOutMillis =
+        Confirmers.quorumMillis(docket.confirmers(by.prefix()), !by.attack(), say);
+    long[] seats = opposed.seatsBetween(borneOutMillis, by.stampMillis() + Outcomes.SLACK_MILLIS);
+    char[] opinions = graph.opinionsOf(by.seat());
+    finds.load(by.prefix(), found);
+    boolean hasFinds = false;
+    for (int word = 0; word < seats.length; word++) {
+      for (long left = seats[word]; left != 0; left &= left - 1) {
+        int seat = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+        hasFinds |= seat != by.seat() && blame(by.seat(), seat, opinions[seat], minute);
       }
     }
-
-    /** Nearly every opinion is as good as it can be already, and costs only a glance. */
-    private void credit(long[] verdicts) {
-      char best = Opinion.best(stakes.mostFinds(), minute);
-      BitSet spotless = graph.knownToHold(by.seat(), best);
-      work += verdicts.length / GLANCES_PER_WORK;
-      for (long verdict : verdicts) {
-        int seat = Transcripts.seat(verdict);
-        if (spotless.get(seat)) {
-          continue;
-        }
-        if (opinions[seat] != best
-            && seat != by.seat()
-            && Transcripts.stampMillis(verdict) <= by.stampMillis()
-            && isFirstTime(2 * seat)) {
-          work++;
-          graph.set(
-              by.seat(), seat, Opinion.afterRight(opinions[seat], stakes.mostFinds(), minute));
-        }
-        if (opinions[seat] == best) {
-          spotless.set(seat);
-        }
-      }
+    if (hasFinds) {
+      finds.store(by.prefix(), found, Minutes.of(nowMillis));
     }
+  }
 
-    private void blame(long[] verdicts) {
-      work += verdicts.length;
-      for (long verdict : verdicts) {
-        int seat = Transcripts.seat(verdict);
-        long stampMillis = Transcripts.stampMillis(verdict);
-        if (seat != by.seat()
-            && stampMillis > borneOutMillis
-            && stampMillis <= by.stampMillis() + Outcomes.SLACK_MILLIS
-            && isFirstTime(2 * seat + 1)) {
-          blame(seat);
-        }
-      }
+  /** Tells whether the confirmer made a find. */
+  private boolean blame(int confirmer, int seat, char before, int minute) {
+    boolean isFind =
+        found[seat] < stakes.findsPerError() && Opinion.finds(before) < stakes.mostFinds();
+    if (isFind) {
+      found[seat]++;
     }
-
-    private void blame(int seat) {
-      char opinion = opinions[seat];
-      boolean isFind =
-          found[seat] < stakes.findsPerError() && Opinion.finds(opinion) < stakes.mostFinds();
-      if (isFind) {
-        found[seat]++;
-        hasFinds = true;
-      }
-      graph.set(by.seat(), seat, Opinion.afterWrong(opinion, isFind, stakes.mostFinds(), minute));
+    char after = Opinion.afterWrong(before, isFind, stakes.mostFinds(), minute);
+    if (after != before) {
+      graph.set(confirmer, seat, after);
     }
-
-    private boolean isFirstTime(int claim) {
-      boolean isFirst = !judged[claim];
-      judged[claim] = true;
-      return isFirst;
-    }
+    return isFind;
   }
 
   /** Each confirmer's turn comes at the same mesh time on every node, so their graphs agree. */

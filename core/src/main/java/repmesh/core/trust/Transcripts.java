@@ -10,7 +10,6 @@ import repmesh.core.log.Prefix;
  */
 final class Transcripts {
   private static final int MOST_KEPT = 256;
-  private static final int SEAT_BITS = 16;
 
   /** Half of what a confirmation waits for late verdicts. */
   private static final long LONGEST_LIFE_MILLIS = 500;
@@ -18,8 +17,7 @@ final class Transcripts {
   /** A small mesh thus reads afresh in every tick. */
   private static final int ROWS_PER_MILLI_OF_LIFE = 6;
 
-  /** Each verdict is a {@link #stampMillis} and a {@link #seat}, and they keep their order. */
-  record Transcript(long[] attacks, long[] clears, long readMillis) {}
+  record Transcript(Roll attacks, Roll clears, long readMillis) {}
 
   private final Evidence evidence;
   private final Object2ObjectLinkedOpenHashMap<Prefix, Transcript> byAge =
@@ -29,14 +27,6 @@ final class Transcripts {
 
   Transcripts(Evidence evidence) {
     this.evidence = evidence;
-  }
-
-  static int seat(long verdict) {
-    return (int) verdict & ((1 << SEAT_BITS) - 1);
-  }
-
-  static long stampMillis(long verdict) {
-    return verdict >> SEAT_BITS;
   }
 
   void resize(int rows) {
@@ -79,9 +69,9 @@ final class Transcripts {
         (seat, attack, confidence, stampMillis) -> {
           verdictsRead++;
           if (seat < rows && confidence > 0) {
-            (attack ? attacks : clears).add(stampMillis << SEAT_BITS | seat);
+            (attack ? attacks : clears).add(Roll.verdict(seat, stampMillis));
           }
         });
-    return new Transcript(attacks.toLongArray(), clears.toLongArray(), nowMillis);
+    return new Transcript(new Roll(attacks.toLongArray(), rows), new Roll(clears.toLongArray(), rows), nowMillis);
   }
 }

@@ -107,11 +107,23 @@ public final class Trust {
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
     hearOutcomes(nowMillis);
     opinions.tick(say, nowMillis);
-    if (nowMillis / PUBLISH_EVERY_MILLIS != publishedMillis / PUBLISH_EVERY_MILLIS) {
-      publishedMillis = nowMillis;
+    if (isTimeToPublish(nowMillis)) {
       for (int seat = 0; seat < rows(); seat++) {
         charges.raise(seat, opinions.errors(seat, say));
       }
+      publish();
+    }
+  }
+
+  /**
+   * Stands in for a {@link #tick} while the node has yet to {@link #adopt}. Nothing is heard, since
+   * the verdicts to judge are not all here, and reading them would hold up the replay.
+   */
+  public void adjourn(long nowMillis) {
+    advance(nowMillis);
+    docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
+    if (isTimeToPublish(nowMillis)) {
+      opinions.adjourn(nowMillis);
       publish();
     }
   }
@@ -257,6 +269,12 @@ public final class Trust {
     verdicts.advance(nowMillis);
     confirmations.advance(nowMillis);
     charges.advance(nowMillis);
+  }
+
+  private boolean isTimeToPublish(long nowMillis) {
+    boolean isTime = nowMillis / PUBLISH_EVERY_MILLIS != publishedMillis / PUBLISH_EVERY_MILLIS;
+    publishedMillis = nowMillis;
+    return isTime;
   }
 
   private void publish() {
