@@ -79,6 +79,11 @@ final class Cabinet {
     }
   }
 
+  /** Makes many items of one drawer quicker to file. */
+  void prefetch(int index) {
+    prefetch.touchAll(drawers[index]);
+  }
+
   /** Files a mark on the disk, if need be, and returns the dossier to {@link #add} it to. */
   @Nullable Dossier admit(Prefix prefix, long mark, long nowMillis) {
     long key = keyOf(prefix);
@@ -276,6 +281,10 @@ final class Cabinet {
       return dossier.size() > 0;
     });
     return count;
+  }
+
+  int drawerOf(Prefix prefix) {
+    return indexOf(keyOf(prefix));
   }
 
   int drawerCount() {

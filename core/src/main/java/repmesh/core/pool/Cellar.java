@@ -99,6 +99,10 @@ final class Cellar {
     return spill.touch(key) + tabs.touch(key) + overflow.touch(key);
   }
 
+  long touchAll() {
+    return spill.touchAll() + tabs.touchAll();
+  }
+
   /** Takes over a dossier that was in memory only, or in a folder. */
   void takeOver(Prefix prefix, long key, Dossier dossier, long nowMillis) {
     for (int i = 0; i < dossier.size(); i++) {

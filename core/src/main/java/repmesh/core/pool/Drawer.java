@@ -52,7 +52,7 @@ final class Drawer {
    */
   static long keyOf(Prefix prefix, long salt) {
     return HashCommon.murmurHash3(
-        prefix.length() <= PACKED_LENGTH
+        isPackable(prefix)
             ? pack(prefix, salt)
             : HashCommon.murmurHash3(HashCommon.murmurHash3(prefix.high() ^ salt) + prefix.low())
                 + prefix.length());
@@ -69,12 +69,12 @@ final class Drawer {
   }
 
   @Nullable Dossier find(Prefix prefix) {
-    return prefix.length() <= PACKED_LENGTH ? packed.get(pack(prefix, salt)) : others.get(prefix);
+    return isPackable(prefix) ? packed.get(pack(prefix, salt)) : others.get(prefix);
   }
 
   void put(Prefix prefix, Dossier dossier) {
     note(prefix);
-    if (prefix.length() <= PACKED_LENGTH) {
+    if (isPackable(prefix)) {
       packed.put(pack(prefix, salt), dossier);
     } else {
       others.put(prefix, dossier);
@@ -82,7 +82,7 @@ final class Drawer {
   }
 
   void remove(Prefix prefix) {
-    if (prefix.length() <= PACKED_LENGTH) {
+    if (isPackable(prefix)) {
       packed.remove(pack(prefix, salt));
     } else {
       others.remove(prefix);
@@ -95,7 +95,7 @@ final class Drawer {
 
   void forEach(BiConsumer<Prefix, Dossier> visitor) {
     Long2ObjectMaps.fastForEach(
-        packed, entry -> visitor.accept(unpack(entry.getLongKey()), entry.getValue()));
+        packed, entry -> visitor.accept(unpack(entry.getLongKey(), salt), entry.getValue()));
     others.forEach(visitor);
   }
 
@@ -104,14 +104,14 @@ final class Drawer {
     int before = size();
     for (var entries = Long2ObjectMaps.fastIterator(packed); entries.hasNext(); ) {
       var entry = entries.next();
-      if (!visitor.test(unpack(entry.getLongKey()), entry.getValue())) {
+      if (!visitor.test(unpack(entry.getLongKey(), salt), entry.getValue())) {
         entries.remove();
       }
     }
     others.entrySet().removeIf(entry -> !visitor.test(entry.getKey(), entry.getValue()));
     if (cellar != null) {
       Arrays.fill(present, 0);
-      packed.keySet().forEach((long packedKey) -> note(unpack(packedKey)));
+      packed.keySet().forEach((long packedKey) -> note(unpack(packedKey, salt)));
       others.keySet().forEach(this::note);
     }
     if (size() < before / 2) {
@@ -131,11 +131,15 @@ final class Drawer {
     return Layout.place(key, 3, FILTER_BITS);
   }
 
-  private static long pack(Prefix prefix, long salt) {
+  static boolean isPackable(Prefix prefix) {
+    return prefix.length() <= PACKED_LENGTH;
+  }
+
+  static long pack(Prefix prefix, long salt) {
     return Long.rotateLeft(prefix.high() | (prefix.v6() ? 0x80 : 0) | prefix.length(), 32) ^ salt;
   }
 
-  private Prefix unpack(long packedKey) {
+  static Prefix unpack(long packedKey, long salt) {
     long bits = Long.rotateRight(packedKey ^ salt, 32);
     return new Prefix((bits & 0x80) != 0, bits & ~0xffL, 0, (int) bits & 0x7f);
   }

@@ -33,6 +33,9 @@ public final class Pool implements Evidence, Demand {
   /** More than any stamp is ahead of the present. */
   static final long AHEAD_MILLIS = 5_000;
 
+  /** A page older than this is part of a replay, if the node has been away. */
+  private static final long REPLAYED_MILLIS = 10_000;
+
   private final Rules rules;
   private final int ownSeat;
   private final Cabinet cabinet;
@@ -45,6 +48,7 @@ public final class Pool implements Evidence, Demand {
   private final States states;
   private final Rounds rounds;
   private final Intake intake;
+  private final Trays trays;
   private final Restored restored;
   private final Doubts doubts;
 
@@ -80,6 +84,7 @@ public final class Pool implements Evidence, Demand {
     rounds = new Rounds(cabinet, docket, scales, judge, states);
     restored = new Restored(rules, docket);
     intake = new Intake(scales, cabinet, docket, judge, rounds);
+    trays = new Trays(cabinet, intake, scratch.memoryBytes());
   }
 
   /** The roster changed. */
@@ -99,13 +104,16 @@ public final class Pool implements Evidence, Demand {
     lastMillis = nowMillis;
     scales.heard(seat, stampMillis, nowMillis);
     long horizonMillis = nowMillis - rules.memoryMillis();
-    cabinet.prefetch(news.items());
+    boolean isReplay = stampMillis < nowMillis - REPLAYED_MILLIS && hasBeenAway(nowMillis);
+    if (!isReplay) {
+      cabinet.prefetch(news.items());
+    }
     for (News.Item item : news.items()) {
       long loggedMillis = stampMillis - item.ageMillis();
       if (item.kind() != Kind.CONFIRM_ATTACK
           && item.confidence() > 0
           && loggedMillis >= horizonMillis) {
-        countVerdict(seat, loggedMillis, item, nowMillis);
+        countVerdict(seat, loggedMillis, item, isReplay, nowMillis);
       }
     }
     for (Notice notice : news.notices()) {
@@ -159,12 +167,14 @@ public final class Pool implements Evidence, Demand {
    * the work that would otherwise make {@link #open} take long.
    */
   public boolean settle(long nowMillis) {
+    trays.putAway(nowMillis);
     restored.resolve(nowMillis);
     return rounds.settle(nowMillis);
   }
 
   /** The node has caught up, its weights too. Until the first time only local decisions show. */
   public void open(long nowMillis) {
+    trays.putAway(nowMillis);
     restored.resolve(nowMillis);
     rounds.caughtUp(nowMillis);
     if (!states.isOpen()) {
@@ -178,6 +188,7 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     states.tick(nowMillis);
     outbox.tick(nowMillis);
+    trays.tick(nowMillis);
     rounds.tick(nowMillis);
     cabinet.tick(nowMillis);
     cabinet.trim(nowMillis);
@@ -234,6 +245,7 @@ public final class Pool implements Evidence, Demand {
     if (!states.isOpen()) {
       return new Decision(prefix, states.of(prefix), 0, 0, 0);
     }
+    trays.emptyFor(prefix, nowMillis);
     cabinet.trim(nowMillis);
     Dossier dossier = cabinet.read(prefix, nowMillis);
     Case open = docket.find(prefix);
@@ -314,6 +326,7 @@ public final class Pool implements Evidence, Demand {
   /** Benign confirmations come as clear verdicts. Of a seat's repeats, the first and last stay. */
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
+    trays.emptyFor(prefix, lastMillis);
     cabinet.trim(lastMillis);
     Dossier dossier = cabinet.read(prefix, lastMillis);
     for (Stance stance : Stance.values()) {
@@ -357,10 +370,15 @@ public final class Pool implements Evidence, Demand {
     restored.compare(snapshots, liarsAtMost);
   }
 
-  private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
+  private void countVerdict(
+      int seat, long stampMillis, News.Item item, boolean isReplay, long nowMillis) {
     Stance stance = Stance.of(item.kind() == Kind.ATTACK);
     long mark = Mark.verdict(stance, seat, item.confidence(), stampMillis);
-    intake.verdict(item.prefix(), mark, nowMillis);
+    if (isReplay) {
+      trays.add(item.prefix(), mark, nowMillis);
+    } else {
+      intake.verdict(item.prefix(), mark, nowMillis);
+    }
     long diesMillis = stampMillis + rules.lifeMillis();
     if (stance == ATTACK && seat == ownSeat && diesMillis > nowMillis) {
       states.sight(item.prefix(), item.confidence(), diesMillis);

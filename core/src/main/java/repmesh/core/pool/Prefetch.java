@@ -14,6 +14,8 @@ final class Prefetch {
   /** More would push the first out of the processor's cache again. */
   private static final int MOST_ITEMS = 1_024;
 
+  private static final int LINE_BYTES = 64;
+
   private final long salt;
   private final long[] keys = new long[MOST_ITEMS];
   private final Prefix[] prefixes = new Prefix[MOST_ITEMS];
@@ -41,6 +43,22 @@ final class Prefetch {
     }
     // Storing the sum keeps the loads from being compiled away.
     keys[0] = touchCellars(cold) + touchDossiers(warm, count);
+  }
+
+  /** Memory that is read from end to end comes many times faster than at random. */
+  void touchAll(@Nullable Drawer drawer) {
+    if (drawer != null && drawer.cellar != null) {
+      keys[0] = drawer.cellar.touchAll();
+    }
+  }
+
+  /** Loads each cache line. */
+  static long touchAll(long[] words) {
+    long sum = 0;
+    for (int i = 0; i < words.length; i += LINE_BYTES / Long.BYTES) {
+      sum += words[i];
+    }
+    return sum;
   }
 
   private long touchCellars(int count) {

@@ -57,6 +57,10 @@ final class Spill {
     return buffers[bucket * chunkWords + filled[bucket] + 1];
   }
 
+  long touchAll() {
+    return Prefetch.touchAll(buffers);
+  }
+
   /** Adds the marks of a key to the list, the last to arrive first. */
   void collect(long key, LongArrayList marks, long nowMillis) {
     read(key, (words, start, length) -> collect(key, words, start, length, marks), nowMillis);

@@ -46,6 +46,10 @@ final class Tabs {
     return words[first] + words[first + WAYS] + words[first + 2 * WAYS - 1];
   }
 
+  long touchAll() {
+    return Prefetch.touchAll(words);
+  }
+
   /** A free slot of the key's set, or else the one with the lowest bound. */
   int weakest(long key) {
     int first = firstSlot(key);

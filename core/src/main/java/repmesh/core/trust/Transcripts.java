@@ -72,6 +72,7 @@ final class Transcripts {
             (attack ? attacks : clears).add(Roll.verdict(seat, stampMillis));
           }
         });
-    return new Transcript(new Roll(attacks.toLongArray(), rows), new Roll(clears.toLongArray(), rows), nowMillis);
+    return new Transcript(
+        new Roll(attacks.toLongArray(), rows), new Roll(clears.toLongArray(), rows), nowMillis);
   }
 }

@@ -102,6 +102,44 @@ class CabinetTest {
     assertThat(little.blocks()).isEqualTo(much.blocks());
   }
 
+  @Property(tries = 40)
+  void aReplayComesToWhatWasHeardWithoutDelay(@ForAll long seed) {
+    var random = new Random(seed);
+    int seats = random.nextInt(6, 40);
+    TestNode present = TestNode.open(RULES, seats);
+    var scratch = new MemoryScratch(1L << random.nextInt(8, 21));
+    var away = new TestNode(RULES, TestNode.roster(seats), seats - 1, 1, scratch);
+    int prefixes = random.nextInt(10, 500);
+    for (int step = 0; step < 3_000; step++) {
+      int seat = random.nextInt(seats);
+      long stampMillis = TestNode.START_MILLIS - random.nextInt(50_000);
+      Prefix prefix = prefix(random.nextInt(1 + random.nextInt(prefixes)));
+      News news = TestNode.news(ATTACK, prefix, random.nextInt(40, 101));
+      present.pool.count(seat, stampMillis, news, present.nowMillis);
+      away.pool.count(seat, stampMillis, news, away.nowMillis);
+    }
+    away.pool.open(away.nowMillis);
+    present.pass(1_000);
+
+    assertThat(away.blocks().stream().map(Block::prefix))
+        .isNotEmpty()
+        .containsExactlyElementsOf(present.blocks().stream().map(Block::prefix).toList());
+    for (int n = 0; n < prefixes; n++) {
+      assertThat(away.pool.decide(prefix(n), present.nowMillis))
+          .isEqualTo(present.pool.decide(prefix(n), present.nowMillis));
+    }
+  }
+
+  @Test
+  void aStaleNodeAnswersWithWhatItHasJustReplayed() {
+    node.cutOff = true;
+    node.pass(30_000);
+    node.pool.lag();
+    node.tell(ATTACK, PREFIX, 0, 40, node.nowMillis - 20_000);
+
+    assertThat(node.decide().support()).isEqualTo(0.1);
+  }
+
   @Test
   void coldPrefixesAreNeverReadAndTheirChunksGoInTime() {
     flood(20_000, 400);

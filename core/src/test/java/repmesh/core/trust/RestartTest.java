@@ -88,6 +88,29 @@ class RestartTest {
   }
 
   @Test
+  void aReplayReadsNoEvidenceUntilItIsOverAndThenLearnsAsMuch() {
+    catchOut(peer, 0, 20);
+    peer.tell(1, ATTACK, 100, 100);
+    for (int prefix = 100; prefix < 200; prefix++) {
+      peer.tell(10 + prefix % 10, CONFIRM_BENIGN, prefix, 1);
+    }
+    peer.passSeconds(40);
+    Observer node = start();
+    peer.heard.reversed().forEach(node::hear);
+    for (int second = 0; second < 40; second++) {
+      node.nowMillis += 1_000;
+      node.trust.adjourn(node.nowMillis);
+    }
+    assertThat(node.evidenceReads).isZero();
+
+    node.trust.adopt(List.of(), LIARS, node.nowMillis);
+    node.passSeconds(1);
+    peer.passSeconds(41);
+    assertThat(node.credibility(0)).isEqualTo(peer.credibility(0)).isLessThan(0.7);
+    assertThat(node.credibility(1)).isLessThan(0.1);
+  }
+
+  @Test
   void aSnapshotFromTheMinuteBeforeStillFits() {
     catchOut(peer, 0, 20);
     peer.passMinutes(10);
