@@ -209,6 +209,19 @@ public final class Gossip {
     return logs.counts(log) && !self.directory().get(log).retired() && !followers.hasAny(log);
   }
 
+  /** If only the pages that beat a pull were timed, a node that pulls all would seem prompt. */
+  private void cameTooLate(Relayed page, int peer) {
+    if (page instanceof Sequel sequel && sources.isSource(peer, page.reporter())) {
+      Header head = logs.head(page.reporter());
+      long beforeHeadMillis =
+          (head.number() - page.number()) * Math.min(sequel.gapMillis(), YOUNG_MILLIS);
+      lateness.pushed(
+          page.reporter(),
+          self.nowMillis() - head.stampMillis() + beforeHeadMillis,
+          self.uptimeMillis());
+    }
+  }
+
   private void cameUnasked(int log, long stampMillis) {
     sources.wasPrompt(log);
     lateness.pushed(log, self.nowMillis() - stampMillis, self.uptimeMillis());
@@ -231,6 +244,7 @@ public final class Gossip {
     }
     if (result == Logs.Result.KNOWN) {
       sources.cameAgain(page, peer);
+      cameTooLate(page, peer);
     }
     // Accepted pages are bounded by their authors' allowances, and all others by this.
     self.rations()

@@ -9,6 +9,7 @@ import repmesh.core.roster.Reporter;
  * own reading, and pulling them as well would only put it further behind.
  */
 final class Lateness {
+  private static final long USUAL_MILLIS = 100;
   private static final long BEHIND_MILLIS = 400;
 
   /** A log that is silent for this much longer than the others is not merely waiting to be read. */
@@ -37,6 +38,11 @@ final class Lateness {
     double step = 0.25 + lowAgeMillis / 1_000;
     lowAgeMillis =
         Math.clamp(lowAgeMillis + (ageMillis > lowAgeMillis ? step : -3 * step), 0, LONGEST_MILLIS);
+  }
+
+  /** How much longer than usual a page that others have may still be on its way here. */
+  long graceMillis() {
+    return (long) Math.clamp(2 * (lowAgeMillis - USUAL_MILLIS), 0, 2 * BEHIND_MILLIS);
   }
 
   /** Whether the pages after a head of this age are probably here already, unread. */

@@ -81,6 +81,10 @@ final class Sources {
     changed |= current.values().removeIf((int source) -> source == peer);
   }
 
+  boolean isSource(int peer, int log) {
+    return current.get(log) == peer;
+  }
+
   /** A new page of the log came unasked. */
   void wasPrompt(int log) {
     if (!lateInARow.isEmpty()) {

@@ -79,7 +79,7 @@ public final class Swaps {
     Partner partner = partner(peer);
     partner.heardAtMillis = now;
     self.rations().charge(peer, 20L * (heads.heads().size() + self.directory().reporters().size()));
-    shown.add(new Shown(peer, heads, now + graceMillis(self)));
+    shown.add(new Shown(peer, heads, now + graceMillis(self) + lateness.graceMillis()));
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {

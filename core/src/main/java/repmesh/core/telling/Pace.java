@@ -10,7 +10,12 @@ package repmesh.core.telling;
  */
 public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
   private static final int IDLE_PAGES_PER_SECOND = 400;
-  private static final int HURRIED_PAGES_PER_SECOND = 4_500;
+
+  /**
+   * The mesh may hurry so many pages a second, and one more for each seat. In a smaller mesh a node
+   * is a witness of more of the pages, so each costs it more.
+   */
+  private static final int HURRIED_PAGES_PER_SECOND = 1_500;
 
   /** Beyond this an acknowledgement takes too long, whatever it costs. */
   private static final long SLOWEST_MILLIS = 2_000;
@@ -19,7 +24,8 @@ public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
 
   public static Pace of(int seats) {
     long idle = Math.clamp(1_000L * seats / IDLE_PAGES_PER_SECOND, 25, SLOWEST_MILLIS);
-    long hurry = Math.clamp(1_000L * seats / HURRIED_PAGES_PER_SECOND, 10, SLOWEST_MILLIS);
+    long hurry =
+        Math.clamp(1_000L * seats / (HURRIED_PAGES_PER_SECOND + seats), 10, SLOWEST_MILLIS);
     return new Pace(idle, hurry, Math.max(1_000, idle));
   }
 
