@@ -29,11 +29,11 @@ record Item(Label label, byte[] content) {
 
   /** Padding included. */
   int size() {
-    return (int) align((long) HEADER_BYTES + label.name().getBytes(UTF_8).length + content.length);
+    return (int) align((long) HEADER_BYTES + label.nameBytes().length + content.length);
   }
 
   byte[] encode(long mark, long offset) {
-    byte[] name = label.name().getBytes(UTF_8);
+    byte[] name = label.nameBytes();
     int length = HEADER_BYTES + name.length + content.length;
     var out = ByteBuffer.allocate(size());
     out.putLong(mark).putInt(0).putInt(length).putInt(label.reporter());

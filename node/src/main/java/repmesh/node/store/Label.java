@@ -1,15 +1,11 @@
 package repmesh.node.store;
 
-import java.util.Comparator;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** What a record holds: a page of a reporter's log, or a named value. */
 record Label(int reporter, long number, String name) implements Comparable<Label> {
   private static final int NO_REPORTER = -1;
-
-  private static final Comparator<Label> ORDER =
-      Comparator.comparingInt(Label::reporter)
-          .thenComparingLong(Label::number)
-          .thenComparing(Label::name);
+  private static final byte[] NO_NAME = {};
 
   static Label page(int reporter, long number) {
     return new Label(reporter, number, "");
@@ -23,8 +19,15 @@ record Label(int reporter, long number, String name) implements Comparable<Label
     return reporter != NO_REPORTER;
   }
 
+  byte[] nameBytes() {
+    return isPage() ? NO_NAME : name.getBytes(UTF_8);
+  }
+
   @Override
   public int compareTo(Label other) {
-    return ORDER.compare(this, other);
+    if (reporter != other.reporter) {
+      return Integer.compare(reporter, other.reporter);
+    }
+    return number != other.number ? Long.compare(number, other.number) : name.compareTo(other.name);
   }
 }

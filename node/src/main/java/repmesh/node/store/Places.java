@@ -2,6 +2,7 @@ package repmesh.node.store;
 
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** Where the pages of one log lie: a sorted map from number to int, at five bytes a page. */
 final class Places {
@@ -15,8 +16,18 @@ final class Places {
 
   private final TreeMap<Long, Row> rows = new TreeMap<>();
 
+  /** Pages mostly come in order, and a walk down the tree is a wait for memory at each step. */
+  private @Nullable Row lastPut;
+
+  private long lastPutKey;
+
   void put(long number, int place) {
-    Row row = rows.computeIfAbsent(number >> SHIFT, _ -> new Row());
+    // An empty row has left the tree.
+    if (lastPut == null || lastPutKey != number >> SHIFT || lastPut.present == 0) {
+      lastPutKey = number >> SHIFT;
+      lastPut = rows.computeIfAbsent(lastPutKey, _ -> new Row());
+    }
+    Row row = lastPut;
     row.present |= 1L << number;
     row.places[(int) (number % Long.SIZE)] = place;
   }

@@ -4,11 +4,12 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +47,7 @@ final class Recent implements Shelf, AutoCloseable {
   private final long lifeMillis;
   private final LongSupplier uptimeMillis;
   private final long earlierRunsMillis;
-  private final Map<Integer, Places> logs = new HashMap<>();
+  private final Int2ObjectMap<Places> logs = new Int2ObjectOpenHashMap<>();
   private final TreeMap<Long, Segment> segments = new TreeMap<>();
   private final LinkedHashMap<Long, Item> unwritten = new LinkedHashMap<>();
   private long written;
