@@ -92,7 +92,8 @@ final class Sweep {
     int stride = Math.max(1, cells.count() / ROUNDS);
     int step = round * stride;
     if (!lead.counted() && self.roster().seatCount() <= SEATS_TO_SPREAD_OVER) {
-      step = round == 0 ? log : step - stride;
+      // The node's own cell is last, for when no other is within reach.
+      step = round == ROUNDS - 1 ? 0 : step + log;
     }
     return cells.witness((self.cell() + step) % cells.count(), log);
   }
