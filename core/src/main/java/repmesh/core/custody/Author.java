@@ -15,6 +15,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
+import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Held;
@@ -271,7 +272,7 @@ public final class Author {
 
   /** Deals with a request whose key is in the log already, and says whether it was one. */
   private boolean answerAsRetry(Post post) {
-    Hash key = post.key();
+    RequestKey key = post.key();
     long number = key == null ? 0 : keys.pageOf(key);
     if (number == 0) {
       return false;

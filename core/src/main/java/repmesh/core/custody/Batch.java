@@ -4,16 +4,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import repmesh.core.bytes.Hash;
 import repmesh.core.log.Body;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
+import repmesh.core.log.RequestKey;
 
 /** The requests that go into one page. */
 final class Batch {
   private final List<Post> posts = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
-  private final Map<Hash, Body.Request> requests = new LinkedHashMap<>();
+  private final Map<RequestKey, Body.Request> requests = new LinkedHashMap<>();
   private final long firstSeq;
   private int room;
 
@@ -24,7 +24,7 @@ final class Batch {
 
   /** Takes the whole request, or leaves it for a later page. */
   boolean add(Post post) {
-    Hash key = post.key();
+    RequestKey key = post.key();
     int count = post.entries().size();
     if (entries.size() + count > room) {
       // Nor may smaller ones pass it, or a large request could wait for ever.

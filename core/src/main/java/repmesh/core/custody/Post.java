@@ -1,11 +1,10 @@
 package repmesh.core.custody;
 
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.Hash;
 import repmesh.core.log.Entry;
+import repmesh.core.log.RequestKey;
 
 /** A client's request to log entries, until it has its one answer. */
 final class Post {
@@ -13,14 +12,14 @@ final class Post {
   private static final long TIMEOUT_MILLIS = 4_500;
 
   private final List<Entry> entries;
-  private final @Nullable Hash key;
+  private final @Nullable RequestKey key;
   private final long deadlineMillis;
   private @Nullable Consumer<Outcome> done;
   private long firstSeq;
 
   Post(List<Entry> entries, @Nullable String key, long uptimeMillis, Consumer<Outcome> done) {
     this.entries = entries;
-    this.key = key == null ? null : Hash.of(key.getBytes(StandardCharsets.UTF_8));
+    this.key = key == null ? null : RequestKey.of(key);
     this.deadlineMillis = uptimeMillis + TIMEOUT_MILLIS;
     this.done = done;
   }
@@ -29,7 +28,7 @@ final class Post {
     return entries;
   }
 
-  @Nullable Hash key() {
+  @Nullable RequestKey key() {
     return key;
   }
 

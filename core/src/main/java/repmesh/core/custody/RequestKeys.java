@@ -1,10 +1,10 @@
 package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
-import repmesh.core.bytes.Hash;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
+import repmesh.core.log.RequestKey;
 import repmesh.core.shelf.Vault;
 
 /**
@@ -45,14 +45,15 @@ final class RequestKeys {
   }
 
   /** The number of the page that probably holds the key, or 0 if none does. */
-  long pageOf(Hash key) {
-    return pageByKey.get(key.a());
+  long pageOf(RequestKey key) {
+    return pageByKey.get(key.high());
   }
 
   void sealed(Page page) {
     page.openBody()
         .requests()
-        .forEach(request -> pageByKey.putAndMoveToLast(request.key().a(), page.header().number()));
+        .forEach(
+            request -> pageByKey.putAndMoveToLast(request.key().high(), page.header().number()));
     while (pageByKey.size() > MAX_KEYS) {
       pageByKey.removeFirstLong();
     }
@@ -69,7 +70,7 @@ final class RequestKeys {
       } else {
         page.openBody()
             .requests()
-            .forEach(request -> pageByKey.putAndMoveToFirst(request.key().a(), unread));
+            .forEach(request -> pageByKey.putAndMoveToFirst(request.key().high(), unread));
         if (unreadStampMillis > self.nowMillis() - telling.recallMillis()) {
           telling.recall(page);
         }

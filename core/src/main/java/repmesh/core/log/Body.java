@@ -3,14 +3,14 @@ package repmesh.core.log;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
 
 /** The entries of a page, and which of them came in requests that may be retried. */
 public record Body(List<Entry> entries, List<Request> requests) {
-  /** A request with an idempotency key: the key's hash, and where its entries are in the page. */
-  public record Request(Hash key, int offset, int count) {
+  /** A request with an idempotency key: the key, and where its entries are in the page. */
+  public record Request(RequestKey key, int offset, int count) {
     static Request read(ByteReader in) {
-      return new Request(Hash.read(in), in.upTo(Header.MAX_ENTRIES), in.upTo(Header.MAX_ENTRIES));
+      return new Request(
+          RequestKey.read(in), in.upTo(Header.MAX_ENTRIES), in.upTo(Header.MAX_ENTRIES));
     }
 
     void write(ByteWriter out) {

@@ -17,6 +17,7 @@ import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
+import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
 import repmesh.core.roster.Charter;
@@ -32,7 +33,7 @@ final class Samples {
   static final Prefix V6 = Prefix.parse("2001:db8::/48");
   static final List<Entry> ENTRIES =
       List.of(new Entry(Kind.ATTACK, V4, Category.DDOS, 80), Entry.confirmation(V6, false));
-  static final Body BODY = new Body(ENTRIES, List.of(new Body.Request(new Hash(1, 2, 3, 4), 0, 2)));
+  static final Body BODY = new Body(ENTRIES, List.of(new Body.Request(new RequestKey(1, 2), 0, 2)));
   static final News NEWS =
       new News(
           ENTRIES.stream().map(News.Item::of).toList(), List.of(new Notice(V4, true, false, 900)));

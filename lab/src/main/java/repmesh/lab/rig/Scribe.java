@@ -16,6 +16,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
+import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
 import repmesh.core.pool.Demand;
@@ -133,7 +134,7 @@ final class Scribe implements Demand {
       refused.set(offered, offered + request.size());
       pulse.refused.add(request.size());
     } else {
-      var key = new Hash(random.nextLong(), random.nextLong(), random.nextLong(), seat);
+      var key = new RequestKey(random.nextLong(), random.nextLong());
       requests.add(new Body.Request(key, entries.size(), request.size()));
       entries.addAll(request);
       teller.posted(request, uptimeMillis);
