@@ -64,3 +64,42 @@ Only the disk bounds memory, so it won, though packed is far cheaper in CPU. **I
 
 Designing this found a bug in the first layout. A case counted verdicts toward its next review only once
 the prefix was warm, so after an old lift or block the next quorum needed up to 41%.
+
+## Why it broke after ten minutes, and folders
+
+In the rig the node kept up for ten minutes and then fell behind for good: 19,933 of 59,986 blocks were
+missing on a busy 32-core Xeon (`ef00eb2`, `bench rig --nodes 3000 --seconds 900`). There were two causes.
+
+**A bound that could not be met.** A case knows how much more support it needs before a review is worth
+while. That was worked out from all the verdicts held, which are eleven minutes' worth. A prefix at a
+steady 19.5% has 21.4% in eleven minutes, so it needed nothing, and each of its verdicts caused a review.
+Now the shortfall is from the highest sum over any one life (`Tally.peak`). A test of 500 such prefixes
+reads 33,500 chunks instead of 167,000.
+
+**Reading a bucket for one prefix.** Nine tenths of what was read belonged to other prefixes, and the same
+60,000 prefixes were read again and again: for satiety, for renewal, and as they closed in.
+
+| option | result |
+|---|---|
+| Keep all warm dossiers in memory, at 4 bytes a mark | 290 MB (arithmetic). Not built |
+| Sorted runs on the disk, merged as they age | As many reads as now, until a second level of merging. Not built |
+| **A folder for each prefix that is found near the threshold** | Chosen. Its marks go there instead of to the bucket, which halves the buckets too. It goes back when it cools, or liars could leave any number behind |
+| Trays: let cold verdicts wait up to a second, and file them a drawer at a time | No gain (`0837fcb`, removed in `032b16c`). [A replay](catching-up.md) does use the idea |
+
+Microbenchmark, `scripts/pool-cost DIR 3000 1.0 disk none`, on that Xeon with other work running; one run each:
+
+| cores of the pool's thread | minute 7 | minute 11 | minute 12 | burst |
+|---|---|---|---|---|
+| before | 0.21 | 0.59 | 0.73 | 0.47 |
+| folders and the tighter shortfall | 0.18 | 0.36 | 0.43 | 0.29 |
+| and 128 drawers instead of 1,024, prefetching in stages, tallies without branches, and the collector of `40b49dc` | 0.15 | 0.27 | 0.30 | 0.21 |
+
+All made the same 54,925 blocks. The budget of 0.12 core is still missed.
+
+### Wrong guesses
+
+- That trays would halve a cold verdict. On these virtual machines a load from a page not touched lately
+  costs about 100 ns, and a drawer's worth together do touch fewer pages. But putting a verdict in its tray
+  cost what that saved: 0.16 core against 0.14 on plain traffic, and 0.29 against 0.32 under a flood. In the
+  rig the pool's share of the node was the same.
+- That more inlining would help the pool. It made no difference (0.17 against 0.18).

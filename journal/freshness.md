@@ -34,3 +34,7 @@ Weighed on paper, not built.
 A starting node with a long backlog has no recent pages, and would have turned stale although it was
 in reach of everyone. The first fix kept it syncing while any page arrived, and the simulator showed a
 node that stayed syncing for over 30 s on a trickle.
+
+A node that was short of CPU stayed `fresh` until it was 30 s behind, and showed blocks late and lifts
+later. It now says `stale` once it has been over 7 s behind for 2 s while still taking pages
+([overload.md](overload.md#a-slow-minority)).

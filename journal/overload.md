@@ -51,3 +51,33 @@ first 48 s of load:
 - That a faster idle pace would be faster. On a shared machine it was the cause of the tail.
 - That following a page from whoever had it first could only help. Each detour adds a hop, and under
   load every node is late now and then.
+
+## A slow minority
+
+The changes above slow the *mesh* when most nodes are busy. On 300 real nodes a few machines were slower
+than the rest, fell minutes behind, and said `fresh`.
+
+| option | why, or why not |
+|---|---|
+| Let slow nodes ask the mesh to slow down | Nobody can tell a slow minority from liars, who would then set the p99. Not built |
+| Drop the work of a witness when behind | Its cell then has to find those logs by pulling, which is more work. Not built |
+| **Say `stale` when 7 s behind** (`Arrears`) | It mends the wrong answer, and nothing else. A cut differs in that no newer page comes at all, and still has its 30 s |
+| **Make a page cheaper the further behind the node is** (`Arrivals`) | Relayed pages wait in the core instead of in the socket, and those of one log share one check of a seal. In a rig node seconds behind, seals were 3 to 5% of the work instead of 25% |
+| **Time the pages that a pull has beaten** | See below |
+| **Hurry less**: 1,500 pages a second and one for each seat, instead of 4,500 | The same at 3,000 seats. At 300 a node witnesses or keeps a tenth of all pages, not a fiftieth |
+
+The first two were not enough. Real processes: 300 nodes on 30 machines of 8 virtual cores, which were
+80 to 95% busy, with 60 s of warm-up and 90 s timed; one run each.
+
+| | p50, ms | p99, ms | missing | over 10 s | pages pulled on the slowest machine | Mbit/s in, worst node |
+|---|---|---|---|---|---|---|
+| `032b16c` | 33,475 | 89,559 | 62 | 5,439 | 57% | 22 |
+| `28d7873`, with the last two as well | 572 | 1,913 | 0 | 0 | 6% | 12 |
+
+One machine in thirty made the difference. A node was meant to stop pulling when pages reach it late, but
+it timed only the pages that it *accepted*. Once pulls were winning the race, the only relayed pages that
+it accepted were the quick ones. So it looked prompt to itself, and paid for most pages twice. The two
+changes went in together, so how much each did is not known. Both runs had a profiler on some nodes.
+
+**A wrong guess:** that a quarter fewer pages would save a quarter of the CPU. A node went from 0.49 core
+to 0.47.
