@@ -34,6 +34,9 @@ public final class Followers {
 
   private long flushAtMillis;
 
+  /** Most followers get the same pages, and one message for them all is encoded only once. */
+  private Relay lastSent = new Relay(List.of());
+
   private static final class Bundle {
     final List<Relayed> pages = new ArrayList<>();
     int bytes;
@@ -132,7 +135,10 @@ public final class Followers {
   private void send(int peer, Bundle bundle) {
     if (self.mayServe(peer)) {
       self.rations().charge(peer, bundle.bytes);
-      self.send(peer, new Relay(bundle.pages));
+      if (!lastSent.pages().equals(bundle.pages)) {
+        lastSent = new Relay(bundle.pages);
+      }
+      self.send(peer, lastSent);
     }
   }
 }
