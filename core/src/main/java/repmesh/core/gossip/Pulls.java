@@ -32,6 +32,9 @@ final class Pulls {
    */
   private static final int MOST_LONG_PULLS = 12;
 
+  /** Its answer will have room for only a few. */
+  private static final int MOST_POSITIONS_OF_A_LONG_PULL = 64;
+
   /** A long pull takes up a place no longer than this, so slow peers cannot hold up the rest. */
   private static final long PLACE_MILLIS = 150;
 
@@ -156,9 +159,10 @@ final class Pulls {
    * followed live from then on, at several times the cost for each page.
    */
   private List<Position> drawClaims(Wants wants) {
+    int most = wants.hasMore ? MOST_POSITIONS_OF_A_LONG_PULL : MAX_POSITIONS;
     var heads = new ArrayList<Header>();
     int[] claims = wants.claimed.keySet().toIntArray();
-    for (int left = claims.length; left > 0 && heads.size() < MAX_POSITIONS; left--) {
+    for (int left = claims.length; left > 0 && heads.size() < most; left--) {
       int drawn = self.random().nextInt(left);
       int log = claims[drawn];
       claims[drawn] = claims[left - 1];

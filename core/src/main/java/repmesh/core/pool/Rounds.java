@@ -20,6 +20,14 @@ final class Rounds {
   /** For a node that is about to turn fresh, and has nothing better to do. */
   private static final int WORK_PER_SETTLING = 600_000;
 
+  /**
+   * While pages arrive this late, settling gives way to them. A node that fell out of touch over it
+   * would have to begin its catch-up again.
+   */
+  private static final long LAGGING_MILLIS = 2_500;
+
+  private static final int WORK_PER_LAGGING_SETTLING = 30_000;
+
   /** A dossier that was read back stays if its case is due again this soon. */
   private static final long BUSY_MILLIS = 10_000;
 
@@ -84,7 +92,8 @@ final class Rounds {
 
   /** Reviews the case now, or at a tick if too much has been done since the last. */
   void reviewSoon(Case open, long nowMillis) {
-    if (workSinceTick < WORK_BETWEEN_TICKS) {
+    // One that settling has yet to reach can share a reading with the rest of its bucket.
+    if (workSinceTick < WORK_BETWEEN_TICKS && open.dueMillis > settlingFromMillis) {
       workSinceTick += review(open, nowMillis);
     } else {
       docket.hasten(open, nowMillis);
@@ -97,7 +106,8 @@ final class Rounds {
       settlingFromMillis = nowMillis;
       takeStock(nowMillis);
     }
-    reviewDue(WORK_PER_SETTLING, nowMillis);
+    boolean isLagging = scales.delayMillis() > LAGGING_MILLIS;
+    reviewDue(isLagging ? WORK_PER_LAGGING_SETTLING : WORK_PER_SETTLING, nowMillis);
     return !docket.hasDue(settlingFromMillis);
   }
 

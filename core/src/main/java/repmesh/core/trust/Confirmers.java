@@ -16,11 +16,14 @@ final class Confirmers {
   private static final long ATTACK = 1L << (STAMP_BITS + 16);
 
   private static final long SPARE = Long.MAX_VALUE;
+  private static final int FULL_PER_SPARE = 16;
 
   private Confirmers() {}
 
   static int count(long[] confirmers) {
-    return firstFrom(confirmers, SPARE - 1);
+    int lastPlaces = Math.min(confirmers.length, confirmers.length / FULL_PER_SPARE + 1);
+    int from = confirmers.length - lastPlaces;
+    return -Arrays.binarySearch(confirmers, from, confirmers.length, SPARE - 1) - 1;
   }
 
   static long pack(int seat, boolean attack, long stampMillis) {
@@ -49,7 +52,7 @@ final class Confirmers {
     int count = count(confirmers);
     long[] more = confirmers;
     if (count == confirmers.length) {
-      more = Arrays.copyOf(confirmers, count + 1 + count / 16);
+      more = Arrays.copyOf(confirmers, count + 1 + count / FULL_PER_SPARE);
       Arrays.fill(more, count, more.length, SPARE);
     }
     System.arraycopy(confirmers, at, more, at + 1, count - at);
