@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
@@ -24,15 +25,24 @@ public final class Reference {
   private final List<Shelf> shelves = Stream.generate(Shelf::new).limit(SHELVES).toList();
   private int waiting;
 
+  /** The shelves work on one batch while the next is added. */
+  private CompletableFuture<?> working = CompletableFuture.completedFuture(null);
+
   private record Addition(Event event, boolean isCertain, long millis) {}
 
   /** Some of the prefixes. Rulings do not depend on each other, so shelves can work at once. */
   private final class Shelf {
     final Map<Prefix, Ruling> rulings = new Object2ObjectLinkedOpenHashMap<>();
-    final List<Addition> additions = new ArrayList<>();
+    List<Addition> additions = new ArrayList<>();
 
-    void work() {
-      for (Addition addition : additions) {
+    CompletableFuture<Void> startWork() {
+      List<Addition> batch = additions;
+      additions = new ArrayList<>(batch.size());
+      return CompletableFuture.runAsync(() -> work(batch));
+    }
+
+    private void work(List<Addition> batch) {
+      for (Addition addition : batch) {
         Event event = addition.event();
         Ruling ruling =
             rulings.computeIfAbsent(
@@ -43,7 +53,6 @@ public final class Reference {
           ruling.addPossible(event, addition.millis());
         }
       }
-      additions.clear();
     }
   }
 
@@ -69,7 +78,8 @@ public final class Reference {
 
   /** On all that has been added so far. */
   public Map<Prefix, Ruling> rulings() {
-    work();
+    startWork();
+    working.join();
     var all = new Object2ObjectLinkedOpenHashMap<Prefix, Ruling>();
     shelves.forEach(shelf -> all.putAll(shelf.rulings));
     return all;
@@ -97,13 +107,16 @@ public final class Reference {
       int shelf = Math.floorMod(addition.event().entry().prefix().hashCode(), SHELVES);
       shelves.get(shelf).additions.add(addition);
       if (++waiting == MOST_WAITING) {
-        work();
+        startWork();
       }
     }
   }
 
-  private void work() {
-    shelves.parallelStream().forEach(Shelf::work);
+  private void startWork() {
+    working.join();
+    working =
+        CompletableFuture.allOf(
+            shelves.stream().map(Shelf::startWork).toArray(CompletableFuture[]::new));
     waiting = 0;
   }
 }

@@ -1,8 +1,7 @@
 package repmesh.lab.reference;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongComparators;
+import java.util.Arrays;
 
 /** The verdicts of one stance on one prefix. A reporter counts once, at its highest confidence. */
 final class Tally {
@@ -16,6 +15,7 @@ final class Tally {
   /** The support cannot be above this, so below the bar there is no need to count. */
   private double atMostHundredths;
 
+  private int lastSensor;
   private int sizeAfterCount;
   private long quorumMillis = NEVER;
 
@@ -25,6 +25,7 @@ final class Tally {
 
   void add(int sensor, int confidence, long stampMillis, long nowMillis) {
     verdicts.add(stampMillis << 28 | (long) confidence << 20 | sensor);
+    lastSensor = Math.max(lastSensor, sensor);
     atMostHundredths += confidence;
     boolean mayCross = quorumMillis == NEVER && atMostHundredths >= bar.hundredths();
     if (mayCross || verdicts.size() > 2 * Math.max(sizeAfterCount, bar.seats())) {
@@ -46,26 +47,35 @@ final class Tally {
 
   /** Adds up from the newest back, and forgets what has expired or adds nothing to a newer one. */
   private void count(long nowMillis) {
-    verdicts.unstableSort(LongComparators.OPPOSITE_COMPARATOR);
-    var highest = new Int2IntOpenHashMap();
+    long[] byAge = verdicts.elements();
+    int size = verdicts.size();
+    sortTail(byAge, sizeAfterCount, size);
+    var highest = new byte[lastSensor + 1];
     double sum = 0;
-    int kept = 0;
-    for (int i = 0; i < verdicts.size(); i++) {
-      long verdict = verdicts.getLong(i);
+    int firstKept = size;
+    for (int i = size - 1; i >= 0; i--) {
+      long verdict = byAge[i];
       long stampMillis = verdict >>> 28;
       int confidence = (int) (verdict >>> 20 & 0xff);
       int sensor = (int) (verdict & 0xfffff);
-      if (stampMillis + bar.lifeMillis() > nowMillis && confidence > highest.get(sensor)) {
-        int before = highest.put(sensor, confidence);
-        sum += (confidence - before) * bar.weights().of(sensor, nowMillis);
-        verdicts.set(kept++, verdict);
+      if (stampMillis + bar.lifeMillis() > nowMillis && confidence > highest[sensor]) {
+        sum += (confidence - highest[sensor]) * bar.weights().of(sensor, nowMillis);
+        highest[sensor] = (byte) confidence;
+        byAge[--firstKept] = verdict;
         if (sum >= bar.hundredths()) {
           quorumMillis = Math.max(quorumMillis, stampMillis);
         }
       }
     }
-    verdicts.size(kept);
-    sizeAfterCount = kept;
+    verdicts.removeElements(0, firstKept);
+    sizeAfterCount = verdicts.size();
     atMostHundredths = sum;
+  }
+
+  /** The first so many are in order already, and the others mostly belong after them. */
+  private static void sortTail(long[] values, int inOrder, int size) {
+    long least = Arrays.stream(values, inOrder, size).min().orElse(Long.MAX_VALUE);
+    int found = Arrays.binarySearch(values, 0, inOrder, least);
+    Arrays.sort(values, found >= 0 ? found : -found - 1, size);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class Interleaving implements Iterator<Event> {
   private Iterator<Event> current = Collections.emptyIterator();
   private long untilMillis;
 
+  /** The step after the current one, which is generated while that is read. */
+  private CompletableFuture<List<Event>> next;
+
   public Interleaving(Trace trace, IntPredicate chosen) {
     int count = Math.min(MOST_SHARES, Runtime.getRuntime().availableProcessors());
     shares =
@@ -50,19 +54,15 @@ public final class Interleaving implements Iterator<Event> {
             .mapToObj(i -> new Share(trace.events(chosen.and(sensor -> sensor % count == i))))
             .toList();
     lengthMillis = trace.lengthMillis();
+    next = generateNext();
   }
 
   @Override
   public boolean hasNext() {
     while (!current.hasNext() && untilMillis < lengthMillis) {
       untilMillis += STEP_MILLIS;
-      var events = new ArrayList<Event>();
-      shares.parallelStream()
-          .map(share -> share.before(untilMillis))
-          .toList()
-          .forEach(events::addAll);
-      events.sort(Comparator.comparingLong(Event::atMillis));
-      current = events.iterator();
+      current = next.join().iterator();
+      next = generateNext();
     }
     return current.hasNext();
   }
@@ -73,5 +73,19 @@ public final class Interleaving implements Iterator<Event> {
       throw new NoSuchElementException();
     }
     return current.next();
+  }
+
+  private CompletableFuture<List<Event>> generateNext() {
+    long millis = untilMillis + STEP_MILLIS;
+    return untilMillis < lengthMillis
+        ? CompletableFuture.supplyAsync(() -> before(millis))
+        : CompletableFuture.completedFuture(List.of());
+  }
+
+  private List<Event> before(long millis) {
+    var events = new ArrayList<Event>();
+    shares.parallelStream().map(share -> share.before(millis)).toList().forEach(events::addAll);
+    events.sort(Comparator.comparingLong(Event::atMillis));
+    return events;
   }
 }
