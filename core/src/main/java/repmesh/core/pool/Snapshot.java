@@ -93,11 +93,11 @@ final class Snapshot {
    */
   static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Row> attested) {
     var waiting = new TreeMap<Prefix, List<Cursor>>(Docket.ORDER);
-    snapshots.forEach(snapshot -> advance(new ByteReader(snapshot), null, waiting));
+    advance(snapshots.stream().map(ByteReader::new).toList(), null, waiting);
     while (!waiting.isEmpty()) {
       List<Cursor> rows = waiting.pollFirstEntry().getValue();
       Prefix prefix = rows.getFirst().row.prefix;
-      rows.forEach(cursor -> advance(cursor.rest, prefix, waiting));
+      advance(rows.stream().map(Cursor::rest).toList(), prefix, waiting);
       long attackMillis = highestBut(liarsAtMost, rows, Row::attackMillis);
       long clearMillis = highestBut(liarsAtMost, rows, Row::clearMillis);
       if (attackMillis != NEVER || clearMillis != NEVER) {
@@ -107,20 +107,33 @@ final class Snapshot {
     }
   }
 
-  /** A snapshot ends at its first row that is malformed or out of order. */
+  /**
+   * A snapshot ends at its first row that is malformed or out of order. Nearly all go on with the
+   * same prefix, whose place is then looked up once.
+   */
   private static void advance(
-      ByteReader in, @Nullable Prefix last, Map<Prefix, List<Cursor>> waiting) {
-    if (in.remaining() == 0) {
-      return;
+      List<ByteReader> snapshots, @Nullable Prefix last, Map<Prefix, List<Cursor>> waiting) {
+    List<Cursor> place = null;
+    for (ByteReader in : snapshots) {
+      Row row = next(in);
+      if (row == null) {
+        continue;
+      }
+      if (place == null || !place.getFirst().row.prefix.equals(row.prefix)) {
+        if (last != null && Docket.ORDER.compare(last, row.prefix) >= 0) {
+          continue;
+        }
+        place = waiting.computeIfAbsent(row.prefix, _ -> new ArrayList<>());
+      }
+      place.add(new Cursor(row, in));
     }
-    Row row;
+  }
+
+  private static @Nullable Row next(ByteReader in) {
     try {
-      row = Row.read(in);
+      return in.remaining() == 0 ? null : Row.read(in);
     } catch (MalformedException _) {
-      return;
-    }
-    if (last == null || Docket.ORDER.compare(last, row.prefix) < 0) {
-      waiting.computeIfAbsent(row.prefix, _ -> new ArrayList<>()).add(new Cursor(row, in));
+      return null;
     }
   }
 

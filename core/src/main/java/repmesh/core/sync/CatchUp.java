@@ -70,6 +70,9 @@ public final class CatchUp {
   /** How many answered the last part. No more are waited for now. */
   private int expected;
 
+  /** The slices before this were adopted before a short break, and are not asked for again. */
+  private final int firstSlice;
+
   private int part;
   private int parts;
   private long request;
@@ -83,7 +86,8 @@ public final class CatchUp {
 
   private record Claimed(int peer, long number) {}
 
-  CatchUp(Self self, Gossip gossip, Learner learner, int lastPart) {
+  CatchUp(Self self, Gossip gossip, Learner learner, int firstSlice, int lastPart) {
+    this.firstSlice = firstSlice;
     this.lastPart = lastPart;
     this.self = self;
     this.gossip = gossip;
@@ -100,6 +104,11 @@ public final class CatchUp {
             .map(head -> new Position(head.reporter(), head.number()))
             .toList();
     return ByteWriter.encode(out -> out.list(heads, Wire::writePosition));
+  }
+
+  /** The first slice that it has yet to adopt. */
+  int nextSlice() {
+    return Math.max(firstSlice, part);
   }
 
   void take(int peer, Snapshot snapshot) {
@@ -134,7 +143,8 @@ public final class CatchUp {
         learner.adopt(part, answers.contents(), sample.liarsAtMost());
       }
       expected = answers.size();
-      begin(part + parts, part < FIRST_SLICE ? 1 : answers.partsThatFit(parts));
+      int next = part == CREDIBILITY ? firstSlice : part + parts;
+      begin(next, part < FIRST_SLICE ? 1 : answers.partsThatFit(parts));
     }
     if (!hasTheNews(now)) {
       return false;

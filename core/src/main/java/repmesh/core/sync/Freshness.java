@@ -43,6 +43,7 @@ public final class Freshness {
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
 
+  private int nextSlice = CatchUp.FIRST_SLICE;
   private int retiredKeys;
   private long snapshotBytes;
   private long recheckAtMillis = Long.MAX_VALUE;
@@ -104,11 +105,11 @@ public final class Freshness {
       // The last pages of a retired key come only by catching up, once others have them.
       retiredKeys = retired;
       recheckAtMillis = now + SPREAD_MILLIS;
+      nextSlice = CatchUp.FIRST_SLICE;
       catchUp = null;
     }
     if (now - heardMillis > IN_TOUCH_MILLIS) {
-      // What was learned before a break says nothing of what happened during it.
-      catchUp = null;
+      breakOff(now - heardMillis);
     }
     if (review.isDue(now)) {
       long answered = probes.majorityAnsweredMillis();
@@ -133,6 +134,7 @@ public final class Freshness {
               self,
               gossip,
               learner,
+              nextSlice,
               fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
     }
     if (catchUp.advance()) {
@@ -140,8 +142,23 @@ public final class Freshness {
       recheckAtMillis =
           Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextCheckMillis(now));
       snapshotBytes = 0;
+      nextSlice = CatchUp.FIRST_SLICE;
       become(Condition.FRESH);
     }
+  }
+
+  /**
+   * What was learned before a break says nothing of what happened during it, so heads and
+   * credibility are asked for again. The blocks that a short break hides are in the news, as they
+   * are for a fresh node. Adopting them all is work enough to cause the next break.
+   */
+  private void breakOff(long silenceMillis) {
+    if (silenceMillis >= STALE_MILLIS || comparesBlocks()) {
+      nextSlice = CatchUp.FIRST_SLICE;
+    } else if (catchUp != null) {
+      nextSlice = catchUp.nextSlice();
+    }
+    catchUp = null;
   }
 
   /**
@@ -171,6 +188,7 @@ public final class Freshness {
   private void become(Condition next) {
     if (condition != next) {
       condition = next;
+      nextSlice = CatchUp.FIRST_SLICE;
       alignment.postpone();
       onChange.accept(next);
     }

@@ -17,7 +17,8 @@ class CatchUpTest implements CatchUp.Learner {
       IntStream.rangeClosed(1, LAST_PART).boxed().toList();
 
   private final Follower node = new Follower();
-  private final CatchUp catchUp = new CatchUp(node.self, node.gossip, this, LAST_PART);
+  private CatchUp catchUp =
+      new CatchUp(node.self, node.gossip, this, CatchUp.FIRST_SLICE, LAST_PART);
   private final List<Integer> adopted = new ArrayList<>();
   private int partsAsked;
   private int adoptions;
@@ -37,6 +38,17 @@ class CatchUpTest implements CatchUp.Learner {
 
     assertThat(adopted).isEqualTo(ALL_PARTS);
     assertThat(largestBytes).isLessThanOrEqualTo(2 << 20);
+  }
+
+  @Test
+  void afterAShortBreakCredibilityIsAskedForAgainAndNoSliceIs() {
+    catchUpOn(_ -> 10);
+    adopted.clear();
+    catchUp = new CatchUp(node.self, node.gossip, this, catchUp.nextSlice(), LAST_PART);
+    catchUpOn(_ -> 10);
+
+    assertThat(adopted).containsExactly(CatchUp.CREDIBILITY);
+    assertThat(catchUp.advance()).isTrue();
   }
 
   private void catchUpOn(IntUnaryOperator bytesOfPart) {
