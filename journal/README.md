@@ -13,5 +13,5 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 | Sensing | [the sensor](sensor.md), [the second look](second-look.md) |
 | Enforcing | [leases, restarts and caps](enforcing.md), [nftables](nftables.md), [BIRD](bird.md) |
 | Installing | [the package, tokens and TLS](package.md) |
-| Operating | [answering why](why.md) |
+| Operating | [answering why](why.md), [the console](console.md) |
 | Faults | [the bugs that the checks found](bugs-found.md), [fuzzing](fuzzing.md) |

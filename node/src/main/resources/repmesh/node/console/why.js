@@ -6,6 +6,9 @@ import { $, bar, clock, count, credibilityCell, el, fill, percent, pill, plural,
 const ROWS = 200;
 const PATIENCE_MS = 15_000;
 const SEARCHING_PAUSE_MS = 500;
+
+/** A search keeps other nodes busy, so a forgotten tab must not keep one going. */
+const SEARCH_MS = 120_000;
 const STATES = { block: "blocked", local: "blocked here", watch: "on watch", allowed: "allowed", none: "not blocked" };
 
 /** Only the latest question may draw. */
@@ -47,6 +50,7 @@ async function ask() {
   const question = ++questions;
   const asked = subject();
   explained = undefined;
+  const giveUpMs = performance.now() + SEARCH_MS;
   while (asked && question === questions) {
     const why = await get(`v1/why/${encodeURIComponent(asked)}`, PATIENCE_MS).catch((error) => error);
     if (question !== questions) return;
@@ -54,6 +58,7 @@ async function ask() {
     explained = why.prefix;
     draw(why);
     if (why.search.done) return;
+    if (performance.now() > giveUpMs) return void $("why").append(el("p.soft", "The search is slow. Ask again to go on."));
     await sleep(SEARCHING_PAUSE_MS);
   }
 }
