@@ -30,6 +30,10 @@ public final class Rations {
 
   private final Clock clock;
   private final Int2LongOpenHashMap usedBytes = new Int2LongOpenHashMap();
+
+  /** What each had used when it was last offered more. The ration may have shrunk since. */
+  private final Int2LongOpenHashMap offeredAtBytes = new Int2LongOpenHashMap();
+
   private final Int2LongMap forfeitUntilMillis = new Int2LongOpenHashMap();
   private long rationBytes = MOST_RATION_BYTES;
   private long refilledMillis;
@@ -44,11 +48,17 @@ public final class Rations {
   }
 
   public boolean hasAny(int peer) {
-    return used(peer) < rationBytes;
+    long used = used(peer);
+    return used < rationBytes || used - offeredAtBytes.get(payer(peer)) < rationBytes / 2;
   }
 
   boolean hasPlenty(int peer) {
-    return used(peer) < rationBytes / 2;
+    long used = used(peer);
+    if (used >= rationBytes / 2) {
+      return false;
+    }
+    offeredAtBytes.put(payer(peer), used);
+    return true;
   }
 
   void forfeit(int peer) {
@@ -75,6 +85,10 @@ public final class Rations {
             MOST_BYTES_PER_MILLI * millis);
     usedBytes.int2LongEntrySet().forEach(used -> used.setValue(used.getLongValue() - share));
     usedBytes.values().removeIf((long used) -> used <= 0);
+    offeredAtBytes
+        .int2LongEntrySet()
+        .forEach(at -> at.setValue(Math.min(at.getLongValue(), usedBytes.get(at.getIntKey()))));
+    offeredAtBytes.values().removeIf((long used) -> used == 0);
     rationBytes =
         Math.clamp(
             TOTAL_RATION_BYTES / Math.max(1, usedBytes.size()),

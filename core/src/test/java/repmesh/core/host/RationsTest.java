@@ -28,6 +28,18 @@ class RationsTest {
   }
 
   @Test
+  void floodersCannotSilenceAPeerThatAskedForNoMoreThanItWasOffered() {
+    while (rations.hasPlenty(HONEST)) {
+      rations.charge(HONEST, 64_000);
+    }
+    for (int second = 0; second < 60; second++) {
+      flood(600, 1);
+      assertThat(rations.hasAny(HONEST)).isTrue();
+      rations.charge(HONEST, 60_000);
+    }
+  }
+
+  @Test
   void aForgerIsNotHeardForAWhile() {
     rations.forfeit(1);
     clock.uptimeMillis += 3_900;
