@@ -75,6 +75,7 @@ public final class Gossip {
     this.pulls = new Pulls(self, logs, recent);
     this.swaps = new Swaps(self, logs, pulls, registry, lateness);
     this.unreplayed = new ArrayDeque<>(self.directory().reporters());
+    lateness.resize(self.roster().seatCount());
   }
 
   public Logs logs() {
@@ -148,6 +149,7 @@ public final class Gossip {
 
   public void directoryChanged() {
     sources.reconsider();
+    lateness.resize(self.roster().seatCount());
   }
 
   public void linkUp(int peer) {
@@ -217,6 +219,7 @@ public final class Gossip {
           (head.number() - page.number()) * Math.min(sequel.gapMillis(), YOUNG_MILLIS);
       lateness.pushed(
           page.reporter(),
+          page.number(),
           self.nowMillis() - head.stampMillis() + beforeHeadMillis,
           self.uptimeMillis());
     }
@@ -224,7 +227,7 @@ public final class Gossip {
 
   private void cameUnasked(int log, long stampMillis) {
     sources.wasPrompt(log);
-    lateness.pushed(log, self.nowMillis() - stampMillis, self.uptimeMillis());
+    lateness.pushed(log, logs.reached(log), self.nowMillis() - stampMillis, self.uptimeMillis());
   }
 
   private void pushed(int peer, Relayed page) {

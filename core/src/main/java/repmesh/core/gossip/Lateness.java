@@ -20,21 +20,35 @@ final class Lateness {
    */
   private static final long LONGEST_MILLIS = 6_000;
 
-  /**
-   * A liar can seal far more pages than an honest seat does, so each log has a say only so often.
-   */
-  private static final long SAMPLE_MILLIS = 250;
+  private static final long LEAST_SAMPLE_MILLIS = 250;
+  private static final int MOST_SAMPLES_PER_SECOND = 2_000;
 
   private final Int2LongMap nextSampleAtMillis = new Int2LongOpenHashMap();
+
+  /** A source can send a page again and again, so each is timed once. */
+  private final Int2LongMap lastTimed = new Int2LongOpenHashMap();
+
+  /**
+   * A liar can seal far more pages than an honest seat does, so each log has a say only so often.
+   * In a large mesh honest pages are rarer.
+   */
+  private long sampleMillis = LEAST_SAMPLE_MILLIS;
 
   /** Tends to the age that one page in four is under, so liars' late pages cannot raise it. */
   private double lowAgeMillis;
 
-  void pushed(int log, long ageMillis, long uptimeMillis) {
-    if (Reporter.isGuest(log) || uptimeMillis < nextSampleAtMillis.get(log)) {
+  void resize(int seats) {
+    sampleMillis = Math.max(LEAST_SAMPLE_MILLIS, 1_000L * seats / MOST_SAMPLES_PER_SECOND);
+  }
+
+  void pushed(int log, long number, long ageMillis, long uptimeMillis) {
+    if (Reporter.isGuest(log)
+        || uptimeMillis < nextSampleAtMillis.get(log)
+        || number <= lastTimed.get(log)) {
       return;
     }
-    nextSampleAtMillis.put(log, uptimeMillis + SAMPLE_MILLIS);
+    nextSampleAtMillis.put(log, uptimeMillis + sampleMillis);
+    lastTimed.put(log, number);
     double step = 0.25 + lowAgeMillis / 1_000;
     lowAgeMillis =
         Math.clamp(lowAgeMillis + (ageMillis > lowAgeMillis ? step : -3 * step), 0, LONGEST_MILLIS);

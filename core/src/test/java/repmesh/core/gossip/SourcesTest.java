@@ -9,8 +9,12 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
+import repmesh.core.log.Sequel;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
+import repmesh.core.wire.Message.Head;
+import repmesh.core.wire.Message.Heads;
+import repmesh.core.wire.Message.Pull;
 import repmesh.core.wire.Message.Relay;
 
 class SourcesTest {
@@ -37,6 +41,23 @@ class SourcesTest {
             passedOverWhenTheSourceLags(
                 50, page -> new Bulletin(page.header(), page.news(), new byte[page.seal().length])))
         .isOne();
+  }
+
+  @Test
+  void aSourceThatRepeatsAnOldPageDoesNotMakeTheNodeWaitForWithheldOnes() {
+    node.gossip.tick();
+    Bulletin old = Pages.of(ROSTER, author, 1, Follower.START_MILLIS, 0).getFirst().bulletin();
+    node.takes(PARTNER, List.of(old));
+    for (; node.uptimeMillis < 400_000; node.uptimeMillis += 250) {
+      node.isRelayed(witnessOf(author), new Relay(List.of(Sequel.of(old))));
+    }
+
+    Page young = Pages.of(ROSTER, 1, 1, node.wallMillis(), 0).getFirst();
+    node.takes(PARTNER, List.of(young.bulletin()));
+    node.gossip.heads(PARTNER, new Heads(0, List.of(new Head(1, 2, 0)), false, 0, false));
+    node.uptimeMillis += 1_000;
+
+    assertThat(node.sent(Pull.class)).hasSize(1);
   }
 
   private long passedOverWhenTheSourceLags(int millis, UnaryOperator<Bulletin> relayed) {
