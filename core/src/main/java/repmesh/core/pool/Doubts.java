@@ -24,11 +24,13 @@ public final class Doubts {
 
   private final Docket docket;
   private final Cabinet cabinet;
+  private final Readings readings;
   private final SequencedSet<Prefix> waiting = new LinkedHashSet<>();
 
-  Doubts(Docket docket, Cabinet cabinet) {
+  Doubts(Docket docket, Cabinet cabinet, Scales scales) {
     this.docket = docket;
     this.cabinet = cabinet;
+    this.readings = new Readings(scales);
   }
 
   void raise(Prefix prefix) {
@@ -59,9 +61,9 @@ public final class Doubts {
   }
 
   /** What this node holds on the prefixes of a peer's question, which may be anything. */
-  public byte[] answer(byte[] question, long nowMillis) {
+  public byte[] answer(int peer, byte[] question, long nowMillis) {
     List<Row> theirs = Snapshot.read(question, ROWS_PER_QUESTION);
-    theirs.forEach(row -> hearClaims(row, nowMillis));
+    theirs.forEach(row -> hearClaims(peer, row, nowMillis));
     return Snapshot.write(
         theirs.stream()
             .map(row -> docket.find(row.prefix()))
@@ -86,19 +88,24 @@ public final class Doubts {
   }
 
   /** A quorum that would turn the outcome is judged like a call, if its evidence is at hand. */
-  private void hearClaims(Row row, long nowMillis) {
+  private void hearClaims(int peer, Row row, long nowMillis) {
     Dossier dossier = cabinet.find(row.prefix());
-    if (docket.find(row.prefix()) == null && (dossier == null || dossier.isShelved())) {
+    Case held = docket.find(row.prefix());
+    if (held == null && (dossier == null || dossier.isShelved())) {
       return;
     }
     for (Stance stance : Stance.values()) {
       long claimedMillis = row.quorumMillis(stance);
-      if (claimedMillis != Stance.NEVER && claimedMillis <= nowMillis + Pool.AHEAD_MILLIS) {
+      boolean isNews =
+          held == null
+              ? claimedMillis != Stance.NEVER
+              : claimedMillis > held.quorumMillis(stance) && !held.leads(stance);
+      if (isNews
+          && claimedMillis <= nowMillis + Pool.AHEAD_MILLIS
+          && readings.grant(peer, nowMillis)) {
         Case open = docket.open(row.prefix());
-        if (!open.leads(stance)) {
-          open.claim(stance, claimedMillis);
-          docket.hasten(open, nowMillis);
-        }
+        open.claim(stance, claimedMillis);
+        docket.hasten(open, nowMillis);
       }
     }
   }

@@ -2,10 +2,8 @@ package repmesh.core.pool;
 
 import static repmesh.core.pool.Stance.ATTACK;
 
-import java.util.Arrays;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
-import repmesh.core.roster.Reporter;
 import repmesh.core.trust.Weights;
 
 /** Files each verdict and notice, and calls for a review only if it could change something. */
@@ -16,15 +14,12 @@ final class Intake {
   /** The same while the node is behind. It reviews every such case as soon as it is current. */
   private static final long BEHIND_MILLIS = 10_000;
 
-  /** How far ahead of its ration a seat's notices may send this node to the disk. */
-  private static final long RATION_BURST_MILLIS = 60_000;
-
   private final Scales scales;
   private final Cabinet cabinet;
   private final Docket docket;
   private final Judge judge;
   private final Rounds rounds;
-  private long[] paidUntilMillis = {};
+  private final Readings readings;
 
   Intake(Scales scales, Cabinet cabinet, Docket docket, Judge judge, Rounds rounds) {
     this.scales = scales;
@@ -32,6 +27,7 @@ final class Intake {
     this.docket = docket;
     this.judge = judge;
     this.rounds = rounds;
+    this.readings = new Readings(scales);
   }
 
   void verdict(Prefix prefix, long mark, long nowMillis) {
@@ -73,7 +69,7 @@ final class Intake {
     if (dossier == null || !cabinet.add(dossier, mark, nowMillis)) {
       return;
     }
-    if (dossier.isShelved() && scales.isCurrent(nowMillis) && !isWithinRation(seat, nowMillis)) {
+    if (dossier.isShelved() && scales.isCurrent(nowMillis) && !readings.grant(seat, nowMillis)) {
       dossier.renewed = true;
       return;
     }
@@ -125,20 +121,5 @@ final class Intake {
     Case held = docket.find(notice.prefix());
     return held != null
         && judge.agreement().isEcho(held, dossier, notice.quorumMillis(), nowMillis);
-  }
-
-  /** The seats share a thousand readings a second. What is over that waits for the sweep. */
-  private boolean isWithinRation(int seat, long nowMillis) {
-    int payer =
-        Reporter.isGuest(seat) ? (seat - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT : seat;
-    if (payer >= paidUntilMillis.length) {
-      paidUntilMillis = Arrays.copyOf(paidUntilMillis, Math.max(payer + 1, scales.seats().limit()));
-    }
-    long paidMillis = Math.max(paidUntilMillis[payer], nowMillis);
-    if (paidMillis > nowMillis + RATION_BURST_MILLIS) {
-      return false;
-    }
-    paidUntilMillis[payer] = paidMillis + scales.seats().count();
-    return true;
   }
 }

@@ -77,7 +77,7 @@ public final class Pool implements Evidence, Demand {
     scales = new Scales(rules, roster);
     tally = new Tally(rules, scales);
     cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
-    doubts = new Doubts(docket, cabinet);
+    doubts = new Doubts(docket, cabinet, scales);
     var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, doubts, random);
     judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(cabinet, docket, listener);

@@ -33,7 +33,7 @@ public final class Canvass {
       self.count("snapshots_malformed");
     } else if (compare.wantsReply()) {
       self.rations().charge(peer, Doubts.MAX_BYTES);
-      self.send(peer, new Compare(doubts.answer(compare.rows(), self.nowMillis()), false));
+      self.send(peer, new Compare(doubts.answer(peer, compare.rows(), self.nowMillis()), false));
     } else if (sample.seats().contains(peer)) {
       answers.putIfAbsent(peer, compare.rows());
     }

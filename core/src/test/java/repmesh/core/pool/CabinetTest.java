@@ -200,6 +200,26 @@ class CabinetTest {
   }
 
   @Test
+  void aLiarsClaimsOnBlocksCannotKeepSendingTheNodeToItsDisk() {
+    for (int n = 0; n < 500; n++) {
+      node.tell(ATTACK, prefix(n), 0, 90, node.nowMillis);
+      call(node, n % 90, prefix(n));
+    }
+    node.pass(30_000);
+    int before = scratch.reads;
+    for (int question = 0; question < 1_000; question++) {
+      List<Snapshot.Row> claims =
+          IntStream.range(32 * question, 32 * (question + 1))
+              .mapToObj(n -> new Snapshot.Row(prefix(n % 500), Stance.NEVER, node.nowMillis, 0))
+              .toList();
+      node.pool.doubts().answer(0, Snapshot.write(claims), node.nowMillis);
+      node.pass(TestNode.TICK_MILLIS);
+    }
+
+    assertThat(scratch.reads - before).isLessThan(1_000);
+  }
+
+  @Test
   void noticesOnColdPrefixesCauseNoReads() {
     flood(20_000, 400);
     for (int n = 0; n < 1_000; n++) {

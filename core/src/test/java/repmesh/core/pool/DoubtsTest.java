@@ -95,7 +95,7 @@ class DoubtsTest {
     TestNode node = TestNode.open(Rules.DEFAULT, SEATS);
     node.tell(ATTACK, 0, LIARS);
     byte[] lie = Snapshot.write(List.of(new Row(PREFIX, START_MILLIS, Stance.NEVER, 0)));
-    assertThat(node.pool.doubts().answer(lie, node.nowMillis)).isEmpty();
+    assertThat(node.pool.doubts().answer(0, lie, node.nowMillis)).isEmpty();
     node.pool.doubts().adopt(Collections.nCopies(LIARS, lie), LIARS, node.nowMillis);
     node.pass(10_000);
     assertThat(node.history()).doesNotContain(State.BLOCK);
@@ -105,7 +105,7 @@ class DoubtsTest {
   @Property(tries = 200)
   void anyBytesAreAQuestionThatCanBeAnswered(@ForAll byte[] question) {
     TestNode node = TestNode.open(Rules.DEFAULT, 5);
-    assertThat(node.pool.doubts().answer(question, START_MILLIS)).isEmpty();
+    assertThat(node.pool.doubts().answer(0, question, START_MILLIS)).isEmpty();
   }
 
   private static TestMesh mesh() {

@@ -128,7 +128,7 @@ final class TestMesh {
       List<byte[]> answers =
           nodes.stream()
               .filter(peer -> !peer.equals(node))
-              .map(peer -> peer.pool.doubts().answer(question, nowMillis))
+              .map(peer -> peer.pool.doubts().answer(seat, question, nowMillis))
               .toList();
       doubts.adopt(answers, liarsAtMost, nowMillis);
     }

@@ -35,7 +35,7 @@ class CanvassTest {
     pass(1_200);
     List<Compare> questions = node.sent(Compare.class);
     assertThat(questions).hasSize(5);
-    answer = new Compare(peer.doubts().answer(questions.getFirst().rows(), startMillis), false);
+    answer = new Compare(peer.doubts().answer(0, questions.getFirst().rows(), startMillis), false);
   }
 
   @Test

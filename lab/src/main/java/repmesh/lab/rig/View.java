@@ -142,7 +142,8 @@ final class View implements AutoCloseable {
   }
 
   void compare(byte[] question, Consumer<byte[]> done) {
-    strand.after(0, () -> done.accept(pool.doubts().answer(question, self.nowMillis())));
+    strand.after(
+        0, () -> done.accept(pool.doubts().answer(self.number(), question, self.nowMillis())));
   }
 
   @Override

@@ -57,9 +57,11 @@ final class EnforcingApiTest {
 
   @Test
   void aBouncersKeyOpensNothingElseAndNothingElseOpensItsRoutes() {
-    assertThat(client.get("/v1/decisions/stream").status()).isEqualTo(403);
-    String wrong = RawClient.head("GET", "/v1/decisions/stream", "X-Api-Key: " + RawClient.TOKEN);
-    assertThat(client.send(wrong).status()).isEqualTo(403);
+    for (String route : List.of("/v1/decisions/stream", "/v1/decisions?ip=192.0.2.7")) {
+      assertThat(client.get(route).status()).as(route).isEqualTo(403);
+      String wrong = RawClient.head("GET", route, "X-Api-Key: " + RawClient.TOKEN);
+      assertThat(client.send(wrong).status()).as(route).isEqualTo(403);
+    }
     String status = RawClient.head("GET", "/v1/status", "X-Api-Key: " + KEY);
     assertThat(client.send(status.replace(RawClient.TOKEN, KEY)).status()).isEqualTo(401);
   }
