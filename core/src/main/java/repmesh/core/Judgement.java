@@ -120,14 +120,17 @@ public final class Judgement implements CatchUp.Learner {
     reweigh();
   }
 
-  public void tick() {
+  /** A whole tick at once. */
+public void tick() { beginTick(); for (boolean hasMore = true; hasMore; ) { hasMore = step(); } }
+
+void beginTick() {
     // By a wrong clock, saved blocks would expire and credibility would fade.
     if (self.knowsTheTimeRoughly()) {
       restoreOnce();
       if (!hasAdopted && pool.hasBeenAway(self.nowMillis())) {
         trust.adjourn(self.nowMillis());
       } else {
-        trust.tick(self.nowMillis());
+        trust.beginTick(self.nowMillis());
       }
       reweigh();
       if (checkpoint.isDue(self.uptimeMillis())) {
@@ -135,8 +138,10 @@ public final class Judgement implements CatchUp.Learner {
       }
       saveChangedBlocks();
     }
-    pool.tick(self.nowMillis());
-  }
+    pool.beginTick(self.nowMillis()); }
+
+/** Does a little of what the last tick has left, and tells whether there is more. */
+boolean step() { boolean trustHasMore = trust.step(self.nowMillis()); reweigh(); return pool.step(self.nowMillis()) || trustHasMore; }
 
   void checkpoint() {
     IntStream.rangeClosed(TRUST_PART, LAST_PART).forEach(this::save);

@@ -139,8 +139,8 @@ public final class MeshNode {
     if (tick.isDue(self.uptimeMillis())) {
       tick();
     }
-    long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
-    return self.hasMailForItself() ? self.uptimeMillis() : due;
+    boolean hasMore = judgement.step(); long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
+    return hasMore || self.hasMailForItself() ? self.uptimeMillis() : due;
   }
 
   /** A link came up. If it replaces another, {@link #linkDown} comes first. */
@@ -302,7 +302,7 @@ public final class MeshNode {
   private void tick() {
     probes.tick();
     canvass.tick();
-    judgement.tick();
+    judgement.beginTick();
     gossip.tick();
     freshness.tick();
     fetcher.tick();

@@ -14,6 +14,8 @@ final class Rounds {
 
   private static final int WORK_PER_TICK = 120_000;
 
+/** About 2 ms. */ private static final int WORK_PER_STEP = 15_000;
+
   /** For reviews that may block, which are made as the news comes. */
   private static final int WORK_BETWEEN_TICKS = 300_000;
 
@@ -49,7 +51,7 @@ final class Rounds {
   private final Scales scales;
   private final Judge judge;
   private final States states;
-  private long workSinceTick;
+  private long workLeftInTick; private long workSinceTick;
   private long sweepCredit;
   private int nextToSweep;
   private int nextToSearch;
@@ -76,9 +78,12 @@ final class Rounds {
     // Until the pool opens the clock may be wrong, and must not end the blocks from the disk.
     if (states.isOpen()) {
       patrol(nowMillis);
-      reviewDue(WORK_PER_TICK, nowMillis);
-    }
-  }
+      workLeftInTick = WORK_PER_TICK; } }
+
+/** Does a few of the tick's reviews, and tells whether it has room for more that are due. */
+boolean step(long nowMillis) {
+ if (workLeftInTick > 0) { workLeftInTick -= reviewDue(Math.min(workLeftInTick, WORK_PER_STEP), nowMillis); workLeftInTick = docket.hasDue(nowMillis) ? workLeftInTick : 0; }
+ return workLeftInTick > 0; }
 
   void forked() {
     forkIsUnpatrolled = true;
@@ -158,15 +163,12 @@ final class Rounds {
     docket.all().forEach(open -> inspect(open, nowMillis));
   }
 
-  private void reviewDue(long mostWork, long nowMillis) {
+  /** Returns the work done. */ private long reviewDue(long mostWork, long nowMillis) {
     long overdueMillis = Math.max(settlingFromMillis, nowMillis - OVERDUE_MILLIS);
     long work = 0;
     for (Case due; work < mostWork && (due = docket.due(nowMillis)) != null; ) {
       work +=
-          due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis);
-      cabinet.trim(nowMillis);
-    }
-  }
+          due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis); cabinet.trim(nowMillis); } return work; }
 
   private void patrol(long nowMillis) {
     if (!patrolling && scales.rise() == patrolledRise) {
