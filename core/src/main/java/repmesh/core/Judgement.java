@@ -121,9 +121,14 @@ public final class Judgement implements CatchUp.Learner {
   }
 
   /** A whole tick at once. */
-public void tick() { beginTick(); for (boolean hasMore = true; hasMore; ) { hasMore = step(); } }
+  public void tick() {
+    beginTick();
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = step();
+    }
+  }
 
-void beginTick() {
+  void beginTick() {
     // By a wrong clock, saved blocks would expire and credibility would fade.
     if (self.knowsTheTimeRoughly()) {
       restoreOnce();
@@ -138,10 +143,15 @@ void beginTick() {
       }
       saveChangedBlocks();
     }
-    pool.beginTick(self.nowMillis()); }
+    pool.beginTick(self.nowMillis());
+  }
 
-/** Does a little of what the last tick has left, and tells whether there is more. */
-boolean step() { boolean trustHasMore = trust.step(self.nowMillis()); reweigh(); return pool.step(self.nowMillis()) || trustHasMore; }
+  /** Does a little of what the last tick has left, and tells whether there is more. */
+  boolean step() {
+    boolean trustHasMore = trust.step(self.nowMillis());
+    reweigh();
+    return pool.step(self.nowMillis()) || trustHasMore;
+  }
 
   void checkpoint() {
     IntStream.rangeClosed(TRUST_PART, LAST_PART).forEach(this::save);

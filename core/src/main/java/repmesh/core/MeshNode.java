@@ -139,7 +139,8 @@ public final class MeshNode {
     if (tick.isDue(self.uptimeMillis())) {
       tick();
     }
-    boolean hasMore = judgement.step(); long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
+    boolean hasMore = judgement.step();
+    long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
     return hasMore || self.hasMailForItself() ? self.uptimeMillis() : due;
   }
 

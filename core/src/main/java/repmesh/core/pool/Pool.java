@@ -183,13 +183,22 @@ public final class Pool implements Evidence, Demand {
   }
 
   /** Called every 50 ms or so. */
-  public void tick(long nowMillis) { beginTick(nowMillis); for (boolean hasMore = true; hasMore; ) { hasMore = step(nowMillis); } }
+  public void tick(long nowMillis) {
+    beginTick(nowMillis);
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = step(nowMillis);
+    }
+  }
 
-/** Does a little of the tick, and tells whether there is more. */
-public boolean step(long nowMillis) { return rounds.step(nowMillis); }
+  /** Does a little of the tick, and tells whether there is more. */
+  public boolean step(long nowMillis) {
+    return rounds.step(nowMillis);
+  }
 
-/** A {@link #tick} that leaves its reviews to {@link #step}, so that news need not wait for them. */
-public void beginTick(long nowMillis) {
+  /**
+   * A {@link #tick} that leaves its reviews to {@link #step}, so that news need not wait for them.
+   */
+  public void beginTick(long nowMillis) {
     lastMillis = nowMillis;
     scales.tick(nowMillis);
     states.tick(nowMillis);

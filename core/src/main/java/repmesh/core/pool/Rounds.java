@@ -14,7 +14,8 @@ final class Rounds {
 
   private static final int WORK_PER_TICK = 120_000;
 
-/** About 2 ms. */ private static final int WORK_PER_STEP = 15_000;
+  /** About 2 ms. */
+  private static final int WORK_PER_STEP = 15_000;
 
   /** For reviews that may block, which are made as the news comes. */
   private static final int WORK_BETWEEN_TICKS = 300_000;
@@ -38,7 +39,11 @@ final class Rounds {
   private static final int PATROL_PER_TICK = 10_000;
   private static final int SEARCH_PER_TICK = 80_000;
   private static final int SWEEP_WORK_PER_TICK = 4_000;
+  private static final int SWEEP_WORK_PER_MILLI = SWEEP_WORK_PER_TICK / 50;
   private static final int SWEEP_WORK_PER_DOSSIER = 10;
+
+  /** What a shelved dossier will cost to read and review is guessed from its bound. */
+  private static final int HUNDREDTHS_PER_WORK = 50;
 
   /** More dossiers than this fit in a drawer only if they are shelved. */
   private static final int FULL_DRAWER = 2_000;
@@ -51,7 +56,8 @@ final class Rounds {
   private final Scales scales;
   private final Judge judge;
   private final States states;
-  private long workLeftInTick; private long workSinceTick;
+  private long workLeftInTick;
+  private long workSinceTick;
   private long sweepCredit;
   private int nextToSweep;
   private int nextToSearch;
@@ -78,12 +84,18 @@ final class Rounds {
     // Until the pool opens the clock may be wrong, and must not end the blocks from the disk.
     if (states.isOpen()) {
       patrol(nowMillis);
-      workLeftInTick = WORK_PER_TICK; } }
+      workLeftInTick = WORK_PER_TICK;
+    }
+  }
 
-/** Does a few of the tick's reviews, and tells whether it has room for more that are due. */
-boolean step(long nowMillis) {
- if (workLeftInTick > 0) { workLeftInTick -= reviewDue(Math.min(workLeftInTick, WORK_PER_STEP), nowMillis); workLeftInTick = docket.hasDue(nowMillis) ? workLeftInTick : 0; }
- return workLeftInTick > 0; }
+  /** Does a few of the tick's reviews, and tells whether it has room for more that are due. */
+  boolean step(long nowMillis) {
+    if (workLeftInTick > 0) {
+      workLeftInTick -= reviewDue(Math.min(workLeftInTick, WORK_PER_STEP), nowMillis);
+      workLeftInTick = docket.hasDue(nowMillis) ? workLeftInTick : 0;
+    }
+    return workLeftInTick > 0;
+  }
 
   void forked() {
     forkIsUnpatrolled = true;
@@ -163,12 +175,17 @@ boolean step(long nowMillis) {
     docket.all().forEach(open -> inspect(open, nowMillis));
   }
 
-  /** Returns the work done. */ private long reviewDue(long mostWork, long nowMillis) {
+  /** Returns the work done. */
+  private long reviewDue(long mostWork, long nowMillis) {
     long overdueMillis = Math.max(settlingFromMillis, nowMillis - OVERDUE_MILLIS);
     long work = 0;
     for (Case due; work < mostWork && (due = docket.due(nowMillis)) != null; ) {
       work +=
-          due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis); cabinet.trim(nowMillis); } return work; }
+          due.dueMillis <= overdueMillis ? reviewBucket(due, nowMillis) : review(due, nowMillis);
+      cabinet.trim(nowMillis);
+    }
+    return work;
+  }
 
   private void patrol(long nowMillis) {
     if (!patrolling && scales.rise() == patrolledRise) {
@@ -228,7 +245,13 @@ boolean step(long nowMillis) {
     // A roster that shrinks lowers the bars, and can make a case of what was none.
     if (dossier.renewed || (!dossier.settled && judge.deservesCase(dossier))) {
       Case open = docket.open(prefix);
-      if (states.isOpen() && (dossier.renewed || open.dueMillis == Case.NOT_DUE)) {
+      if (states.isOpen() && dossier.renewed && dossier.isShelved()) {
+        // A drawer has too many of these to read at once.
+        sweepCredit -=
+            Math.min(dossier.bound(Stance.ATTACK) / HUNDREDTHS_PER_WORK, WORK_PER_STEP)
+                + REVIEW_WORK;
+        docket.hasten(open, nowMillis + Math.max(0, -sweepCredit) / SWEEP_WORK_PER_MILLI);
+      } else if (states.isOpen() && (dossier.renewed || open.dueMillis == Case.NOT_DUE)) {
         long work = review(open, nowMillis);
         sweepCredit -= dossier.spilled ? work : 0;
       }

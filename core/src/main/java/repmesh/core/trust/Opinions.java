@@ -10,9 +10,11 @@ import repmesh.core.trust.Transcripts.Transcript;
  * harshest opinions, as many as there can be liars, are thrown away.
  */
 final class Opinions {
-  /** Work is counted in opinions looked at. */ private static final int WORK_PER_TICK = 320_000;
+  /** Work is counted in opinions looked at. */
+  private static final int WORK_PER_TICK = 320_000;
 
-/** About 2 ms. */ private static final int WORK_PER_STEP = 20_000;
+  /** About 2 ms. */
+  private static final int WORK_PER_STEP = 20_000;
 
   private static final int WORK_PER_HEARING = 50;
   private static final int GLANCES_PER_WORK = 8;
@@ -61,13 +63,21 @@ final class Opinions {
     sweep(nowMillis);
     work = 0;
     for (int seat = 0; seat < graph.rows() && work < WORK_PER_TICK; seat++) {
-      work += graph.reweigh(seat, say.of(seat)); } }
+      work += graph.reweigh(seat, say.of(seat));
+    }
+  }
 
-/** Hears a few confirmations, and tells whether this tick has room for more that may be due. */
-boolean step(Say say, long nowMillis) {
- long untilWork = Math.min(WORK_PER_TICK, work + WORK_PER_STEP);
- backlog.drain( nowMillis, confirmation -> { hear(confirmation, say, nowMillis); return work < untilWork; });
- return work >= untilWork && work < WORK_PER_TICK; }
+  /** Hears a few confirmations, and tells whether this tick has room for more that may be due. */
+  boolean step(Say say, long nowMillis) {
+    long untilWork = Math.min(WORK_PER_TICK, work + WORK_PER_STEP);
+    backlog.drain(
+        nowMillis,
+        confirmation -> {
+          hear(confirmation, say, nowMillis);
+          return work < untilWork;
+        });
+    return work >= untilWork && work < WORK_PER_TICK;
+  }
 
   /** In {@link Debt#ERROR}s. */
   long errors(int seat, Say say) {

@@ -36,7 +36,8 @@ public final class Trust {
   private Directory directory;
   private Weights weights = new Weights(new int[0]);
   private Say say = new Say(weights, 0);
-  private boolean isInTick; private long publishedMillis;
+  private boolean isInTick;
+  private long publishedMillis;
 
   /** False from an empty disk until the node has caught up: its clean slate is no testimony. */
   private boolean isInformed;
@@ -102,18 +103,38 @@ public final class Trust {
   }
 
   /** Called every 50 ms or so. */
-  public void tick(long nowMillis) { beginTick(nowMillis); while (isInTick) { step(nowMillis); } }
+  public void tick(long nowMillis) {
+    beginTick(nowMillis);
+    while (isInTick) {
+      step(nowMillis);
+    }
+  }
 
-/** A {@link #tick} that leaves its long part to {@link #step}, so that news need not wait for it. */
-public void beginTick(long nowMillis) { if (isInTick) { endTick(nowMillis); } isInTick = true; advance(nowMillis);
+  /**
+   * A {@link #tick} that leaves its long part to {@link #step}, so that news need not wait for it.
+   */
+  public void beginTick(long nowMillis) {
+    if (isInTick) {
+      endTick(nowMillis);
+    }
+    isInTick = true;
+    advance(nowMillis);
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
     hearOutcomes(nowMillis);
-    opinions.tick(say, nowMillis); }
+    opinions.tick(say, nowMillis);
+  }
 
-/** Does a little of the tick, and tells whether there is more. */
-public boolean step(long nowMillis) { if (isInTick && !opinions.step(say, nowMillis)) { endTick(nowMillis); } return isInTick; }
+  /** Does a little of the tick, and tells whether there is more. */
+  public boolean step(long nowMillis) {
+    if (isInTick && !opinions.step(say, nowMillis)) {
+      endTick(nowMillis);
+    }
+    return isInTick;
+  }
 
-private void endTick(long nowMillis) { isInTick = false; if (isTimeToPublish(nowMillis)) {
+  private void endTick(long nowMillis) {
+    isInTick = false;
+    if (isTimeToPublish(nowMillis)) {
       for (int seat = 0; seat < rows(); seat++) {
         charges.raise(seat, opinions.errors(seat, say));
       }
@@ -125,7 +146,8 @@ private void endTick(long nowMillis) { isInTick = false; if (isTimeToPublish(now
    * Stands in for a {@link #tick} while the node has yet to {@link #adopt}. Nothing is heard, since
    * the verdicts to judge are not all here, and reading them would hold up the replay.
    */
-  public void adjourn(long nowMillis) { isInTick = false;
+  public void adjourn(long nowMillis) {
+    isInTick = false;
     advance(nowMillis);
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
     if (isTimeToPublish(nowMillis)) {
