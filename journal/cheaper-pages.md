@@ -139,3 +139,43 @@ Both trials are in commit 3adc1fd:
     git checkout 3adc1fd && ./repmesh --version
     java -cp 'cli/target/lib/*' repmesh.lab.seals.LazyChecks
     java @node/src/main/resources/repmesh/node/node.flags -cp 'cli/target/lib/*' repmesh.lab.seals.SealCost
+
+## The rest of a page's cost
+
+The rig at 3,000 seats, steady traffic, on a machine at load 40 to 60. These are samples of a few seconds
+by `perf`, in thousandths of a core, where the signatures took 180 before and 240 after.
+
+| | before, `2ee2f36` | after, `73d1cb7` | change |
+|---|---|---|---|
+| swapping heads | about 27 | about 14 | heads and their last hashes lie in flat arrays (`Tracks`) |
+| noting where a page lies | 7 | 3 | the last row of the index is remembered |
+| writing hashes | 4 | under 1 | eight bytes at a time |
+
+The flat heads also spare the collector 54,000 hashes that each lived ten seconds. A bundle is now encoded once
+for all the followers that get it, which we did not time. We had guessed that there was 0.1 core to find here,
+and found 0.02. In a flight recording under a flood, decoding news is 3% of the node, writing to links 2%,
+hashing 1.5%, the Java round a signature 1% and the API's thread 2%. We left those.
+
+## What the traffic is
+
+Mbit/s in the same runs, over 20 s of steady traffic, counted by a throwaway patch to `Network`.
+
+| | in, before | after | out, before | after |
+|---|---|---|---|---|
+| relayed pages: news, and 3.9 of headers and seals | 13.8 | 13.8 | 13.2 | 13.3 |
+| drafts | 1.6 | 1.1 | 1.9 | 1.3 |
+| pages for keepers (in the rig the node keeps for nobody) | | | 0.7 | 0.5 |
+| heads | 0.7 | 0.7 | not counted | 0.5 |
+| pulled pages | 0.3 | 0.0 | | |
+| all other messages, frames and TLS | 0.5 | 0.5 | 0.5 | 0.5 |
+| in all | 16.8 | 16.2 | 16.8 | 16.1 |
+
+- Over half of a draft was the hashes of idempotency keys, since the benchmark posts about two verdicts to a
+  request. A log now holds 16 bytes of each instead of 32. The vault holds the same pages, so it should grow
+  a third more slowly.
+- A reply to a swap leaves out the heads that the partner has just shown. The rig's seats do not do this, so
+  what they send, 0.7, stands for what the node sent before.
+- Pulls come and go with how late the node is. Nothing here changed them.
+
+**10 Mbit/s cannot be had from what is left.** Relayed pages are 85% of the traffic, and only
+[telling less](telling.md) or sealing fewer pages makes them smaller.

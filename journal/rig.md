@@ -56,7 +56,7 @@ have won half of all lotteries. The rig's pool draws the earliest of as many tur
 2. **The serial collector never cleared the old heap before it reached `-Xmx`.** 212 MiB were live and
    919 resident, and any node would have drifted there. A lower maximum would end a node that needs
    more, so `HeapTrim` collects whenever the old heap has grown by 40 MiB. That is a pause of 0.08 to
-   0.15 s about once a minute, and every 15 to 30 s in the burst. G1 was not tried.
+   0.15 s about once a minute, and every 15 to 30 s in the burst. [G1 came later](pauses.md).
 3. **Too much was promoted.** The young heap went from 16 to 40 MiB, and the list of a prefix's
    confirmers is no longer copied for each of them (copies of `long[]` were 63% of all allocation).
 4. **The API's thread was woken for every `watch` event**, though no client wanted them: 3% of the core
