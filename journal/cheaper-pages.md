@@ -145,7 +145,7 @@ Both trials are in commit 3adc1fd:
 The rig at 3,000 seats, steady traffic, on a machine at load 40 to 60. These are samples of a few seconds
 by `perf`, in thousandths of a core, where the signatures took 180 before and 240 after.
 
-| | before, `2ee2f36` | after, `73d1cb7` | change |
+| | before, `de2fbac` | after, `73d1cb7` | change |
 |---|---|---|---|
 | swapping heads | about 27 | about 14 | heads and their last hashes lie in flat arrays (`Tracks`) |
 | noting where a page lies | 7 | 3 | the last row of the index is remembered |
@@ -158,7 +158,8 @@ hashing 1.5%, the Java round a signature 1% and the API's thread 2%. We left tho
 
 ## What the traffic is
 
-Mbit/s in the same runs, over 20 s of steady traffic, counted by a throwaway patch to `Network`.
+Mbit/s over 20 s of the same traffic, counted by a throwaway patch to `Network`. Here *before* already has
+the flat heads and the shorter reply to a swap.
 
 | | in, before | after | out, before | after |
 |---|---|---|---|---|

@@ -34,7 +34,7 @@ At 100 seats, all four at the same time, at load 30:
 | G1 | 25 | 34 | 82 | 0.30 | 257 |
 | **G1, huge pages** | 23 | 41 | 80 | 0.27 | 267 |
 
-The serial and Shenandoah rows are at `2ee2f36`, whose flags are the old ones. The G1 rows also have the
+The serial and Shenandoah rows are at `de2fbac`, whose flags are the old ones. The G1 rows also have the
 [flat heads](cheaper-pages.md#the-rest-of-a-pages-cost), which are worth about 0.015 core at 3,000 seats.
 
 **G1, for every size of mesh.** It ends the long pauses at no cost in CPU and about 15 MiB, and one file of
@@ -63,7 +63,7 @@ where the node took 0.9 core. The run was stopped at 750 s and not judged.
 |---|---|---|---|---|---|---|
 | MiB | 457 | 485 | 507 | 520 | 567 | 651 |
 
-There was no full collection, and the longest pause that we saw in it was 74 ms. At the end 349 MiB were live,
+There was no full collection, and pauses were 11 ms at the median, 44 at p99 and 104 at most. At the end 349 MiB were live,
 270 of them in arrays of numbers, and 14 of those the index of recent pages. No flag cures that.
 About 160 MiB lie outside the heap: the class cache 48, `malloc` 28, compiled code 28, the JVM's own library 19
 and class metadata 10. The cache and the library are files, shared by the nodes of one machine.
