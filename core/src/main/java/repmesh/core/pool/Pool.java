@@ -5,6 +5,7 @@ import static repmesh.core.pool.Stance.CLEAR;
 import static repmesh.core.pool.Stance.NEVER;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -29,6 +30,9 @@ public final class Pool implements Evidence, Demand {
 
   /** A node that catches up hears a large sample at once, so it asks for far thinner slices. */
   public static final int SLICES = 256;
+
+  /** The order of the rows in a snapshot. */
+  public static final Comparator<Prefix> ORDER = Docket.ORDER;
 
   /** More than any stamp is ahead of the present. */
   static final long AHEAD_MILLIS = 5_000;

@@ -1,9 +1,11 @@
 package repmesh.lab.hostile;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeSet;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Prefix;
+import repmesh.core.pool.Pool;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.Position;
@@ -56,8 +58,9 @@ final class FalseSnapshots implements Tactic {
 
   /** Blocks the innocent, and lifts the accused. Times are written one higher, and 0 is never. */
   private byte[] blocks() {
-    // A reader stops at the first row that is out of its order, so every other lie is one row.
-    var prefixes = new TreeSet<Prefix>(lies++ % 2 == 0 ? List.of() : means.accused());
+    // A reader stops at the first row that is out of its order, so only every other lie has one.
+    var prefixes = new TreeSet<Prefix>(lies++ % 2 == 0 ? Pool.ORDER : Comparator.naturalOrder());
+    prefixes.addAll(means.accused());
     prefixes.add(means.innocent());
     var out = new ByteWriter();
     for (Prefix prefix : prefixes) {
