@@ -31,6 +31,8 @@ final class Rounds {
 
   private static final int WORK_PER_LAGGING_SETTLING = 30_000;
 
+  private static final long LONG_ROUND_MILLIS = 5_000;
+
   /** A dossier that was read back stays if its case is due again this soon. */
   private static final long BUSY_MILLIS = 10_000;
 
@@ -67,6 +69,7 @@ final class Rounds {
   private boolean forkIsUnpatrolled;
   private boolean patrolIsForFork;
   private long settlingFromMillis = Stance.NEVER;
+  private long lastRoundMillis = Long.MAX_VALUE;
 
   Rounds(Cabinet cabinet, Docket docket, Scales scales, Judge judge, States states) {
     this.cabinet = cabinet;
@@ -125,12 +128,13 @@ final class Rounds {
     }
     boolean isLagging = scales.delayMillis() > LAGGING_MILLIS;
     reviewDue(isLagging ? WORK_PER_LAGGING_SETTLING : WORK_PER_SETTLING, nowMillis);
-    return !docket.hasDue(settlingFromMillis);
+    return !docket.hasDue(settlingFromMillis) && !goesRoundAgain(nowMillis);
   }
 
   /** Does all that is left, since the node is about to vouch for its answers. */
   void caughtUp(long nowMillis) {
     settlingFromMillis = Stance.NEVER;
+    lastRoundMillis = Long.MAX_VALUE;
     takeStock(nowMillis);
     reviewDue(Long.MAX_VALUE, nowMillis);
   }
@@ -168,6 +172,21 @@ final class Rounds {
   private boolean isDue(Prefix prefix, long nowMillis) {
     Case open = docket.find(prefix);
     return open != null && open.dueMillis <= nowMillis;
+  }
+
+  /**
+   * What fell due during a long round would stop the node as it turns fresh, so that gets a round
+   * too. Each must be much shorter than the last, or a flood could keep the node from ever ending.
+   */
+  private boolean goesRoundAgain(long nowMillis) {
+    long roundMillis = nowMillis - settlingFromMillis;
+    if (roundMillis < LONG_ROUND_MILLIS || roundMillis > lastRoundMillis / 4 * 3) {
+      return false;
+    }
+    lastRoundMillis = roundMillis;
+    settlingFromMillis = nowMillis;
+    takeStock(nowMillis);
+    return true;
   }
 
   private void takeStock(long nowMillis) {

@@ -131,6 +131,18 @@ class CabinetTest {
   }
 
   @Test
+  void aLongRoundOfSettlingIsFollowedByAnotherOnlyWhileTheyShorten() {
+    var away = new TestNode(Rules.DEFAULT, TestNode.roster(10), 9, 1);
+    assertThat(away.pool.settle(away.nowMillis)).isTrue();
+    away.pass(20_000);
+    assertThat(away.pool.settle(away.nowMillis)).isFalse();
+    away.pass(10_000);
+    assertThat(away.pool.settle(away.nowMillis)).isFalse();
+    away.pass(9_000);
+    assertThat(away.pool.settle(away.nowMillis)).isTrue();
+  }
+
+  @Test
   void aStaleNodeAnswersWithWhatItHasJustReplayed() {
     node.cutOff = true;
     node.pass(30_000);
