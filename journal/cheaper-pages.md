@@ -65,6 +65,8 @@ instead of by row took a row from about 320 to 200 ns (a throwaway microbenchmar
 
 ## How long a wiped node takes
 
+This is how it stood before the work on [catching up](catching-up.md).
+
 **Two minutes at the target is missed, and so is 512 MiB meanwhile.** In the rig, on 8-core VMs, one run
 each, at 81ec909 or just after:
 
