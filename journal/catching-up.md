@@ -28,7 +28,7 @@ relaying suffered meanwhile was not measured.
 | `d8dd4fa` | 500 s | 26 to 50 | 100 s | not by 135 s | 477, 652 |
 | as `4dbf193` | all | 40 to 65 | 165 s | 325 s | 477, 735 |
 | the same, at `nice -10` | all | 40 to 55 | 150 s | 234 s | 473, 753 |
-| the same, a restart with its disk | all | 30 to 38 | 95 s | 158 s | 513, 701 |
+| the same, a restart with its disk | all | 30 to 38 | 95 s | 158 s | 513, 723 |
 
 The replay takes 30,000 to 37,000 pages a second at a load under 30, and no longer slows down. From the
 node's own disk it takes 42,000. By then the rig had run so long that it had 72,000 to 85,000 blocks.
@@ -52,7 +52,8 @@ node's own disk it takes 42,000. By then the rig had run so long that it had 72,
 - **Settling gives way** while pages arrive over 2.5 s late. It had put the node out of touch, which began
   the catch-up again. After a break of under 30 s in a large mesh, only heads and credibility are asked
   for again, and the slices of blocks go on from where they were.
-- **Settling in rounds.** Both wiped nodes with all the news went stale 4 s after they turned fresh.
+- **Settling in rounds.** All three nodes with all the news went stale within 4 s of turning fresh; the
+  one that was left to run was fresh again 23 s later.
   We think that the cause is all that fell due during a minute or two of settling, which was then done in one
   go. A long round is now followed by another, for as long as they shorten by a quarter. This came last,
   and **has not been run in the rig**.
