@@ -1,5 +1,7 @@
 package repmesh.sensor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.List;
 import java.util.function.Consumer;
 import repmesh.core.log.Entry;
@@ -17,6 +19,9 @@ final class Intake {
   private static final int EVERY_BAD_LINE = 100;
 
   private static final int ONE_BAD_LINE_IN = 10_000;
+
+  /** As lines are decoded, a character to a byte. */
+  private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
 
   private final Format format;
 
@@ -59,7 +64,7 @@ final class Intake {
         fault = "it is over a MiB long";
       } else if (!line.isBlank()) {
         try {
-          records += reader.read(line, out) ? counted : 0;
+          records += reader.read(number == 1 ? withoutMark(line) : line, out) ? counted : 0;
         } catch (BadLine e) {
           fault = e.getMessage();
         }
@@ -85,6 +90,10 @@ final class Intake {
 
   long oldRecords() {
     return oldRecords;
+  }
+
+  private static String withoutMark(String line) {
+    return line.startsWith(BYTE_ORDER_MARK) ? line.substring(BYTE_ORDER_MARK.length()) : line;
   }
 
   private void complain(long number, String fault) {

@@ -93,6 +93,13 @@ class SensorTest {
   }
 
   @Test
+  void aByteOrderMarkIsNoPartOfTheFirstLine() throws Exception {
+    append("\uFEFF" + probes("198.51.100.77", 0, 20));
+    assertThat(run().badLines()).isZero();
+    assertThat(node.logged()).containsExactly(SCAN);
+  }
+
+  @Test
   void oldRecordsArePrintedByADryRunAndNeverPosted() throws Exception {
     append(probes("198.51.100.77", 0, 25).replaceAll("(?m)^\\d+", "1700000000000"));
     assertThat(run().oldRecords()).isEqualTo(25);

@@ -16,9 +16,12 @@ final class EveReader implements LogReader {
           event_type timestamp src_ip src_port dest_ip dest_port proto app_proto icmp_type direction
           alert.signature alert.category alert.severity alert.source.ip
           flow.src_ip flow.pkts_toserver flow.pkts_toclient flow.bytes_toserver flow.age
-          tcp.tcp_flags_ts tcp.tcp_flags_tc
+          flow.bytes_toclient tcp.tcp_flags_ts tcp.tcp_flags_tc
           """);
   private static final int DNS_PORT = 53;
+
+  /** A SYN-ACK with the usual options, over IPv6 and a VLAN. */
+  private static final int MAX_BARE_FRAME_BYTES = 98;
 
   private final Predicate<Prefix> isHome;
   private final Times times = new Times(ZoneOffset.UTC);
@@ -135,10 +138,17 @@ final class EveReader implements LogReader {
     if (!isTcp(row)) {
       return 70;
     }
-    if (row.find("flow.pkts_toclient") != null) {
-      return row.count("flow.pkts_toclient") > 1 && row.count("flow.pkts_toserver") > 1 ? 100 : 70;
+    boolean spokeAProtocol = !row.textOr("app_proto", "failed").equals("failed");
+    if (row.find("flow.pkts_toclient") == null) {
+      return spokeAProtocol ? 100 : 80;
     }
-    return row.textOr("app_proto", "failed").equals("failed") ? 80 : 100;
+    long answers = row.count("flow.pkts_toclient");
+    // Each forged SYN is answered too, but with no data.
+    boolean answersAreBare =
+        row.find("flow.bytes_toclient") != null
+            && row.count("flow.bytes_toclient") <= answers * MAX_BARE_FRAME_BYTES;
+    boolean wentBothWays = answers > 1 && row.count("flow.pkts_toserver") > 1;
+    return wentBothWays && (spokeAProtocol || !answersAreBare) ? 100 : 70;
   }
 
   private static boolean isTcp(Row row) {

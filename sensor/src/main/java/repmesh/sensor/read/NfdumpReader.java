@@ -18,6 +18,9 @@ final class NfdumpReader implements LogReader {
   private static final int MAX_SYN_BYTES = 80;
   private static final int FIRST_EPHEMERAL_PORT = 32_768;
 
+  /** Bare packets that follow a SYN sooner than this are no retries: it was answered. */
+  private static final int LEAST_RETRY_MILLIS = 400;
+
   private final NfdumpLayouts layouts = new NfdumpLayouts();
   private final Times times;
 
@@ -51,7 +54,7 @@ final class NfdumpReader implements LogReader {
     if (!isTcp) {
       fate = Packets.isAnswer(sourcePort, port) ? null : Fate.ONE_WAY;
     } else if (letters == null) {
-      fate = bySize(sourcePort, port, packets, bytes);
+      fate = bySize(sourcePort, port, packets, bytes, durationMillis);
     } else {
       int flags = Packets.flags(letters);
       if (sourcePort < port && has(flags, SYN | ACK) && (flags & (PSH | FIN)) != 0) {
@@ -88,11 +91,14 @@ final class NfdumpReader implements LogReader {
     return has(flags, RST) ? Fate.ABORTED : null;
   }
 
-  private static @Nullable Fate bySize(int sourcePort, int port, long packets, long bytes) {
+  private static @Nullable Fate bySize(int sourcePort, int port, long packets, long bytes, long millis) {
     if (sourcePort <= port || port >= FIRST_EPHEMERAL_PORT) {
       return null;
     }
-    return packets <= MAX_SYNS && bytes <= packets * MAX_SYN_BYTES ? Fate.REFUSED : Fate.CLAIMED;
+    if (packets > MAX_SYNS || bytes > packets * MAX_SYN_BYTES) {
+      return Fate.CLAIMED;
+    }
+    return packets > 1 && millis < LEAST_RETRY_MILLIS ? Fate.ABORTED : Fate.REFUSED;
   }
 
   private static boolean has(int flags, int all) {
