@@ -25,7 +25,8 @@ class NftablesIT {
       edge.allow("add", NEIGHBOUR);
       outside.assertNeverDropped(ATTACKER);
 
-      edge.block("198.51.100.0/24", "2001:db8:1::/48");
+      // Were the machine's own address dropped too, the command below would not reach the node.
+      edge.block("127.0.0.1/32", "198.51.100.0/24", "2001:db8:1::/48");
       outside.awaitDropped(ATTACKER);
       outside.awaitDropped(ATTACKER_V6);
       assertThat(Namespace.shell("nft list set inet repmesh v6_48"))

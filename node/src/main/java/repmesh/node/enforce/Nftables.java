@@ -28,6 +28,10 @@ final class Nftables implements Device {
   /** Outlasts a sweep. If the node dies during one, the spare sets empty themselves. */
   private static final long SPARE_LEASE_MILLIS = 60_000;
 
+  /** The operator's way to the API, and the node's to BIRD, must outlast any block. */
+  private static final List<String> EXEMPTIONS =
+      List.of("iif lo ip saddr 127.0.0.1 accept", "iif lo ip6 saddr ::1 accept");
+
   private final String table;
   private final long leaseMillis;
   private final boolean drops;
@@ -109,7 +113,7 @@ final class Nftables implements Device {
   public long tend(long nowMillis) throws IOException {
     if (nowMillis >= checkAtMillis) {
       checkAtMillis = nowMillis + CHECK_MILLIS;
-      if (elements().countRules(CHAIN) != sets.size()) {
+      if (elements().countRules(CHAIN) != EXEMPTIONS.size() + sets.size()) {
         throw new IOException("something else has changed the rules in the node's table");
       }
       for (var sample : samples.entrySet()) {
@@ -161,6 +165,7 @@ final class Nftables implements Device {
     script.add(
         "add chain %s %s { type filter hook prerouting priority raw; }".formatted(own, CHAIN));
     script.add("flush chain %s %s".formatted(own, CHAIN));
+    EXEMPTIONS.forEach(rule -> script.add("add rule %s %s %s".formatted(own, CHAIN, rule)));
     dropped.forEach(set -> script.add("delete set %s %s".formatted(own, set.name())));
     for (NftSet set : sets) {
       script.add("add set %s %s %s".formatted(own, set.name(), set.declaration()));
