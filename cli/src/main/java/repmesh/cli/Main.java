@@ -1,5 +1,7 @@
 package repmesh.cli;
 
+import java.util.Map;
+import tools.jackson.databind.json.JsonMapper;
 import java.util.List;
 import java.util.Objects;
 import picocli.CommandLine;
@@ -81,15 +83,16 @@ public final class Main {
     return 2;
   }
 
-  /** A user gets one line. REPMESH_DEBUG brings back the stack trace. */
+  /** A user gets one line, and a script one object. REPMESH_DEBUG brings back the stack trace. */
   private static int report(Exception failure, CommandLine command) {
     if (isExiting()) {
       return 1;
     }
-    command
-        .getErr()
-        .println(
-            "repmesh: " + Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+    String message = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
+    command.getErr().println("repmesh: " + message);
+    if (command.getParseResult().hasMatchedOption("--json")) {
+      command.getOut().println(JsonMapper.shared().writeValueAsString(Map.of("error", message)));
+    }
     if (System.getenv("REPMESH_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }

@@ -1,5 +1,6 @@
 package repmesh.cli;
 
+import picocli.CommandLine.TypeConversionException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -38,11 +39,9 @@ final class Posting {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
-  @Parameters(
-      paramLabel = "PREFIX",
-      converter = PrefixConverter.class,
-      description = "Prefixes or addresses.")
-  private List<Prefix> given = new ArrayList<>();
+  /** Not converted by picocli, which would call a mistyped one an unknown argument. */
+  @Parameters(paramLabel = "PREFIX", description = "Prefixes or addresses.")
+  private List<String> given = new ArrayList<>();
 
   @Option(
       names = "--file",
@@ -124,7 +123,12 @@ final class Posting {
       throw new ParameterException(
           command.commandLine(), "--idempotency-key is 1 to 200 characters with no spaces.");
     }
-    var prefixes = new ArrayList<>(given);
+    var prefixes = new ArrayList<Prefix>();
+    try {
+      given.stream().map(new PrefixConverter()::convert).forEach(prefixes::add);
+    } catch (TypeConversionException e) {
+      throw new ParameterException(command.commandLine(), "Invalid PREFIX " + e.getMessage());
+    }
     if (file != null) {
       prefixes.addAll(
           file.toString().equals("-")

@@ -1,5 +1,10 @@
 package repmesh.cli;
 
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -199,6 +204,57 @@ class OperatorTest {
     run(fetch.replace("127.0.0.1", "localhost") + " --ca ./api.crt").failsWith(1, "for that name");
     run(fetch.replace("https", "http")).failsWith(1, "https");
     run(fetch.replace("https://127.0.0.1", "http://192.0.2.1")).failsWith(2, "in the clear");
+  }
+
+  @Test
+  void strangersFromOneAddressHoldFewConnectionsAndShutNobodyOut() throws IOException {
+    String address = freeAddress();
+    var api = (InetSocketAddress) reserved.getLast().getLocalSocketAddress();
+    reserved.getLast().close();
+    certify("api", "ec -pkeyopt ec_paramgen_curve:P-256");
+    sign("roster");
+    change(
+        "a",
+        "api.tls_listen=" + address,
+        "api.tls_certificate_file=api.crt",
+        "api.tls_key_file=api.key");
+    start("a");
+    var strangers = new ArrayList<SocketChannel>();
+    try {
+      for (int i = 0; i < 300; i++) {
+        strangers.add(SocketChannel.open().bind(new InetSocketAddress("127.0.0.2", 0)));
+        strangers.getLast().connect(api);
+        strangers.getLast().configureBlocking(false);
+      }
+
+      // Connections are accepted in order, so by its answer the strangers' have been.
+      run("roster fetch ./seen --ca ./api.crt --token %s --api https://%s".formatted(TOKEN, address))
+          .succeeds();
+
+      int open = 0;
+      for (SocketChannel stranger : strangers) {
+        open += stranger.read(ByteBuffer.allocate(1)) == 0 ? 1 : 0;
+      }
+      assertThat(open).isLessThanOrEqualTo(32);
+    } finally {
+      for (SocketChannel stranger : strangers) {
+        stranger.close();
+      }
+    }
+  }
+
+  @Test
+  void aMistypedPrefixIsExplained() {
+    run("report 192.0.2.0/24 198.51.100.7/24 --config ./a.toml").failsWith(2, "host bits");
+  }
+
+  @Test
+  void withJsonAFailureIsOneObjectToo() {
+    Run failed = run("verify ./missing --roster ./missing --json");
+
+    failed.failsWith(1, "no such file");
+    assertThat(JsonMapper.shared().readTree(failed.out()).required("error").asString())
+        .contains("no such file");
   }
 
   @ParameterizedTest

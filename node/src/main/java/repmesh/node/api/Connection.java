@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import java.util.function.Consumer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -43,6 +44,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private final Limits limits;
   private final Budget budget;
   private final IntConsumer statusSent;
+  private final Consumer<Connection> onToken;
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange incoming;
   private @Nullable Source streaming;
@@ -54,12 +56,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private int ticksStalled;
 
   Connection(
-      SocketChannel channel, Router router, Limits limits, Budget budget, IntConsumer statusSent) {
+      SocketChannel channel, Router router, Limits limits, Budget budget, IntConsumer statusSent, Consumer<Connection> onToken) {
     this.channel = channel;
     this.router = router;
     this.limits = limits;
     this.budget = budget;
     this.statusSent = statusSent;
+    this.onToken = onToken;
   }
 
   @Override
@@ -144,6 +147,16 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
+  /** Whether a whole tick has passed with nothing sent to it. */
+  boolean hasHadItsChance() {
+    return ticksStalled > 1;
+  }
+
+  /** Closes beneath TLS, which would wait for the client to take its goodbye. */
+  void drop() {
+    channel.pipeline().firstContext().close();
+  }
+
   private void read(Exchange exchange, HttpObject part) {
     if (part.decoderResult().isFailure()) {
       exchange.makeLast();
@@ -166,6 +179,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (!router.isOpen(head)) {
       Access access = router.checkToken(head);
       showedToken = true;
+      onToken.accept(this);
       return access;
     }
     if (!showedToken) {

@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import repmesh.node.crypto.Ed25519;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -36,6 +37,9 @@ final class RosterRoutes {
   private CompletableFuture<Answer> invite(Request request) {
     Fields fields = Fields.of(request.body(), List.of("key", "name"));
     Key key = fields.parsed("key", Key::parse);
+    if (!Ed25519.isKey(key)) {
+      throw Problem.badField("key", "is no Ed25519 key: copy it again from `repmesh key show`");
+    }
     String name = fields.text("name");
     return core.<Invitation>awaitDisk((node, done) -> node.invite(key, name, done))
         .thenApply(invitation ->

@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import repmesh.node.net.Lobby;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -32,6 +33,10 @@ final class Server implements Executor, AutoCloseable {
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
   private final EventLoop loop = group.next();
   private final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** Those over TLS that have shown no token. Each can tie up an answer by not reading it. */
+  private final Lobby<Connection> strangers = new Lobby<>(Connection::hasHadItsChance);
+
   private final Limits limits;
   private final Budget requests;
 
@@ -108,12 +113,20 @@ final class Server implements Executor, AutoCloseable {
       channel.close();
       return;
     }
-    var connection = new Connection(channel, router, limits, requests, statusSent);
+    var connection = new Connection(channel, router, limits, requests, statusSent, strangers::leave);
     connections.add(connection);
-    channel.closeFuture().addListener(_ -> connections.remove(connection));
+    channel.closeFuture().addListener(_ -> {
+ connections.remove(connection);
+ strangers.leave(connection);
+});
     if (https != null) {
       channel.pipeline().addLast(https.newHandler(channel.alloc()));
     }
     channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), connection);
+    Connection loser =
+        https == null ? null : strangers.enter(connection, channel.remoteAddress().getAddress());
+    if (loser != null) {
+      loser.drop();
+    }
   }
 }

@@ -10,10 +10,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accepted connections that have not yet become links. It is bounded, and when it is full the
+ * The accepted connections that have not yet shown who they are. It is bounded, and when it is full the
  * address that holds the most places pays, so a flood displaces itself.
  */
-final class Lobby<C> {
+public final class Lobby<C> {
   static final int PLACES = 256;
   static final int PLACES_PER_ADDRESS = 32;
 
@@ -22,12 +22,12 @@ final class Lobby<C> {
   private final Map<C, InetAddress> addresses = new HashMap<>();
 
   /** A connection that {@code isSlow} has had its chance, and gives way to any other. */
-  Lobby(Predicate<C> isSlow) {
+  public Lobby(Predicate<C> isSlow) {
     this.isSlow = isSlow;
   }
 
   /** Returns the connection to close for lack of room, which may be the newcomer. */
-  @Nullable C enter(C newcomer, InetAddress from) {
+  public @Nullable C enter(C newcomer, InetAddress from) {
     ArrayDeque<C> own = byAddress.computeIfAbsent(from, _ -> new ArrayDeque<>());
     own.add(newcomer);
     addresses.put(newcomer, from);
@@ -43,7 +43,7 @@ final class Lobby<C> {
     return loser;
   }
 
-  void leave(C connection) {
+  public void leave(C connection) {
     InetAddress from = addresses.remove(connection);
     if (from != null) {
       byAddress.computeIfPresent(

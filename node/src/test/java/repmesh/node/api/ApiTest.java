@@ -201,6 +201,8 @@ final class ApiTest {
     assertThat(InvitationFile.parse(replies.get(7).body()).key()).isEqualTo(guests.get(7));
     assertThat(replies.get(8).status()).isEqualTo(409);
     assertThat(client.post("/v1/guests", "{'key':'00','name':'guest'}").status()).isEqualTo(400);
+    String signsNothing = "{'key':'01%s','name':'guest'}".formatted("0".repeat(62));
+    assertThat(client.post("/v1/guests", signsNothing).status()).isEqualTo(400);
 
     JsonNode reporters = client.read("/v1/reporters").get("reporters");
     JsonNode guest = find(reporters, "id", guests.getFirst().toString());
