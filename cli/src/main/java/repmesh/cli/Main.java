@@ -1,13 +1,13 @@
 package repmesh.cli;
 
-import java.util.Map;
-import tools.jackson.databind.json.JsonMapper;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The entry point. Exit 0 is success, 1 a failure or a broken promise, 2 bad usage. */
 @Command(

@@ -1,6 +1,5 @@
 package repmesh.cli;
 
-import picocli.CommandLine.TypeConversionException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -18,6 +17,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.ConfigException;

@@ -93,7 +93,9 @@ class BenchIT {
     write("events/0.csv", EVENTS + "1000,attack,198.51.100.0/24,scan,0.9\n");
     write("events/1.csv", EVENTS + "1200,attack,198.51.100.0/24,scan,0.9\n");
     write("events/4.csv", EVENTS + "1300,attack,198.51.100.0/24,scan,0.9\n");
-    write("events/5.csv", EVENTS + "100,attack,203.0.113.0/24,spam,1\n");
+    write(
+        "events/5.csv",
+        EVENTS + "100,attack,203.0.113.0/24,spam,1\n100,attack,198.18.0.0/24,spam,1\n");
     write("events/6.csv", EVENTS + "100,attack,203.0.113.0/24,spam,1\n");
     write("faults.csv", "at_ms,action,targets,duration_ms\n500,wipe,4,1500\n");
     Path dir = folder.resolve("cluster");
@@ -102,6 +104,8 @@ class BenchIT {
       for (String other : List.of("sensor-2", "sensor-3")) {
         Cluster.open(dir).api(other).attack(List.of("192.0.2.0/24"), 1);
       }
+      // No block yet, but one with the trace's smear.
+      Cluster.open(dir).api("sensor-2").attack(List.of("198.18.0.0/24"), 1);
 
       JsonNode report = json(repmesh("replay", folder, "--cluster", dir, "--json"));
 
@@ -109,6 +113,7 @@ class BenchIT {
       assertThat(report.at("/tags/smear/benign").asLong()).isEqualTo(1);
       assertThat(report.at("/tags/smear/benign_blocked").asLong()).isZero();
       assertThat(report.at("/after_outage/count").asLong()).isEqualTo(1);
+      assertThat(report.path("posted_on_by_others").asLong()).isEqualTo(1);
       assertThat(report.path("sybils_joined").asLong()).isEqualTo(1);
       assertThat(report.path("unacknowledged").asLong()).isZero();
     } finally {

@@ -1,10 +1,5 @@
 package repmesh.cli;
 
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.channels.SocketChannel;
 import static java.nio.file.attribute.PosixFilePermissions.fromString;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,7 +9,10 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -228,7 +226,8 @@ class OperatorTest {
       }
 
       // Connections are accepted in order, so by its answer the strangers' have been.
-      run("roster fetch ./seen --ca ./api.crt --token %s --api https://%s".formatted(TOKEN, address))
+      run("roster fetch ./seen --ca ./api.crt --token %s --api https://%s"
+              .formatted(TOKEN, address))
           .succeeds();
 
       int open = 0;

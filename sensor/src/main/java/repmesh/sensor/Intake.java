@@ -1,7 +1,8 @@
 package repmesh.sensor;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.function.Consumer;
 import repmesh.core.log.Entry;

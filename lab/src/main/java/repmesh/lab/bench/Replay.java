@@ -39,6 +39,7 @@ public final class Replay {
     int named = judged.size();
     node.blocks().forEach(prefix -> judged.remove(Prefix.parse(prefix)));
     judged.removeIf(prefix -> config.allowlist().stream().anyMatch(a -> a.contains(prefix)));
+    int unblocked = judged.size();
     var terms =
         new Terms(
             false,
@@ -58,7 +59,24 @@ public final class Replay {
             .put("nodes", seats)
             .put("seconds", trace.lengthMillis() / 1000.0)
             .put("faults", trace.faults().size())
-            .put("already_blocked_or_allowed", named - judged.size());
+            .put("already_blocked_or_allowed", named - unblocked);
+    Report report = Bench.judge(heading, trace, terms, List.of(recording), 0);
+    if (report.isOk() || !leaveOutOthers(judged, trace, cluster, progress)) {
+      return report;
+    }
+    heading.put("posted_on_by_others", unblocked - judged.size());
     return Bench.judge(heading, trace, terms, List.of(recording), 0);
+  }
+
+  /** Reads every log in full, so it is done only to explain a broken promise. */
+  private static boolean leaveOutOthers(
+      Set<Prefix> judged, Trace trace, Cluster cluster, Consumer<String> progress) {
+    progress.accept("looking for entries that others have posted");
+    try {
+      return judged.removeAll(Bystanders.spokeOf(trace, cluster));
+    } catch (ClusterException e) {
+      progress.accept("cannot tell: " + e.getMessage());
+      return false;
+    }
   }
 }

@@ -1,6 +1,5 @@
 package repmesh.node.api;
 
-import java.util.function.Consumer;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -24,6 +23,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,12 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private int ticksStalled;
 
   Connection(
-      SocketChannel channel, Router router, Limits limits, Budget budget, IntConsumer statusSent, Consumer<Connection> onToken) {
+      SocketChannel channel,
+      Router router,
+      Limits limits,
+      Budget budget,
+      IntConsumer statusSent,
+      Consumer<Connection> onToken) {
     this.channel = channel;
     this.router = router;
     this.limits = limits;

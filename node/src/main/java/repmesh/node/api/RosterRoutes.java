@@ -1,6 +1,5 @@
 package repmesh.node.api;
 
-import repmesh.node.crypto.Ed25519;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
@@ -12,6 +11,7 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.node.config.ConfigException;
 import repmesh.node.config.InvitationFile;
 import repmesh.node.config.RosterFile;
+import repmesh.node.crypto.Ed25519;
 
 /** Who exists: the roster and this seat's guests, in the same form as their files. */
 final class RosterRoutes {

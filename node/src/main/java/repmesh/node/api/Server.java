@@ -1,6 +1,5 @@
 package repmesh.node.api;
 
-import repmesh.node.net.Lobby;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -24,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import repmesh.node.net.Lobby;
 
 /** The API's thread, its listening sockets and its connections. */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers and channels end with the thread.
@@ -113,12 +113,15 @@ final class Server implements Executor, AutoCloseable {
       channel.close();
       return;
     }
-    var connection = new Connection(channel, router, limits, requests, statusSent, strangers::leave);
+    var connection =
+        new Connection(channel, router, limits, requests, statusSent, strangers::leave);
     connections.add(connection);
-    channel.closeFuture().addListener(_ -> {
- connections.remove(connection);
- strangers.leave(connection);
-});
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          connections.remove(connection);
+          strangers.leave(connection);
+        });
     if (https != null) {
       channel.pipeline().addLast(https.newHandler(channel.alloc()));
     }

@@ -10,8 +10,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The accepted connections that have not yet shown who they are. It is bounded, and when it is full the
- * address that holds the most places pays, so a flood displaces itself.
+ * The accepted connections that have not yet shown who they are. It is bounded, and when it is full
+ * the address that holds the most places pays, so a flood displaces itself.
  */
 public final class Lobby<C> {
   static final int PLACES = 256;

@@ -91,7 +91,8 @@ final class NfdumpReader implements LogReader {
     return has(flags, RST) ? Fate.ABORTED : null;
   }
 
-  private static @Nullable Fate bySize(int sourcePort, int port, long packets, long bytes, long millis) {
+  private static @Nullable Fate bySize(
+      int sourcePort, int port, long packets, long bytes, long millis) {
     if (sourcePort <= port || port >= FIRST_EPHEMERAL_PORT) {
       return null;
     }

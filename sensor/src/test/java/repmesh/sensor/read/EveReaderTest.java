@@ -108,7 +108,10 @@ class EveReaderTest {
   void bareAnswersToForgedSynsAreNoConversation() {
     String flow = ",'proto':'TCP','flow':{'pkts_toserver':2,'pkts_toclient':2,'bytes_toclient':%d}";
     assertThat(
-            Stream.of(flow.formatted(148), flow.formatted(900), ",'app_proto':'http'" + flow.formatted(148))
+            Stream.of(
+                    flow.formatted(148),
+                    flow.formatted(900),
+                    ",'app_proto':'http'" + flow.formatted(148))
                 .map(how -> alerts(INBOUND + how, EXPLOIT, "Some rule").getFirst().confidence()))
         .containsExactly(63, 90, 90);
   }

@@ -72,7 +72,12 @@ class NfdumpReaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0.000,1,64,REFUSED", "3.000,3,180,REFUSED", "0.002,3,156,ABORTED", "0.002,3,900,CLAIMED"})
+  @CsvSource({
+    "0.000,1,64,REFUSED",
+    "3.000,3,180,REFUSED",
+    "0.002,3,156,ABORTED",
+    "0.002,3,900,CLAIMED"
+  })
   void withoutFlagsSizeAndTimeTell(String seconds, int packets, int bytes, String fate) {
     String line = "2023-11-14 22:13:20.000 %s TCP 198.51.100.7:40000 -> 203.0.113.5:80 %d %d 1";
     assertThat(Read.of(Format.NFDUMP, line.formatted(seconds, packets, bytes)).fate())
