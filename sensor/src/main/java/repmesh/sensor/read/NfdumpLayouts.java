@@ -145,7 +145,7 @@ final class NfdumpLayouts {
   private static Row text(String line) {
     Matcher fields = TEXT.matcher(line);
     if (!fields.lookingAt()) {
-      throw new BadLine("it is not in nfdump's line, long or extended layout");
+      throw new BadLine("it is not in nfdump's line, long or extended layout; give it -o long");
     }
     Matcher from = endpoint(fields.group("from"));
     Matcher to = endpoint(fields.group("to"));
