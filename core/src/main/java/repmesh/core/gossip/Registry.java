@@ -1,6 +1,7 @@
 package repmesh.core.gossip;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -168,7 +169,7 @@ public final class Registry {
 
   /** One whose sponsor is not in this roster yet is left for later. */
   private List<Invitation> unknownAmong(List<Invitation> invitations) {
-    var unknown = new TreeMap<Integer, Invitation>();
+    var unknown = new LinkedHashMap<Integer, Invitation>();
     for (Invitation invitation : invitations) {
       if (self.directory().find(invitation.number()) == null
           && invitation.sponsor() < self.roster().rows().size()
@@ -204,7 +205,8 @@ public final class Registry {
             ByteWriter.encode(out -> {
               out.number(roster.roster().version());
               out.list(
-                  self.directory().invitations(), (invitation, w) -> w.number(invitation.number()));
+                  self.directory().invitations().stream().map(Invitation::number).sorted().toList(),
+                  (number, w) -> w.number(number));
               out.list(forks.keySet(), (reporter, w) -> w.number(reporter));
             }))
         .a();

@@ -2,25 +2,30 @@ package repmesh.core.roster;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
 public final class Directory {
   private final Roster roster;
   private final Cells cells;
+
+  /** In the order in which they came. */
   private final Map<Integer, Invitation> invitations;
+
   private final Int2ObjectMap<Reporter> byNumber = new Int2ObjectLinkedOpenHashMap<>();
   private final Map<Key, Reporter> byKey = new HashMap<>();
 
   public Directory(Roster roster) {
-    this(roster, new Cells(roster), new TreeMap<>());
+    this(roster, new Cells(roster), Map.of());
   }
 
   private Directory(Roster roster, Cells cells, Map<Integer, Invitation> invitations) {
@@ -28,16 +33,24 @@ public final class Directory {
     this.cells = cells;
     this.invitations = invitations;
     roster.rows().forEach(this::list);
-    invitations.values().forEach(invitation -> list(guest(invitation)));
+    var guests = new ArrayList<Reporter>();
+    for (Invitation invitation : invitations.values()) {
+      guests.add(guest(invitation));
+      byKey.putIfAbsent(invitation.key(), guests.getLast());
+    }
+    guests.stream().sorted(Comparator.comparingInt(Reporter::number)).forEach(this::list);
   }
 
   public Directory with(Roster next) {
     return new Directory(next, new Cells(next), invitations);
   }
 
-  /** Adds invitations that have been checked. A place that is taken stays with its guest. */
+  /**
+   * Adds invitations that have been checked. A place that is taken stays with its guest, and a key
+   * with its first place: any seat can sign an invitation for another's guest.
+   */
   public Directory with(List<Invitation> more) {
-    var next = new TreeMap<>(invitations);
+    var next = new LinkedHashMap<>(invitations);
     more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
     return new Directory(roster, cells, next);
   }
@@ -73,6 +86,7 @@ public final class Directory {
     return cells;
   }
 
+  /** In the order in which they came, which decides between two for one key. */
   public Collection<Invitation> invitations() {
     return Collections.unmodifiableCollection(invitations.values());
   }
@@ -98,8 +112,7 @@ public final class Directory {
   /** A guest sits at its sponsor's site, is never dialled, and leaves with its sponsor's key. */
   private Reporter guest(Invitation invitation) {
     Reporter sponsor = roster.rows().get(invitation.sponsor());
-    Reporter row = byKey.get(invitation.key());
-    boolean hasSeat = row != null && !row.isGuest();
+    boolean hasAnotherNumber = byKey.containsKey(invitation.key());
     return new Reporter(
         invitation.number(),
         invitation.number(),
@@ -108,7 +121,7 @@ public final class Directory {
         sponsor.site(),
         "",
         0,
-        sponsor.retired() || hasSeat);
+        sponsor.retired() || hasAnotherNumber);
   }
 
   private void list(Reporter reporter) {

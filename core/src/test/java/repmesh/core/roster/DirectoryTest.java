@@ -44,6 +44,19 @@ class DirectoryTest {
   }
 
   @Test
+  void aLiarCannotTakeOverAnothersGuestByInvitingItToo() {
+    Invitation theft = new Directory(roster).invite(signer(0), key(GUEST), "mine");
+    Directory after = directory.with(List.of(theft));
+    Directory restarted = new Directory(roster).with(List.copyOf(after.invitations()));
+
+    for (Directory known :
+        List.of(after, after.with(roster.retire(roster.rows().getFirst().name())), restarted)) {
+      assertThat(known.find(key(GUEST))).isEqualTo(directory.get(invitation.number()));
+      assertThat(known.get(theft.number()).retired()).isTrue();
+    }
+  }
+
+  @Test
   void aSeatHasOnlyAFewPlacesForGuests() {
     Directory growing = directory;
     for (int i = 1; i < Reporter.GUESTS_PER_SEAT; i++) {

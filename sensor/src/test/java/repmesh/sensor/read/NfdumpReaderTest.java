@@ -79,9 +79,10 @@ class NfdumpReaderTest {
     "0.002,3,900,CLAIMED"
   })
   void withoutFlagsSizeAndTimeTell(String seconds, int packets, int bytes, String fate) {
-    String line = "2023-11-14 22:13:20.000 %s TCP 198.51.100.7:40000 -> 203.0.113.5:80 %d %d 1".formatted(seconds, packets, bytes);
-    assertThat(Read.of(Format.NFDUMP, line).fate())
-        .isEqualTo(fate);
+    String line =
+        "2023-11-14 22:13:20.000 %s TCP 198.51.100.7:40000 -> 203.0.113.5:80 %d %d 1"
+            .formatted(seconds, packets, bytes);
+    assertThat(Read.of(Format.NFDUMP, line).fate()).isEqualTo(fate);
   }
 
   @Test
