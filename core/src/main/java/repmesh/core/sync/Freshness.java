@@ -119,7 +119,7 @@ public final class Freshness {
       }
       arrears.reached(stamp, self.nowMillis() - stamp, now);
       // A node that works through a backlog has no recent pages yet, but is not cut off.
-      if (condition == Condition.SYNCING && arrears.haveMovedAt(now)) {
+      if (condition == Condition.SYNCING && (arrears.haveMovedAt(now) || !gossip.isFollowing())) {
         startedMillis = Math.max(startedMillis, answered);
       }
     }
