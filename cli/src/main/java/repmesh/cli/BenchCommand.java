@@ -104,6 +104,11 @@ final class BenchCommand {
     return run.of(Scenario.CRASH_AT_PEAK);
   }
 
+  @Command(name = "hot-prefix", description = "Two thirds of all verdicts accuse one prefix.")
+  int hotPrefix(@Mixin Run run) throws IOException, InterruptedException {
+    return run.of(Scenario.HOT_PREFIX);
+  }
+
   @Command(description = "One real node among simulated peers, at the full rate of --nodes.")
   int rig(@Mixin WorkloadOptions traffic, @Mixin RigOptions rig, @Mixin ReportOptions report)
       throws IOException, InterruptedException {

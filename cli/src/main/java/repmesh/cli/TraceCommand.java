@@ -19,7 +19,7 @@ final class TraceCommand implements Callable<Integer> {
       index = "0",
       paramLabel = "SCENARIO",
       converter = WorkloadOptions.ScenarioConverter.class,
-      description = "steady, burst, all-cross or crash-at-peak.")
+      description = "steady, burst, all-cross, crash-at-peak or hot-prefix.")
   private Scenario scenario;
 
   @Parameters(index = "1", paramLabel = "DIR", description = "A folder that holds no trace yet.")

@@ -23,7 +23,7 @@ final class WorkloadOptions {
           return scenario;
         }
       }
-      throw new TypeConversionException("expected steady, burst, all-cross or crash-at-peak");
+      throw new TypeConversionException("expected steady, burst, all-cross, crash-at-peak or hot-prefix");
     }
   }
 

@@ -20,6 +20,7 @@ public record Label(String tag, Truth truth) {
   static final Label WHITEWASHED = attacker("whitewashed");
   static final Label LIFTED = attacker("lifted");
   static final Label BURST = attacker("burst");
+  static final Label HOT = attacker("hot");
   static final Label NOISE = benign("noise");
   static final Label MISTAKEN = benign("mistaken");
   static final Label SMEARED = benign("smeared");

@@ -10,7 +10,10 @@ public enum Scenario {
   /** A flood of new prefixes, each of which reaches the threshold. */
   ALL_CROSS,
   /** A burst, in the middle of which a whole site is killed and later started again. */
-  CRASH_AT_PEAK;
+  CRASH_AT_PEAK,
+
+  /** A flood of accusations of one prefix, by every seat. */
+  HOT_PREFIX;
 
   /** As the command line spells it. */
   public String word() {

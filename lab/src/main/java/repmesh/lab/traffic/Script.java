@@ -60,6 +60,7 @@ final class Script {
       case STEADY -> {}
       case BURST, CRASH_AT_PEAK -> narrowBurst(stories);
       case ALL_CROSS -> crossingBurst(stories);
+      case HOT_PREFIX -> burst(Math.round(burstVerdicts()), 0, stories.hotPrefix());
     }
   }
 

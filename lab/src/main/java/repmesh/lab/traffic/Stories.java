@@ -2,6 +2,7 @@ package repmesh.lab.traffic;
 
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.lab.traffic.Agenda.Subject;
@@ -101,6 +102,12 @@ final class Stories {
           subject,
           Math.min(highest, random.nextInt(60, 101)));
     }
+  }
+
+  /** Each telling is one more accusation of the same prefix, by any seat. */
+  LongConsumer hotPrefix() {
+    Subject subject = agenda.newSubject(Label.HOT);
+    return atMillis -> agenda.add(atMillis, population.drawSeat(random), Kind.ATTACK, subject, random.nextInt(60, 101));
   }
 
   /** Every liar accuses an innocent and confirms the lie. The honest find out half the time. */

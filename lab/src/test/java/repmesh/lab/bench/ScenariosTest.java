@@ -37,6 +37,7 @@ class ScenariosTest {
     "BURST, 16, 5",
     "ALL_CROSS, 3, 10",
     "ALL_CROSS, 30, 10",
+    "HOT_PREFIX, 10, 20",
     "STEADY, 100, 10"
   })
   void aThousandBlocksAreTimedAndAQuarterAreSlow(Scenario scenario, int nodes, int seconds)
