@@ -33,6 +33,7 @@ import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
 import repmesh.node.net.Inbox;
 import repmesh.node.net.Network;
+import repmesh.node.net.Unhurried;
 import repmesh.node.store.FileDisk;
 
 /** A running node. Several may share a process. */
@@ -60,7 +61,7 @@ public final class Node implements AutoCloseable {
       Verifier verifier = Ed25519.verifier();
       var own = Credentials.read(config, verifier);
       long newsMillis = config.rules().memoryMillis() + SPARE_NEWS_MILLIS;
-      FileDisk disk = FileDisk.open(config.dataDir(), newsMillis, thread);
+      FileDisk disk = FileDisk.open(config.dataDir(), newsMillis, this::atNextBeat);
       stops.push(disk::close);
       // Again, since the core must have stopped before its disk closes.
       stops.push(thread::close);
@@ -181,6 +182,10 @@ public final class Node implements AutoCloseable {
       disk.sync(() -> synced.complete(true));
     });
     synced.orTimeout(LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private void atNextBeat(Runnable task) {
+    thread.execute((Unhurried) task::run);
   }
 
   private void runOnCore(Runnable work) {

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import repmesh.core.MeshNode;
 import repmesh.core.roster.RefusedException;
+import repmesh.node.net.Unhurried;
 
 /** Carries a call to the core's thread, and its result back to the API's. */
 final class CoreCalls {
@@ -32,11 +33,14 @@ final class CoreCalls {
   /** For a call that the node answers later. */
   <T> CompletableFuture<T> await(BiConsumer<MeshNode, Consumer<T>> call) {
     var result = new CompletableFuture<T>();
-    try {
-      coreThread.execute(() -> callNode(call, result));
-    } catch (RejectedExecutionException _) {
-      throw Problem.unavailable("The node is busy or stopping, and did not take this request.");
-    }
+    hand(() -> callNode(call, result));
+    return result;
+  }
+
+  /** The same, for calls that come too often to wake the node for each. */
+  <T> CompletableFuture<T> awaitUnhurried(BiConsumer<MeshNode, Consumer<T>> call) {
+    var result = new CompletableFuture<T>();
+    hand((Unhurried) () -> callNode(call, result));
     return result;
   }
 
@@ -49,6 +53,14 @@ final class CoreCalls {
                 Problem.unavailable(
                     "The node could not save this in time. Look at its disk, and try again.")));
     return result;
+  }
+
+  private void hand(Runnable task) {
+    try {
+      coreThread.execute(task);
+    } catch (RejectedExecutionException _) {
+      throw Problem.unavailable("The node is busy or stopping, and did not take this request.");
+    }
   }
 
   private <T> void callNode(BiConsumer<MeshNode, Consumer<T>> call, CompletableFuture<T> result) {

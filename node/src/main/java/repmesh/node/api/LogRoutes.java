@@ -42,7 +42,7 @@ final class LogRoutes {
   private CompletableFuture<Answer> post(Request request, List<Entry> entries) {
     String key = idempotencyKey(request);
     long startNanos = System.nanoTime();
-    return core.<Outcome>await((node, done) -> node.post(entries, key, done))
+    return core.<Outcome>awaitUnhurried((node, done) -> node.post(entries, key, done))
         .thenCombine(ownId, (outcome, id) -> answer(outcome, id, startNanos));
   }
 

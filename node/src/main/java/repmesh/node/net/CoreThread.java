@@ -6,6 +6,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,9 @@ import repmesh.node.logbook.Logbook;
 /**
  * The one thread that owns the core and its links. It takes a turn after each batch of work, and
  * otherwise sleeps until the time that the last turn asked for.
+ *
+ * <p>Turns keep a beat. Each starts with cold caches, so on a busy node a few full turns cost much
+ * less than one for each message.
  */
 public final class CoreThread implements Executor, AutoCloseable {
   private static final Logbook LOG = Logbook.of(CoreThread.class);
@@ -29,6 +33,8 @@ public final class CoreThread implements Executor, AutoCloseable {
   private final Consumer<Throwable> fatal;
 
   private LongSupplier turn = () -> Long.MAX_VALUE;
+  private long beatNanos;
+  private volatile @Nullable Thread owner;
   private boolean turnIsDue;
   private @Nullable Future<?> alarm;
   private long alarmMillis = Long.MAX_VALUE;
@@ -48,6 +54,7 @@ public final class CoreThread implements Executor, AutoCloseable {
    */
   public void takeTurns(LongSupplier turn) {
     this.turn = turn;
+    owner = Thread.currentThread();
     wake();
   }
 
@@ -59,6 +66,9 @@ public final class CoreThread implements Executor, AutoCloseable {
         survives("a task", task);
         wake();
       });
+      if (!(task instanceof Unhurried)) {
+        LockSupport.unpark(owner);
+      }
     } catch (RejectedExecutionException _) {
       // The node has stopped, and the task was for it alone.
     }
@@ -67,6 +77,11 @@ public final class CoreThread implements Executor, AutoCloseable {
   @Override
   public void close() {
     group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  /** The least time from the start of one turn to the next, unless work is left over. */
+  void keepBeat(long nanos) {
+    beatNanos = nanos;
   }
 
   EventLoop loop() {
@@ -107,8 +122,12 @@ public final class CoreThread implements Executor, AutoCloseable {
 
   private void takeTurn() {
     turnIsDue = false;
+    long startNanos = System.nanoTime();
     if (survives("a turn of the core", () -> wakeAt(turn.getAsLong()))) {
       failingSinceMillis = Long.MAX_VALUE;
+      if (!turnIsDue && alarmMillis > uptimeMillis()) {
+        LockSupport.parkNanos(startNanos + beatNanos - System.nanoTime());
+      }
       return;
     }
     failingSinceMillis = Math.min(failingSinceMillis, uptimeMillis());

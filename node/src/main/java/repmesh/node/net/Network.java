@@ -34,7 +34,12 @@ public final class Network implements Links, AutoCloseable {
   static final long MAX_HELD_BYTES = 32 << 20;
 
   /** How long a turn reads before it answers. */
-  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+  private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /** A small mesh has few messages to gather into a turn, so it would only lose time. */
+  private static final long BEAT_NANOS_PER_SEAT = 120_000;
+
+  private static final long LONGEST_BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
 
   private final CoreThread thread;
   private final Traffic traffic = new Traffic();
@@ -118,6 +123,8 @@ public final class Network implements Links, AutoCloseable {
   @Override
   public void admit(Directory directory) {
     switchboard.admit(directory);
+    thread.keepBeat(
+        Math.min(LONGEST_BEAT_NANOS, BEAT_NANOS_PER_SEAT * directory.roster().seatCount()));
   }
 
   /** Figures for metrics. A name that ends in {@code _total} only ever grows. */
