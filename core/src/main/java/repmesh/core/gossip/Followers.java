@@ -19,6 +19,11 @@ import repmesh.core.wire.Message.Relay;
 /** Who follows which log through this node, and the pages that are about to be sent to them. */
 public final class Followers {
   static final int MAX_BUNDLE_MILLIS = 80;
+
+  /** What a small cell may wait for a bundle: so long for each follower, and so long at most. */
+  private static final int PATIENT_MILLIS_PER_FOLLOWER = 4;
+
+  private static final int PATIENT_MILLIS = 20;
   private static final int MAX_BUNDLE_BYTES = 256 << 10;
   private static final long SILENCE_MILLIS = 60_000;
 
@@ -120,10 +125,12 @@ public final class Followers {
 
   /**
    * The least time between two bundles. A message costs far more than a page in it, and this keeps
-   * a node near a thousand of them a second whatever the size of its cell.
+   * a node under a thousand of them a second whatever the size of its cell.
    */
   public static long bundleMillis(int cellSize) {
-    return Math.min(cellSize - 1, MAX_BUNDLE_MILLIS);
+    int followers = cellSize - 1;
+    int least = Math.min(PATIENT_MILLIS_PER_FOLLOWER * followers, PATIENT_MILLIS);
+    return Math.clamp(followers, least, MAX_BUNDLE_MILLIS);
   }
 
   /** After a long silence a follower may have joined, which knows nothing of the log. */

@@ -27,11 +27,18 @@ final class Hurry {
 
   private static final int LOOKS_PER_IDLE_GAP = 40;
 
+  /**
+   * Where idle pages come this often, only a verdict near the threshold hurries. A prefix that is
+   * heating up gets there as soon without, and a notice has seconds to spare.
+   */
+  private static final long BRISK_MILLIS = 300;
+
   private final Demand demand;
   private final List<Waiting> waiting = new ArrayList<>();
   private Pace pace;
   private int nearHundredths;
   private int noiseHundredths;
+  private boolean brisk;
   private boolean urgent;
   private long lookAtMillis;
   private long toldAtMillis = Long.MIN_VALUE / 2;
@@ -49,6 +56,7 @@ final class Hurry {
 
   void resize(int seats) {
     pace = Pace.of(seats);
+    brisk = pace.idleMillis() <= BRISK_MILLIS;
     // In hundredths of a seat, a point of support is the number of seats.
     nearHundredths = 2 * seats + Entry.CERTAIN / 2;
     noiseHundredths = seats / 4 + Entry.CERTAIN;
@@ -77,10 +85,10 @@ final class Hurry {
       lookAtMillis = uptimeMillis + Math.max(5, pace.idleMillis() / LOOKS_PER_IDLE_GAP);
       urgent = waiting.stream().anyMatch(one -> isHeatingUp(one, uptimeMillis));
     }
-    if (!urgent && !hasUrgentWork) {
+    if (!urgent && (brisk || !hasUrgentWork)) {
       return usual;
     }
-    if (uptimeMillis < earnedMillis) {
+    if (!brisk && uptimeMillis < earnedMillis) {
       steadyUntilMillis = uptimeMillis + STEADY_PAGES * pace.hurryMillis();
     }
     return Math.min(usual, hurried);
@@ -101,7 +109,7 @@ final class Hurry {
     long headroom = demand.headroom(one.prefix());
     long gained = one.headroom() - headroom;
     return headroom <= nearHundredths
-        || (gained >= noiseHundredths
+        || (!brisk && gained >= noiseHundredths
             && headroom * (uptimeMillis - one.sinceMillis()) <= gained * 2 * pace.idleMillis());
   }
 }

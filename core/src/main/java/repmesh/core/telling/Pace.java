@@ -22,6 +22,9 @@ public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
 
   private static final int QUEUEING_FACTOR = 6;
 
+  /** Nodes gather their work into turns, so drafts wait this long in a mesh that has time to spare. */
+  private static final long HARMLESS_QUEUEING_MILLIS = 20;
+
   public static Pace of(int seats) {
     long idle = Math.clamp(1_000L * seats / IDLE_PAGES_PER_SECOND, 25, SLOWEST_MILLIS);
     long hurry =
@@ -31,7 +34,7 @@ public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
 
   /** Fewer and fuller pages cost less, so this is how a busy mesh recovers. */
   Pace slowedBy(long queueingMillis) {
-    long gap = Math.min(SLOWEST_MILLIS / 2, QUEUEING_FACTOR * queueingMillis);
+    long gap = Math.min(SLOWEST_MILLIS / 2, QUEUEING_FACTOR * (queueingMillis - HARMLESS_QUEUEING_MILLIS));
     return new Pace(Math.max(idleMillis, gap), Math.max(hurryMillis, gap), heartbeatMillis);
   }
 }
