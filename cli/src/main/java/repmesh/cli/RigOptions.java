@@ -22,7 +22,8 @@ final class RigOptions {
       names = "--traffic",
       paramLabel = "SCENARIO",
       converter = WorkloadOptions.ScenarioConverter.class,
-      description = "steady, burst, all-cross, hot-prefix, or crash-at-peak, in which a simulated site dies.")
+      description =
+          "steady, burst, all-cross, hot-prefix, or crash-at-peak, in which a simulated site dies.")
   private Scenario scenario = Scenario.BURST;
 
   @Option(names = "--flood", paramLabel = "R", description = "One-off prefixes a second per liar.")

@@ -23,7 +23,8 @@ final class WorkloadOptions {
           return scenario;
         }
       }
-      throw new TypeConversionException("expected steady, burst, all-cross, crash-at-peak or hot-prefix");
+      throw new TypeConversionException(
+          "expected steady, burst, all-cross, crash-at-peak or hot-prefix");
     }
   }
 

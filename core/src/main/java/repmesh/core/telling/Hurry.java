@@ -109,7 +109,8 @@ final class Hurry {
     long headroom = demand.headroom(one.prefix());
     long gained = one.headroom() - headroom;
     return headroom <= nearHundredths
-        || (!brisk && gained >= noiseHundredths
+        || (!brisk
+            && gained >= noiseHundredths
             && headroom * (uptimeMillis - one.sinceMillis()) <= gained * 2 * pace.idleMillis());
   }
 }

@@ -22,7 +22,9 @@ public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
 
   private static final int QUEUEING_FACTOR = 6;
 
-  /** Nodes gather their work into turns, so drafts wait this long in a mesh that has time to spare. */
+  /**
+   * Nodes gather their work into turns, so drafts wait this long in a mesh that has time to spare.
+   */
   private static final long HARMLESS_QUEUEING_MILLIS = 20;
 
   public static Pace of(int seats) {
@@ -34,7 +36,8 @@ public record Pace(long idleMillis, long hurryMillis, long heartbeatMillis) {
 
   /** Fewer and fuller pages cost less, so this is how a busy mesh recovers. */
   Pace slowedBy(long queueingMillis) {
-    long gap = Math.min(SLOWEST_MILLIS / 2, QUEUEING_FACTOR * (queueingMillis - HARMLESS_QUEUEING_MILLIS));
+    long gap =
+        Math.min(SLOWEST_MILLIS / 2, QUEUEING_FACTOR * (queueingMillis - HARMLESS_QUEUEING_MILLIS));
     return new Pace(Math.max(idleMillis, gap), Math.max(hurryMillis, gap), heartbeatMillis);
   }
 }

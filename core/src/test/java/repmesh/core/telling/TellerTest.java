@@ -75,6 +75,19 @@ class TellerTest {
   }
 
   @Test
+  void inASmallMeshOnlyAVerdictNearTheThresholdHurries() {
+    teller.resize(100);
+    view.headroom = 2_100;
+    tell(10_000);
+    teller.posted(List.of(attack(80)), 10_010);
+
+    view.headroom = 1_000;
+    assertThat(teller.dueMillis(10_050, true)).isEqualTo(10_000 + Pace.of(100).idleMillis());
+    view.headroom = 200;
+    assertThat(teller.dueMillis(10_100, true)).isLessThanOrEqualTo(10_100);
+  }
+
+  @Test
   void decoysCostAtMostTheBudgetAndDelayNothingBeyondIt() {
     view.headroom = 0;
     int pages = 0;

@@ -107,7 +107,9 @@ final class Stories {
   /** Each telling is one more accusation of the same prefix, by any seat. */
   LongConsumer hotPrefix() {
     Subject subject = agenda.newSubject(Label.HOT);
-    return atMillis -> agenda.add(atMillis, population.drawSeat(random), Kind.ATTACK, subject, random.nextInt(60, 101));
+    return atMillis ->
+        agenda.add(
+            atMillis, population.drawSeat(random), Kind.ATTACK, subject, random.nextInt(60, 101));
   }
 
   /** Every liar accuses an innocent and confirms the lie. The honest find out half the time. */

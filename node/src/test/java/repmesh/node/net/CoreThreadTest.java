@@ -6,6 +6,7 @@ import static repmesh.node.net.Station.eventually;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -41,6 +42,36 @@ class CoreThreadTest {
 
     assertThat(turnsMillis).hasSize(3);
     assertThat(turnsMillis.getLast() - turnsMillis.getFirst()).isGreaterThanOrEqualTo(200);
+  }
+
+  @Test
+  void anUnhurriedTaskWaitsForTheBeatAndAnyOtherEndsTheRest() {
+    var unhurriedMillis = new CompletableFuture<Long>();
+    var hurried = new CompletableFuture<Boolean>();
+    var resting = new CompletableFuture<Thread>();
+    thread.execute(
+        (Unhurried)
+            () -> {
+              thread.keepBeat(TimeUnit.HOURS.toNanos(1));
+              thread.takeTurns(() -> {
+                resting.complete(Thread.currentThread());
+                return Long.MAX_VALUE;
+              });
+            });
+    eventually(() -> resting.isDone() && resting.join().getState() == Thread.State.TIMED_WAITING);
+
+    thread.execute(
+        (Unhurried)
+            () -> {
+              unhurriedMillis.complete(thread.uptimeMillis());
+              thread.keepBeat(0);
+            });
+    long laterMillis = thread.uptimeMillis() + 50;
+    eventually(() -> thread.uptimeMillis() >= laterMillis);
+    thread.execute(() -> hurried.complete(true));
+
+    eventually(hurried::isDone);
+    assertThat(unhurriedMillis.join()).isGreaterThanOrEqualTo(laterMillis);
   }
 
   @Test
