@@ -176,6 +176,45 @@ Every change made to a check, limit, workload or seed after it was first committ
 
 The other changes add checks or faults, or change only the form.
 
+## By a second review
+
+From reading every change to `core` since `ef00eb2` as an attacker, by someone who had written none of
+it. Each test failed before its fix. None of the four gave a wrong answer: each let liars cost time.
+
+| bug | fix | test |
+|---|---|---|
+| A page that came after a pull had brought it was timed, unchecked and as often as its source sent it. By repeating one old page, a liar could make a node think that it was behind, and leave withheld pages unpulled for 6 s. | Each page is timed once at most. | `SourcesTest` |
+| At 3,000 seats a liar's log had eight times the say of an idle honest one in that estimate. With half of the honest logs held up as well, it went the same way. | The gap between a log's samples grows with the mesh, from 250 ms at 500 seats to 1.5 s at 3,000. | `LatenessTest` |
+| Flooders shrink every ration from 32 MiB to 4. An honest peer that had taken what it was offered was then far over, and not heard at all until it had paid that off. | It is heard up to half a ration beyond where it was last offered more. | `RationsTest` |
+| A claim in a direct question sent the node to its disk like a notice, but with no ration: 22,016 readings in 50 s from one liar. | Claims are rationed like notices. It is now under 1,000. | `CabinetTest` |
+
+Nothing was found in the moves between cellar and folder, but no test would have: `CabinetTest` passed
+with a cooled folder's marks thrown away. `FolderTest` fails on that, and passed 600 seeds without it.
+
+Left as it is, and from reading only:
+
+- Liars who are the source of most of a node's logs, as in a captured site, can still pass for its own
+  lag by delivering every page late. Pulls then wait for up to 6 s.
+- A guest whose sponsor forks gets no more space, so lost copies of its log are not repaired.
+- Of two invitations for one key the first to arrive wins, and that can differ between nodes. A guest
+  weighs nothing, so no block depends on it.
+
+### The later changes to tests, judged
+
+| commit | change | verdict |
+|---|---|---|
+| 5f0bb07 | A silence is timed from the last question that got out. | As strict. It moves the start by 4 s at most, and only when a one-way cut turns round. A node that goes stale at 31 s is still caught, by seed 5 of `--nodes 5 --seeds 1..30`. |
+| d85dc5f | Votes shown at the last moment use the usual life. | As strict, and now at the real edge: with no time left for checking, three of the five cases fail. |
+| bbd363d | No roster file is replaced; the operator hands a stranded node the roster. | Stricter. The node now starts with the useless file, and every invariant applies meanwhile. |
+| bbd363d | Long runs have up to 12 seats. | Stricter than `ef00eb2`: 1 seed in 8 for 1 in 200, 12 seats for 7, and evidence on the disk too. No sweep draws a larger one. `--scenario long-random --nodes 20 --seeds 1..4` passed. |
+| f28f5ba | The warm-up's last 20 s are at the full rate. | Stricter below 100 nodes, where the standard trace grew from 107,812 events to 130,858, and the same from there up. |
+| 4161b64 | `believe-any-snapshot` and `never-repair` got other arguments for the checker. | As strict: no limit changed, nor the simulator's arguments. Both tools caught both bugs again. It shows that an aimed run finds them, not that the default one does. |
+| 4161b64 | Every other false snapshot was one row, which blocked the innocent. | **Weaker** for false lifts, which were told half as often and still mostly dropped unread. Every other lie now has both kinds, in the reader's order. |
+| ecd66e2 | The test that a fork takes an uncalled block back became its opposite. | The test was wrong: only expiry or a quorum of clears may lift a block. `DoubtsTest` covers the split that the old rule was for. |
+| 436b10a | The test of tokens' scopes leaves out `/v1/decisions`. | Right, since they take no token, but **weaker**: the look-up passed `ApiTest` and `EnforcingApiTest` with its check of the key taken out. The second now fails on that. |
+| 33389d7 | `GossipTest` polls after a relay. | As strict. Relayed pages now wait for a poll, so without one the test of a smuggled page could not fail. |
+| 2a0990d | More large meshes, and a clock counts as right once it is set right. | Stricter. |
+
 ## By the checker
 
 Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` on 287aa48, stopped after
