@@ -1,0 +1,62 @@
+# A hundred nodes on one machine
+
+A node cost 0.29 core, so 100 filled 32 cores, and blocks waited for whichever node was behind. Figures
+are from real processes on 32-core virtual machines, **one run each**. Their hosts were busy at times.
+
+## Where the time went
+
+`b244da4`, `burst --warmup 40 --seconds 30`, in thousandths of a core a node: the core thread 170,
+compilers 48, API 31, disk 30, collector 24. The core thread waited for a processor 0.7 s of each second.
+Its profile was flat, and in the rig most of it was spent by the page or message, not by the verdict.
+That run had a p99 of 1,886 ms; the baseline had 15,074 ms and 235 late blocks, on a busier host.
+
+## Options
+
+One mesh ran `steady` while a throwaway patch changed its settings every 12 s; the last 9 s of each were
+counted. Compiling dwindled as it went, and bouts of garbage collection spoilt the rows marked †.
+*New* is a beat of 10 ms, bundles of 20 ms, and hurrying only within 1.6 points of the threshold.
+
+| in order | p50 | p99, ms | pages/s | messages/s a node | idle, % |
+|---|---|---|---|---|---|
+| new † | 204 | 398 | 595 | 865 | 10 |
+| old | 460 | 867 | 711 | 1,168 | 1 |
+| new | 122 | 246 | 572 | 859 | 18 |
+| a beat of 16 ms | 145 | 268 | 556 | 773 | 24 |
+| a beat of 5 ms † | 202 | 374 | 590 | 907 | 7 |
+| also hurrying for a prefix that heats up | 141 | 266 | 718 | 966 | 16 |
+| from here on, slowing a third as much for queueing | 101 | 228 | 585 | 882 | 22 |
+| an idle gap of 200 ms, not 250 | 110 | 215 | 666 | 970 | 20 |
+| hurrying within 2.5 points | 118 | 226 | 659 | 920 | 20 |
+| receipts and syncs not delayed (else by 100 and 2 ms) † | 169 | 323 | 584 | 898 | 16 |
+| old † | 297 | 536 | 889 | 1,440 | 3 |
+
+**Chosen:** a beat of 0.12 ms a seat, up to 12 ms; bundles of up to 20 ms in small cells; up to 120 seats,
+hurrying only within 2.5 points (1.6 fits this benchmark's slow attacks too well); and no slowing for
+the first 20 ms of queueing. Delaying receipts and syncs saved no CPU, so custody is as it was. The beat
+applies to larger meshes too, where this study did not measure it.
+
+An earlier trial, on a busy host, stayed saturated under all 14 settings (p99 0.8 to 4.3 s). Its beat
+also rested while pages were waiting, which was a mistake.
+
+## The result
+
+    ./repmesh bench burst --nodes 100 --json
+
+| | p50 | p99 | max | ack p99, ms | cores, mean | MiB, worst | CPU time withheld by the host, s |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 348 | 1,417 | 2,091 | 594 | 0.284 | 279 | 20 |
+| `e897a1f` | 126 | **250** | 366 | 344 | 0.222 | 289 | 1 |
+
+The baseline met the busier host; its fair figure is [318 to 418 ms](baseline.md). The target is met
+with no margin, once, and the gain includes the new collector. These are from just before that commit,
+and kept every promise:
+
+| `bench` | p50 | p99 | max, ms |
+|---|---|---|---|
+| `all-cross --nodes 30 --prefixes 400000` (403,199 blocks) | 158 | 3,197 | 4,722 |
+| `burst --nodes 100 --warmup 20 --seconds 20` (8,748 at most in the warm-up) | 1,745 | 4,282 | 5,046 |
+| `steady --nodes 30 --warmup 20 --seconds 25`, on 16 cores | 34 | 125 | 182 |
+| `hot-prefix`, the same, on the other 16 | 36 | 155 | 220 |
+
+A cold mesh does not collapse, but is slow. One pair of runs cannot tell whether the hot prefix's 30 ms
+at p99 is noise.
