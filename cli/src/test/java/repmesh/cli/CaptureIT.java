@@ -95,9 +95,11 @@ class CaptureIT {
             .start();
     try {
       Mesh.within(Duration.ofSeconds(30)).until(() -> Files.readString(said).contains("Startup"));
+      // Without -a, packets from before softflowd's start are dated 49 days after the others.
       run(
           "softflowd",
           "-d",
+          "-a",
           "-v",
           9,
           "-c",
