@@ -215,6 +215,26 @@ Left as it is, and from reading only:
 | 33389d7 | `GossipTest` polls after a relay. | As strict. Relayed pages now wait for a poll, so without one the test of a smuggled page could not fail. |
 | 2a0990d | More large meshes, and a clock counts as right once it is set right. | Stricter. |
 
+## By the audit
+
+[Its runs under faults](../docs/promises.md#a-the-audit) found no wrong answer. These came from reading the
+code as an attacker, and from trying the commands on real processes.
+
+| bug | fix | test |
+|---|---|---|
+| Any seat could sign an invitation for another seat's guest, and the lower number won at every node. The guest's log was then not found by its id, and a restart would have begun another. Found by reading. | A key stays with its first invitation. Having the guest countersign would close [what is left](../docs/threats.md#captured-seats), but changes the invitation's format. | `DirectoryTest` |
+| 4,000 TLS clients with no token asked for the console's largest file and did not read it. The node's peak went from 246 to 541 MiB. | They wait in a lobby, as peers do. The same clients, from one address and then from 4,000, now take it from 182 to 218 MiB. | `OperatorTest` |
+| With nftables, a block or a `local` of 127.0.0.1 would drop the operator's way to `allow add`. A sensor's token is enough for that. Found by reading. | The machine's own packets from 127.0.0.1 and ::1 pass. | `NftablesIT` |
+| Two forged SYNs and their answers counted as a conversation, so a Suricata alert on them got 0.9. Found by reading. | The server must have sent data, or a protocol been recognised. | `EveReaderTest` |
+| A real nmap scan was found in every layout of nfdump but `line`, which has no flags. | Bare packets in quick succession are an aborted connection. | `NfdumpReaderTest` |
+| A byte order mark made a log's first line a bad one. | It is skipped. | `SensorTest` |
+| `replay` called it a false block when others had posted on a prefix of the trace, as an earlier replay on the same cluster does. | It reads the logs, and leaves such prefixes out. | `BenchIT` |
+| A command that failed with `--json` printed no object. `report` called a mistyped prefix an unknown argument. | Both say what was wrong. | `OperatorTest` |
+| A guest's place could be spent on a key that can sign nothing. | 400. | `ApiTest` |
+
+One test was wrong. `CaptureIT` failed once, since softflowd dates packets from before its own start 49 days
+ahead, and its start fell within the scan. It now runs with `-a`, and demands the same verdicts.
+
 ## By the checker
 
 Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` on 287aa48, stopped after
