@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import repmesh.lab.traffic.Label.Truth;
 
 /** What the judge found, for one tag or for all. */
@@ -25,9 +27,13 @@ final class Findings {
   }
 
   private static final int EXAMPLES = 3;
+  private static final long STRETCH_SECONDS = 10;
 
   /** The time to block everywhere, of each timed block. */
   final Latencies toBlock = new Latencies();
+
+  /** The same, by the second in which each stretch of the run begins. */
+  final SortedMap<Long, Latencies> toBlockByStretch = new TreeMap<>();
 
   final Latencies fromFirstSighting = new Latencies();
   final Latencies toLift = new Latencies();
@@ -57,6 +63,12 @@ final class Findings {
       benign++;
       benignBlocked += anywhere ? 1 : 0;
     }
+  }
+
+  void timed(long decidedMillis, long millis) {
+    toBlock.add(millis);
+    long second = decidedMillis / 1_000 / STRETCH_SECONDS * STRETCH_SECONDS;
+    toBlockByStretch.computeIfAbsent(second, _ -> new Latencies()).add(millis);
   }
 
   void add(Breach breach, String example) {

@@ -127,7 +127,7 @@ final class Hearing {
       long waitMillis =
           millis == NEVER ? NEVER : phase.fromMillis() + millis - ruling.firstSeenMillis();
       tell(found -> {
-        found.toBlock.add(millis);
+        found.timed(phase.fromMillis(), millis);
         found.fromFirstSighting.add(waitMillis);
         found.early += millis == 0 ? 1 : 0;
       });

@@ -43,6 +43,9 @@ public final class Report {
     putLatencies(json.putObject("lifts"), all.toLift);
     putLatencies(json.putObject("untimed"), all.untimed);
     putLatencies(json.putObject("after_outage"), all.afterOutage);
+    ObjectNode stretches = json.putObject("by_10_s");
+    all.toBlockByStretch.forEach(
+        (second, waits) -> putLatencies(stretches.putObject(second.toString()), waits));
     putLoad(terms, parts, judgement.deliveries());
     putCosts(parts);
     putReporters(trace, parts, judgement.credibility());
