@@ -228,7 +228,7 @@ code as an attacker, and from trying the commands on real processes.
 | Two forged SYNs and their answers counted as a conversation, so a Suricata alert on them got 0.9. Found by reading. | The server must have sent data, or a protocol been recognised. | `EveReaderTest` |
 | A real nmap scan was found in every layout of nfdump but `line`, which has no flags. | Bare packets in quick succession are an aborted connection. | `NfdumpReaderTest` |
 | A byte order mark made a log's first line a bad one. | It is skipped. | `SensorTest` |
-| `replay` called it a false block when others had posted on a prefix of the trace, as an earlier replay on the same cluster does. | It reads the logs, and leaves such prefixes out. | `BenchIT` |
+| `replay` called it a false block when others had posted on a prefix of the trace, as an earlier replay on the same cluster does. | It reads the logs, and leaves such prefixes out. Of three replays on one cluster of 6, two seemed to break a promise, and neither did without 7,404 and 26 such prefixes. | `BenchIT` |
 | A command that failed with `--json` printed no object. `report` called a mistyped prefix an unknown argument. | Both say what was wrong. | `OperatorTest` |
 | A guest's place could be spent on a key that can sign nothing. | 400. | `ApiTest` |
 

@@ -59,6 +59,7 @@ for that proof without a pause. The load average was 25 to 49 on 32 cores, so on
 
 No block was missing. The replays counted 210, 0, 10 and 44 false ones, most likely because they shared a
 cluster and prefixes, so that verdicts of one were alive in the next. The first, long replay had none.
+The audit [saw the same, and that cause explained all of it](bugs-found.md#by-the-audit).
 
 On another cluster, of 6, a block was explained and its proof verified 39 minutes after it began, at a node
 that had been wiped, and after several restarts of the whole mesh.
