@@ -38,7 +38,6 @@ import repmesh.core.roster.SignedRoster;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Canvass;
-import repmesh.core.sync.CatchUp;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
@@ -75,6 +74,7 @@ public final class MeshNode {
   private final Gossip gossip;
   private final Probes probes;
   private final Freshness freshness;
+  private final Tutor tutor;
   private final Canvass canvass;
   private final Fetcher fetcher;
   private final Witness witness;
@@ -108,6 +108,7 @@ public final class MeshNode {
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
     this.probes = new Probes(self);
     this.freshness = new Freshness(self, gossip, probes, judgement, this::conditionChanged);
+    this.tutor = new Tutor(self, registry, gossip, judgement);
     this.canvass = new Canvass(self, probes, judgement.pool().doubts());
     this.fetcher = new Fetcher(self, vault);
     this.witness = new Witness(self, vault, recent, gossip::witnessed, gossip.logs()::counts);
@@ -127,7 +128,7 @@ public final class MeshNode {
             self, rules, vault, judgement.pool(), judgement.trust()::weights, gossip.logs()::head);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
-    self.lastRanAt(recent.majorityStampMillis(self.roster().seats()));
+    self.lastRanAt(self.roster().reachedByMost(recent::lastStampMillis));
   }
 
   /** Does what is due, and returns the uptime at which to call again at the latest. */
@@ -340,26 +341,10 @@ public final class MeshNode {
       case Papers papers -> registry.take(peer, papers);
       case Message.Probe probe -> probes.probe(peer, probe);
       case Message.Echo echo -> probes.echo(peer, echo);
-      case AskSnapshot ask -> showSnapshot(peer, ask);
+      case AskSnapshot ask -> tutor.answer(peer, ask);
       case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
       case Message.Compare compare -> canvass.take(peer, compare);
     }
-  }
-
-  /** Answers in every condition, or a mesh that starts together would wait on itself. */
-  private void showSnapshot(int peer, AskSnapshot ask) {
-    if (!gossip.isFollowing() || !self.mayServe(peer) || ask.part() > judgement.lastPart()) {
-      return;
-    }
-    if (ask.part() == CatchUp.HEADS && ask.papersDigest() != registry.digest()) {
-      registry.sendAll(peer);
-    }
-    byte[] content =
-        ask.part() == CatchUp.HEADS
-            ? CatchUp.heads(gossip.logs())
-            : judgement.show(ask.part(), ask.parts());
-    self.rations().charge(peer, content.length);
-    self.send(peer, new Message.Snapshot(ask.request(), content));
   }
 
   private void conditionChanged(Condition condition) {

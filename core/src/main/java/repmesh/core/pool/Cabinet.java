@@ -1,13 +1,9 @@
 package repmesh.core.pool;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -15,13 +11,11 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.trust.Weights;
 
 /**
  * The evidence store. While memory lasts, every prefix has a dossier in a {@link Drawer}. After
  * that the drawers get {@link Cellar}s one by one, for good, and keep only the dossiers that are
- * warm or were just read. Those that do not fit in the cache are shelved. One that is found near
- * the threshold moves from the cellar to a {@link Folder} of its own, until it cools.
+ * warm or were just read. Those that do not fit on the {@link Desk} are shelved.
  */
 final class Cabinet {
   /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
@@ -41,22 +35,13 @@ final class Cabinet {
   private final @Nullable Drawer[] drawers;
   private final Prefetch prefetch;
   private final Spares spares;
-  private final RadixSort sorter = new RadixSort();
-  private final LongArrayList marks = new LongArrayList();
-
-  /** The dossiers that were read back, the one used longest ago first. */
-  private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
+  private final Watches watches;
+  private final Desk desk;
 
   private long residentBytes;
-  private long cachedBytes;
   private int cellars;
   private int nextToAge;
   private long recountUntilWork;
-
-  /** Hears of a watch that has just begun or ended. */
-  interface WatchListener {
-    void flipped(Prefix prefix, boolean watched);
-  }
 
   Cabinet(
       Rules rules, Scratch scratch, long salt, Scales scales, Tally tally, WatchListener listener) {
@@ -68,6 +53,8 @@ final class Cabinet {
     var spool = new Spool(scratch, rules);
     var flooders = new Flooders(scales, rules, layout);
     shared = new Cellar.Shared(rules, layout, salt, scales, tally, spool, flooders, listener);
+    watches = new Watches(scales, tally, listener);
+    desk = new Desk(shared, spares, watches);
     int seats = scales.seats().count();
     cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
   }
@@ -104,11 +91,11 @@ final class Cabinet {
     } else {
       dossier = Dossier.shelved(cellar.bound(prefix, key), cellar.isNoticed(prefix, key));
       if (work() < recountUntilWork && !Mark.isNotice(mark)) {
-        unshelve(prefix, dossier, cellar, nowMillis);
+        desk.unshelve(prefix, dossier, cellar, nowMillis);
       }
       if (dossier.isInCellar()
           && (dossier.isShelved() ? !cellar.isWarm(prefix, key) : !cellar.isNear(prefix, key))) {
-        shelve(prefix, dossier);
+        desk.shelve(prefix, dossier);
         return null;
       }
     }
@@ -143,9 +130,9 @@ final class Cabinet {
       drawer.put(prefix, dossier);
     }
     if (dossier.isShelved()) {
-      unshelve(prefix, dossier, drawer.cellar, nowMillis);
+      desk.unshelve(prefix, dossier, drawer.cellar, nowMillis);
     }
-    cache.putLast(prefix, dossier);
+    desk.putOnTop(prefix, dossier);
     return dossier;
   }
 
@@ -180,22 +167,13 @@ final class Cabinet {
     if (wanted.size() == 1) {
       return List.of();
     }
-    var marksByKey = new Long2ObjectOpenHashMap<LongArrayList>();
-    wanted.keySet().forEach(each -> marksByKey.put(keyOf(each), new LongArrayList()));
-    cellar.collectAll(key, marksByKey, nowMillis);
-    wanted.forEach((each, dossier) -> {
-      marks.clear();
-      marks.addAll(marksByKey.get(keyOf(each)));
-      fill(each, dossier, cellar, nowMillis);
-    });
+    desk.unshelveAll(key, wanted, cellar, nowMillis);
     return List.copyOf(wanted.keySet());
   }
 
-  /** Lets go of the marks of a dossier that was read back. */
+  /** As {@link Desk#shelve}. */
   void shelve(Prefix prefix, Dossier dossier) {
-    cache.remove(prefix);
-    cachedBytes -= dossier.bytes();
-    dossier.shelve(spares);
+    desk.shelve(prefix, dossier);
   }
 
   /** In hundredths: no tally of the accusations is higher, whatever the weights. */
@@ -221,14 +199,8 @@ final class Cabinet {
   void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
     if (dossier.isInCellar()) {
       Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
-      return;
-    }
-    boolean watched =
-        (long) dossier.bound(Stance.ATTACK) * Weights.FULL >= shared.scales().seats().onePoint()
-            && shared.tally().isWatched(dossier, nowMillis);
-    if (watched != dossier.watched) {
-      dossier.watched = watched;
-      shared.watchListener().flipped(prefix, watched);
+    } else {
+      watches.check(prefix, dossier, nowMillis);
     }
   }
 
@@ -270,8 +242,8 @@ final class Cabinet {
       long before = dossier.bytes();
       dossier.forget(nowMillis - shared.rules().memoryMillis(), nowMillis, spares);
       account(dossier, dossier.bytes() - before);
-      if (dossier.folder != null && nowMillis >= checkAtMillis(dossier, dossier.folder)) {
-        read(prefix, dossier, Objects.requireNonNull(drawer.cellar), nowMillis);
+      if (dossier.folder != null && nowMillis >= desk.checkAtMillis(dossier, dossier.folder)) {
+        desk.read(prefix, dossier, Objects.requireNonNull(drawer.cellar), nowMillis);
       }
       if (dossier.spilled) {
         return !dossier.isShelved() || isKept(drawer, prefix, dossier);
@@ -296,10 +268,10 @@ final class Cabinet {
     while (residentBytes > layout.residentBytes(shared.scales().seats().count())) {
       digCellar(nowMillis);
     }
-    while (cachedBytes > layout.cacheBytes()) {
-      var oldest = cache.firstEntry();
+    while (desk.isOverfull()) {
+      var oldest = desk.oldest();
       Prefix prefix = oldest.getKey();
-      shelve(prefix, oldest.getValue());
+      desk.shelve(prefix, oldest.getValue());
       Drawer drawer = open(keyOf(prefix), nowMillis);
       if (!isKept(drawer, prefix, oldest.getValue())) {
         drawer.remove(prefix);
@@ -347,79 +319,12 @@ final class Cabinet {
     });
   }
 
-  private void unshelve(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
-    marks.clear();
-    if (dossier.folder == null) {
-      cellar.collect(keyOf(prefix), marks, nowMillis);
-    } else {
-      dossier.folder.collect(marks, shared.spool(), nowMillis);
-    }
-    fill(prefix, dossier, cellar, nowMillis);
-  }
-
   private static boolean needsItsBucket(@Nullable Dossier dossier) {
     return dossier != null && dossier.isShelved() && dossier.isInCellar();
   }
 
-  /** Unshelves a dossier with the {@link #marks} that were collected for it. */
-  private void fill(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
-    long horizonMillis = nowMillis - shared.rules().memoryMillis();
-    marks.removeIf((long mark) -> Mark.millis(mark, nowMillis) < horizonMillis);
-    LongArrays.reverse(marks.elements(), 0, marks.size());
-    sorter.sort(marks, Mark.RUN_SHIFT);
-    dossier.unshelve(marks, lifeMillis, nowMillis, spares);
-    cache.putLast(prefix, dossier);
-    cachedBytes += dossier.bytes();
-    refile(prefix, dossier, cellar, nowMillis);
-  }
-
-  private void read(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
-    if (dossier.isShelved()) {
-      unshelve(prefix, dossier, cellar, nowMillis);
-    } else {
-      refile(prefix, dossier, cellar, nowMillis);
-    }
-  }
-
-  /** Moves a dossier that was just read to where it now belongs, and makes its watch exact. */
-  private void refile(Prefix prefix, Dossier dossier, Cellar cellar, long nowMillis) {
-    long key = keyOf(prefix);
-    checkWatch(prefix, dossier, nowMillis);
-    Folder folder = dossier.folder;
-    if (folder == null) {
-      if (dossier.size() < layout.looseWords()
-          || !cellar.isNear(prefix, key)
-          || !cellar.isWatched(prefix, key)) {
-        return;
-      }
-      cellar.handOver(prefix, key);
-      dossier.watched = true;
-      folder = new Folder(layout.looseWords());
-      dossier.folder = folder;
-      folder.rewrite(dossier, shared.spool(), nowMillis);
-    } else if (hasCooled(dossier)) {
-      dossier.folder = null;
-      cellar.takeOver(prefix, key, dossier, nowMillis);
-      return;
-    } else if (folder.isScattered()) {
-      folder.rewrite(dossier, shared.spool(), nowMillis);
-    }
-    folder.checkAtMillis = shared.tally().watchedUntilMillis(dossier, nowMillis);
-  }
-
-  private boolean hasCooled(Dossier dossier) {
-    long bound =
-        (long) Math.max(dossier.bound(Stance.ATTACK), dossier.bound(Stance.CLEAR)) * Weights.FULL;
-    return 2 * bound < shared.scales().seats().floor() || !(dossier.watched || dossier.settled);
-  }
-
-  /** A block hides its watch, so that may end late. */
-  private long checkAtMillis(Dossier dossier, Folder folder) {
-    return folder.checkAtMillis + (dossier.settled ? shared.rules().memoryMillis() : 0);
-  }
-
   private void account(Dossier dossier, long bytes) {
-    cachedBytes += dossier.spilled ? bytes : 0;
+    desk.grew(dossier.spilled ? bytes : 0);
     residentBytes += dossier.spilled ? 0 : bytes;
   }
 

@@ -50,7 +50,7 @@ final class Cellar {
       Tally tally,
       Spool spool,
       Flooders flooders,
-      Cabinet.WatchListener watchListener) {}
+      WatchListener watchListener) {}
 
   Cellar(Shared shared, long nowMillis) {
     this.shared = shared;
@@ -198,7 +198,7 @@ final class Cellar {
 
   /** Fades the estimates and drops what is old, if it is time to, and tells whether it was. */
   boolean age(long nowMillis) {
-    long stepMillis = (shared.rules.memoryMillis() + Pool.AHEAD_MILLIS) / AGES + 1;
+    long stepMillis = (shared.rules.memoryMillis() + Mark.AHEAD_MILLIS) / AGES + 1;
     long lifeMillis = shared.rules.lifeMillis();
     long visitsPerAge = Math.ceilDiv(VISITS_PER_LIFE * stepMillis, lifeMillis);
     long visitMillis = Math.ceilDiv(stepMillis, visitsPerAge);

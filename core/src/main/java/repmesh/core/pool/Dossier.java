@@ -86,7 +86,7 @@ final class Dossier {
     }
     long repeatsMillis = addVerdict(mark, lifeMillis, nowMillis);
     return repeatsMillis == Stance.NEVER
-        || repeatsMillis + lifeMillis <= nowMillis + Pool.AHEAD_MILLIS;
+        || repeatsMillis + lifeMillis <= nowMillis + Mark.AHEAD_MILLIS;
   }
 
   void shelve(Spares spares) {

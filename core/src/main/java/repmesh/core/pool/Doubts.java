@@ -101,7 +101,7 @@ public final class Doubts {
               ? claimedMillis != Stance.NEVER
               : claimedMillis > held.quorumMillis(stance) && !held.leads(stance);
       if (isNews
-          && claimedMillis <= nowMillis + Pool.AHEAD_MILLIS
+          && claimedMillis <= nowMillis + Mark.AHEAD_MILLIS
           && readings.grant(peer, nowMillis)) {
         Case open = docket.open(row.prefix());
         open.claim(stance, claimedMillis);

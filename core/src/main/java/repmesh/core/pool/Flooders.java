@@ -19,7 +19,7 @@ final class Flooders {
 
   Flooders(Scales scales, Rules rules, Layout layout) {
     this.scales = scales;
-    this.keepMillis = rules.memoryMillis() + Pool.AHEAD_MILLIS;
+    this.keepMillis = rules.memoryMillis() + Mark.AHEAD_MILLIS;
     // At this rate a seat adds as much to the average cell as it could to one prefix.
     this.mostEvictions = (long) layout.drawers() * layout.overflowCells() / 4;
   }

@@ -8,6 +8,9 @@ import repmesh.core.log.Notice;
  * notice's rank. Section and seat together name its run. Times are recovered from the present.
  */
 final class Mark {
+  /** More than any stamp is ahead of the present. */
+  static final long AHEAD_MILLIS = 5_000;
+
   /** The grade of a notice. */
   static final int CALL = 1;
 

@@ -2,9 +2,7 @@ package repmesh.core.pool;
 
 import static repmesh.core.pool.Stance.ATTACK;
 import static repmesh.core.pool.Stance.CLEAR;
-import static repmesh.core.pool.Stance.NEVER;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -34,9 +32,6 @@ public final class Pool implements Evidence, Demand {
   /** The order of the rows in a snapshot. */
   public static final Comparator<Prefix> ORDER = Docket.ORDER;
 
-  /** More than any stamp is ahead of the present. */
-  static final long AHEAD_MILLIS = 5_000;
-
   /** A page older than this is part of a replay, if the node has been away. */
   private static final long REPLAYED_MILLIS = 10_000;
 
@@ -47,13 +42,14 @@ public final class Pool implements Evidence, Demand {
   private final Outbox outbox = new Outbox();
   private final Scales scales;
   private final Tally tally;
-
   private final Judge judge;
   private final States states;
   private final Rounds rounds;
   private final Intake intake;
   private final Trays trays;
   private final Restored restored;
+  private final Adoption adoption;
+  private final Blocklist blocklist;
   private final Doubts doubts;
 
   /** The present as of the last call, for the calls that do not give it. */
@@ -87,6 +83,8 @@ public final class Pool implements Evidence, Demand {
     states = new States(cabinet, docket, listener);
     rounds = new Rounds(cabinet, docket, scales, judge, states);
     restored = new Restored(rules, docket);
+    adoption = new Adoption(docket, states, restored);
+    blocklist = new Blocklist(docket, states, judge);
     intake = new Intake(scales, cabinet, docket, judge, rounds);
     trays = new Trays(cabinet, intake, scratch.memoryBytes());
   }
@@ -122,7 +120,7 @@ public final class Pool implements Evidence, Demand {
     }
     for (Notice notice : news.notices()) {
       long quorumMillis = notice.quorumMillis();
-      if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + AHEAD_MILLIS) {
+      if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + Mark.AHEAD_MILLIS) {
         intake.notice(seat, notice, nowMillis);
       }
     }
@@ -304,26 +302,12 @@ public final class Pool implements Evidence, Demand {
 
   /** Those of {@code count} of the {@link #SLICES}. */
   public List<Block> blocks(int firstSlice, int count, long nowMillis) {
-    var blocks = new ArrayList<Block>();
-    if (states.isOpen()) {
-      docket
-          .slices(firstSlice, count)
-          .filter(open -> open.isBlocked() && nowMillis < judge.untilMillis(open))
-          .forEach(open -> {
-            for (Prefix piece : states.allowlist().subtractFrom(open.prefix)) {
-              blocks.add(new Block(piece, open.sinceMillis, judge.untilMillis(open)));
-            }
-          });
-    }
-    return blocks;
+    return blocklist.slices(firstSlice, count, nowMillis);
   }
 
   /** The pooled block of exactly this prefix, whatever the allowlist says. Reads no evidence. */
   public @Nullable Block block(Prefix prefix, long nowMillis) {
-    Case open = states.isOpen() ? docket.find(prefix) : null;
-    return open != null && open.isBlocked() && nowMillis < judge.untilMillis(open)
-        ? new Block(prefix, open.sinceMillis, judge.untilMillis(open))
-        : null;
+    return blocklist.find(prefix, nowMillis);
   }
 
   /** As the listener last heard it. Reads no evidence. */
@@ -374,19 +358,12 @@ public final class Pool implements Evidence, Demand {
 
   /** Takes a part from this node's own disk, at start. Nothing expires until the pool opens. */
   public void restore(byte[] snapshot, long nowMillis) {
-    Snapshot.merge(
-        List.of(snapshot),
-        0,
-        row -> {
-          take(row);
-          restored.doubt(row, nowMillis);
-        });
+    adoption.restore(snapshot, nowMillis);
   }
 
   /** Takes one part from peers. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
-    Snapshot.merge(snapshots, liarsAtMost, this::take);
-    restored.compare(snapshots, liarsAtMost);
+    adoption.adopt(snapshots, liarsAtMost);
   }
 
   private void countVerdict(
@@ -406,21 +383,5 @@ public final class Pool implements Evidence, Demand {
 
   private void watchFlipped(Prefix prefix, boolean watched) {
     states.watchFlipped(prefix, watched);
-  }
-
-  private void take(Snapshot.Row row) {
-    Case open = docket.open(row.prefix());
-    if (row.attackMillis() > open.quorumMillis(ATTACK)
-        || row.clearMillis() > open.quorumMillis(CLEAR)) {
-      open.raise(ATTACK, row.attackMillis());
-      open.raise(CLEAR, row.clearMillis());
-      // This quorum has led elsewhere for a while, so a lift need not wait.
-      open.liftMillis = 0;
-      docket.hasten(open, 0);
-    }
-    if (!states.isOpen() && row.sinceMillis() != NEVER && open.leads(ATTACK)) {
-      open.sinceMillis =
-          open.isBlocked() ? Math.min(open.sinceMillis, row.sinceMillis()) : row.sinceMillis();
-    }
   }
 }

@@ -20,7 +20,7 @@ final class Spool {
 
   Spool(Scratch scratch, Rules rules) {
     this.scratch = scratch;
-    this.keepMillis = rules.memoryMillis() + Pool.AHEAD_MILLIS;
+    this.keepMillis = rules.memoryMillis() + Mark.AHEAD_MILLIS;
   }
 
   /** A buffer for one chunk, to be used at once. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -131,6 +132,12 @@ public final class Roster {
   /** The most liars there can be: the largest number under 20% of the seats. */
   public int liarsAtMost() {
     return (seats.size() - 1) / 5;
+  }
+
+  /** The highest figure that more than half the seats have reached. */
+  public long reachedByMost(ToLongFunction<Reporter> figure) {
+    long[] figures = seats.stream().mapToLong(figure).sorted().toArray();
+    return figures[(figures.length - 1) / 2];
   }
 
   /** Throws {@link RefusedException} unless this may replace {@code current}. */

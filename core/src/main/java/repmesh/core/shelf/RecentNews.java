@@ -37,15 +37,10 @@ public final class RecentNews {
     return shelf.ceiling(reporter, number) == number;
   }
 
-  /** The time since which more than half of these have sealed a page that is on this disk. */
-  public long majorityStampMillis(List<Reporter> seats) {
-    long[] stamps =
-        seats.stream()
-            .map(seat -> last(seat.number()))
-            .mapToLong(last -> last == null ? 0 : last.header().stampMillis())
-            .sorted()
-            .toArray();
-    return stamps[(stamps.length - 1) / 2];
+  /** The stamp of the {@link #last} page, or 0 if there is none. */
+  public long lastStampMillis(Reporter reporter) {
+    Bulletin last = last(reporter.number());
+    return last == null ? 0 : last.header().stampMillis();
   }
 
   /** The last sealed page of a log that is on this disk in any form. */

@@ -177,12 +177,7 @@ public final class Freshness {
 
   /** The time since which more than half the seats have sealed a page that is here. */
   private long majorityStampMillis() {
-    long[] stamps =
-        self.roster().seats().stream()
-            .mapToLong(seat -> gossip.logs().stampMillis(seat.number()))
-            .sorted()
-            .toArray();
-    return stamps[(stamps.length - 1) / 2];
+    return self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
   }
 
   private void become(Condition next) {
