@@ -1,7 +1,7 @@
 package repmesh.core.inquiry;
 
 import java.util.List;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 

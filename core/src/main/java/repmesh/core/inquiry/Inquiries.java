@@ -12,7 +12,7 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.shelf.Vault;
 import repmesh.core.trust.Weights;

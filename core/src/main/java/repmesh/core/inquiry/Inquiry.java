@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.log.Page;
 import repmesh.core.pool.Block;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Evidence;

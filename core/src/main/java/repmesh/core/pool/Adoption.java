@@ -1,8 +1,8 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.ATTACK;
-import static repmesh.core.pool.Stance.CLEAR;
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.List;
 

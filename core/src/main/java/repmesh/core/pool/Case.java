@@ -1,7 +1,8 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.NEVER;
 
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 
 /** A prefix that has had a quorum, or may soon. */

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 
 /**

@@ -5,8 +5,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedSet;
+import repmesh.core.evidence.Cabinet;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Mark;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
+import repmesh.core.quorum.Scales;
 
 /**
  * The prefixes on which this node may differ from the others, to be compared with them directly.

@@ -1,9 +1,13 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import repmesh.core.pool.Dossier.Range;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Dossier.Range;
+import repmesh.core.evidence.Mark;
+import repmesh.core.evidence.Stance;
+import repmesh.core.quorum.Scales;
 
 /**
  * What the notices of one stance on one prefix come to. Each field is the time of a quorum.

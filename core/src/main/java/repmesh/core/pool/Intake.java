@@ -1,9 +1,14 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.ATTACK;
 
+import repmesh.core.evidence.Cabinet;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Mark;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scales;
 import repmesh.core.trust.Weights;
 
 /** Files each verdict and notice, and calls for a review only if it could change something. */

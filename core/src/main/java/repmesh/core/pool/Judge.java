@@ -1,11 +1,18 @@
 package repmesh.core.pool;
 
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
 import static repmesh.core.pool.Case.NOT_DUE;
-import static repmesh.core.pool.Stance.ATTACK;
-import static repmesh.core.pool.Stance.CLEAR;
-import static repmesh.core.pool.Stance.NEVER;
 
-import repmesh.core.pool.Dossier.Range;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Dossier.Range;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Tally;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scale;
+import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
 import repmesh.core.trust.Weights;
 
 /**

@@ -1,12 +1,13 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 

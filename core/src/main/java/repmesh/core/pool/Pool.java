@@ -1,7 +1,7 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.ATTACK;
-import static repmesh.core.pool.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
 
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +9,12 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Cabinet;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Dossier.Range;
+import repmesh.core.evidence.Mark;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Tally;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.Entry;
@@ -16,7 +22,8 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Dossier.Range;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Evidence;
 import repmesh.core.trust.Weights;

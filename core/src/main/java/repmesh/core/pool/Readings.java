@@ -1,6 +1,7 @@
 package repmesh.core.pool;
 
 import java.util.Arrays;
+import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Reporter;
 
 /** How often a seat's mere word may have a dossier read. The seats share a thousand a second. */

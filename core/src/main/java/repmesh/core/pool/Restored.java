@@ -1,14 +1,15 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.ATTACK;
-import static repmesh.core.pool.Stance.CLEAR;
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
+import repmesh.core.quorum.Rules;
 
 /**
  * The recent quorums from this node's own disk, which it doubts until it has caught up. A power

@@ -1,7 +1,11 @@
 package repmesh.core.pool;
 
 import java.util.List;
+import repmesh.core.evidence.Cabinet;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scales;
 
 /**
  * Spreads the pool's work over ticks, so that none takes long: reviews that are due, a patrol of

@@ -1,11 +1,16 @@
 package repmesh.core.pool;
 
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.pool.Case.NOT_DUE;
-import static repmesh.core.pool.Stance.ATTACK;
-import static repmesh.core.pool.Stance.CLEAR;
 
 import java.util.function.Consumer;
+import repmesh.core.evidence.Dossier;
+import repmesh.core.evidence.Stance;
+import repmesh.core.evidence.Tally;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 import repmesh.core.trust.Weights;
 
 /** Tells which blocked prefixes need no more accusations for now. */

@@ -1,6 +1,6 @@
 package repmesh.core.pool;
 
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 
 /** The quorums that a node holds, as rows in the docket's order. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import repmesh.core.evidence.Cabinet;
 import repmesh.core.log.Prefix;
 
 /** Ranks what is known of a prefix into its state, and tells the listener of each change. */

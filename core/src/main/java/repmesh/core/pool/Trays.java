@@ -1,6 +1,8 @@
 package repmesh.core.pool;
 
 import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Cabinet;
+import repmesh.core.evidence.Drawer;
 import repmesh.core.log.Prefix;
 
 /**

@@ -24,7 +24,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;

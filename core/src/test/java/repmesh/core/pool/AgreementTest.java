@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 

@@ -19,11 +19,13 @@ import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import repmesh.core.evidence.Stance;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Weights;
 
 /** Evidence on the disk must decide just as evidence in memory does. */

@@ -12,8 +12,10 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Notice;
 import repmesh.core.pool.Snapshot.Row;
+import repmesh.core.quorum.Rules;
 
 /** Of 50 seats, 41 are honest. One seat is two points of support. */
 class DoubtsTest {

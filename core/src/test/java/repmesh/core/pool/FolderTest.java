@@ -11,6 +11,7 @@ import net.jqwik.api.Property;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 
 class FolderTest {
   private static final Rules RULES = new Rules(0.21, 60_000, 120_000);

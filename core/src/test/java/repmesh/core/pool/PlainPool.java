@@ -2,6 +2,7 @@ package repmesh.core.pool;
 
 import java.util.HashMap;
 import java.util.List;
+import repmesh.core.evidence.Stance;
 import repmesh.core.trust.Weights;
 
 /** The pool's rules for one prefix, as plainly as they can be put. It forgets nothing. */

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Weights;
 
 /**

@@ -19,6 +19,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.pool.PlainPool.Verdict;
+import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Weights;
 
 class PoolPropertiesTest {
@@ -95,19 +96,6 @@ class PoolPropertiesTest {
       node.pass(random.nextInt(200));
       assertThat(node.heard() == State.BLOCK).isEqualTo(blocked);
       assertThat(node.pool.takeNotices(10)).allMatch(notice -> blocked && notice.attack());
-    }
-  }
-
-  @Property(tries = 3)
-  void aSeatThatRepeatsItselfTakesBoundedRoom(@ForAll long seed) {
-    var random = new Random(seed);
-    var dossier = new Dossier();
-    for (long now = START_MILLIS; now < START_MILLIS + 660_000; now += 100) {
-      dossier.add(Mark.verdict(Stance.ATTACK, 1, 90, now), 600_000, now, new Spares(0));
-      var notice = new Notice(PREFIX, true, random.nextBoolean(), now - random.nextInt(5_000));
-      dossier.add(Mark.notice(1, notice), 600_000, now, new Spares(0));
-      assertThat(dossier.verdicts(Stance.ATTACK).size()).isLessThanOrEqualTo(3);
-      assertThat(dossier.notices(Stance.ATTACK).size()).isLessThanOrEqualTo(2);
     }
   }
 

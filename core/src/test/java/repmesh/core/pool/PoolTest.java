@@ -24,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.trust.Weights;
 

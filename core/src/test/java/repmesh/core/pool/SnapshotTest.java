@@ -14,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
+import repmesh.core.quorum.Rules;
 
 class SnapshotTest {
   private static final int PART = Docket.partOf(PREFIX);

@@ -15,6 +15,7 @@ import repmesh.core.host.MemoryScratch;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
 
 /**

@@ -12,6 +12,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;

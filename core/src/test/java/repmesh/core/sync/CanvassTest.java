@@ -12,7 +12,7 @@ import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Weights;
 import repmesh.core.wire.Message.Compare;
 

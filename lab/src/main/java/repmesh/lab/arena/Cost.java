@@ -10,7 +10,7 @@ import org.HdrHistogram.Histogram;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Trust;
 import repmesh.core.trust.Weights;
 import repmesh.lab.arena.play.Cast;

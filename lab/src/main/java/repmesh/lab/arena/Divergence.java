@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.lab.arena.play.Cast;
 import repmesh.lab.arena.play.Script;
 import repmesh.lab.arena.play.Tactics;

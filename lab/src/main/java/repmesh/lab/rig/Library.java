@@ -8,7 +8,7 @@ import repmesh.core.log.Bulletin;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.Relayed;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message.Fetch;
 
 /**

@@ -20,7 +20,7 @@ import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
 import repmesh.core.pool.Demand;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.telling.Teller;
 
 /** Writes one simulated seat's log, at the pace and within the allowance of a real author. */

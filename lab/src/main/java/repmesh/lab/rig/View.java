@@ -21,7 +21,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Demand;
 import repmesh.core.pool.Pool;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.sync.CatchUp;
 import repmesh.core.wire.Message;

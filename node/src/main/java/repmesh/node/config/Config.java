@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 
 /**
  * How one node is set up. {@code deploy/repmesh.toml} explains each key.

@@ -16,7 +16,7 @@ import repmesh.core.inquiry.Statement;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.Key;

@@ -20,7 +20,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.inquiry.Statement;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Roster;

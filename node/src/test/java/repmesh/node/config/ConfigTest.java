@@ -14,7 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 
 class ConfigTest {
   private static final Path EXAMPLE = Path.of("../deploy/repmesh.toml");

@@ -8,7 +8,7 @@ import java.util.SplittableRandom;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.News;
 import repmesh.core.pool.Pool;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.trust.Trust;
 

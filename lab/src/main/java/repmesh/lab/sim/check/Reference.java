@@ -14,7 +14,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Rules;
+import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Standing;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 
 /** The dossiers in memory, for one share of the prefixes. It is small, so it grows quickly. */
-final class Drawer {
+public final class Drawer {
   /** A prefix up to this length shares one {@code long} with its length and family. */
   private static final int PACKED_LENGTH = 56;
 
@@ -131,15 +131,15 @@ final class Drawer {
     return Layout.place(key, 3, FILTER_BITS);
   }
 
-  static boolean isPackable(Prefix prefix) {
+  public static boolean isPackable(Prefix prefix) {
     return prefix.length() <= PACKED_LENGTH;
   }
 
-  static long pack(Prefix prefix, long salt) {
+  public static long pack(Prefix prefix, long salt) {
     return Long.rotateLeft(prefix.high() | (prefix.v6() ? 0x80 : 0) | prefix.length(), 32) ^ salt;
   }
 
-  static Prefix unpack(long packedKey, long salt) {
+  public static Prefix unpack(long packedKey, long salt) {
     long bits = Long.rotateRight(packedKey ^ salt, 32);
     return new Prefix((bits & 0x80) != 0, bits & ~0xffL, 0, (int) bits & 0x7f);
   }

@@ -1,7 +1,8 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import java.util.ArrayDeque;
 import repmesh.core.host.Scratch;
+import repmesh.core.quorum.Rules;
 
 /** The scratch room as all cellars share it: drops what is old, and knows if something is lost. */
 final class Spool {

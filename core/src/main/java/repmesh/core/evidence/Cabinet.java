@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Scratch;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 
 /**
  * The evidence store. While memory lasts, every prefix has a dossier in a {@link Drawer}. After
  * that the drawers get {@link Cellar}s one by one, for good, and keep only the dossiers that are
  * warm or were just read. Those that do not fit on the {@link Desk} are shelved.
  */
-final class Cabinet {
+public final class Cabinet {
   /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
   private static final int MANY_SEATS = 300;
 
@@ -43,7 +45,7 @@ final class Cabinet {
   private int nextToAge;
   private long recountUntilWork;
 
-  Cabinet(
+  public Cabinet(
       Rules rules, Scratch scratch, long salt, Scales scales, Tally tally, WatchListener listener) {
     layout = Layout.of(scratch.memoryBytes());
     lifeMillis = rules.lifeMillis();
@@ -60,19 +62,19 @@ final class Cabinet {
   }
 
   /** Makes these items quicker to file. */
-  void prefetch(List<News.Item> items) {
+  public void prefetch(List<News.Item> items) {
     if (cellars == drawers.length) {
       prefetch.touch(items, drawers);
     }
   }
 
   /** Makes many items of one drawer quicker to file. */
-  void prefetch(int index) {
+  public void prefetch(int index) {
     prefetch.touchAll(drawers[index]);
   }
 
   /** Files a mark on the disk, if need be, and returns the dossier to {@link #add} it to. */
-  @Nullable Dossier admit(Prefix prefix, long mark, long nowMillis) {
+  public @Nullable Dossier admit(Prefix prefix, long mark, long nowMillis) {
     long key = keyOf(prefix);
     Drawer drawer = open(key, nowMillis);
     Cellar cellar = drawer.cellar;
@@ -104,7 +106,7 @@ final class Cabinet {
   }
 
   /** As {@link Dossier#add}. */
-  boolean add(Dossier dossier, long mark, long nowMillis) {
+  public boolean add(Dossier dossier, long mark, long nowMillis) {
     long before = dossier.bytes();
     boolean isNew = dossier.add(mark, lifeMillis, nowMillis, spares);
     account(dossier, dossier.bytes() - before);
@@ -112,13 +114,13 @@ final class Cabinet {
   }
 
   /** The dossier that is in memory, shelved or not. */
-  @Nullable Dossier find(Prefix prefix) {
+  public @Nullable Dossier find(Prefix prefix) {
     Drawer drawer = drawers[indexOf(keyOf(prefix))];
     return drawer == null ? null : drawer.find(prefix);
   }
 
   /** All the evidence on a prefix, from the disk if need be. */
-  Dossier read(Prefix prefix, long nowMillis) {
+  public Dossier read(Prefix prefix, long nowMillis) {
     long key = keyOf(prefix);
     Drawer drawer = open(key, nowMillis);
     Dossier dossier = drawer.find(prefix);
@@ -137,7 +139,7 @@ final class Cabinet {
   }
 
   /** As {@link #read}, but what is too little to decide anything is left on the disk. */
-  Dossier readIfWarm(Prefix prefix, long nowMillis) {
+  public Dossier readIfWarm(Prefix prefix, long nowMillis) {
     Cellar cellar = cellarOf(prefix);
     return cellar == null || find(prefix) != null || cellar.isWarm(prefix, keyOf(prefix))
         ? read(prefix, nowMillis)
@@ -148,7 +150,7 @@ final class Cabinet {
    * Reads back the wanted dossiers that lie in the same bucket as the prefix's, if that needs a
    * reading anyway, and returns their prefixes.
    */
-  List<Prefix> readBeside(Prefix prefix, Predicate<Prefix> isWanted, long nowMillis) {
+  public List<Prefix> readBeside(Prefix prefix, Predicate<Prefix> isWanted, long nowMillis) {
     long key = keyOf(prefix);
     Drawer drawer = open(key, nowMillis);
     Cellar cellar = drawer.cellar;
@@ -172,12 +174,12 @@ final class Cabinet {
   }
 
   /** As {@link Desk#shelve}. */
-  void shelve(Prefix prefix, Dossier dossier) {
+  public void shelve(Prefix prefix, Dossier dossier) {
     desk.shelve(prefix, dossier);
   }
 
   /** In hundredths: no tally of the accusations is higher, whatever the weights. */
-  int attackBound(Prefix prefix) {
+  public int attackBound(Prefix prefix) {
     Dossier dossier = find(prefix);
     if (dossier != null) {
       return dossier.bound(Stance.ATTACK);
@@ -186,7 +188,7 @@ final class Cabinet {
     return cellar == null ? 0 : cellar.bound(prefix, keyOf(prefix));
   }
 
-  boolean isWatched(Prefix prefix) {
+  public boolean isWatched(Prefix prefix) {
     Dossier dossier = find(prefix);
     if (dossier != null && !dossier.isInCellar()) {
       return dossier.watched;
@@ -196,7 +198,7 @@ final class Cabinet {
   }
 
   /** Makes the watch exact. The dossier must not be shelved. */
-  void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
+  public void checkWatch(Prefix prefix, Dossier dossier, long nowMillis) {
     if (dossier.isInCellar()) {
       Objects.requireNonNull(cellarOf(prefix)).recounted(prefix, keyOf(prefix), dossier, nowMillis);
     } else {
@@ -204,7 +206,7 @@ final class Cabinet {
     }
   }
 
-  void forEachWatched(Consumer<Prefix> visitor) {
+  public void forEachWatched(Consumer<Prefix> visitor) {
     for (Drawer drawer : drawers) {
       if (drawer != null && drawer.cellar != null) {
         drawer.cellar.forEachWatched(visitor);
@@ -221,7 +223,7 @@ final class Cabinet {
   }
 
   /** Visits the warm prefixes of one drawer's cellar, and returns how many tabs it looked at. */
-  int forEachWarm(int index, Consumer<Prefix> visitor) {
+  public int forEachWarm(int index, Consumer<Prefix> visitor) {
     Drawer drawer = drawers[index];
     if (drawer == null || drawer.cellar == null) {
       return 0;
@@ -231,7 +233,7 @@ final class Cabinet {
   }
 
   /** Visits one drawer's dossiers and forgets what is old in them. Returns how many there were. */
-  int sweep(int index, long nowMillis, BiConsumer<Prefix, Dossier> visitor) {
+  public int sweep(int index, long nowMillis, BiConsumer<Prefix, Dossier> visitor) {
     Drawer drawer = drawers[index];
     if (drawer == null) {
       return 0;
@@ -255,16 +257,16 @@ final class Cabinet {
     return count;
   }
 
-  int drawerOf(Prefix prefix) {
+  public int drawerOf(Prefix prefix) {
     return indexOf(keyOf(prefix));
   }
 
-  int drawerCount() {
+  public int drawerCount() {
     return drawers.length;
   }
 
   /** Gets back within the memory. No dossier that was handed out may be in use. */
-  void trim(long nowMillis) {
+  public void trim(long nowMillis) {
     while (residentBytes > layout.residentBytes(shared.scales().seats().count())) {
       digCellar(nowMillis);
     }
@@ -279,7 +281,7 @@ final class Cabinet {
     }
   }
 
-  void tick(long nowMillis) {
+  public void tick(long nowMillis) {
     recountUntilWork = shared.scales().isCurrent(nowMillis) ? work() + RECOUNT_WORK_PER_TICK : 0;
     if (cellars == 0) {
       return;
@@ -295,12 +297,12 @@ final class Cabinet {
     }
   }
 
-  boolean isWhole(long nowMillis) {
+  public boolean isWhole(long nowMillis) {
     return shared.spool().isWhole(nowMillis);
   }
 
   /** Only grows: all the work of reading from the disk, in marks tallied. */
-  long work() {
+  public long work() {
     return shared.spool().chunksRead() * CHUNK_WORK;
   }
 

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.quorum;
 
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
 /** The seats and their weights: as they are, and the most they have been of late. */
-final class Scales {
+public final class Scales {
   /** How finely the past is kept. */
   private static final long PERIOD_MILLIS = 15_000;
 
@@ -39,48 +39,48 @@ final class Scales {
     }
   }
 
-  Scales(Rules rules, Roster roster) {
+  public Scales(Rules rules, Roster roster) {
     this.rules = rules;
     this.seats = new Seats(roster, rules);
   }
 
-  void admit(Roster roster) {
+  public void admit(Roster roster) {
     Seats next = new Seats(roster, rules);
     rise += Math.max(0, seats.threshold() - next.threshold());
     seats = next;
     update();
   }
 
-  void reweigh(Weights table) {
+  public void reweigh(Weights table) {
     weights = table;
     update();
   }
 
-  void forked(int seat) {
+  public void forked(int seat) {
     forkers.set(seat);
     rise += (long) Weights.FULL * Entry.CERTAIN;
     update();
   }
 
-  void rekeyed(int seat) {
+  public void rekeyed(int seat) {
     forkers.clear(seat);
     update();
   }
 
-  void heard(int seat, long stampMillis, long nowMillis) {
+  public void heard(int seat, long stampMillis, long nowMillis) {
     progress.heard(seat, stampMillis, nowMillis);
   }
 
-  long delayMillis() {
+  public long delayMillis() {
     return progress.delayMillis();
   }
 
-  void turnedStale() {
+  public void turnedStale() {
     progress.turnedStale();
   }
 
   /** The tables of a node that was catching up were never those of the mesh. */
-  void caughtUp(long nowMillis) {
+  public void caughtUp(long nowMillis) {
     rise += isCurrent(nowMillis) ? 0 : 1;
     if (progress.hasBeenAway(nowMillis)) {
       periods.clear();
@@ -92,7 +92,7 @@ final class Scales {
     progress.caughtUp(seats, nowMillis);
   }
 
-  void tick(long nowMillis) {
+  public void tick(long nowMillis) {
     progress.tick(seats, nowMillis);
     rise += isCurrent(nowMillis) && !wasCurrent ? 1 : 0;
     wasCurrent = isCurrent(nowMillis);
@@ -100,28 +100,28 @@ final class Scales {
   }
 
   /** Whether a quorum on the current weights would be one on other nodes' weights too. */
-  boolean isCurrent(long nowMillis) {
+  public boolean isCurrent(long nowMillis) {
     return progress.isCurrent(nowMillis);
   }
 
-  boolean hasBeenAway(long nowMillis) {
+  public boolean hasBeenAway(long nowMillis) {
     return progress.hasBeenAway(nowMillis);
   }
 
-  Seats seats() {
+  public Seats seats() {
     return seats;
   }
 
-  boolean hasForked(int seat) {
+  public boolean hasForked(int seat) {
     return forkers.get(seat);
   }
 
-  Scale current() {
+  public Scale current() {
     return current;
   }
 
   /** The most that any node may have counted since then, but for the point by which they differ. */
-  Scale highestSince(long sinceMillis) {
+  public Scale highestSince(long sinceMillis) {
     Period found = null;
     for (Period period : periods.reversed()) {
       found = period;
@@ -139,7 +139,7 @@ final class Scales {
   }
 
   /** Only grows. No tally has come nearer to a bar, without news, by more than this has grown. */
-  long rise() {
+  public long rise() {
     return rise;
   }
 

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.quorum;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;

@@ -1,13 +1,16 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
-import static repmesh.core.pool.Stance.NEVER;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.BitSet;
-import repmesh.core.pool.Dossier.Range;
+import repmesh.core.evidence.Dossier.Range;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scale;
+import repmesh.core.quorum.Scales;
 
 /** Adds up verdicts, in integers and by their stamps, so that their order of arrival is lost. */
-final class Tally {
+public final class Tally {
   private static final int WATCH_SITES = 3;
 
   /** A step holds a time, then a change of the tally that is shifted to be positive. */
@@ -25,18 +28,18 @@ final class Tally {
   private final RadixSort sorter = new RadixSort();
   private final BitSet sites = new BitSet();
 
-  Tally(Rules rules, Scales scales) {
+  public Tally(Rules rules, Scales scales) {
     this.lifeMillis = rules.lifeMillis();
     this.scales = scales;
   }
 
   /** The tally of the verdicts that are alive. */
-  long live(Dossier dossier, Stance stance, long nowMillis) {
+  public long live(Dossier dossier, Stance stance, long nowMillis) {
     return since(dossier, stance, scales.current(), nowMillis - lifeMillis + 1, nowMillis);
   }
 
   /** The tally of all verdicts from {@code sinceMillis} on, however far apart they are. */
-  long since(Dossier dossier, Stance stance, Scale scale, long sinceMillis, long nowMillis) {
+  public long since(Dossier dossier, Stance stance, Scale scale, long sinceMillis, long nowMillis) {
     Range range = dossier.verdicts(stance);
     long sum = scale.granted();
     int lastSeat = -1;
@@ -53,7 +56,7 @@ final class Tally {
   }
 
   /** The sites that have a live accuser of some weight. It is good until the next call. */
-  BitSet liveSites(Dossier dossier, long nowMillis) {
+  public BitSet liveSites(Dossier dossier, long nowMillis) {
     surveySites(dossier, Long.MAX_VALUE, nowMillis);
     return sites;
   }
@@ -75,7 +78,7 @@ final class Tally {
   }
 
   /** The highest tally of the verdicts stamped within one life, from any time after that one. */
-  long peak(Dossier dossier, Stance stance, Scale scale, long afterMillis, long nowMillis) {
+  public long peak(Dossier dossier, Stance stance, Scale scale, long afterMillis, long nowMillis) {
     long[] sorted = sortSteps(dossier, stance, scale, afterMillis, nowMillis);
     long sum = scale.granted();
     long peak = sum;
@@ -90,7 +93,7 @@ final class Tally {
    * The latest time after {@code afterMillis} such that the verdicts stamped within one life from
    * then reach the bar, or {@link Stance#NEVER}.
    */
-  long quorumMillis(
+  public long quorumMillis(
       Dossier dossier, Stance stance, Scale scale, long bar, long afterMillis, long nowMillis) {
     if (since(dossier, stance, scale, afterMillis + 1, nowMillis) < bar) {
       return NEVER;

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 /**
  * The bounds of tabs that lost their slots, summed in cells that many prefixes share. A cell is

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.quorum;
 
 import java.util.BitSet;
 import repmesh.core.log.Entry;
@@ -10,7 +10,7 @@ import repmesh.core.log.Entry;
  * @param granted what every tally starts from, for verdicts that are assumed and a bar that has
  *     risen
  */
-record Scale(int[] bySeat, long granted) {
+public record Scale(int[] bySeat, long granted) {
   /**
    * Grants each forker a certain verdict. Any node may have counted one from a branch that this
    * node will never see, and a liar could have given it to everyone anyway.
@@ -25,7 +25,7 @@ record Scale(int[] bySeat, long granted) {
     return new Scale(bySeat, granted);
   }
 
-  int of(int seat) {
+  public int of(int seat) {
     return seat < bySeat.length ? bySeat[seat] : 0;
   }
 }

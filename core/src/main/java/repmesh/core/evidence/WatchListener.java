@@ -1,8 +1,8 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import repmesh.core.log.Prefix;
 
 /** Hears of a watch that has just begun or ended. */
-interface WatchListener {
+public interface WatchListener {
   void flipped(Prefix prefix, boolean watched);
 }

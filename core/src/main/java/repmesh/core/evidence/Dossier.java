@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +10,7 @@ import repmesh.core.roster.Reporter;
  * <p>If its marks are on the disk as well, it may be <i>shelved</i>: it then keeps only its flags,
  * and bounds that every further verdict raises.
  */
-final class Dossier {
+public final class Dossier {
   /** The object, its array's header and its place in a table. */
   private static final int OVERHEAD_BYTES = 72;
 
@@ -20,22 +20,22 @@ final class Dossier {
   private static final long[] NO_MARKS = {};
 
   /** Whether its marks are on the disk. */
-  boolean spilled;
+  public boolean spilled;
 
   /** Where on the disk they are, or null for a {@link Cellar}, which then keeps its watch too. */
   @Nullable Folder folder;
 
   /** Whether the prefix shows as watched. */
-  boolean watched;
+  public boolean watched;
 
   /** Whether the attack quorum leads, so that more accusations need no review. */
-  boolean settled;
+  public boolean settled;
 
   /** Whether such accusations have come since the last review. */
-  boolean renewed;
+  public boolean renewed;
 
   /** Whether its case has been told of every verdict since the last review. */
-  boolean tracked;
+  public boolean tracked;
 
   private boolean shelved;
   private boolean hadNotices;
@@ -45,12 +45,12 @@ final class Dossier {
   private int clearBound;
 
   /** The marks from {@code from} up to but not including {@code to}. */
-  record Range(int from, int to) {
-    int size() {
+  public record Range(int from, int to) {
+    public int size() {
       return to - from;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
       return to == from;
     }
   }
@@ -110,7 +110,7 @@ final class Dossier {
     shrink(spares);
   }
 
-  boolean isShelved() {
+  public boolean isShelved() {
     return shelved;
   }
 
@@ -150,23 +150,23 @@ final class Dossier {
   }
 
   /** Each seat's highest confidence, summed: no tally is higher, whatever the weights. */
-  int bound(Stance stance) {
+  public int bound(Stance stance) {
     return stance == Stance.ATTACK ? attackBound : clearBound;
   }
 
-  int size() {
+  public int size() {
     return size;
   }
 
-  boolean hasNotices() {
+  public boolean hasNotices() {
     return shelved ? hadNotices : size > 0 && Mark.isNotice(marks[size - 1]);
   }
 
-  Range verdicts(Stance stance) {
+  public Range verdicts(Stance stance) {
     return section(stance.ordinal());
   }
 
-  Range notices(Stance stance) {
+  public Range notices(Stance stance) {
     return section(Mark.FIRST_NOTICES + stance.ordinal());
   }
 
@@ -179,15 +179,15 @@ final class Dossier {
     return end;
   }
 
-  int seat(int index) {
+  public int seat(int index) {
     return Mark.seat(marks[index]);
   }
 
-  int grade(int index) {
+  public int grade(int index) {
     return Mark.grade(marks[index]);
   }
 
-  long millis(int index, long nowMillis) {
+  public long millis(int index, long nowMillis) {
     return Mark.millis(marks[index], nowMillis);
   }
 

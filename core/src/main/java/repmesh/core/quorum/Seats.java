@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.quorum;
 
 import java.util.Arrays;
 import java.util.HashMap;
@@ -8,7 +8,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
 /** What the pool needs of a roster: who has a seat and where, and the bars that tallies meet. */
-final class Seats {
+public final class Seats {
   private static final int NO_SITE = -1;
 
   private final int[] siteBySeat;
@@ -36,49 +36,49 @@ final class Seats {
     beyondDoubt = bar(basisPoints + 100);
   }
 
-  int count() {
+  public int count() {
     return count;
   }
 
   /** Every seat's number is below this. */
-  int limit() {
+  public int limit() {
     return siteBySeat.length;
   }
 
-  int liarsAtMost() {
+  public int liarsAtMost() {
     return liarsAtMost;
   }
 
   /** False for a guest and for a retired seat. */
-  boolean has(int seat) {
+  public boolean has(int seat) {
     return seat < siteBySeat.length && siteBySeat[seat] != NO_SITE;
   }
 
-  int siteOf(int seat) {
+  public int siteOf(int seat) {
     return siteBySeat[seat];
   }
 
   /** A point of support, and the bar for a watch. Bars are sums of weight times confidence. */
-  long onePoint() {
+  public long onePoint() {
     return onePoint;
   }
 
   /** Under this there is no quorum, whoever says so. */
-  long floor() {
+  public long floor() {
     return floor;
   }
 
   /** At this a node needs nobody's word. */
-  long threshold() {
+  public long threshold() {
     return threshold;
   }
 
   /** At this a node knows that every other reaches the threshold by itself. */
-  long beyondDoubt() {
+  public long beyondDoubt() {
     return beyondDoubt;
   }
 
-  double share(long tally) {
+  public double share(long tally) {
     return tally / ((double) count * Weights.FULL * Entry.CERTAIN);
   }
 

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import repmesh.core.log.Notice;
 
@@ -7,15 +7,15 @@ import repmesh.core.log.Notice;
  * seat (20), the low bits of a time (35) and a grade (7), which is a verdict's confidence or a
  * notice's rank. Section and seat together name its run. Times are recovered from the present.
  */
-final class Mark {
+public final class Mark {
   /** More than any stamp is ahead of the present. */
-  static final long AHEAD_MILLIS = 5_000;
+  public static final long AHEAD_MILLIS = 5_000;
 
   /** The grade of a notice. */
   static final int CALL = 1;
 
   /** The grade of a notice that seconds another. */
-  static final int SECOND = 2;
+  public static final int SECOND = 2;
 
   /** The sections are the verdicts of each stance, then from here the notices of each. */
   static final int FIRST_NOTICES = 2;
@@ -28,11 +28,11 @@ final class Mark {
 
   private Mark() {}
 
-  static long verdict(Stance stance, int seat, int confidence, long stampMillis) {
+  public static long verdict(Stance stance, int seat, int confidence, long stampMillis) {
     return of(run(stance.ordinal(), seat), stampMillis, confidence);
   }
 
-  static long notice(int seat, Notice notice) {
+  public static long notice(int seat, Notice notice) {
     int section = FIRST_NOTICES + Stance.of(notice.attack()).ordinal();
     return of(run(section, seat), notice.quorumMillis(), notice.second() ? SECOND : CALL);
   }
@@ -49,15 +49,15 @@ final class Mark {
     return run(mark) >= run(FIRST_NOTICES, 0);
   }
 
-  static Stance stance(long mark) {
+  public static Stance stance(long mark) {
     return Stance.of((run(mark) >> SEAT_BITS & 1) == Stance.ATTACK.ordinal());
   }
 
-  static int seat(long mark) {
+  public static int seat(long mark) {
     return run(mark) & ((1 << SEAT_BITS) - 1);
   }
 
-  static int grade(long mark) {
+  public static int grade(long mark) {
     return (int) mark & ((1 << GRADE_BITS) - 1);
   }
 

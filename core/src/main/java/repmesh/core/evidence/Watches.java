@@ -1,6 +1,7 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scales;
 import repmesh.core.trust.Weights;
 
 /** Begins and ends the watch on a dossier that has no {@link Cellar} to do that for it. */

@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 /**
  * What memory keeps of a prefix whose marks are on the disk. It packs into {@link #BITS} bits, and

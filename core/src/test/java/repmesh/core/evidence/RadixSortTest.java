@@ -1,4 +1,4 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,7 +1,9 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
 import java.util.Arrays;
 import repmesh.core.log.Entry;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 
 /**
  * The seats that push so many tabs out that the overflow would soon bound nothing. A seat counts

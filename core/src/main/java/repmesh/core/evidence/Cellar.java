@@ -1,14 +1,17 @@
-package repmesh.core.pool;
+package repmesh.core.evidence;
 
-import static repmesh.core.pool.Stance.ATTACK;
-import static repmesh.core.pool.Stance.CLEAR;
-import static repmesh.core.pool.Tabs.NO_SLOT;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Tabs.NO_SLOT;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Consumer;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
 import repmesh.core.roster.Reporter;
 import repmesh.core.trust.Weights;
 
