@@ -15,12 +15,19 @@ public final class Pages {
   /** Sealed pages of one entry, 100 ms apart, each with so many bytes of junk after its news. */
   public static List<Page> of(
       Roster roster, int author, int count, long fromMillis, int junkBytes) {
+    return after(roster, Header.origin(author), count, fromMillis, junkBytes);
+  }
+
+  /** The same, to continue a log. */
+  public static List<Page> after(
+      Roster roster, Header head, int count, long fromMillis, int junkBytes) {
+    int author = head.reporter();
     var pages = new ArrayList<Page>();
     byte[] none = ByteWriter.encode(News.NONE::write);
     byte[] news = Arrays.copyOf(none, none.length + junkBytes);
     byte[] body = {};
     Allowance allowance = Allowance.toWrite(roster, author);
-    Header last = Header.origin(author);
+    Header last = head;
     for (long stamp = fromMillis; pages.size() < count; stamp += 100) {
       last =
           new Header(
@@ -31,7 +38,7 @@ public final class Pages {
               allowance.paidUntil(last.paidUntilMillis(), stamp, 1),
               last.nextSeq(),
               1,
-              pages.isEmpty() ? Hash.NONE : last.hash(),
+              last.number() == 0 ? Hash.NONE : last.hash(),
               Hash.of(body),
               Hash.of(news));
       byte[] seal = SealedHeader.sign(last, roster.meshId(), Seats.signer(author)).seal();
