@@ -1,7 +1,6 @@
 package repmesh.lab.central;
 
 import java.io.IOException;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -32,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
  * entry is an alert. The server has no quorum, so its clients keep the score, at no cost to it, and
  * only the deciding alert carries a decision.
  */
-public final class CrowdSec implements Central {
+public final class CrowdSec extends Sandboxed {
   /**
    * What is worth varying.
    *
@@ -44,8 +43,6 @@ public final class CrowdSec implements Central {
   /** The server needs a profile. This one adds no decision of its own. */
   private static final String PROFILES = "{name: none, filters: ['false']}";
 
-  private final Sandbox sandbox = new Sandbox();
-  private final URI address = URI.create("http://" + Sandbox.HOST + ":" + Sandbox.freePort());
   private final String secret = UUID.randomUUID().toString();
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final HttpClient http =
@@ -56,6 +53,7 @@ public final class CrowdSec implements Central {
   private final Skips skips;
 
   private CrowdSec(int seats, Tuning tuning) throws IOException {
+    super("http");
     this.seats = seats;
     this.tuning = tuning;
     scorer = new Scorer(seats);
@@ -70,23 +68,7 @@ public final class CrowdSec implements Central {
   public static Central start(Path root, int seats, Tuning tuning)
       throws IOException, InterruptedException {
     var crowdSec = new CrowdSec(seats, tuning);
-    try {
-      crowdSec.startServer(root.toAbsolutePath().resolve("usr/bin"));
-      return crowdSec;
-    } catch (IOException e) {
-      crowdSec.close();
-      throw e;
-    }
-  }
-
-  @Override
-  public URI address() {
-    return address;
-  }
-
-  @Override
-  public List<Long> pids() {
-    return sandbox.pids();
+    return crowdSec.startedBy(() -> crowdSec.startServer(root.toAbsolutePath().resolve("usr/bin")));
   }
 
   @Override

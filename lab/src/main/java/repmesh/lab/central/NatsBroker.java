@@ -9,7 +9,6 @@ import io.nats.client.Options;
 import io.nats.client.api.StorageType;
 import io.nats.client.api.StreamConfiguration;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -21,14 +20,14 @@ import java.util.concurrent.TimeoutException;
  * One NATS server and a {@link NatsScorer}. A stream on disk keeps the verdicts and acknowledges
  * them. The scorer and the subscribers use plain subscriptions, which are the fastest kind.
  */
-public final class NatsBroker implements Central {
+public final class NatsBroker extends Sandboxed {
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final Sandbox sandbox = new Sandbox();
-  private final URI address = URI.create("nats://" + Sandbox.HOST + ":" + Sandbox.freePort());
   private final List<Connection> connections = new ArrayList<>();
 
-  private NatsBroker() throws IOException {}
+  private NatsBroker() throws IOException {
+    super("nats");
+  }
 
   /**
    * Returns once the scorer hears verdicts.
@@ -37,24 +36,10 @@ public final class NatsBroker implements Central {
    */
   public static Central start(Path root, int seats) throws IOException, InterruptedException {
     var broker = new NatsBroker();
-    try {
+    return broker.startedBy(() -> {
       broker.startServer(root.toAbsolutePath().resolve("usr/sbin/nats-server"));
       broker.startScorer(seats);
-      return broker;
-    } catch (IOException e) {
-      broker.close();
-      throw e;
-    }
-  }
-
-  @Override
-  public URI address() {
-    return address;
-  }
-
-  @Override
-  public List<Long> pids() {
-    return sandbox.pids();
+    });
   }
 
   @Override
