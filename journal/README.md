@@ -5,7 +5,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 
 | subject | entries |
 |---|---|
-| Measuring | [what the benchmark measures](benchmark.md), [the baseline](baseline.md), [the rig](rig.md), [the launcher](launcher.md) |
+| Measuring | [what the benchmark measures](benchmark.md), [the baseline](baseline.md), [the rig](rig.md), [the launcher](launcher.md), [the rivals](rivals.md) |
 | Logs | [drafts, seals and recovery](custody.md), [their model](custody-model.md), [the disk](disk.md), [signatures](signatures.md) |
 | Spreading news | [following logs](gossip.md), [links](links.md), [fresh, stale and the time](freshness.md) |
 | Deciding | [the edge of the threshold](edge-of-the-threshold.md), [credibility](credibility.md) |
@@ -14,4 +14,4 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 | Enforcing | [leases, restarts and caps](enforcing.md), [nftables](nftables.md), [BIRD](bird.md) |
 | Installing | [the package, tokens and TLS](package.md) |
 | Operating | [answering why](why.md), [the console](console.md) |
-| Faults | [the bugs that the checks found](bugs-found.md), [fuzzing](fuzzing.md) |
+| Faults | [the bugs that the checks found](bugs-found.md), [the checker](checker.md), [fuzzing](fuzzing.md) |
