@@ -35,7 +35,10 @@ final class Case {
   Case previous = this;
   Case next = this;
 
-  /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
+  /**
+   * The {@link repmesh.core.quorum.Scales#rise} at which the outcome could change. Each verdict
+   * lowers it.
+   */
   long dueRise;
 
   /** When the last notice came. */
