@@ -181,7 +181,7 @@ public final class SimulatedDisk implements Disk {
     long now = world.nowMillis();
     recent.set(reporter, number, world.intern(page));
     arrivals.add(new Arrival(now, reporter, number));
-    while (arrivals.element().atMillis < now - world.rules().memoryMillis()) {
+    while (arrivals.element().atMillis < now - world.rules().keepNewsMillis()) {
       Arrival old = arrivals.remove();
       recent.set(old.reporter, old.number, null);
     }
