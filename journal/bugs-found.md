@@ -78,6 +78,7 @@ test was seen to fail with its fix taken out.
 | bug | seed | fix | test |
 |---|---|---|---|
 | After a key was rotated and the power failed everywhere, two nodes still had the old key's last page. They counted it from their own disks. The others took it only on the word of more than *f*, so never. | 873, 6203 | A retired key's page counts if it is stamped before the next key's first page, whoever has it. | `RetirementsTest` |
+| A seat was retired just after its deciding vote had reached one node, which blocked. With no next key, the others took that page only on the word of more than *f*, so they could not check the call. | 8738 on `a2081f5` | For 10 s after it hears that a seat has left, a node takes that seat's earlier pages from anyone. | `RetirementsTest` |
 | Two flooders in 11 seats are nearly a quorum, so every prefix of the flood looked warm on the disk. Each got a case and a reading of its whole bucket, and a restarted node waited for them all. | 3143 | Overdue cases share one reading of their bucket. For 4,000 prefixes that is under 40,200 chunks instead of 997,163, and the seed's node was fresh 5.2 s after its start. | `CabinetTest` |
 | Credibility counted the verdicts that it found as its work, and not the reading that found them. Liars who confirmed their own flood made a tick take thousands of readings. It was no loop. | 2192, which did not end | Readings count, and a tick that overspends is paid for by the next. With the first form of these fixes the seed passed, in 22 minutes of CPU: it has 99 nodes and 19 flooders. | `TrustTest` |
 | A liar called the prefixes of a flood, and a real call waited 10 s behind 167 of those. | 11153 on `ea60e2f`, not replayed with the fix | The same shared reading. | `CabinetTest` |
@@ -88,6 +89,11 @@ and not at the next. The time at which a node heard of the roster differs betwee
 a wiped one. The time of signing may be days before the old key stops. The next key's first page is
 the one moment that all see alike. The price: a thief can backdate votes until one verdict life after
 that page, and not just after the roster. Pages stamped later still need more than *f* peers.
+
+A seat that leaves has no next key, so there each node goes by when it heard of the roster. That is
+enough, because the page weighs nothing by then and only lets a call be checked by the old roster. A thief
+gains no more than if the roster had come 10 s later. Granting the seat a certain verdict, as for a
+forker, was not built: it may be honest, and *f* liars and one such verdict reach 20%.
 
 **The flood.** My first fix read a bucket only to tighten the bounds of its suspects, and dismissed each
 when its turn came. The liars' repeats had loosened the bounds again by then, and 3143 still failed.

@@ -148,6 +148,7 @@ public final class Gossip {
   }
 
   public void directoryChanged() {
+    retirements.directoryChanged();
     sources.reconsider();
     lateness.resize(self.roster().seatCount());
   }

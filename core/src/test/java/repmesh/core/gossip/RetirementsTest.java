@@ -20,6 +20,7 @@ class RetirementsTest {
   private static final int OLD_KEY = 1;
   private static final int NEW_KEY = 6;
   private static final int PEER = 2;
+  private static final int LEAVER = 3;
   private static final long ROTATED_MILLIS = Follower.START_MILLIS - 60_000;
 
   private final Follower node = new Follower();
@@ -79,9 +80,41 @@ class RetirementsTest {
     assertThat(followed()).isEqualTo(3);
   }
 
+  @Test
+  void theLastPageOfASeatThatLeavesIsTakenThoughOnlyOnePeerHasIt() {
+    admit(node.self.roster().retire("s" + LEAVER));
+    node.uptimeMillis += 3_000;
+    node.takes(PEER, EmptyPages.grow(LEAVER, List.of(), 1, Follower.START_MILLIS - 100));
+
+    assertThat(node.gossip.logs().reached(LEAVER)).isOne();
+  }
+
+  @Test
+  void aPageStampedAfterItsSeatLeftIsRefused() {
+    admit(node.self.roster().retire("s" + LEAVER));
+    node.uptimeMillis += 3_000;
+    node.takes(PEER, EmptyPages.grow(LEAVER, List.of(), 1, node.self.nowMillis()));
+
+    assertThat(node.gossip.logs().reached(LEAVER)).isZero();
+  }
+
+  @Test
+  void aBackdatedPageIsRefusedTenSecondsAfterItsSeatLeftAlsoUnderALaterRoster() {
+    admit(node.self.roster().retire("s" + LEAVER));
+    node.uptimeMillis += 10_000;
+    rotateTo(NEW_KEY + 1);
+    node.takes(PEER, EmptyPages.grow(LEAVER, List.of(), 1, Follower.START_MILLIS - 100));
+
+    assertThat(node.gossip.logs().reached(LEAVER)).isZero();
+  }
+
   private void rotateTo(int key) {
-    Roster next = node.self.roster().rotate("s" + OLD_KEY, Seats.signer(key).key());
+    admit(node.self.roster().rotate("s" + OLD_KEY, Seats.signer(key).key()));
+  }
+
+  private void admit(Roster next) {
     node.self.know(node.self.directory().with(next));
+    node.gossip.directoryChanged();
   }
 
   private void begin(int key, long stampMillis) {
