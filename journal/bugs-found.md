@@ -68,6 +68,7 @@ once made one of them likelier, since a block can now outlive a liar's page that
 | A node that restarted while cut off began to replay its disk only after the heal, and took up to 15.5 s to be fresh. | the checker, on a starved machine | It replays at once if its disk vouches for its clock |
 | Six of 10,000 seeds on `ba7d1fc`. | [testing](../docs/testing.md#results) | [Below](#the-last-of-the-10000-seeds) |
 | A new node never finished syncing. A liar stamped its pages 2 s ahead, and the simulated disk dropped each one 11 minutes after it came, just before it ceased to matter. So every peer's copy of that log began with a gap, and none served it. Real nodes already kept news a minute longer, but nothing said that they must. | seed 3373 on `a2081f5` | The core says how long a disk must keep news: 5 s longer. The simulated disk keeps exactly that, and a real one as long as before (`WorldTest`) |
+| An author died as it sealed a page, and its key was rotated. The seal got out with the news but reached no witness, so every node had heard of entries that existed only as drafts, and any read to the end of that log failed for good. They were never acknowledged, and nothing that was had been lost. | seed 2166 on `a2081f5`, which passes there with the fix | Repair joins a witness's draft to the seal in the news (`RepairTest`). A draft that only brief stand-ins hold is still not found. |
 | **Open:** a node that is short of CPU can lag by tens of seconds and still say fresh, and then shows late blocks and ones that were lifted. | [300 nodes on too few cores](../docs/real-machines.md), and long runs of the rig | |
 
 ## The last of the 10,000 seeds

@@ -113,6 +113,7 @@ public final class Repair {
           startOver(duty);
         }
         if (!duty.fetching && now >= duty.restUntilMillis && hasGap(duty)) {
+          witness.sealFromNews(log);
           queue.add(duty);
         }
         duty.known = heads.apply(log).number();

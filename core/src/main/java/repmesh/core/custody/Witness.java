@@ -138,6 +138,18 @@ public final class Witness {
     }
   }
 
+  /**
+   * An author that dies as it seals may get the seal out with its news alone. The page then exists
+   * only as drafts, and the author may never come back to complete them.
+   */
+  void sealFromNews(int author) {
+    Bulletin last = recent.last(author);
+    Draft draft = last == null || vault.has(author, last.number()) ? null : draftOf(author);
+    if (last != null && draft != null && draft.header().equals(last.header())) {
+      seal(author, last.number(), last.sealed().seal());
+    }
+  }
+
   /** For how long the author has been leaving its drafts here without a pause. */
   long servedMillis(int author) {
     Service service = services.get(author);
