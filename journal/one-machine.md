@@ -1,7 +1,7 @@
 # A hundred nodes on one machine
 
 A node cost 0.29 core, so 100 filled 32 cores, and blocks waited for whichever node was behind. Figures
-are from real processes on 32-core virtual machines, **one run each**. Their hosts were busy at times.
+are from real processes on 32-core virtual machines, **one run each** until the last section. Their hosts were busy at times.
 
 ## Where the time went
 
@@ -48,7 +48,7 @@ also rested while pages were waiting, which was a mistake.
 | `e897a1f` | 126 | **250** | 366 | 344 | 0.222 | 289 | 1 |
 
 The baseline met the busier host; its fair figure is [318 to 418 ms](baseline.md). The target is met
-with no margin, once, and the gain includes the new collector. These are from just before that commit,
+with no margin, once ([not again](#three-runs-each-in-turn)), and the gain includes the new collector. These are from just before that commit,
 and kept every promise:
 
 | `bench` | p50 | p99 | max, ms |
@@ -60,3 +60,24 @@ and kept every promise:
 
 A cold mesh does not collapse, but is slow. One pair of runs cannot tell whether the hot prefix's 30 ms
 at p99 is noise.
+
+## Three runs each, in turn
+
+The same command, on `baseline` and `0c2cc21`, on one machine that ran nothing else. Its host was busy.
+
+| in order | p50 | p99 | max | ack p99, ms | cores, mean | MiB, worst | CPU time withheld by the host, s | promises |
+|---|---|---|---|---|---|---|---|---|
+| `baseline` | 3,308 | 9,905 | 11,912 | 2,836 | 0.295 | 354 | 88 | **broken**: 30 late blocks |
+| `0c2cc21` | 349 | 1,809 | 2,369 | 739 | 0.268 | 288 | 77 | kept |
+| `baseline` | 281 | 540 | 771 | 472 | 0.294 | 275 | 10 | kept |
+| `0c2cc21` | 324 | 1,106 | 1,645 | 694 | 0.270 | 290 | 50 | kept |
+| `baseline` | 533 | 10,017 | 13,073 | 2,239 | 0.289 | 367 | 33 | **broken**: 35 late blocks, 1 missing, 1 lift late or missing |
+| `0c2cc21` | 572 | 2,166 | 2,960 | 965 | 0.271 | 289 | 56 | kept |
+
+**The target of 250 ms was missed in all three**, and the best single run was the baseline's, on the
+quietest host. The medians are 1,809 and 9,905 ms, but the new one lies inside the baseline's range, so
+these runs prove no gain in p99. They do show 8% less CPU, and that this version kept its promises with
+50 to 77 s withheld, where the baseline broke them with 33 and 88. A node's mean was 0.27 core here and
+0.22 on the quiet host, so a busy host seems to slow the cores as well as withhold them.
+
+Not done: three runs on a quiet host, and `burst --console`, whose effect this noise would hide.

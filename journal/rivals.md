@@ -56,6 +56,24 @@ The starred runs, on `c20ecb2`, shared the machine with six that hung and kept a
 they understate CrowdSec. The settings of the first two rows were the best of a second screening, of
 five, whose output was lost. At least three of those five gave no report within 145 s.
 
+On `0c2cc21`, in turn, each alone on one machine. The mesh ran `steady` for 20 s and CrowdSec for 60.
+
+    scripts/compare results --only mesh crowdsec --rates mesh=100,200,300,450 --rates crowdsec=10,15,20,30
+
+| in order | seed | verdicts/s | p50 | p99 | max, ms | forgiven | cores | µs a verdict | CPU time withheld by the host, s |
+|---|---|---|---|---|---|---|---|---|---|
+| CrowdSec | 1 | 1,505 | 639 | 702 | 773 | 149 | 1.38 | 915 | 0.2 |
+| mesh | 1 | 20,022 | 1,426 | 3,312 | 4,373 | | 24.6 | 1,229 | 53 |
+| CrowdSec | 1 | 2,003 | 636 | 758 | 1,002 | 275 | 1.63 | 814 | 0.2 |
+| mesh | 1 | 9,997 | 625 | 3,242 | 3,662 | | 28.8 | 2,881 | 128 |
+| CrowdSec | 1 | 3,003 | 693 | 1,131 | 1,986 | 2,623 | 3.44 | 1,146 | 1.1 |
+| mesh | 2 | 10,034 | 586 | 1,697 | 2,071 | | 27.8 | 2,771 | 219 |
+| CrowdSec | 2 | 1,993 | 641 | 727 | 775 | 409 | 1.78 | 893 | 0.2 |
+| CrowdSec | 3 | 2,006 | 650 | 860 | 1,072 | 712 | 2.43 | 1,210 | 0.3 |
+
+No block was missing or false. The mesh's search was stopped unfinished, and needs a quiet host:
+neither the baseline nor NATS was run again, and `0c2cc21` was never tried at 30,000.
+
 ## What went wrong
 
 - The first runs of NATS, and half of CrowdSec's, spun on all cores until they were ended. A hundred
