@@ -268,3 +268,12 @@ Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` o
   And random faults wiped too few of five nodes to show a lack of repair; that run now wipes one of three.
 - Its careless sensors erred by the clock, and would have sunk to nothing within minutes, after which
   no weight moves. They now err only while they are above 0.5.
+
+## By a third reader, of the last changes to tests
+
+| change | verdict | what was done |
+|---|---|---|
+| The simulated disk keeps news 5 s longer (seed 3373) | The old model was harsher than any real disk, and this one still is by 55 s | Kept. A log whose oldest needed page no peer holds can still stall a new node |
+| `CaptureIT` passes `-a` to softflowd | As strict; the fixture was wrong | Kept |
+| `replay` leaves out prefixes that others posted on | Weaker: it could pass while judging nothing, and dropped what it had found | It keeps those findings, and fails if most prefixes are left out. The second rule has no test, and an entry logged twice still looks like another's |
+| `ApiTest` took any documented status, and any route marked open | Weaker | The open routes and the unusual statuses are listed in the test |

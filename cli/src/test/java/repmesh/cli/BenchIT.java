@@ -114,6 +114,7 @@ class BenchIT {
       assertThat(report.at("/tags/smear/benign_blocked").asLong()).isZero();
       assertThat(report.at("/after_outage/count").asLong()).isEqualTo(1);
       assertThat(report.path("posted_on_by_others").asLong()).isEqualTo(1);
+      assertThat(report.path("broken_with_those").toString()).contains("198.18.0.0/24");
       assertThat(report.path("sybils_joined").asLong()).isEqualTo(1);
       assertThat(report.path("unacknowledged").asLong()).isZero();
     } finally {

@@ -65,7 +65,14 @@ public final class Replay {
       return report;
     }
     heading.put("posted_on_by_others", unblocked - judged.size());
-    return Bench.judge(heading, trace, terms, List.of(recording), 0);
+    report.broken().forEach(heading.putArray("broken_with_those")::add);
+    List<String> tooFew =
+        2 * judged.size() < unblocked
+            ? List.of(
+                "others have posted on most of the trace's prefixes, so little was judged; use a new cluster")
+            : List.of();
+    return Bench.judge(heading, trace, terms, List.of(recording), 0)
+        .with(JsonNodeFactory.instance.objectNode(), tooFew);
   }
 
   /** Reads every log in full, so it is done only to explain a broken promise. */

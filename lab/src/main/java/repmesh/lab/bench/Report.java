@@ -10,6 +10,7 @@ import repmesh.lab.bench.Recording.Usage;
 import repmesh.lab.traffic.Label;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Trace;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 import tools.jackson.databind.util.RawValue;
@@ -66,6 +67,10 @@ public final class Report {
 
   public String text() {
     return Summary.of(json);
+  }
+
+  List<String> broken() {
+    return json.path("broken").valueStream().map(JsonNode::asString).toList();
   }
 
   long timedBlocks() {

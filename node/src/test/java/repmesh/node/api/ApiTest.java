@@ -10,6 +10,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -252,20 +255,51 @@ final class ApiTest {
   void everyOperationAnswersAsDocumentedAndNeedsTheTokenUnlessItSaysNot() throws IOException {
     CheckedClient client = mesh.client(0);
     Description description = client.description();
+    var open = new TreeSet<String>();
+    var unusual = new TreeMap<String, Integer>();
     for (String operation : description.operations()) {
       String[] parts = operation.replaceAll("\\{.*}", "x").split(" ", 2);
       String request = RawClient.head(parts[0], parts[1]);
       if (operation.equals("GET /v1/events")) {
         client.subscribe(parts[1]).close();
       } else {
-        description.check(parts[0], parts[1], "", client.send(request));
+        Reply reply = client.send(request);
+        description.check(parts[0], parts[1], "", reply);
+        if (reply.status() != 200 && reply.status() != 400) {
+          unusual.put(operation, reply.status());
+        }
       }
       Reply stranger = client.send(request.replace(RawClient.TOKEN, "wrong"));
       assertThat(stranger.status() == 401)
           .as(operation)
           .isEqualTo(description.needsToken(parts[0], parts[1]));
       description.check(parts[0], parts[1], "", stranger);
+      if (stranger.status() != 401) {
+        open.add(operation);
+      }
     }
+
+    assertThat(open)
+        .containsExactlyInAnyOrder(
+            "GET /",
+            "GET /console/{file}",
+            "GET /healthz",
+            "GET /readyz",
+            "GET /openapi.json",
+            "GET /v1/decisions",
+            "GET /v1/decisions/stream");
+    assertThat(unusual)
+        .as("nothing is named x, and no bouncer has a key")
+        .isEqualTo(
+            Map.of(
+                "GET /console/{file}",
+                404,
+                "GET /v1/enforcers/{name}",
+                404,
+                "GET /v1/decisions",
+                403,
+                "GET /v1/decisions/stream",
+                403));
   }
 
   @Test
