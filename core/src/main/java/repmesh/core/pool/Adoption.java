@@ -35,7 +35,10 @@ final class Adoption {
 
   private void take(Snapshot.Row row) {
     Case open = docket.open(row.prefix());
-    if (row.attackMillis() > open.quorumMillis(ATTACK)
+    // The node may have learned of the clears by other means a moment ago, and be waiting to lift.
+    boolean isLiftedElsewhere = row.sinceMillis() == NEVER && open.isBlocked() && open.leads(CLEAR);
+    if (isLiftedElsewhere
+        || row.attackMillis() > open.quorumMillis(ATTACK)
         || row.clearMillis() > open.quorumMillis(CLEAR)) {
       open.raise(ATTACK, row.attackMillis());
       open.raise(CLEAR, row.clearMillis());

@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
 import repmesh.core.quorum.Rules;
@@ -95,6 +96,23 @@ class SnapshotTest {
     fresh.peer.tell(ATTACK, 0, 3);
     fresh.adopt(lie, fresh.peer.pool.snapshot(PART), fresh.peer.pool.snapshot(PART));
     assertThat(fresh.starting.blocks()).hasSize(1).isEqualTo(fresh.peer.blocks());
+  }
+
+  @Test
+  void aLiftThatPeersHaveMadeDoesNotWaitThoughItsQuorumWasKnownAlready() {
+    TestNode away = TestNode.open(Rules.DEFAULT, 10);
+    away.tell(Kind.ATTACK, 0, 3);
+    long attackMillis = away.nowMillis;
+    away.pass(15_000);
+    away.tell(Kind.CLEAR, 3, 6);
+    byte[] lifted = encode(new Row(TestNode.PREFIX, attackMillis, away.nowMillis, Stance.NEVER));
+    away.pass(500);
+    assertThat(away.blocks()).hasSize(1);
+
+    away.pool.adopt(List.of(lifted, lifted), 1, away.nowMillis);
+    away.pool.open(away.nowMillis);
+
+    assertThat(away.blocks()).isEmpty();
   }
 
   private void adopt(byte[]... snapshots) {
