@@ -277,3 +277,14 @@ Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` o
 | `CaptureIT` passes `-a` to softflowd | As strict; the fixture was wrong | Kept |
 | `replay` leaves out prefixes that others posted on | Weaker: it could pass while judging nothing, and dropped what it had found | It keeps those findings, and fails if most prefixes are left out. The second rule has no test, and an entry logged twice still looks like another's |
 | `ApiTest` took any documented status, and any route marked open | Weaker | The open routes and the unusual statuses are listed in the test |
+
+## By the second hour
+
+A node that turned fresh after a long cut or pause showed a block that had been lifted meanwhile, 34 times
+in the hour on 50 real processes. A lift waits 3 s, unless the quorum comes from peers' snapshots. That
+exception applied only if the snapshot told the node something new. Now it also applies when the node
+holds the clear quorum already and its peers have lifted. `SnapshotTest` has the case, and fails without it.
+
+That the node had just learned the quorum by asking its sample, which is new, is a guess from the code. The
+first 380 s of the same seed had four violations before the fix, and none after. 10,000 simulator seeds had
+not shown it, so the simulator's check of a first fresh answer probably misses lifts.
