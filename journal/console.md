@@ -72,6 +72,12 @@ the witnesses.
 | Alerts on the mesh | The median of the nodes' views | Any node's view: 3,000 alerts for one site, and one liar can page everyone |
 | Flooding the log | A bound for each kind of line | One bound for all: a rude peer would hide a failed disk |
 
+## With a console open, on real processes
+
+`./repmesh bench burst --nodes 30 --seconds 40 --json`, with and without `--console`, on 16 idle cores; each half of
+a 32-core machine ran one of each, in opposite orders. The p99 was 71 and 70 ms without, and 70 and 70 ms with.
+A node took 0.22 to 0.23 core either way, and every promise was kept.
+
 ## What went wrong
 
 - The live list held still while the pointer was over it, so that a row could be clicked. The browser test left
