@@ -67,7 +67,7 @@ than the rest, fell minutes behind, and said `fresh`.
 | **Hurry less**: 1,500 pages a second and one for each seat, instead of 4,500 | The same at 3,000 seats. At 300 a node witnesses or keeps a tenth of all pages, not a fiftieth |
 
 The first two were not enough. Real processes: 300 nodes on 30 machines of 8 virtual cores, which were
-80 to 95% busy, with 60 s of warm-up and 90 s timed; one run each.
+70 to 95% busy, with 60 s of warm-up and 90 s timed; one run each.
 
 | | p50, ms | p99, ms | missing | over 10 s | pages pulled on the slowest machine | Mbit/s in, worst node |
 |---|---|---|---|---|---|---|
@@ -81,3 +81,10 @@ changes went in together, so how much each did is not known. Both runs had a pro
 
 **A wrong guess:** that a quarter fewer pages would save a quarter of the CPU. A node went from 0.49 core
 to 0.47.
+
+## Ticks in short steps
+
+A flight recording of the rig's node at 3,000 seats, on a busy machine, showed its thread in ticks for up to 152 ms
+on end, mostly hearing confirmations, while pages waited. A smaller budget for each tick would have been less than
+the steady need (arithmetic). So the budget stays, and hearings and reviews are done in steps of about 2 ms between
+batches of pages (`c6bbfee`). The sweep spreads its readings likewise (`959396c`). Neither was timed by itself.

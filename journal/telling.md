@@ -60,7 +60,7 @@ about 20 MB at once (arithmetic).
 
 A verdict is urgent if its prefix is within two points of the threshold, or is gaining fast enough to
 cross before the next idle page. Urgent pages go at once, within a budget of 4,500 pages a second for
-the mesh.
+the mesh at 3,000 seats. It was the same for every size, and is now [less in a smaller mesh](overload.md#a-slow-minority).
 
 At 100 nodes this is most of the gain over the baseline. At 3,000 it was a **wrong guess** that hurry
 would be rare. With 52 attacks a second, each seen by 800 sensors or more, every sensor always has
