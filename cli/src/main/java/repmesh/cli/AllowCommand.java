@@ -31,7 +31,7 @@ final class AllowCommand {
     @Override
     public Prefix convert(String text) {
       try {
-        return Allowed.parse(text);
+        return Prefix.parseAnyLengthOrAddress(text);
       } catch (MalformedException e) {
         throw new CommandLine.TypeConversionException("'" + text + "': " + e.getMessage());
       }

@@ -70,9 +70,7 @@ final class BlocksCommand implements Callable<Integer> {
 
   private @Nullable Prefix network() {
     try {
-      return within == null
-          ? null
-          : within.contains("/") ? Prefix.parseAnyLength(within) : Prefix.parseOrAddress(within);
+      return within == null ? null : Prefix.parseAnyLengthOrAddress(within);
     } catch (MalformedException e) {
       throw new ParameterException(
           command.commandLine(), "--within '%s': %s.".formatted(within, e.getMessage()));
@@ -95,8 +93,7 @@ final class BlocksCommand implements Callable<Integer> {
   }
 
   private static boolean overlaps(Prefix network, JsonNode block) {
-    Prefix prefix = Prefix.parse(block.required("prefix").asString());
-    return network.contains(prefix) || prefix.contains(network);
+    return network.overlaps(Prefix.parse(block.required("prefix").asString()));
   }
 
   private static String text(JsonNode answer) {

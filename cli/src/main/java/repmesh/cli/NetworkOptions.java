@@ -94,8 +94,7 @@ final class NetworkOptions {
   private Prefix network(String given, String where) {
     String text = given.strip();
     try {
-      return Prefix.parseAnyLength(
-          text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32"));
+      return Prefix.parseAnyLengthOrAddress(text);
     } catch (MalformedException e) {
       throw misuse("%s has '%s', which is no network: %s.".formatted(where, text, e.getMessage()));
     }

@@ -41,7 +41,12 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
 
   /** As {@link #parse}, but an address by itself is the longest prefix. */
   public static Prefix parseOrAddress(String text) {
-    return parse(text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32"));
+    return parse(withLength(text));
+  }
+
+  /** As {@link #parseAnyLength}, but an address by itself is the longest prefix. */
+  public static Prefix parseAnyLengthOrAddress(String text) {
+    return parseAnyLength(withLength(text));
   }
 
   /** Parses a network of any width, as in an allowlist. */
@@ -55,6 +60,10 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
     return address.contains(":") ? parseV6(address, length) : parseV4(address, length);
   }
 
+  private static String withLength(String text) {
+    return text.contains("/") ? text : text + (text.contains(":") ? "/128" : "/32");
+  }
+
   public boolean isReportable() {
     return length >= (v6 ? 32 : 16);
   }
@@ -65,6 +74,10 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
         && length <= other.length
         && (other.high & mask(length)) == high
         && (other.low & mask(length - 64)) == low;
+  }
+
+  public boolean overlaps(Prefix other) {
+    return contains(other) || other.contains(this);
   }
 
   /** The prefix around this that is one bit shorter. */

@@ -44,13 +44,13 @@ final class AllowlistRoutes {
 
   private CompletableFuture<Answer> add(Request request) {
     Fields fields = Fields.of(request.body(), List.of("prefix", "note"));
-    Prefix network = fields.parsed("prefix", Allowed::parse);
+    Prefix network = fields.parsed("prefix", Prefix::parseAnyLengthOrAddress);
     String note = fields.has("note") ? fields.parsed("note", AllowlistRoutes::note) : "";
     return then(allowlist.add(network, note), _ -> outcome(network));
   }
 
   private CompletableFuture<Answer> remove(Request request) {
-    Prefix network = Fields.parse("prefix", request.subject(), Allowed::parse);
+    Prefix network = Fields.parse("prefix", request.subject(), Prefix::parseAnyLengthOrAddress);
     return then(
         allowlist.remove(network),
         removed -> {

@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import repmesh.core.log.Prefix;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -44,7 +45,7 @@ final class BouncerRoutes {
     if (asked == null) {
       throw Problem.badField(field, "is missing; for all bans, use /v1/decisions/stream");
     }
-    List<Ban> bans = bouncers().covering(Fields.parse(field, asked, Allowed::parse));
+    List<Ban> bans = bouncers().covering(Fields.parse(field, asked, Prefix::parseAnyLengthOrAddress));
     return Answer.ok(Answer.JSON, Json.value(out -> writeOrNull(bans, out)));
   }
 

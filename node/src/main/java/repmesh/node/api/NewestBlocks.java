@@ -27,7 +27,7 @@ final class NewestBlocks {
   void add(List<Block> blocks, boolean fromStaleNode) {
     stale |= fromStaleNode;
     for (Block block : blocks) {
-      if (network == null || network.contains(block.prefix()) || block.prefix().contains(network)) {
+      if (network == null || network.overlaps(block.prefix())) {
         total++;
         keep(block);
       }
