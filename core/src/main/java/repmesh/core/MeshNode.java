@@ -1,5 +1,6 @@
 package repmesh.core;
 
+import repmesh.core.host.Inbox;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -52,7 +53,7 @@ import repmesh.core.wire.Message.Papers;
  * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
  * when the time that it returned has come, that thread calls {@link #poll}.
  */
-public final class MeshNode {
+public final class MeshNode implements Inbox {
   /** The most entries in one request. */
   public static final int MAX_REQUEST = 5_000;
 
@@ -146,6 +147,7 @@ public final class MeshNode {
   }
 
   /** A link came up. If it replaces another, {@link #linkDown} comes first. */
+  @Override
   public void linkUp(int peer) {
     probes.linkUp(peer);
     author.linkUp(peer);
@@ -153,11 +155,13 @@ public final class MeshNode {
     freshness.linkUp(peer);
   }
 
+  @Override
   public void linkDown(int peer) {
     probes.linkDown(peer);
     gossip.linkDown(peer);
   }
 
+  @Override
   public void receive(int peer, Message message) {
     Reporter sender = self.directory().find(peer);
     if (sender == null

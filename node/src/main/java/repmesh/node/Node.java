@@ -31,7 +31,7 @@ import repmesh.node.config.ConfigException;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
-import repmesh.node.net.Inbox;
+import repmesh.core.host.Inbox;
 import repmesh.node.net.Network;
 import repmesh.node.net.Unhurried;
 import repmesh.node.store.FileDisk;
@@ -92,7 +92,7 @@ public final class Node implements AutoCloseable {
           own.key().key(),
           NetUtil.toSocketAddressString(peerAddress()),
           NetUtil.toSocketAddressString(apiAddress()));
-      runOnCore(() -> network.start(tap.inbox(new CoreInbox(core), core), core::poll));
+      runOnCore(() -> network.start(tap.inbox(core), core::poll));
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -213,23 +213,6 @@ public final class Node implements AutoCloseable {
     @Override
     public long wallMillis() {
       return System.currentTimeMillis();
-    }
-  }
-
-  private record CoreInbox(MeshNode core) implements Inbox {
-    @Override
-    public void linkUp(int peer) {
-      core.linkUp(peer);
-    }
-
-    @Override
-    public void linkDown(int peer) {
-      core.linkDown(peer);
-    }
-
-    @Override
-    public void receive(int peer, Message message) {
-      core.receive(peer, message);
     }
   }
 }

@@ -3,7 +3,7 @@ package repmesh.node;
 import java.util.concurrent.Executor;
 import repmesh.core.MeshNode;
 import repmesh.core.host.Host;
-import repmesh.node.net.Inbox;
+import repmesh.core.host.Inbox;
 
 /** Stands between the core and its machine, for tests and experiments. All on the core's thread. */
 public interface Tap {
@@ -14,8 +14,8 @@ public interface Tap {
     return real;
   }
 
-  /** What hears from peers in place of {@code core}, which passes it on to {@code node}. */
-  default Inbox inbox(Inbox core, MeshNode node) {
+  /** What hears from peers in place of the core. */
+  default Inbox inbox(MeshNode core) {
     return core;
   }
 }

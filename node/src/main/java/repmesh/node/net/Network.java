@@ -1,5 +1,6 @@
 package repmesh.node.net;
 
+import repmesh.core.host.Inbox;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;

@@ -1,5 +1,6 @@
 package repmesh.node.net;
 
+import repmesh.core.host.Inbox;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;

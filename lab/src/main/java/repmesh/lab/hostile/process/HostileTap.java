@@ -15,7 +15,7 @@ import repmesh.lab.hostile.Trick;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
 import repmesh.node.crypto.Ed25519;
-import repmesh.node.net.Inbox;
+import repmesh.core.host.Inbox;
 
 /**
  * Turns a real node hostile. Liars that are started together act together without a word: their
@@ -49,10 +49,10 @@ public final class HostileTap implements Tap {
   }
 
   @Override
-  public Inbox inbox(Inbox core, MeshNode node) {
+  public Inbox inbox(MeshNode core) {
     Parts made = Objects.requireNonNull(parts);
-    made.peer.attach(node);
-    made.sockets.know(node.directory());
+    made.peer.attach(core);
+    made.sockets.know(core.directory());
     var _ =
         Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().factory())
             .scheduleWithFixedDelay(

@@ -1,4 +1,4 @@
-package repmesh.node.net;
+package repmesh.core.host;
 
 import repmesh.core.wire.Message;
 
