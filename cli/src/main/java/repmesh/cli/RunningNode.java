@@ -122,10 +122,6 @@ final class RunningNode {
     return client().post(path, json);
   }
 
-  String delete(String path) throws IOException, InterruptedException {
-    return client().delete(path);
-  }
-
   private Endpoint byDefault() {
     String url = System.getenv("REPMESH_API");
     String file = System.getenv("REPMESH_CONFIG");

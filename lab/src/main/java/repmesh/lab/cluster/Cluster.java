@@ -114,11 +114,6 @@ public final class Cluster implements AutoCloseable {
     return namesOf(member -> member.address().equals(host));
   }
 
-  /** Whether the node has a process on this machine. A paused one counts, a zombie does not. */
-  public boolean isRunning(String name) {
-    return processes.isRunning(member(name));
-  }
-
   public Api api(String name) {
     return new Api(member(name));
   }
