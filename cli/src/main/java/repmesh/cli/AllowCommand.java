@@ -9,7 +9,6 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
-import repmesh.node.enforce.Allowed;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 

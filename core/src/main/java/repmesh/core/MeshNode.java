@@ -1,6 +1,5 @@
 package repmesh.core;
 
-import repmesh.core.host.Inbox;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -19,6 +18,7 @@ import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
 import repmesh.core.host.Every;
 import repmesh.core.host.Host;
+import repmesh.core.host.Inbox;
 import repmesh.core.host.Self;
 import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Inquiries;

@@ -10,7 +10,7 @@ import repmesh.core.gossip.Follower;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.Snapshot;
 
-class AlignmentTest implements CatchUp.Learner {
+class AlignmentTest implements QuickLearner {
   private final Follower node = new Follower();
   private final Probes probes = new Probes(node.self);
   private final Alignment alignment = new Alignment(node.self, probes, this);
@@ -57,20 +57,5 @@ class AlignmentTest implements CatchUp.Learner {
   @Override
   public int lastPart() {
     return CatchUp.CREDIBILITY;
-  }
-
-  @Override
-  public boolean settle() {
-    return true;
-  }
-
-  @Override
-  public boolean isWhole() {
-    return true;
-  }
-
-  @Override
-  public long papersDigest() {
-    return 0;
   }
 }

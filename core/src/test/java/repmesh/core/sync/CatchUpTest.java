@@ -11,7 +11,7 @@ import repmesh.core.gossip.Follower;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.Snapshot;
 
-class CatchUpTest implements CatchUp.Learner {
+class CatchUpTest implements QuickLearner {
   private static final int LAST_PART = 65;
   private static final List<Integer> ALL_PARTS =
       IntStream.rangeClosed(1, LAST_PART).boxed().toList();
@@ -73,20 +73,5 @@ class CatchUpTest implements CatchUp.Learner {
   @Override
   public int lastPart() {
     return LAST_PART;
-  }
-
-  @Override
-  public boolean settle() {
-    return true;
-  }
-
-  @Override
-  public boolean isWhole() {
-    return true;
-  }
-
-  @Override
-  public long papersDigest() {
-    return 0;
   }
 }

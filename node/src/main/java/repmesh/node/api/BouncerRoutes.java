@@ -1,12 +1,11 @@
 package repmesh.node.api;
 
-import repmesh.core.log.Prefix;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import repmesh.node.enforce.Allowed;
+import repmesh.core.log.Prefix;
 import repmesh.node.enforce.Bouncers;
 import repmesh.node.enforce.Bouncers.Ban;
 import tools.jackson.core.JsonGenerator;
@@ -45,7 +44,8 @@ final class BouncerRoutes {
     if (asked == null) {
       throw Problem.badField(field, "is missing; for all bans, use /v1/decisions/stream");
     }
-    List<Ban> bans = bouncers().covering(Fields.parse(field, asked, Prefix::parseAnyLengthOrAddress));
+    List<Ban> bans =
+        bouncers().covering(Fields.parse(field, asked, Prefix::parseAnyLengthOrAddress));
     return Answer.ok(Answer.JSON, Json.value(out -> writeOrNull(bans, out)));
   }
 

@@ -73,7 +73,10 @@ record AllowlistFile(Path path) {
       String network = parts[0].strip();
       String note = parts[1].isEmpty() ? "" : text.substring(parts[0].length() + 1).strip();
       try {
-        var entry = network.isEmpty() ? null : new Allowed(Prefix.parseAnyLengthOrAddress(network), note, false);
+        var entry =
+            network.isEmpty()
+                ? null
+                : new Allowed(Prefix.parseAnyLengthOrAddress(network), note, false);
         lines.add(new Line(text, entry));
       } catch (MalformedException e) {
         throw new ConfigException("line %d: %s".formatted(lines.size() + 1, e.getMessage()));

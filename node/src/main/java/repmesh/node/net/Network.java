@@ -1,6 +1,5 @@
 package repmesh.node.net;
 
-import repmesh.core.host.Inbox;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -14,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Inbox;
 import repmesh.core.host.Links;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;

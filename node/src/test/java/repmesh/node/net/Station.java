@@ -1,6 +1,5 @@
 package repmesh.node.net;
 
-import repmesh.core.host.Inbox;
 import static org.awaitility.Awaitility.await;
 
 import java.io.IOException;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import repmesh.core.host.Inbox;
 import repmesh.core.roster.Directory;
 import repmesh.core.wire.Message;
 import repmesh.node.crypto.Ed25519;

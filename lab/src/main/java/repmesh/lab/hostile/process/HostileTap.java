@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
 import repmesh.core.host.Host;
+import repmesh.core.host.Inbox;
 import repmesh.core.wire.Message;
 import repmesh.lab.hostile.HostilePeer;
 import repmesh.lab.hostile.Pact;
@@ -15,7 +16,6 @@ import repmesh.lab.hostile.Trick;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
 import repmesh.node.crypto.Ed25519;
-import repmesh.core.host.Inbox;
 
 /**
  * Turns a real node hostile. Liars that are started together act together without a word: their

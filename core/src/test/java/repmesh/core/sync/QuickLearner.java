@@ -1,0 +1,19 @@
+package repmesh.core.sync;
+
+/** A learner that is done with a part as soon as it has adopted it. */
+interface QuickLearner extends CatchUp.Learner {
+  @Override
+  default boolean settle() {
+    return true;
+  }
+
+  @Override
+  default boolean isWhole() {
+    return true;
+  }
+
+  @Override
+  default long papersDigest() {
+    return 0;
+  }
+}
