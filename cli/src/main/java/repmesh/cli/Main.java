@@ -7,6 +7,28 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
+import repmesh.cli.enrol.GuestCommand;
+import repmesh.cli.enrol.KeyCommand;
+import repmesh.cli.enrol.RosterCommand;
+import repmesh.cli.lab.ArenaCommand;
+import repmesh.cli.lab.BenchCommand;
+import repmesh.cli.lab.CheckCommand;
+import repmesh.cli.lab.ClusterCommand;
+import repmesh.cli.lab.DemoCommand;
+import repmesh.cli.lab.FlowsCommand;
+import repmesh.cli.lab.ReplayCommand;
+import repmesh.cli.lab.SimulateCommand;
+import repmesh.cli.lab.TraceCommand;
+import repmesh.cli.operate.AllowCommand;
+import repmesh.cli.operate.ArchiveCommand;
+import repmesh.cli.operate.BlocksCommand;
+import repmesh.cli.operate.ConfirmCommand;
+import repmesh.cli.operate.LogCommand;
+import repmesh.cli.operate.ReportCommand;
+import repmesh.cli.operate.ReportersCommand;
+import repmesh.cli.operate.StatusCommand;
+import repmesh.cli.operate.VerifyCommand;
+import repmesh.cli.operate.WhyCommand;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The entry point. Exit 0 is success, 1 a failure or a broken promise, 2 bad usage. */

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.traffic.Workload;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;

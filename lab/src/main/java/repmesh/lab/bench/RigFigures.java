@@ -3,6 +3,7 @@ package repmesh.lab.bench;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import repmesh.core.roster.Verifier;
+import repmesh.lab.bench.judge.Report;
 import repmesh.lab.rig.Rig;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Workload;

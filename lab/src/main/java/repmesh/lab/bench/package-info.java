@@ -1,9 +1,9 @@
 /**
- * Plays a trace on a real mesh and judges the answers. A {@link repmesh.lab.bench.Driver} loads and
- * watches the nodes of one machine, through their API and the operating system alone, and makes a
- * {@link repmesh.lab.bench.Recording}. The {@link repmesh.lab.bench.Judge} touches nothing: it
- * holds recordings against the reference. {@code docs/benchmark.md} defines every figure.
+ * The benchmarks: each plays a trace on real processes and judges the answers. {@code drive} makes
+ * a {@code recording}, and {@code judge} holds it to the reference. This package starts what is to
+ * be measured: a mesh on one machine or many, one node in the rig, or a central service.
  *
- * <p>All times are milliseconds from the start of the trace.
+ * <p>{@code docs/benchmark.md} defines every figure. All times are milliseconds from the start of
+ * the trace.
  */
 package repmesh.lab.bench;

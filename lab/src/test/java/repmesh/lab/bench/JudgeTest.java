@@ -8,9 +8,9 @@ import static repmesh.lab.bench.Staged.LIAR;
 
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import repmesh.lab.bench.Recording.Fate;
-import repmesh.lab.bench.Recording.Outage;
-import repmesh.lab.bench.Recording.Setback;
+import repmesh.lab.bench.recording.Recording.Fate;
+import repmesh.lab.bench.recording.Recording.Outage;
+import repmesh.lab.bench.recording.Recording.Setback;
 import repmesh.lab.traffic.Label;
 import tools.jackson.databind.JsonNode;
 

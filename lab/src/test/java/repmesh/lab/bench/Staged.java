@@ -11,9 +11,14 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.lab.bench.Recording.Opinion;
-import repmesh.lab.bench.Recording.Outage;
-import repmesh.lab.bench.Recording.Setback;
+import repmesh.lab.bench.drive.Sightings;
+import repmesh.lab.bench.judge.Report;
+import repmesh.lab.bench.recording.Latencies;
+import repmesh.lab.bench.recording.Recording;
+import repmesh.lab.bench.recording.Recording.Opinion;
+import repmesh.lab.bench.recording.Recording.Outage;
+import repmesh.lab.bench.recording.Recording.Setback;
+import repmesh.lab.bench.recording.Terms;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Label;
@@ -24,13 +29,13 @@ import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** A run that is written by hand. Of ten seats the last lies, and three make a quorum. */
-final class Staged implements Trace {
+public final class Staged implements Trace {
   static final int LIAR = 9;
 
   /** The one honest node with a view of its own. */
   static final int APART = 8;
 
-  static final String PREFIX = "198.51.100.0/24";
+  public static final String PREFIX = "198.51.100.0/24";
 
   final List<Outage> outages = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();

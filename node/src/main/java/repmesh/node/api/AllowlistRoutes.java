@@ -10,6 +10,13 @@ import repmesh.core.log.Prefix;
 import repmesh.node.config.ConfigException;
 import repmesh.node.enforce.Allowed;
 import repmesh.node.enforce.LiveAllowlist;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
 import tools.jackson.core.JsonGenerator;
 
 /** This node's allowlist, which can be changed in every condition. */

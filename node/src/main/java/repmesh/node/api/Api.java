@@ -17,6 +17,12 @@ import repmesh.core.MeshNode;
 import repmesh.node.config.ApiTls;
 import repmesh.node.config.Tokens;
 import repmesh.node.enforce.Enforcement;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Https;
+import repmesh.node.http.Limits;
+import repmesh.node.http.Route;
+import repmesh.node.http.Router;
+import repmesh.node.http.Server;
 import repmesh.node.store.Archive;
 
 /** A node's HTTP API, listening. */

@@ -7,6 +7,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import repmesh.core.bytes.ByteReader;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
 import repmesh.node.store.Archive;
 
 /** Moves old pages off the node's disk. That can take hours, so it gets a thread of its own. */

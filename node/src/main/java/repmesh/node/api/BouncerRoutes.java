@@ -6,8 +6,16 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
-import repmesh.node.enforce.Bouncers;
-import repmesh.node.enforce.Bouncers.Ban;
+import repmesh.node.enforce.device.Bouncers;
+import repmesh.node.enforce.device.Bouncers.Ban;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Json;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
 import tools.jackson.core.JsonGenerator;
 
 /** The part of CrowdSec's local API that bouncers use. They show a key of their own, no token. */

@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import repmesh.core.MeshNode;
 import repmesh.core.roster.RefusedException;
+import repmesh.node.http.Problem;
 import repmesh.node.net.Unhurried;
 
 /** Carries a call to the core's thread, and its result back to the API's. */

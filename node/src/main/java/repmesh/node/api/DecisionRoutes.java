@@ -17,6 +17,15 @@ import repmesh.core.pool.Decision;
 import repmesh.core.pool.Pool;
 import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Gate;
+import repmesh.node.http.Json;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
 import tools.jackson.core.JsonGenerator;
 
 /** What the node has decided. None of it is shown while syncing, and all says if it is stale. */

@@ -11,6 +11,13 @@ import java.util.concurrent.Executor;
 import repmesh.core.log.Prefix;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.enforce.Health;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Gate;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Route;
+import repmesh.node.http.Source;
 import tools.jackson.core.JsonGenerator;
 
 /** What each enforcer holds, and what the status and the metrics say of them. */

@@ -12,6 +12,12 @@ import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.pool.State;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Json;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Source;
 
 /** Tells changes to clients as server-sent events. For the API's thread only. */
 final class EventStreams {

@@ -12,6 +12,7 @@ import repmesh.core.inquiry.Subject;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Page;
 import repmesh.core.pool.Block;
+import repmesh.node.http.Json;
 import repmesh.node.proof.ProofFile;
 import tools.jackson.core.JsonGenerator;
 

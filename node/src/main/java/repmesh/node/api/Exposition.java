@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import repmesh.node.http.Answer;
 
 /**
  * The numbers of one scrape, on their way to Prometheus's text format. Each is named as in {@code

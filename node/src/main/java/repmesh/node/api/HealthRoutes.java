@@ -5,6 +5,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import repmesh.core.sync.Condition;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Json;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Route;
 
 /** Probes for supervisors and load balancers. They need no token, so they never reach the core. */
 final class HealthRoutes {

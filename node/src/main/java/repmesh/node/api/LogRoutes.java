@@ -10,6 +10,14 @@ import repmesh.core.custody.Reading;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Gate;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
 
 /** Writing this node's log, and reading anyone's. */
 final class LogRoutes {

@@ -7,6 +7,9 @@ import java.util.function.Supplier;
 import repmesh.core.Status;
 import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Json;
+import repmesh.node.http.Route;
 import repmesh.node.monitor.Group;
 import repmesh.node.monitor.Survey;
 

@@ -12,6 +12,11 @@ import repmesh.node.config.ConfigException;
 import repmesh.node.config.InvitationFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
 
 /** Who exists: the roster and this seat's guests, in the same form as their files. */
 final class RosterRoutes {

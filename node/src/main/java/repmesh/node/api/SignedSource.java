@@ -8,6 +8,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
+import repmesh.node.http.Source;
 import repmesh.node.proof.ProofFile;
 
 /** A JSON object of any length, with a signature on all its bytes added as the last field. */

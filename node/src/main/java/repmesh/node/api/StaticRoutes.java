@@ -7,6 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Route;
 
 /**
  * The files that are the same on every node, and so need no token: the console, and the description

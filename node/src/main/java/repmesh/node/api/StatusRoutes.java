@@ -9,6 +9,11 @@ import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Json;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Route;
 import tools.jackson.core.JsonGenerator;
 
 /** How the node is, and what it thinks of each reporter. These answer in every condition. */

@@ -9,6 +9,14 @@ import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Listing;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
+import repmesh.node.http.Source;
 
 /** Why a prefix or an address is in its state. With the signed pages, the answer is a proof. */
 final class WhyRoute {

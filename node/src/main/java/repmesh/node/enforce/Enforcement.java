@@ -14,6 +14,11 @@ import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.Bird;
+import repmesh.node.enforce.device.Bouncers;
+import repmesh.node.enforce.device.CidrList;
+import repmesh.node.enforce.device.Device;
+import repmesh.node.enforce.device.Nftables;
 
 /** A node's enforcers and its allowlist. It must hear the core from the core's start. */
 public final class Enforcement implements AutoCloseable {

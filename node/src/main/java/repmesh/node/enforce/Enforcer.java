@@ -8,6 +8,8 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
 import repmesh.core.pool.State;
 import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.Device;
+import repmesh.node.enforce.device.Uptime;
 
 /**
  * One enforcer and its thread. It starts from what the last run enforced, and takes nothing back

@@ -15,6 +15,7 @@ import java.util.Set;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.TextFile;
+import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
 
 /**

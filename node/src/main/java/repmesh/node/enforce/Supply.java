@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.node.enforce.device.Device;
 import repmesh.node.logbook.Logbook;
 
 /**

@@ -1,6 +1,9 @@
 /**
  * Turns the node's decisions into dropped packets, and keeps the allowlist. It decides what each
- * device is to hold, never what a prefix's state is. Each enforcer has a thread of its own, which
- * alone touches its device; the core's thread only leaves it mail.
+ * device is to hold, never what a prefix's state is.
+ *
+ * <p>Each {@code Enforcer} has a thread of its own, for which the core's thread only leaves mail.
+ * Its {@code Selection} says what is wanted, its {@code Supply} keeps the device in step, and its
+ * {@code Ledger} tells the next run what the device was given.
  */
 package repmesh.node.enforce;

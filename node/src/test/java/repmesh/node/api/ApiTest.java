@@ -2,7 +2,7 @@ package repmesh.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static repmesh.node.api.Served.await;
+import static repmesh.node.http.Served.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,10 +22,11 @@ import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
-import repmesh.node.api.RawClient.Reply;
 import repmesh.node.config.InvitationFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.http.RawClient;
+import repmesh.node.http.RawClient.Reply;
 import tools.jackson.databind.JsonNode;
 
 /** One mesh of six, in which two nodes are a quorum. Each test has prefixes of its own. */

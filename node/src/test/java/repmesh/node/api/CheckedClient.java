@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import repmesh.node.api.RawClient.Reply;
+import repmesh.node.http.RawClient;
+import repmesh.node.http.RawClient.Reply;
 import tools.jackson.databind.JsonNode;
 
 /** A node's client, which fails the test on any answer that the node does not document. */

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.http.RawClient;
 
 /**
  * Times the console in a real browser at full size. It is not part of the everyday suite:

@@ -8,7 +8,7 @@ import com.networknt.schema.SpecificationVersion;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
-import repmesh.node.api.RawClient.Reply;
+import repmesh.node.http.RawClient.Reply;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;

@@ -11,8 +11,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.pool.State;
-import repmesh.node.api.RawClient.Reply;
 import repmesh.node.config.Enforcing;
+import repmesh.node.http.RawClient;
+import repmesh.node.http.RawClient.Reply;
+import repmesh.node.http.Served;
 import tools.jackson.databind.JsonNode;
 
 /** A node that reaches no peer, with bouncers and a list that cannot be written. */

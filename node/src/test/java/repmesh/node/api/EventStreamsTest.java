@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.core.pool.State.BLOCK;
 import static repmesh.core.pool.State.NONE;
 import static repmesh.core.pool.State.WATCH;
-import static repmesh.node.api.RawClient.head;
-import static repmesh.node.api.Served.await;
+import static repmesh.node.http.RawClient.head;
+import static repmesh.node.http.Served.await;
 
 import java.io.EOFException;
 import java.io.IOException;
@@ -20,7 +20,14 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.node.api.EventStreams.Start;
-import repmesh.node.api.RawClient.Event;
+import repmesh.node.http.Answer;
+import repmesh.node.http.Budget;
+import repmesh.node.http.Limits;
+import repmesh.node.http.RawClient;
+import repmesh.node.http.RawClient.Event;
+import repmesh.node.http.Route;
+import repmesh.node.http.Served;
+import repmesh.node.http.Server;
 
 final class EventStreamsTest {
   @Test

@@ -6,6 +6,9 @@ import java.io.IOException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.sync.Condition;
+import repmesh.node.http.Limits;
+import repmesh.node.http.Served;
+import repmesh.node.http.Server;
 
 final class HealthRoutesTest {
   @ParameterizedTest

@@ -9,7 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import repmesh.node.api.RawClient.Reply;
+import repmesh.node.http.RawClient;
+import repmesh.node.http.RawClient.Reply;
 import tools.jackson.databind.JsonNode;
 
 /** The API of a node that reaches none of its peers. */

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static repmesh.node.api.Prometheus.SHIPPED;
 import static repmesh.node.api.Prometheus.promtool;
-import static repmesh.node.api.Served.await;
+import static repmesh.node.http.Served.await;
 
 import java.io.IOException;
 import java.nio.file.Files;

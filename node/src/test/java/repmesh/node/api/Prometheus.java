@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import repmesh.node.http.RawClient;
 import tools.jackson.databind.JsonNode;
 
 /** A real Prometheus on loopback, with the config that we ship, but quicker. */

@@ -16,6 +16,12 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Key;
 import repmesh.node.fuzz.Target;
+import repmesh.node.http.Fields;
+import repmesh.node.http.Problem;
+import repmesh.node.http.Request;
+import repmesh.node.http.Route;
+import repmesh.node.http.Router;
+import repmesh.node.http.Served;
 
 /** A request's body or URL is taken or is a {@link Problem}. What is taken fits in a log. */
 public final class RequestTarget implements Target {

@@ -31,6 +31,8 @@ import repmesh.node.config.Enforcing;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.http.RawClient;
+import repmesh.node.http.Served;
 
 /** Real nodes in this process, each in a site of its own, with real sockets and disks. */
 final class SmallMesh implements AutoCloseable {

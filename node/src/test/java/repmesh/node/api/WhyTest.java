@@ -3,7 +3,7 @@ package repmesh.node.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static repmesh.node.api.Served.await;
+import static repmesh.node.http.Served.await;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +27,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.Signer;
 import repmesh.node.config.KeyFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.node.http.RawClient;
 import repmesh.node.proof.ProofCheck;
 import repmesh.node.proof.ProofFile;
 import tools.jackson.databind.JsonNode;

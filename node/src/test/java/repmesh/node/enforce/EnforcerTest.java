@@ -26,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
 import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.Device;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {

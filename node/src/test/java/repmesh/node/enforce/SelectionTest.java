@@ -18,6 +18,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
 import repmesh.core.pool.State;
 import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.Addresses;
 
 final class SelectionTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");

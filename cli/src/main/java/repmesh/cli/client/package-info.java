@@ -1,0 +1,2 @@
+/** Finds the running nodes that a command names, and calls their API. */
+package repmesh.cli.client;

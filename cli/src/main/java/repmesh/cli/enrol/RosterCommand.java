@@ -1,0 +1,238 @@
+package repmesh.cli.enrol;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Result;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Roster.Applicant;
+import repmesh.core.roster.SignedRoster;
+import repmesh.node.config.Address;
+import repmesh.node.config.ConfigException;
+import repmesh.node.config.KeyFile;
+import repmesh.node.config.RosterFile;
+import repmesh.node.crypto.Ed25519;
+
+/** {@code repmesh roster}: who has a seat. Every change makes a new version, with no signatures. */
+@Command(name = "roster", description = "Make, change, sign and publish the list of seats.")
+public final class RosterCommand {
+  /** What every subcommand takes. */
+  @Command
+  static final class Target {
+    @Parameters(index = "0", paramLabel = "FILE", description = "The roster file.")
+    private Path file;
+
+    @Mixin private Result result;
+  }
+
+  /** The seat that a change is about. */
+  @Command
+  static final class Named {
+    @Option(names = "--name", required = true, paramLabel = "NAME", description = "The seat.")
+    private String name;
+  }
+
+  /** The seats to retire. */
+  @Command
+  static final class Leavers {
+    @Option(names = "--name", paramLabel = "NAME", description = "A seat. Repeat for each.")
+    private List<String> names = new ArrayList<>();
+
+    @Option(names = "--site", paramLabel = "SITE", description = "Or every seat of a site.")
+    private @Nullable String site;
+
+    List<String> in(Roster roster) {
+      if (site == null) {
+        return names;
+      }
+      List<String> there =
+          roster.seats().stream()
+              .filter(seat -> seat.site().equals(site))
+              .map(Reporter::name)
+              .toList();
+      if (there.isEmpty()) {
+        throw new ConfigException(
+            "no seat is at a site named %s; `repmesh roster show` lists them".formatted(site));
+      }
+      return there;
+    }
+  }
+
+  /** A seat's key. */
+  @Command
+  static final class Id {
+    @Option(
+        names = "--key",
+        required = true,
+        paramLabel = "ID",
+        converter = KeyConverter.class,
+        description = "The id of the node's new key.")
+    private Key key;
+  }
+
+  /** A seat's address. */
+  @Command
+  static final class Place {
+    @Option(
+        names = "--address",
+        required = true,
+        paramLabel = "HOST:PORT",
+        description = "Where peers reach the node.")
+    private String address;
+
+    String checked() {
+      Address.parse(address);
+      return address;
+    }
+  }
+
+  @Command(description = "Write the first roster of a new mesh, unsigned.")
+  void create(
+      @Mixin Target target,
+      @Option(names = "--mesh", required = true, paramLabel = "NAME", description = "Its name.")
+          String mesh,
+      @Option(
+              names = "--seats",
+              required = true,
+              paramLabel = "CSV",
+              description = "The founding seats, under the header " + SeatsFile.HEADER + ".")
+          Path seats,
+      @Option(
+              names = "--enrolment-key",
+              required = true,
+              paramLabel = "ID",
+              converter = KeyConverter.class,
+              description = "The id of a key that may sign rosters. Repeat for each.")
+          List<Key> enrolmentKeys,
+      @Option(
+              names = "--needed",
+              required = true,
+              paramLabel = "K",
+              description = "How many of those keys must sign each roster.")
+          int needed) {
+    if (Files.exists(target.file)) {
+      throw new ConfigException(target.file + " exists already; remove it or choose another name");
+    }
+    var charter = new Charter(mesh, enrolmentKeys, needed);
+    write(target, unsigned(Roster.found(charter, SeatsFile.read(seats))));
+  }
+
+  @Command(description = "Add the signature of one enrolment key.")
+  void sign(
+      @Mixin Target target,
+      @Option(
+              names = "--with",
+              required = true,
+              paramLabel = "KEYFILE",
+              description = "The enrolment key's file.")
+          Path keyFile) {
+    write(target, RosterFile.read(target.file).signedBy(KeyFile.read(keyFile)));
+  }
+
+  @Command(description = "Add a seat. It starts on probation.")
+  void add(
+      @Mixin Target target,
+      @Mixin Named seat,
+      @Option(names = "--site", required = true, paramLabel = "SITE", description = "Its site.")
+          String site,
+      @Mixin Place place,
+      @Mixin Id id) {
+    var applicant = new Applicant(id.key, seat.name, site, place.checked());
+    change(target, roster -> roster.add(applicant, System.currentTimeMillis()));
+  }
+
+  @Command(description = "Retire seats that are gone for good.")
+  void retire(@Mixin Target target, @ArgGroup(multiplicity = "1") Leavers leavers) {
+    change(
+        target,
+        roster -> {
+          Roster next = roster;
+          for (String name : leavers.in(roster)) {
+            next = next.retire(name);
+          }
+          return next;
+        });
+  }
+
+  @Command(description = "Give a seat a new key. It keeps its record.")
+  void rotate(@Mixin Target target, @Mixin Named seat, @Mixin Id id) {
+    change(target, roster -> roster.rotate(seat.name, id.key));
+  }
+
+  @Command(description = "Give a seat a new address.")
+  void move(@Mixin Target target, @Mixin Named seat, @Mixin Place place) {
+    change(target, roster -> roster.move(seat.name, place.checked()));
+  }
+
+  @Command(description = "List the seats, and say whether the roster is fit to publish.")
+  void show(@Mixin Target target) {
+    var report = new RosterReport(RosterFile.read(target.file));
+    target.result.print(report.table() + report.summary(), report.fieldsWithSeats());
+  }
+
+  @Command(description = "Hand a signed roster to a running node, which spreads it.")
+  void publish(@Mixin Target target, @Mixin RunningNode node)
+      throws IOException, InterruptedException {
+    SignedRoster signed = RosterFile.read(target.file);
+    signed.check(Ed25519.verifier());
+    node.post("/v1/roster", RosterFile.format(signed));
+    long version = signed.roster().version();
+    target.result.print(
+        "Version %d is in force at that node, and spreading.".formatted(version),
+        Map.of("version", version));
+  }
+
+  @Command(description = "Write the roster that is in force at a running node.")
+  void fetch(@Mixin Target target, @Mixin RunningNode node)
+      throws IOException, InterruptedException {
+    write(target, RosterFile.parse(node.get("/v1/roster")));
+  }
+
+  private static void change(Target target, UnaryOperator<Roster> change) {
+    write(target, unsigned(change.apply(RosterFile.read(target.file).roster())));
+  }
+
+  /** The core takes any addresses, but no mesh works with these. */
+  private static SignedRoster unsigned(Roster roster) {
+    var names = new HashMap<String, String>();
+    for (Reporter seat : roster.seats()) {
+      String other = names.put(seat.address(), seat.name());
+      if (other != null) {
+        throw new ConfigException(
+            "%s and %s are both at %s; give each its own address"
+                .formatted(other, seat.name(), seat.address()));
+      }
+      if (seat.address().matches("(0\\.0\\.0\\.0|\\[::]):.*|.*:0")) {
+        throw new ConfigException(
+            "%s cannot be dialled at %s; give the address at which its peers reach it"
+                .formatted(seat.name(), seat.address()));
+      }
+    }
+    return SignedRoster.unsigned(roster);
+  }
+
+  private static void write(Target target, SignedRoster signed) {
+    RosterFile.write(target.file, signed);
+    var report = new RosterReport(signed);
+    boolean isShort = signed.approvals().size() < signed.roster().charter().needed();
+    String next =
+        ".%nNext, with an enrolment key that has not signed: repmesh roster sign %s --with KEYFILE"
+            .formatted(target.file);
+    target.result.print(report.summary() + (isShort ? next : ""), report.fields());
+  }
+}

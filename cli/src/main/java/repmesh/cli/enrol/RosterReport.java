@@ -1,0 +1,83 @@
+package repmesh.cli.enrol;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.node.crypto.Ed25519;
+
+/** A roster, described for the operator who has it in hand. */
+final class RosterReport {
+  private static final int SEATS_TO_NEED_TWO = 5;
+
+  private final Roster roster;
+
+  /** Why a node would refuse it whatever roster it has, if it would. */
+  private final @Nullable String problem;
+
+  RosterReport(SignedRoster signed) {
+    this.roster = signed.roster();
+    this.problem = problem(signed);
+  }
+
+  String summary() {
+    return "%s, version %d, %d seats%s: %s"
+        .formatted(
+            roster.charter().name(),
+            roster.version(),
+            roster.seatCount(),
+            roster.seatCount() < SEATS_TO_NEED_TWO ? ", so any one of them can block anything" : "",
+            problem == null ? "signed, and ready to publish" : problem);
+  }
+
+  String table() {
+    String row =
+        column(Reporter::name) + column(Reporter::site) + column(Reporter::address) + "%s%s%n";
+    return roster.rows().stream()
+        .map(r ->
+            row.formatted(r.name(), r.site(), r.address(), r.key(), r.retired() ? "  retired" : ""))
+        .collect(Collectors.joining());
+  }
+
+  Map<String, Object> fields() {
+    var fields = new LinkedHashMap<String, Object>();
+    fields.put("mesh", roster.charter().name());
+    fields.put("version", roster.version());
+    fields.put("seat_count", roster.seatCount());
+    fields.put("signed", problem == null);
+    if (problem != null) {
+      fields.put("problem", problem);
+    }
+    return fields;
+  }
+
+  Map<String, Object> fieldsWithSeats() {
+    Map<String, Object> fields = fields();
+    fields.put("seats", roster.seats().stream().map(Seat::new).toList());
+    return fields;
+  }
+
+  record Seat(String name, String site, String address, String id) {
+    Seat(Reporter row) {
+      this(row.name(), row.site(), row.address(), row.key().toString());
+    }
+  }
+
+  private String column(Function<Reporter, String> cell) {
+    return "%-" + roster.rows().stream().map(cell).mapToInt(String::length).max().orElse(1) + "s  ";
+  }
+
+  private static @Nullable String problem(SignedRoster signed) {
+    try {
+      signed.check(Ed25519.verifier());
+      return null;
+    } catch (RefusedException e) {
+      return e.getMessage();
+    }
+  }
+}

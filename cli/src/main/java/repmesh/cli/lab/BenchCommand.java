@@ -1,0 +1,155 @@
+package repmesh.cli.lab;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import repmesh.lab.bench.Bench;
+import repmesh.lab.bench.GrowthPlot;
+import repmesh.lab.bench.HostRun;
+import repmesh.lab.bench.Merge;
+import repmesh.lab.bench.RigBench;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.hostile.Trick;
+import repmesh.lab.traffic.Scenario;
+
+/** {@code repmesh bench}: the time to block everywhere, with every answer checked. */
+@Command(
+    name = "bench",
+    description = "Start a mesh, load it, check every answer, and stop it.",
+    subcommands = {
+      CentralCommand.class,
+      DropCommand.class,
+      SenseBenchCommand.class,
+      FewSitesCommand.class
+    })
+public final class BenchCommand {
+  /** What every scenario on one machine takes. */
+  @Command
+  static final class Run {
+    @Mixin private WorkloadOptions traffic;
+    @Mixin private ReportOptions report;
+
+    @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For each node's JVM.")
+    private List<String> jvmFlags = new ArrayList<>();
+
+    @Option(
+        names = "--tricks",
+        split = ",",
+        paramLabel = "TRICK",
+        description = "Make the liars' nodes hostile: any of ${COMPLETION-CANDIDATES}.")
+    private List<Trick> tricks = new ArrayList<>();
+
+    @Option(names = "--console", description = "Keep a console's requests going to one node.")
+    private boolean console;
+
+    int of(Scenario scenario) throws IOException, InterruptedException {
+      return report.show(
+          Bench.run(traffic.workload(scenario), tricks, jvmFlags, console, System.err::println));
+    }
+  }
+
+  /** One host's share of a run over many. */
+  @Command
+  static final class Share {
+    @Option(names = "--cluster", required = true, paramLabel = "DIR", description = "The plan.")
+    private Path cluster;
+
+    @Option(
+        names = "--host",
+        required = true,
+        paramLabel = "HOST",
+        description = "This host, as the plan names it.")
+    private String host;
+
+    @Option(
+        names = "--start",
+        required = true,
+        paramLabel = "TIME",
+        description = "When to begin, in Unix seconds: the same on every host.")
+    private long startEpochSeconds;
+
+    @Option(names = "--out", required = true, paramLabel = "FILE", description = "For the result.")
+    private Path out;
+
+    @Option(
+        names = "--clock-port",
+        paramLabel = "PORT",
+        description = "The first host's UDP port for comparing clocks. Default: 7399.")
+    private int clockPort = 7399;
+  }
+
+  @Command(description = "Everyday traffic, with attacks and liars.")
+  int steady(@Mixin Run run) throws IOException, InterruptedException {
+    return run.of(Scenario.STEADY);
+  }
+
+  @Command(description = "The same, with a minute of new prefixes that few sensors see.")
+  int burst(@Mixin Run run) throws IOException, InterruptedException {
+    return run.of(Scenario.BURST);
+  }
+
+  @Command(name = "all-cross", description = "A burst in which every prefix reaches the threshold.")
+  int allCross(@Mixin Run run) throws IOException, InterruptedException {
+    return run.of(Scenario.ALL_CROSS);
+  }
+
+  @Command(name = "crash-at-peak", description = "A burst in which a whole site dies and returns.")
+  int crashAtPeak(@Mixin Run run) throws IOException, InterruptedException {
+    return run.of(Scenario.CRASH_AT_PEAK);
+  }
+
+  @Command(name = "hot-prefix", description = "Two thirds of all verdicts accuse one prefix.")
+  int hotPrefix(@Mixin Run run) throws IOException, InterruptedException {
+    return run.of(Scenario.HOT_PREFIX);
+  }
+
+  @Command(description = "One real node among simulated peers, at the full rate of --nodes.")
+  int rig(@Mixin WorkloadOptions traffic, @Mixin RigOptions rig, @Mixin ReportOptions report)
+      throws IOException, InterruptedException {
+    return report.show(RigBench.run(rig.plan(traffic), System.err::println));
+  }
+
+  @Command(description = "Plot time and cost against nodes, from the --json output of some runs.")
+  void plot(
+      @Parameters(arity = "1..*", paramLabel = "FILE", description = "One for each run.")
+          List<Path> files,
+      @Option(names = "--out", required = true, paramLabel = "PNG", description = "The plot.")
+          Path png)
+      throws IOException {
+    GrowthPlot.draw(files, png);
+  }
+
+  @Command(description = "Load and watch one host's share of a mesh that `cluster plan` laid out.")
+  void drive(
+      @Parameters(
+              paramLabel = "SCENARIO",
+              converter = WorkloadOptions.ScenarioConverter.class,
+              description = "The same on every host, like the options that choose the traffic.")
+          Scenario scenario,
+      @Mixin WorkloadOptions traffic,
+      @Mixin Share share)
+      throws IOException, InterruptedException {
+    new HostRun(
+            traffic.workload(scenario),
+            Cluster.open(share.cluster),
+            share.host,
+            Instant.ofEpochSecond(share.startEpochSeconds),
+            share.clockPort)
+        .drive(share.out, System.err::println);
+  }
+
+  @Command(description = "Judge a run over many hosts from the files that `bench drive` wrote.")
+  int merge(
+      @Parameters(arity = "1..*", paramLabel = "FILE", description = "Every host's file.")
+          List<Path> files,
+      @Mixin ReportOptions report)
+      throws IOException {
+    return report.show(Merge.judge(files));
+  }
+}

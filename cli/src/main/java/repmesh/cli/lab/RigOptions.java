@@ -1,0 +1,69 @@
+package repmesh.cli.lab;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import repmesh.lab.bench.RigPlan;
+import repmesh.lab.rig.Collusion;
+import repmesh.lab.traffic.Scenario;
+
+/** The options that only {@code bench rig} has. */
+@Command
+final class RigOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec spec;
+
+  @Option(
+      names = "--traffic",
+      paramLabel = "SCENARIO",
+      converter = WorkloadOptions.ScenarioConverter.class,
+      description =
+          "steady, burst, all-cross, hot-prefix, or crash-at-peak, in which a simulated site dies.")
+  private Scenario scenario = Scenario.BURST;
+
+  @Option(names = "--flood", paramLabel = "R", description = "One-off prefixes a second per liar.")
+  private int flood;
+
+  @Option(names = "--keep-warm", description = "Liars repeat what an honest sensor accuses.")
+  private boolean keepWarm;
+
+  @Option(names = "--relay-delay", paramLabel = "MS", description = "Liars relay this much late.")
+  private long relayDelayMillis;
+
+  @Option(names = "--withhold", description = "Liars relay nothing.")
+  private boolean withhold;
+
+  @Option(
+      names = "--wipe-at",
+      paramLabel = "S",
+      description = "Kill and wipe the node this far into the timed seconds.")
+  private @Nullable Integer wipeAtSeconds;
+
+  @Option(names = "--pin", paramLabel = "CORE", description = "Hold the node to this one core.")
+  private @Nullable Integer core;
+
+  @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For the node's JVM.")
+  private List<String> jvmFlags = new ArrayList<>();
+
+  @Option(names = "--console", description = "Keep a console's requests going to the node.")
+  private boolean console;
+
+  RigPlan plan(WorkloadOptions traffic) {
+    try {
+      return new RigPlan(
+          traffic.workloadOfSeats(scenario),
+          new Collusion(flood, keepWarm, withhold ? Collusion.WITHHOLD_MILLIS : relayDelayMillis),
+          wipeAtSeconds,
+          core,
+          jvmFlags,
+          console);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), String.valueOf(e.getMessage()), e);
+    }
+  }
+}

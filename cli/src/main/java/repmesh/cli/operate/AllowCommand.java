@@ -1,0 +1,92 @@
+package repmesh.cli.operate;
+
+import java.io.IOException;
+import java.util.Map;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import repmesh.cli.client.Fleet;
+import repmesh.cli.print.Table;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** {@code repmesh allow}: the networks that a node never blocks. */
+@Command(
+    name = "allow",
+    description = "Keep networks from ever being blocked, on one node or on all.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  repmesh allow add 198.51.100.64/26 --note 'partner, ticket 4711'",
+      "  repmesh allow add 198.51.100.64/26 --fleet fleet.json",
+      "  repmesh allow list",
+      "  repmesh allow remove 198.51.100.64/26"
+    })
+public final class AllowCommand {
+  private static final String PATH = "/v1/allowlist";
+
+  static final class Network implements CommandLine.ITypeConverter<Prefix> {
+    @Override
+    public Prefix convert(String text) {
+      try {
+        return Prefix.parseAnyLengthOrAddress(text);
+      } catch (MalformedException e) {
+        throw new CommandLine.TypeConversionException("'" + text + "': " + e.getMessage());
+      }
+    }
+  }
+
+  @Command(description = "Allow a network or an address, at once and for good.")
+  int add(
+      @Parameters(paramLabel = "NETWORK", converter = Network.class, description = "Of any width.")
+          Prefix network,
+      @Option(names = "--note", defaultValue = "", paramLabel = "TEXT", description = "Why.")
+          String note,
+      @Mixin Fleet fleet)
+      throws IOException, InterruptedException {
+    String body =
+        JsonMapper.shared().writeValueAsString(Map.of("prefix", network.toString(), "note", note));
+    return fleet.ask(
+        node -> JsonMapper.shared().readTree(node.post(PATH, body)), AllowCommand::outcome);
+  }
+
+  @Command(description = "Take a network off the list. A block that is still held returns.")
+  int remove(
+      @Parameters(paramLabel = "NETWORK", converter = Network.class, description = "As listed.")
+          Prefix network,
+      @Mixin Fleet fleet)
+      throws IOException, InterruptedException {
+    return fleet.ask(
+        node -> JsonMapper.shared().readTree(node.delete(PATH + "/" + network)),
+        answer -> network + " is off the list" + stillAllowed(answer) + ".");
+  }
+
+  @Command(description = "Show the allowlist.")
+  int list(@Mixin Fleet fleet) throws IOException, InterruptedException {
+    return fleet.ask(node -> node.getJson(PATH), AllowCommand::table);
+  }
+
+  private static String outcome(JsonNode answer) {
+    return answer.path("prefix").asString() + " is allowed.";
+  }
+
+  private static String stillAllowed(JsonNode answer) {
+    return answer.path("allowed").asBoolean() ? ", but another entry still covers it" : "";
+  }
+
+  private static String table(JsonNode answer) {
+    var table = new Table("NETWORK", "FROM", "NOTE");
+    for (JsonNode entry : answer.path("allowlist")) {
+      table.row(
+          entry.path("prefix").asString(),
+          entry.path("source").asString(),
+          entry.path("note").asString());
+    }
+    String problem = answer.path("problem").stringValue(null);
+    return (answer.path("allowlist").isEmpty() ? "Nothing is allowed." : table.toString())
+        + (problem == null ? "" : "\nThis is the last good list: " + problem + ".");
+  }
+}

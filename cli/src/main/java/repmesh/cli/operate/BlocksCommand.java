@@ -1,0 +1,131 @@
+package repmesh.cli.operate;
+
+import java.io.IOException;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Result;
+import repmesh.cli.print.Show;
+import repmesh.cli.print.Table;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code repmesh blocks}: what the mesh blocks, as one node sees it. */
+@Command(
+    name = "blocks",
+    description = "List the pooled blocks, newest first.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  repmesh blocks",
+      "  repmesh blocks --within 198.51.0.0/16 --all",
+      "  repmesh blocks --json | jq -r '.blocks[].prefix'"
+    })
+public final class BlocksCommand implements Callable<Integer> {
+  private static final int SCREENFUL = 50;
+
+  /** The most that a node picks out by itself. */
+  private static final int MOST_NEWEST = 1_000;
+
+  @Spec private CommandSpec command;
+
+  @Option(names = "--within", paramLabel = "NETWORK", description = "Only those that overlap it.")
+  private @Nullable String within;
+
+  @Option(
+      names = "--limit",
+      paramLabel = "N",
+      description = "Only the newest N. Default: " + SCREENFUL + ", but all with --json.")
+  private @Nullable Integer limit;
+
+  @Option(names = "--all", description = "All of them.")
+  private boolean all;
+
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (limit != null && (limit < 1 || all)) {
+      throw new ParameterException(command.commandLine(), "Give --limit from 1 up, or --all.");
+    }
+    int most = limit != null ? limit : all || result.isJson() ? Integer.MAX_VALUE : SCREENFUL;
+    Prefix network = network();
+    JsonNode answer =
+        most <= MOST_NEWEST
+            ? node.getJson(
+                "/v1/blocks/newest?limit=" + most + (network == null ? "" : "&within=" + network))
+            : newest(node.getJson("/v1/blocks"), network, most);
+    result.print(result.isJson() ? "" : text(answer), answer);
+    return 0;
+  }
+
+  private @Nullable Prefix network() {
+    try {
+      return within == null ? null : Prefix.parseAnyLengthOrAddress(within);
+    } catch (MalformedException e) {
+      throw new ParameterException(
+          command.commandLine(), "--within '%s': %s.".formatted(within, e.getMessage()));
+    }
+  }
+
+  private static JsonNode newest(JsonNode answer, @Nullable Prefix network, int most) {
+    List<JsonNode> blocks =
+        answer
+            .required("blocks")
+            .valueStream()
+            .filter(block -> network == null || overlaps(network, block))
+            .map(block -> Map.entry(Instant.parse(block.required("since").asString()), block))
+            .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
+            .map(Map.Entry::getValue)
+            .toList();
+    ObjectNode picked = ((ObjectNode) answer).put("total", blocks.size());
+    picked.putArray("blocks").addAll(blocks.subList(0, Math.min(most, blocks.size())));
+    return picked;
+  }
+
+  private static boolean overlaps(Prefix network, JsonNode block) {
+    return network.overlaps(Prefix.parse(block.required("prefix").asString()));
+  }
+
+  private static String text(JsonNode answer) {
+    var lines = new StringJoiner(System.lineSeparator());
+    if (answer.required("stale").asBoolean()) {
+      lines.add(Show.STALE);
+    }
+    JsonNode blocks = answer.required("blocks");
+    Instant now = Instant.now();
+    var table = new Table("PREFIX", "SINCE", "UNTIL", "");
+    for (JsonNode block : blocks) {
+      JsonNode until = block.required("until");
+      table.row(
+          block.required("prefix").asString(),
+          Show.time(block.required("since")),
+          Show.time(until),
+          Show.fromNow(until, now));
+    }
+    if (!blocks.isEmpty()) {
+      lines.add(table.toString());
+    }
+    long total = answer.required("total").asLong();
+    String count = Show.count(total, "block", "blocks");
+    return lines
+        .add(
+            total > blocks.size()
+                ? "The newest %,d of %s. --all lists the rest.".formatted(blocks.size(), count)
+                : count + ".")
+        .toString();
+  }
+}

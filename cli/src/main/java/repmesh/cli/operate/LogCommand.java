@@ -1,0 +1,137 @@
+package repmesh.cli.operate;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Progress;
+import repmesh.cli.print.Result;
+import repmesh.cli.print.Show;
+import repmesh.node.config.RosterFile;
+import tools.jackson.databind.JsonNode;
+
+/** {@code repmesh log}: what a reporter has said. Entries are printed as they come. */
+@Command(
+    name = "log",
+    description = "Show the entries of any reporter's log, fetched and verified.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  repmesh log                     the last 20 entries of the node's own log",
+      "  repmesh log sensor-7 --from 1200 --limit 50",
+      "  repmesh log sensor-7 --all --json > sensor-7.json"
+    })
+public final class LogCommand implements Callable<Integer> {
+  private static final int BATCH = 10_000;
+  private static final String ROW = "%-10s  %-14s  %-10s  %-10s  %s%n";
+
+  @Spec private CommandSpec command;
+
+  @Parameters(
+      arity = "0..1",
+      paramLabel = "REPORTER",
+      description = "A name or an id; for a retired key, the whole id. Default: the node itself.")
+  private @Nullable String who;
+
+  @Option(
+      names = "--from",
+      paramLabel = "SEQ",
+      description =
+          "The first entry's number. Default: so that the last entry is shown, or 1 for a retired key.")
+  private @Nullable Long fromSeq;
+
+  @Option(
+      names = "--limit",
+      defaultValue = "20",
+      paramLabel = "N",
+      description = "The most entries. Default: ${DEFAULT-VALUE}.")
+  private long limit;
+
+  @Option(names = "--all", description = "No limit.")
+  private boolean all;
+
+  @Option(names = "--local", description = "Only what the node's own disk holds.")
+  private boolean local;
+
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (limit < 1 || (fromSeq != null && fromSeq < 1)) {
+      throw new ParameterException(command.commandLine(), "--from and --limit are from 1 up.");
+    }
+    if (who != null && isRetiredKey(who)) {
+      print(who, fromSeq != null ? fromSeq : 1, all ? Long.MAX_VALUE : limit, 0);
+      return 0;
+    }
+    JsonNode reporter =
+        ReportersCommand.find(
+            who == null ? node.getJson("/v1/status").required("id").asString() : who, node);
+    String id = reporter.required("id").asString();
+    long lastSeq = reporter.required("last_seq").asLong();
+    long first = fromSeq != null ? fromSeq : all ? 1 : Math.max(1, lastSeq - limit + 1);
+    print(id, first, all ? Long.MAX_VALUE : limit, lastSeq);
+    return 0;
+  }
+
+  /** The list of reporters leaves such a key out, so the end of its log is not known. */
+  private boolean isRetiredKey(String id) throws IOException, InterruptedException {
+    return id.matches("[0-9a-f]{64}")
+        && RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
+            .anyMatch(row -> row.retired() && row.key().toString().equals(id));
+  }
+
+  /** A log that is being written has no end, so this stops once it has passed {@code lastSeq}. */
+  private void print(String id, long first, long most, long lastSeq)
+      throws IOException, InterruptedException {
+    PrintWriter out = command.commandLine().getOut();
+    JsonNode entries = read(id, first, most);
+    out.print(
+        result.isJson()
+            ? "{\"reporter\":\"%s\",\"entries\":[".formatted(id)
+            : ROW.formatted("SEQ", "SAID", "CATEGORY", "CONFIDENCE", "PREFIX"));
+    try (var progress = new Progress("entries", command.commandLine().getErr())) {
+      long shown = 0;
+      while (!entries.isEmpty()) {
+        for (JsonNode entry : entries) {
+          out.print(result.isJson() ? (shown == 0 ? "" : ",") + entry : row(entry));
+          shown++;
+        }
+        out.flush();
+        progress.at(shown, Math.clamp(lastSeq - first + 1, shown, most));
+        if (shown == most || (first + shown > lastSeq && lastSeq > 0)) {
+          break;
+        }
+        entries = read(id, first + shown, most - shown);
+      }
+    }
+    out.printf(result.isJson() ? "]}%n" : "");
+  }
+
+  private JsonNode read(String id, long from, long most) throws IOException, InterruptedException {
+    return node.getJson(
+            "/v1/logs/%s?from=%d&limit=%d&local=%s"
+                .formatted(id, from, Math.min(most, BATCH), local))
+        .required("entries");
+  }
+
+  private static String row(JsonNode entry) {
+    boolean isVerdict = entry.has("stance");
+    return ROW.formatted(
+        entry.required("seq").asLong(),
+        isVerdict
+            ? entry.required("stance").asString()
+            : "confirm " + entry.path("outcome").asString(),
+        isVerdict ? entry.required("category").asString() : "-",
+        isVerdict ? Show.decimal(entry.required("confidence")) : "-",
+        entry.required("prefix").asString());
+  }
+}

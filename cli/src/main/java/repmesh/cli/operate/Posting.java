@@ -1,0 +1,163 @@
+package repmesh.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import picocli.CommandLine.TypeConversionException;
+import repmesh.cli.client.NodeClient;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Progress;
+import repmesh.cli.print.Result;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+import repmesh.node.config.ConfigException;
+import repmesh.node.config.TextFile;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** The prefixes that a command says one thing of, and their way into the node's log. */
+@Command
+final class Posting {
+  private static final int BATCH = 1_000;
+  private static final int OVER_ALLOWANCE = 429;
+  private static final int NOT_NOW = 503;
+  private static final int TRIES = 120;
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(500);
+
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  /** Not converted by picocli, which would call a mistyped one an unknown argument. */
+  @Parameters(paramLabel = "PREFIX", description = "Prefixes or addresses.")
+  private List<String> given = new ArrayList<>();
+
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "More of them, one a line; - is stdin. # begins a comment.")
+  private @Nullable Path file;
+
+  @Option(
+      names = "--idempotency-key",
+      paramLabel = "KEY",
+      description = "A second run with the same key and prefixes logs nothing twice.")
+  private String key = UUID.randomUUID().toString();
+
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  /** Logs an entry with these fields for each prefix. Nothing is sent unless all can be read. */
+  void post(String path, ObjectNode fields) throws IOException, InterruptedException {
+    List<Prefix> prefixes = prefixes();
+    var receipts = new ArrayList<JsonNode>();
+    try (var progress = new Progress("entries", command.commandLine().getErr())) {
+      for (int done = 0; done < prefixes.size(); done += BATCH) {
+        List<Prefix> batch = prefixes.subList(done, Math.min(prefixes.size(), done + BATCH));
+        ArrayNode entries = JsonNodeFactory.instance.arrayNode();
+        batch.forEach(prefix -> entries.add(fields.deepCopy().put("prefix", prefix.toString())));
+        receipts.add(send(path, entries.toString(), done));
+        progress.at(done + batch.size(), prefixes.size());
+      }
+    }
+    long firstSeq = receipts.getFirst().required("first_seq").asLong();
+    long lastSeq = receipts.getLast().required("last_seq").asLong();
+    result.print(
+        prefixes.size() == 1
+            ? "Acknowledged as entry %d.".formatted(firstSeq)
+            : "Acknowledged %,d entries, from %d to %d."
+                .formatted(prefixes.size(), firstSeq, lastSeq),
+        Map.of(
+            "reporter",
+            receipts.getFirst().required("reporter"),
+            "first_seq",
+            firstSeq,
+            "last_seq",
+            lastSeq,
+            "count",
+            prefixes.size()));
+  }
+
+  /** A long list goes only as fast as the seat's allowance lets it. */
+  private JsonNode send(String path, String entries, int before)
+      throws IOException, InterruptedException {
+    for (int tries = 1; ; tries++) {
+      try {
+        return node.client().postOnce(path, entries, key + "/" + before);
+      } catch (NodeClient.Refusal e) {
+        if (e.status() != OVER_ALLOWANCE || tries == TRIES) {
+          throw e.status() == NOT_NOW || before > 0 ? unfinished(e, before) : e;
+        }
+        Thread.sleep(BETWEEN_TRIES);
+      } catch (IOException e) {
+        throw unfinished(e, before);
+      }
+    }
+  }
+
+  private IOException unfinished(IOException cause, int acknowledged) {
+    return new IOException(
+        "%s %sRun it again with --idempotency-key %s."
+            .formatted(
+                String.valueOf(cause.getMessage()).replaceFirst("(?<![.?])$", "."),
+                acknowledged == 0
+                    ? ""
+                    : "The first %,d were acknowledged. ".formatted(acknowledged),
+                key),
+        cause);
+  }
+
+  private List<Prefix> prefixes() throws IOException {
+    if (!key.matches("[!-~]{1,200}")) {
+      throw new ParameterException(
+          command.commandLine(), "--idempotency-key is 1 to 200 characters with no spaces.");
+    }
+    var prefixes = new ArrayList<Prefix>();
+    try {
+      given.stream().map(new PrefixConverter()::convert).forEach(prefixes::add);
+    } catch (TypeConversionException e) {
+      throw new ParameterException(command.commandLine(), "Invalid PREFIX " + e.getMessage());
+    }
+    if (file != null) {
+      prefixes.addAll(
+          file.toString().equals("-")
+              ? parse(new String(System.in.readAllBytes(), UTF_8))
+              : TextFile.read("prefixes", file, Posting::parse));
+    }
+    if (prefixes.isEmpty()) {
+      throw new ParameterException(command.commandLine(), "Give a prefix, or a --file of them.");
+    }
+    return prefixes;
+  }
+
+  private static List<Prefix> parse(String text) {
+    var prefixes = new ArrayList<Prefix>();
+    List<String> lines = text.lines().toList();
+    for (int i = 0; i < lines.size(); i++) {
+      String word = lines.get(i).replaceFirst("#.*", "").strip();
+      try {
+        if (!word.isEmpty()) {
+          prefixes.add(Prefix.parseOrAddress(word));
+        }
+      } catch (MalformedException e) {
+        throw new ConfigException("line %d: %s; nothing was sent".formatted(i + 1, e.getMessage()));
+      }
+    }
+    return prefixes;
+  }
+}

@@ -1,0 +1,102 @@
+package repmesh.cli.operate;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Result;
+import repmesh.cli.print.Show;
+import repmesh.cli.print.Table;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code repmesh status}: a node at a glance. */
+@Command(
+    name = "status",
+    description = "Show how a node is, and how much of the mesh it hears.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  repmesh status",
+      "  repmesh status --cluster /tmp/mesh --node sensor-3",
+      "  repmesh status --json | jq -e '.state == \"fresh\"'"
+    })
+public final class StatusCommand implements Callable<Integer> {
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode status = node.getJson("/v1/status");
+    JsonNode mesh = node.getJson("/v1/mesh");
+    Table table = facts(status, mesh);
+    for (JsonNode site : mesh.required("sites")) {
+      if (site.required("heard").asLong() < site.required("seats").asLong()) {
+        table.row("", "%s: %s".formatted(site.required("site").asString(), heard(site)));
+      }
+    }
+    for (JsonNode enforcer : status.path("enforcers")) {
+      table.row(enforcer.required("name").asString(), work(enforcer));
+    }
+    status.required("warnings").forEach(warning -> table.row("WARNING", warning.asString()));
+    result.print(table.toString(), ((ObjectNode) status).set("mesh", mesh));
+    return 0;
+  }
+
+  private static Table facts(JsonNode status, JsonNode mesh) {
+    return new Table()
+        .row(
+            "node",
+            "%s, %s at %s"
+                .formatted(
+                    status.required("name").asString(),
+                    status.required("guest").asBoolean() ? "a guest" : "a seat",
+                    status.required("site").asString()))
+        .row("id", status.required("id").asString())
+        .row("state", state(status.required("state").asString()))
+        .row(
+            "own log",
+            status.required("writable").asBoolean()
+                ? "takes verdicts"
+                : "takes no verdicts until enough seats have answered")
+        .row(
+            "prefixes",
+            "%,d blocked, %,d watched, %,d blocked here alone"
+                .formatted(
+                    mesh.required("blocks").asLong(),
+                    mesh.required("watched").asLong(),
+                    mesh.required("local").asLong()))
+        .row("threshold", Show.percent(status.required("threshold")))
+        .row(
+            "mesh",
+            "%s, roster version %d"
+                .formatted(
+                    mesh.required("mesh").asString(), status.required("roster_version").asLong()))
+        .row(
+            "seats",
+            "%s, %,d on probation".formatted(heard(mesh), mesh.required("on_probation").asLong()));
+  }
+
+  private static String work(JsonNode enforcer) {
+    boolean shadow = enforcer.required("mode").asString().equals("shadow");
+    long overCap = enforcer.required("over_cap").asLong();
+    long prefixes = enforcer.required("prefixes").asLong();
+    return (enforcer.required("problem").isNull() ? "" : "BROKEN: ")
+        + (shadow ? "in shadow mode, it would hold" : "it is to hold")
+        + " %,d %s".formatted(prefixes, prefixes == 1 ? "prefix" : "prefixes")
+        + (overCap == 0 ? "" : "; its cap leaves out %,d".formatted(overCap));
+  }
+
+  private static String heard(JsonNode group) {
+    return "%,d of %,d heard"
+        .formatted(group.required("heard").asLong(), group.required("seats").asLong());
+  }
+
+  private static String state(String word) {
+    return switch (word) {
+      case "syncing" -> "syncing: it is catching up, and decides nothing yet";
+      case "stale" -> "STALE: it is cut off, decides from what it has, and refuses confirmations";
+      default -> word;
+    };
+  }
+}

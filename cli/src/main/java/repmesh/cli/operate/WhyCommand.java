@@ -1,0 +1,82 @@
+package repmesh.cli.operate;
+
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Progress;
+import repmesh.cli.print.Result;
+import repmesh.core.log.Prefix;
+import repmesh.node.proof.ProofFile;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code repmesh why}: the evidence behind a node's decision. */
+@Command(
+    name = "why",
+    description = "Say why a prefix or an address is blocked, or why not, and on whose word.",
+    footerHeading = "%nExamples:%n",
+    footer = {
+      "  repmesh why 198.51.100.7",
+      "  repmesh why 198.51.100.0/24 --proof block.json",
+      "  repmesh why 2001:db8::/48 --json | jq -r '.verdicts[].name'"
+    })
+public final class WhyCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
+  @Parameters(
+      index = "0",
+      paramLabel = "PREFIX|ADDRESS",
+      converter = PrefixConverter.class,
+      description = "If a prefix around it matters more, that one is explained.")
+  private Prefix asked;
+
+  @Option(names = "--exact", description = "Explain this very prefix, and no wider one.")
+  private boolean exact;
+
+  @Option(
+      names = "--proof",
+      arity = "0..1",
+      paramLabel = "FILE",
+      fallbackValue = "proof.json",
+      description = "Write the signed evidence, for `repmesh verify`. Default: proof.json.")
+  private @Nullable Path proof;
+
+  @Option(names = "--all", description = "List every verdict, however many there are.")
+  private boolean all;
+
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter err = command.commandLine().getErr();
+    String path = "/v1/why/%s?exact=%s&proof=%s".formatted(asked, exact, proof != null);
+    String text;
+    JsonNode why;
+    try (var progress = new Progress("searching logs", err)) {
+      // The node waits before it answers, and goes on from there when it is asked again.
+      do {
+        text = node.get(path);
+        why = node.client().parse(text);
+        progress.at(why.at("/search/searched").asLong(), why.at("/search/logs").asLong());
+      } while (!why.requiredAt("/search/done").asBoolean());
+    }
+    if (proof != null) {
+      ProofFile.write(proof, text);
+      err.printf("Wrote %s. To check it: repmesh verify %s --roster ROSTER%n", proof, proof);
+      why.path("verdicts").forEach(verdict -> ((ObjectNode) verdict).remove("page"));
+      ((ObjectNode) why).remove("signature");
+    }
+    result.print(new WhyReport(why).text(all), why);
+    return 0;
+  }
+}

@@ -1,0 +1,144 @@
+package repmesh.cli.operate;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
+
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.function.Function;
+import repmesh.cli.print.Show;
+import repmesh.cli.print.Table;
+import tools.jackson.databind.JsonNode;
+
+/** A node's answer to "why?", for a person. */
+final class WhyReport {
+  /** A quorum of a large mesh is hundreds of lines, so past this they are summed up by site. */
+  private static final int MOST_LINES = 40;
+
+  private final JsonNode why;
+  private final List<JsonNode> verdicts;
+
+  WhyReport(JsonNode why) {
+    this.why = why;
+    this.verdicts = why.required("verdicts").valueStream().toList();
+  }
+
+  String text(boolean everyVerdict) {
+    var parts = new StringJoiner(System.lineSeparator().repeat(2));
+    if (why.required("stale").asBoolean()) {
+      parts.add(Show.STALE);
+    }
+    parts.add(why.required("summary").asString()).add(facts().toString());
+    if (verdicts.size() > MOST_LINES && !everyVerdict) {
+      parts
+          .add(bySite().toString())
+          .add("--all lists the %,d verdicts.".formatted(verdicts.size()));
+    } else if (!verdicts.isEmpty()) {
+      parts.add(byReporter().toString());
+    }
+    long unreachable = why.at("/search/unreachable").asLong();
+    if (unreachable > 0) {
+      parts.add(
+          "No witness within reach could search %s. Try again, or at another node."
+              .formatted(Show.count(unreachable, "log", "logs")));
+    }
+    return parts.toString();
+  }
+
+  private Table facts() {
+    String prefix = why.required("prefix").asString();
+    String asked = why.required("asked").asString();
+    Instant now = Instant.parse(why.required("at").asString());
+    var table =
+        new Table()
+            .row("prefix", prefix.equals(asked) ? prefix : prefix + ", which holds " + asked)
+            .row("state", why.required("state").asString())
+            .row(
+                "support now",
+                "%s from %s; %s blocks"
+                    .formatted(
+                        Show.percent(why.required("support")),
+                        Show.count(why.required("sites").asLong(), "site", "sites"),
+                        Show.percent(why.required("threshold"))))
+            .row("clear now", Show.percent(why.required("clear")));
+    if (why.hasNonNull("until")) {
+      JsonNode since = why.required("since");
+      JsonNode until = why.required("until");
+      table.row("blocked since", "%s, %s".formatted(Show.time(since), Show.fromNow(since, now)));
+      table.row(
+          "expires",
+          "%s, %s, unless it is accused again"
+              .formatted(Show.time(until), Show.fromNow(until, now)));
+    }
+    for (JsonNode other : why.required("others")) {
+      table.row(
+          "also", other.required("prefix").asString() + ": " + other.required("state").asString());
+    }
+    return table;
+  }
+
+  private Table byReporter() {
+    var table =
+        new Table(
+            "REPORTER",
+            "SITE",
+            "SAID",
+            "CATEGORY",
+            "CONFIDENCE",
+            "CREDIBILITY",
+            "WEIGHT",
+            "AT",
+            "");
+    for (JsonNode verdict : verdicts) {
+      table.row(
+          verdict.required("name").asString(),
+          verdict.required("site").asString(),
+          verdict.required("stance").asString(),
+          category(verdict),
+          Show.decimal(verdict.required("confidence")),
+          Show.decimal(verdict.required("credibility")),
+          Show.percent(verdict.required("weight")),
+          Show.time(verdict.required("at")),
+          verdict.required("signed").asBoolean() ? "" : "(page not found)");
+    }
+    return table;
+  }
+
+  private Table bySite() {
+    var table = new Table("SITE", "SAID", "REPORTERS", "WEIGHT", "CATEGORIES");
+    Function<JsonNode, List<String>> group =
+        verdict -> List.of(verdict.path("site").asString(), verdict.path("stance").asString());
+    verdicts.stream().collect(groupingBy(group)).entrySet().stream()
+        .sorted(Map.Entry.comparingByValue(Comparator.comparingDouble(each -> -weight(each))))
+        .forEach(site ->
+            table.row(
+                site.getKey().getFirst(),
+                site.getKey().getLast(),
+                site.getValue().size(),
+                Show.percent(weight(site.getValue())),
+                categories(site.getValue())));
+    return table;
+  }
+
+  private static double weight(List<JsonNode> some) {
+    return some.stream().mapToDouble(verdict -> verdict.required("weight").asDouble()).sum();
+  }
+
+  private static String categories(List<JsonNode> some) {
+    return some.stream()
+        .collect(groupingBy(WhyReport::category, TreeMap::new, counting()))
+        .entrySet()
+        .stream()
+        .map(each -> each.getKey() + " " + each.getValue())
+        .collect(joining(", "));
+  }
+
+  private static String category(JsonNode verdict) {
+    return verdict.hasNonNull("category") ? verdict.required("category").asString() : "-";
+  }
+}

@@ -1,0 +1,31 @@
+package repmesh.cli.print;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Prints a short command's result, for a person or for a program. */
+@Command
+public final class Result {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command;
+
+  @Option(names = "--json", description = "Print the result as one JSON object.")
+  private boolean json;
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /** {@code fields} is a map, a record or a JSON object. */
+  public void print(String text, Object fields) {
+    command.commandLine().getOut().println(json ? snakeCase().writeValueAsString(fields) : text);
+  }
+
+  private static JsonMapper snakeCase() {
+    return JsonMapper.builder().propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE).build();
+  }
+}

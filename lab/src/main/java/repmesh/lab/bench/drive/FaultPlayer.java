@@ -1,0 +1,162 @@
+package repmesh.lab.bench.drive;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import repmesh.lab.bench.recording.Problems;
+import repmesh.lab.bench.recording.Recording.Outage;
+import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.ClusterException;
+import repmesh.lab.cluster.Cut;
+import repmesh.lab.cluster.Faults;
+import repmesh.lab.cluster.OldDisk;
+import repmesh.lab.traffic.Fault;
+import repmesh.lab.traffic.Fault.Action;
+import repmesh.lab.traffic.Sensor;
+import repmesh.lab.traffic.Trace;
+
+/** Does a trace's faults to this machine's nodes, and notes how long each node was out. */
+final class FaultPlayer implements AutoCloseable {
+  /** A fault that would outlast the trace by more than this is undone then. */
+  private static final long OVERRUN_MILLIS = 60_000;
+
+  private static final long RECOVERY_MILLIS = 120_000;
+
+  /** A node that a short cut left fresh gives no sign that its links are back. */
+  private static final long RELINK_MILLIS = 5_000;
+
+  private final Trace trace;
+  private final List<Sensor> local;
+  private final Cluster cluster;
+  private final Faults faults;
+  private final RunClock clock;
+  private final Problems problems;
+  private final Map<String, OldDisk> oldDisks = new HashMap<>();
+  private final List<CompletableFuture<Void>> playing = new ArrayList<>();
+  private final Queue<Outage> outages = new ConcurrentLinkedQueue<>();
+
+  /** Saves the disks that will be restored, as they are before the trace starts. */
+  FaultPlayer(Trace trace, List<Sensor> local, Cluster cluster, RunClock clock, Problems problems) {
+    this.trace = trace;
+    this.local = local;
+    this.cluster = cluster;
+    this.clock = clock;
+    this.problems = problems;
+    if (trace.faults().stream().anyMatch(f -> f.action() == Action.CUT) && !Faults.canCut()) {
+      throw new ClusterException("the trace cuts the network, which takes root and a firewall");
+    }
+    faults = new Faults(cluster);
+    for (Fault fault : trace.faults()) {
+      if (fault.action() == Action.RESTORE_OLD_DISK) {
+        targets(fault).forEach(name -> oldDisks.computeIfAbsent(name, faults::saveDisk));
+      }
+    }
+  }
+
+  /** The seats that a fault takes out: its targets, or, if a cut's are a majority, the others. */
+  static List<Sensor> struck(Trace trace, Fault fault) {
+    List<Sensor> seats = trace.sensors().stream().filter(Sensor::isSeat).toList();
+    long inside = seats.stream().filter(seat -> fault.targets().contains(seat.number())).count();
+    boolean others = fault.action() == Action.CUT && inside * 2 > seats.size();
+    return seats.stream().filter(s -> fault.targets().contains(s.number()) != others).toList();
+  }
+
+  void start(Executor background) {
+    for (Fault fault : trace.faults()) {
+      playing.add(CompletableFuture.runAsync(() -> play(fault, background), background));
+    }
+  }
+
+  /** Waits until every fault is undone and its nodes have recovered, or have had their time. */
+  List<Outage> finish() {
+    playing.forEach(CompletableFuture::join);
+    return List.copyOf(outages);
+  }
+
+  @Override
+  public void close() {
+    faults.close();
+  }
+
+  private void play(Fault fault, Executor background) {
+    clock.sleepUntil(fault.atMillis());
+    long fromMillis = clock.millis();
+    try {
+      Runnable undo = inflict(fault.action(), targets(fault));
+      clock.sleepUntil(Math.min(fault.endMillis(), trace.lengthMillis() + OVERRUN_MILLIS));
+      undo.run();
+    } catch (ClusterException e) {
+      problems.add(
+          "the %s at %d ms: %s".formatted(fault.action().word(), fault.atMillis(), e.getMessage()));
+    }
+    if (fault.action() == Action.CUT || fault.action() == Action.PAUSE) {
+      clock.sleep(RELINK_MILLIS);
+    }
+    struck(trace, fault).stream()
+        .filter(local::contains)
+        .map(seat -> CompletableFuture.runAsync(() -> awaitRecovery(seat, fromMillis), background))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** Returns what undoes it. */
+  private Runnable inflict(Action action, List<String> names) {
+    if (names.isEmpty()) {
+      return () -> {};
+    }
+    return switch (action) {
+      case PAUSE -> {
+        faults.pause(names);
+        yield () -> faults.resume(names);
+      }
+      case CUT -> {
+        Cut cut = faults.cut(names);
+        yield () -> faults.heal(cut);
+      }
+      case KILL, WIPE, RESTORE_OLD_DISK -> {
+        faults.kill(names);
+        names.forEach(name -> harmDisk(action, name));
+        yield () -> cluster.start(names);
+      }
+    };
+  }
+
+  private void harmDisk(Action action, String name) {
+    if (action == Action.RESTORE_OLD_DISK && oldDisks.containsKey(name)) {
+      faults.restore(Objects.requireNonNull(oldDisks.get(name)));
+    } else if (action != Action.KILL) {
+      faults.wipe(name);
+    }
+  }
+
+  /** Other faults may keep a node from recovering, so its time runs from the end of the last. */
+  private void awaitRecovery(Sensor seat, long fromMillis) {
+    long lastEndMillis = trace.faults().stream().mapToLong(Fault::endMillis).max().orElse(0);
+    long faultsLeftMillis =
+        Math.max(
+            0, Math.min(lastEndMillis, trace.lengthMillis() + OVERRUN_MILLIS) - clock.millis());
+    var api = cluster.api(seat.name());
+    if (!clock.await(
+        () -> api.probe().equals(Optional.of("fresh")), faultsLeftMillis + RECOVERY_MILLIS)) {
+      problems.add(seat.name() + " was not fresh 2 minutes after the last fault");
+    }
+    outages.add(new Outage(seat.number(), fromMillis, clock.millis()));
+  }
+
+  /** A sybil that has not joined cannot be harmed. */
+  private List<String> targets(Fault fault) {
+    List<String> existing = cluster.names();
+    return local.stream()
+        .filter(sensor -> fault.targets().contains(sensor.number()))
+        .map(Sensor::name)
+        .filter(existing::contains)
+        .toList();
+  }
+}

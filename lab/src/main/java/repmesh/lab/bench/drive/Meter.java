@@ -1,0 +1,172 @@
+package repmesh.lab.bench.drive;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import repmesh.lab.bench.drive.Sockets.Socket;
+import repmesh.lab.bench.recording.Recording.Usage;
+import repmesh.lab.cluster.Member;
+
+/** What nodes cost, as the operating system tells it. A node's word is never taken. */
+public final class Meter {
+  private static final long SAMPLE_MILLIS = 5_000;
+  private static final long WINDOW_MILLIS = 60_000;
+
+  /** Running totals of one node, over all its processes and sockets. */
+  record Totals(long atMillis, long cpuMillis, long in, long out, long peerIn, long peerOut) {}
+
+  private static final class Account {
+    final List<Totals> history = new ArrayList<>();
+    Map<String, Socket> sockets = Map.of();
+    long pid;
+    long cpuOfProcessMillis;
+    long cpuMillis;
+    long in;
+    long out;
+    long peerIn;
+    long peerOut;
+    long peakKib;
+  }
+
+  private final Supplier<List<Member>> nodes;
+  private final Map<String, Account> accounts = new LinkedHashMap<>();
+  private final List<Totals> ownHistory = new ArrayList<>();
+
+  /**
+   * @param nodes asked for each sample, since a restart changes a pid
+   */
+  public Meter(Supplier<List<Member>> nodes) {
+    this.nodes = nodes;
+  }
+
+  /** To be called every few seconds, from the end of the warm-up on. */
+  public synchronized void sample(long nowMillis) throws IOException {
+    List<Member> members = nodes.get();
+    Map<Long, List<Socket>> sockets =
+        Sockets.read().stream().collect(Collectors.groupingBy(Socket::pid));
+    for (Member node : members) {
+      Account account = accounts.computeIfAbsent(node.name(), _ -> new Account());
+      readProcess(account, node.pid());
+      readSockets(account, node, sockets.getOrDefault(node.pid(), List.of()));
+      account.history.add(
+          new Totals(
+              nowMillis,
+              account.cpuMillis,
+              account.in,
+              account.out,
+              account.peerIn,
+              account.peerOut));
+    }
+    ownHistory.add(new Totals(nowMillis, cpuMillis(ProcessHandle.current().pid()), 0, 0, 0, 0));
+  }
+
+  public synchronized List<Usage> usage() {
+    return accounts.values().stream()
+        .map(account ->
+            new Usage(
+                worstPerMilli(account.history, Totals::cpuMillis),
+                account.peakKib / 1024.0,
+                worstMbit(account.history, Totals::in),
+                worstMbit(account.history, Totals::out),
+                worstMbit(account.history, Totals::peerIn),
+                worstMbit(account.history, Totals::peerOut)))
+        .toList();
+  }
+
+  /** Of this process. */
+  public synchronized double ownCores() {
+    return worstPerMilli(ownHistory, Totals::cpuMillis);
+  }
+
+  public void sampleBetween(long fromMillis, long untilMillis, RunClock clock) throws IOException {
+    for (long atMillis = fromMillis; atMillis < untilMillis; atMillis += SAMPLE_MILLIS) {
+      clock.sleepUntil(atMillis);
+      sample(clock.millis());
+    }
+    clock.sleepUntil(untilMillis);
+    sample(clock.millis());
+  }
+
+  /** The highest rate over any minute, or over the whole history if that is shorter. */
+  static double worstPerMilli(List<Totals> history, ToLongFunction<Totals> total) {
+    double worst = 0;
+    for (int from = 0, to = 1; to < history.size(); to++) {
+      Totals last = history.get(to);
+      while (isAMinute(history.get(from + 1), last)) {
+        from++;
+      }
+      Totals first = history.get(from);
+      if (isAMinute(first, last) || to == history.size() - 1) {
+        double used = total.applyAsLong(last) - total.applyAsLong(first);
+        worst = Math.max(worst, used / Math.max(1, last.atMillis() - first.atMillis()));
+      }
+    }
+    return worst;
+  }
+
+  private static boolean isAMinute(Totals first, Totals last) {
+    return last.atMillis() - first.atMillis() > WINDOW_MILLIS - SAMPLE_MILLIS / 2;
+  }
+
+  private static double worstMbit(List<Totals> history, ToLongFunction<Totals> bytes) {
+    return worstPerMilli(history, bytes) * 8 / 1000;
+  }
+
+  private static void readProcess(Account account, long pid) {
+    if (pid != account.pid) {
+      account.pid = pid;
+      account.cpuOfProcessMillis = 0;
+    }
+    long cpuMillis = Math.max(account.cpuOfProcessMillis, cpuMillis(pid));
+    account.cpuMillis += cpuMillis - account.cpuOfProcessMillis;
+    account.cpuOfProcessMillis = cpuMillis;
+    account.peakKib = Math.max(account.peakKib, statusKib(pid, "VmHWM:"));
+  }
+
+  private static void readSockets(Account account, Member node, List<Socket> open) {
+    var seen = new HashMap<String, Socket>();
+    for (Socket now : open) {
+      Socket before = account.sockets.get(now.name());
+      boolean isNew =
+          before == null || before.pid() != now.pid() || before.bytesIn() > now.bytesIn();
+      long in = now.bytesIn() - (before == null || isNew ? 0 : before.bytesIn());
+      long out = now.bytesOut() - (before == null || isNew ? 0 : before.bytesOut());
+      account.in += in;
+      account.out += out;
+      if (now.localPort() != node.api().getPort()) {
+        account.peerIn += in;
+        account.peerOut += out;
+      }
+      seen.put(now.name(), now);
+    }
+    account.sockets = seen;
+  }
+
+  public static long cpuMillis(long pid) {
+    return ProcessHandle.of(pid)
+        .flatMap(process -> process.info().totalCpuDuration())
+        .map(Duration::toMillis)
+        .orElse(0L);
+  }
+
+  /** 0 for a dead process. The kernel keeps the peak itself, so none falls between samples. */
+  public static long statusKib(long pid, String field) {
+    try {
+      return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+          .filter(line -> line.startsWith(field))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
+          .sum();
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+}

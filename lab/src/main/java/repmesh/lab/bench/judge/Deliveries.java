@@ -1,0 +1,159 @@
+package repmesh.lab.bench.judge;
+
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.lab.bench.recording.Latencies;
+import repmesh.lab.bench.recording.Recording.Fate;
+import repmesh.lab.bench.recording.Recording.Setback;
+import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.reference.Reference;
+import repmesh.lab.traffic.Event;
+import repmesh.lab.traffic.Sensor;
+import repmesh.lab.traffic.Trace;
+
+/**
+ * Plays a trace into the reference as the mesh received it. An acknowledged verdict counts from
+ * when it was due, however late the node took it, unless a fault of the trace was to blame.
+ */
+final class Deliveries {
+  private record Postponed(Event event, long fromMillis) {}
+
+  /** Walks one sensor's verdicts, or its confirmations, along their setbacks. */
+  private static final class Lane {
+    final PriorityQueue<Setback> setbacks =
+        new PriorityQueue<>(Comparator.comparingLong(Setback::first));
+    long place;
+
+    @Nullable Setback setbackOfNext() {
+      Setback setback = setbacks.peek();
+      place++;
+      if (setback == null || place <= setback.first()) {
+        return null;
+      }
+      if (place == setback.first() + setback.count()) {
+        setbacks.remove();
+      }
+      return setback;
+    }
+  }
+
+  private final Trace trace;
+  private final List<Sensor> sensors;
+  private final Terms terms;
+  private final Outages outages;
+  private final Reference reference;
+  private final List<Lane> lanes;
+  private final PriorityQueue<Postponed> postponed =
+      new PriorityQueue<>(Comparator.comparingLong(Postponed::fromMillis));
+  private final Latencies slowAcks = new Latencies();
+  private long acknowledgedTimed;
+  private long unacknowledged;
+  private long throttled;
+
+  Deliveries(Trace trace, Terms terms, Outages outages, Reference reference) {
+    this.trace = trace;
+    this.sensors = trace.sensors();
+    this.terms = terms;
+    this.outages = outages;
+    this.reference = reference;
+    lanes = Stream.generate(Lane::new).limit(2L * sensors.size()).toList();
+  }
+
+  /** Guests weigh nothing, so they are left out. */
+  void play(List<Setback> setbacks) {
+    setbacks.forEach(setback -> lane(setback.sensor(), setback.verdicts()).setbacks.add(setback));
+    for (Iterator<Event> events = trace.events(s -> sensors.get(s).isSeat()); events.hasNext(); ) {
+      Event event = events.next();
+      releaseUntil(event.atMillis());
+      Setback setback = lane(event.sensor(), event.entry().kind().isVerdict()).setbackOfNext();
+      if (setback == null) {
+        acknowledged(event, event.atMillis() + Setback.PROMPT_MILLIS, event.atMillis());
+      } else {
+        setBack(event, setback);
+      }
+    }
+    releaseUntil(Long.MAX_VALUE);
+  }
+
+  /** Of the timed verdicts that had a setback with no fault to blame. */
+  Latencies slowAcks() {
+    return slowAcks;
+  }
+
+  long acknowledgedTimed() {
+    return acknowledgedTimed;
+  }
+
+  /** Entries of honest sensors that were never acknowledged. */
+  long unacknowledged() {
+    return unacknowledged;
+  }
+
+  /** Entries of honest sensors that were acknowledged only after a 429. */
+  long throttled() {
+    return throttled;
+  }
+
+  private void setBack(Event event, Setback setback) {
+    boolean honest = sensors.get(event.sensor()).isHonest();
+    long fromMillis = event.atMillis();
+    long waitMillis = Latencies.FOREVER;
+    if (setback.fate() == Fate.ACKNOWLEDGED || setback.fate() == Fate.THROTTLED) {
+      fromMillis = countsFrom(event, setback, honest);
+      waitMillis = setback.atMillis() - event.atMillis();
+      throttled += honest && setback.fate() == Fate.THROTTLED ? 1 : 0;
+      acknowledged(event, setback.atMillis(), fromMillis);
+    } else {
+      unacknowledged += honest ? 1 : 0;
+      if (setback.fate() == Fate.UNKNOWN) {
+        reference.addPossible(event, setback.atMillis() + Terms.DEADLINE_MILLIS);
+      }
+    }
+    if (isTimedVerdict(event) && fromMillis == event.atMillis()) {
+      slowAcks.add(waitMillis);
+    }
+  }
+
+  /** A liar, or a sensor from elsewhere, may well be over its allowance. */
+  private long countsFrom(Event event, Setback setback, boolean honest) {
+    if (setback.fate() == Fate.THROTTLED && !(honest && terms.benchmark())) {
+      return setback.atMillis();
+    }
+    long fromMillis = event.atMillis();
+    for (var outage = outages.next(event.sensor(), fromMillis);
+        outage.isPresent() && outage.get().fromMillis() < setback.atMillis();
+        outage = outages.next(event.sensor(), fromMillis)) {
+      fromMillis = outage.get().untilMillis();
+    }
+    return Math.min(fromMillis, setback.atMillis());
+  }
+
+  private void acknowledged(Event event, long latestStampMillis, long fromMillis) {
+    acknowledgedTimed += isTimedVerdict(event) ? 1 : 0;
+    reference.addPossible(event, latestStampMillis);
+    if (fromMillis <= event.atMillis()) {
+      reference.addCertain(event, event.atMillis());
+    } else {
+      postponed.add(new Postponed(event, fromMillis));
+    }
+  }
+
+  private void releaseUntil(long nowMillis) {
+    while (!postponed.isEmpty() && postponed.peek().fromMillis() <= nowMillis) {
+      Postponed next = postponed.remove();
+      reference.addCertain(next.event(), next.fromMillis());
+    }
+  }
+
+  private boolean isTimedVerdict(Event event) {
+    return event.entry().kind().isVerdict() && terms.isTimed(event.atMillis());
+  }
+
+  private Lane lane(int sensor, boolean verdicts) {
+    return lanes.get(2 * sensor + (verdicts ? 0 : 1));
+  }
+}

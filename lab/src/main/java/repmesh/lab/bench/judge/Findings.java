@@ -1,0 +1,93 @@
+package repmesh.lab.bench.judge;
+
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import repmesh.lab.bench.recording.Latencies;
+import repmesh.lab.traffic.Label.Truth;
+
+/** What the judge found, for one tag or for all. */
+final class Findings {
+  /** A way to break a promise. */
+  enum Breach {
+    MISSING_BLOCKS("a block was missing"),
+    LATE_BLOCKS("a block took over 10 s"),
+    FALSE_BLOCKS("a block had no quorum behind it"),
+    FALSE_LIFTS("a block was lifted with no quorum of clears"),
+    LATE_LIFTS("a lift was missing or took over 10 s"),
+    DISAGREEMENTS("the nodes disagreed at the end");
+
+    final String words;
+
+    Breach(String words) {
+      this.words = words;
+    }
+  }
+
+  private static final int EXAMPLES = 3;
+  private static final long STRETCH_SECONDS = 10;
+
+  /** The time to block everywhere, of each timed block. */
+  final Latencies toBlock = new Latencies();
+
+  /** The same, by the second in which each stretch of the run begins. */
+  final SortedMap<Long, Latencies> toBlockByStretch = new TreeMap<>();
+
+  final Latencies fromFirstSighting = new Latencies();
+  final Latencies toLift = new Latencies();
+
+  /** Of blocks decided in the warm-up or the tail. */
+  final Latencies untimed = new Latencies();
+
+  /** From a node's return, or a postponed verdict, to the block. */
+  final Latencies afterOutage = new Latencies();
+
+  /** Timed blocks that were everywhere before the deciding verdict was due. */
+  long early;
+
+  long attackers;
+  long attackersBlocked;
+  long benign;
+  long benignBlocked;
+  private final Map<Breach, Long> counts = new EnumMap<>(Breach.class);
+  private final Map<Breach, List<String>> examples = new EnumMap<>(Breach.class);
+
+  /** An attacker is blocked once every node shows it, and an innocent once any does. */
+  void count(Truth truth, boolean anywhere, boolean everywhere) {
+    if (truth == Truth.ATTACKER) {
+      attackers++;
+      attackersBlocked += everywhere ? 1 : 0;
+    } else if (truth == Truth.BENIGN) {
+      benign++;
+      benignBlocked += anywhere ? 1 : 0;
+    }
+  }
+
+  void timed(long decidedMillis, long millis) {
+    toBlock.add(millis);
+    long second = decidedMillis / 1_000 / STRETCH_SECONDS * STRETCH_SECONDS;
+    toBlockByStretch.computeIfAbsent(second, _ -> new Latencies()).add(millis);
+  }
+
+  void add(Breach breach, String example) {
+    if (counts.merge(breach, 1L, Long::sum) <= EXAMPLES) {
+      examples.computeIfAbsent(breach, _ -> new ArrayList<>()).add(example);
+    }
+  }
+
+  long count(Breach breach) {
+    return counts.getOrDefault(breach, 0L);
+  }
+
+  List<String> breachesInWords() {
+    var words = new ArrayList<String>();
+    examples.forEach((breach, some) ->
+        words.add(
+            "%s, %d times, such as %s"
+                .formatted(breach.words, count(breach), String.join("; ", some))));
+    return words;
+  }
+}

@@ -1,0 +1,133 @@
+package repmesh.lab.bench.judge;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+import repmesh.core.log.Prefix;
+import repmesh.lab.bench.judge.Findings.Breach;
+import repmesh.lab.bench.judge.Hearing.Court;
+import repmesh.lab.bench.judge.Hearing.Witnessed;
+import repmesh.lab.bench.recording.Problems;
+import repmesh.lab.bench.recording.Recording;
+import repmesh.lab.bench.recording.Recording.View;
+import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.bench.recording.Timeline;
+import repmesh.lab.reference.Bar;
+import repmesh.lab.reference.Reference;
+import repmesh.lab.reference.Ruling;
+import repmesh.lab.traffic.Trace;
+
+/** Holds the recordings of a run against the reference. */
+public final class Judge {
+  private static final int FEWEST_TIMED = 1_000;
+
+  /** Nodes always block at the threshold, and never this far below it. */
+  private static final double BAND = 0.01;
+
+  /** All that is known of a run. It kept its promises if nothing is {@code broken}. */
+  record Judgement(
+      Findings all,
+      SortedMap<String, Findings> byTag,
+      Deliveries deliveries,
+      Credibility credibility,
+      List<String> broken) {}
+
+  private final Trace trace;
+  private final Terms terms;
+  private final List<Recording> recordings;
+  private final List<View> views;
+  private final Findings all = new Findings();
+  private final SortedMap<String, Findings> byTag = new TreeMap<>();
+
+  public Judge(Trace trace, Terms terms, List<Recording> recordings) {
+    this.trace = trace;
+    this.terms = terms;
+    this.recordings = recordings;
+    views = gather(Recording::views);
+  }
+
+  /**
+   * Once only.
+   *
+   * @param clockErrorMillis how far the drivers' clocks may be apart
+   */
+  public Judgement judge(long clockErrorMillis) {
+    var outages = new Outages(gather(Recording::outages), trace.seatCount());
+    var credibility = new Credibility(trace, terms, gather(Recording::opinions));
+    Reference reference = reference(credibility);
+    var deliveries = new Deliveries(trace, terms, outages, reference);
+    deliveries.play(gather(Recording::setbacks));
+    long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
+    hear(new Court(terms, outages, endMillis, clockErrorMillis), reference.rulings());
+    return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
+  }
+
+  private void hear(Court court, Map<Prefix, Ruling> rulings) {
+    var shown = new HashSet<String>();
+    views.forEach(view -> shown.addAll(view.changes().keySet()));
+    // Nearly all prefixes are never allowed and never shown, and then every view tells the same.
+    List<Witnessed> anyView = witnessed("").subList(0, 1);
+    rulings.forEach((prefix, ruling) -> {
+      String name = prefix.toString();
+      boolean matters = shown.remove(name) || ruling.phases(court.endMillis()).size() > 1;
+      if (terms.judged().test(prefix)) {
+        Findings ofTag = byTag.computeIfAbsent(ruling.label().tag(), _ -> new Findings());
+        List<Witnessed> seen = matters ? witnessed(name) : anyView;
+        new Hearing(court, name, ruling, seen, List.of(all, ofTag)).hold();
+      }
+    });
+    shown.stream()
+        .filter(name -> terms.judged().test(Prefix.parse(name)))
+        .forEach(name -> all.add(Breach.FALSE_BLOCKS, name + ", which no seat accused"));
+  }
+
+  /** A verdict near the end of its life, or a block near the end of its hold, may go either way. */
+  private Reference reference(Credibility credibility) {
+    int seats = trace.seatCount();
+    double threshold = terms.threshold();
+    return new Reference(
+        new Bar(seats, threshold, shortened(terms.lifeMillis()), credibility::atLeast),
+        new Bar(
+            seats,
+            threshold - BAND,
+            terms.lifeMillis() + Terms.DEADLINE_MILLIS,
+            credibility::atMost),
+        shortened(terms.holdMillis()));
+  }
+
+  private static long shortened(long millis) {
+    return Math.max(millis / 2, millis - Terms.DEADLINE_MILLIS);
+  }
+
+  private List<Witnessed> witnessed(String prefix) {
+    return views.stream()
+        .map(view -> {
+          long[] steps = view.changes().get(prefix);
+          return new Witnessed(
+              view.sensors().getFirst(), steps == null ? Timeline.EMPTY : new Timeline(steps));
+        })
+        .toList();
+  }
+
+  private List<String> broken(Deliveries deliveries) {
+    var broken = new ArrayList<>(all.breachesInWords());
+    var problems = new Problems();
+    gather(Recording::problems).forEach(problems::add);
+    broken.addAll(problems.list());
+    if (terms.benchmark() && deliveries.unacknowledged() > 0) {
+      broken.add(deliveries.unacknowledged() + " honest entries were never acknowledged");
+    }
+    if (terms.benchmark() && all.toBlock.count() < FEWEST_TIMED) {
+      broken.add("only " + all.toBlock.count() + " blocks were timed");
+    }
+    return broken;
+  }
+
+  private <T> List<T> gather(Function<Recording, List<T>> part) {
+    return recordings.stream().flatMap(recording -> part.apply(recording).stream()).toList();
+  }
+}

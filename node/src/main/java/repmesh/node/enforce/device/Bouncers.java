@@ -1,0 +1,165 @@
+package repmesh.node.enforce.device;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+
+/**
+ * The bans that CrowdSec's bouncers fetch. The protocol leaves each bouncer's position to the
+ * server and acknowledges nothing, so an answer repeats what changed shortly before the last one.
+ * The enforcer's thread writes, and the API's reads.
+ */
+public final class Bouncers implements Device {
+  /** Covers two lost answers at the usual poll of 10 s. */
+  private static final long REPEAT_MILLIS = 25_000;
+
+  private static final long SILENCE_MILLIS = 120_000;
+  private static final int MOST_LIFTS = 1_000_000;
+
+  /** A burst takes the lock many times, so that the API's thread never waits long for it. */
+  private static final int CHANGES_PER_LOCK = 4_096;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  private final List<byte[]> keys;
+  private final long leaseMillis;
+  private final long[] polledMillis;
+
+  /** Both are oldest first, and share no prefix. */
+  private final SequencedMap<Prefix, Ban> bans = new LinkedHashMap<>();
+
+  private final SequencedMap<Prefix, Ban> lifts = new LinkedHashMap<>();
+  private long lastId;
+  private long heardMillis;
+
+  /** {@code changedMillis} is when it was made, renewed or lifted. */
+  public record Ban(long id, Prefix prefix, long changedMillis) {
+    /** CrowdSec's word for what {@link #value} is. */
+    public String scope() {
+      return Addresses.isSingle(prefix) ? "Ip" : "Range";
+    }
+
+    public String value() {
+      return Addresses.isSingle(prefix) ? Addresses.text(prefix) : prefix.toString();
+    }
+  }
+
+  public record Poll(List<Ban> added, List<Ban> deleted) {}
+
+  public Bouncers(List<String> keys, long leaseMillis) {
+    this.keys = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
+    this.leaseMillis = leaseMillis;
+    this.polledMillis = new long[keys.size()];
+    Arrays.fill(polledMillis, NEVER);
+  }
+
+  /** The number of the bouncer that has this key. */
+  public OptionalInt admit(String key) {
+    OptionalInt found = OptionalInt.empty();
+    for (int i = 0; i < keys.size(); i++) {
+      found = MessageDigest.isEqual(key.getBytes(UTF_8), keys.get(i)) ? OptionalInt.of(i) : found;
+    }
+    return found;
+  }
+
+  /** What a bouncer has yet to hear. If it has just started, that is everything. */
+  public Poll poll(int bouncer, boolean startup) {
+    return poll(bouncer, startup, Uptime.millis());
+  }
+
+  /** The bans that hold all of {@code inner}, for a bouncer that asks as each client comes. */
+  public synchronized List<Ban> covering(Prefix inner) {
+    heardMillis = Uptime.millis();
+    var found = new ArrayList<Ban>();
+    for (int length = inner.length(); length >= 0; length--) {
+      Ban ban = bans.get(Addresses.widen(inner, length));
+      if (ban != null) {
+        found.add(ban);
+      }
+    }
+    return found;
+  }
+
+  /** Never 0, which to ipset means for ever. */
+  public long secondsLeft(Ban ban) {
+    return Math.max(1, (ban.changedMillis + leaseMillis - Uptime.millis()) / 1000);
+  }
+
+  synchronized Poll poll(int bouncer, boolean startup, long nowMillis) {
+    long sinceMillis = startup ? NEVER : polledMillis[bouncer] - REPEAT_MILLIS;
+    polledMillis[bouncer] = nowMillis;
+    heardMillis = nowMillis;
+    return new Poll(since(bans, sinceMillis), since(lifts, sinceMillis));
+  }
+
+  @Override
+  public synchronized void open(long nowMillis) {
+    heardMillis = nowMillis;
+  }
+
+  @Override
+  public void change(List<Prefix> added, List<Prefix> removed, long nowMillis) {
+    for (int from = 0; from < added.size(); from += CHANGES_PER_LOCK) {
+      move(added, from, lifts, bans, nowMillis);
+    }
+    for (int from = 0; from < removed.size(); from += CHANGES_PER_LOCK) {
+      move(removed, from, bans, lifts, nowMillis);
+    }
+  }
+
+  /** There is no telling what else a bouncer holds. That ends with its lease. */
+  @Override
+  public void sweep(Collection<Prefix> wanted) {}
+
+  /** A bouncer that has not heard of a lift within a lease has let the ban lapse. */
+  @Override
+  public synchronized long tend(long nowMillis) {
+    while (!lifts.isEmpty()
+        && (lifts.size() > MOST_LIFTS
+            || lifts.firstEntry().getValue().changedMillis + leaseMillis + REPEAT_MILLIS
+                < nowMillis)) {
+      lifts.pollFirstEntry();
+    }
+    return Long.MAX_VALUE;
+  }
+
+  @Override
+  public synchronized @Nullable String complaint(long nowMillis) {
+    return nowMillis - heardMillis > SILENCE_MILLIS
+        ? "no bouncer has asked for 2 minutes; is one running, with this node's API and a key?"
+        : null;
+  }
+
+  @Override
+  public void close() {}
+
+  private synchronized void move(
+      List<Prefix> prefixes,
+      int first,
+      SequencedMap<Prefix, Ban> from,
+      SequencedMap<Prefix, Ban> to,
+      long nowMillis) {
+    for (Prefix prefix :
+        prefixes.subList(first, Math.min(prefixes.size(), first + CHANGES_PER_LOCK))) {
+      Ban old = bans.get(prefix);
+      from.remove(prefix);
+      to.putLast(prefix, new Ban(old == null ? ++lastId : old.id, prefix, nowMillis));
+    }
+  }
+
+  private static List<Ban> since(SequencedMap<Prefix, Ban> changes, long millis) {
+    return changes.sequencedValues().reversed().stream()
+        .takeWhile(ban -> ban.changedMillis >= millis)
+        .toList()
+        .reversed();
+  }
+}

@@ -1,0 +1,38 @@
+package repmesh.node.enforce.device;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+
+/**
+ * Something that keeps prefixes out. After any failure it is closed, opened again and given
+ * everything anew, so the message of a failure is for the operator. Times are uptime.
+ */
+public interface Device {
+  /** Makes contact. Whatever the device holds from earlier stays. */
+  void open(long nowMillis) throws IOException;
+
+  /** Adding what it holds renews the lease. Removing what it lacks does nothing. */
+  void change(List<Prefix> added, List<Prefix> removed, long nowMillis) throws IOException;
+
+  /** All of {@code wanted} has been added since it was opened. Anything else is to go. */
+  void sweep(Collection<Prefix> wanted) throws IOException;
+
+  /** Does any upkeep that is due, and returns when to call again at the latest. */
+  long tend(long nowMillis) throws IOException;
+
+  /** Why it has no effect, if that is nothing that opening it again would mend. */
+  default @Nullable String complaint(long nowMillis) {
+    return null;
+  }
+
+  /** The same device, blocking nothing. It may still hold {@code leftovers}. */
+  default Device inShadow(Collection<Prefix> leftovers) {
+    return new Shadow(this, leftovers);
+  }
+
+  /** Lets go, and leaves in force what it holds. */
+  void close();
+}

@@ -1,0 +1,124 @@
+package repmesh.node.enforce.device;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import java.util.stream.Stream;
+
+/**
+ * A socket to the kernel's netfilter, which Java has no class for. The kernel does the work within
+ * the call that sends, so whatever it has to say is there at once.
+ */
+@SuppressWarnings("restricted")
+final class Netlink {
+  /** Below the smallest send buffer that a system has by default. */
+  static final int BUFFER_BYTES = 192 << 10;
+
+  static final int HEADER_BYTES = 16;
+
+  private static final int AF_NETLINK = 16;
+  private static final int SOCK_RAW_CLOEXEC = 3 | 0x80000;
+  private static final int NETLINK_NETFILTER = 12;
+  private static final int MSG_DONTWAIT = 0x40;
+  private static final int NLMSG_ERROR = 2;
+  private static final int NLMSG_DONE = 3;
+  private static final int EPERM = 1;
+  private static final int ENOENT = 2;
+  private static final int EAGAIN = 11;
+
+  private static final FunctionDescriptor TRANSFER =
+      FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle SOCKET =
+      function("socket", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
+  private static final MethodHandle SEND = function("send", TRANSFER);
+  private static final MethodHandle RECEIVE = function("recv", TRANSFER);
+  private static final MethodHandle CLOSE =
+      function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
+  private static final long ERRNO_OFFSET =
+      Linker.Option.captureStateLayout().byteOffset(MemoryLayout.PathElement.groupElement("errno"));
+
+  private final Arena arena = Arena.ofAuto();
+  private final MemorySegment callState = arena.allocate(Linker.Option.captureStateLayout());
+  private final MemorySegment memory = arena.allocate(BUFFER_BYTES, Long.BYTES);
+  private final ByteBuffer buffer = memory.asByteBuffer().order(ByteOrder.nativeOrder());
+  private final int socket;
+
+  Netlink() throws IOException {
+    socket = (int) call(SOCKET, AF_NETLINK, SOCK_RAW_CLOEXEC, NETLINK_NETFILTER);
+    if (socket < 0) {
+      throw new IOException("cannot open a netlink socket; may the service use AF_NETLINK?");
+    }
+  }
+
+  /** An empty buffer for the next request. */
+  ByteBuffer request() {
+    return buffer.clear();
+  }
+
+  /** Sends the request, and returns how many objects the answer has. After a refusal, close. */
+  int exchange() throws IOException {
+    if (call(SEND, socket, memory, (long) buffer.position(), 0) < 0) {
+      throw refusal(errno());
+    }
+    int objects = 0;
+    while (true) {
+      long length = call(RECEIVE, socket, memory, (long) BUFFER_BYTES, MSG_DONTWAIT);
+      if (length < 0) {
+        if (errno() != EAGAIN) {
+          throw refusal(errno());
+        }
+        return objects;
+      }
+      for (int at = 0; at < length; at += (buffer.getInt(at) + 3) & ~3) {
+        int type = buffer.getChar(at + 4);
+        if (type == NLMSG_ERROR) {
+          throw refusal(-buffer.getInt(at + HEADER_BYTES));
+        }
+        objects += type == NLMSG_DONE ? 0 : 1;
+      }
+    }
+  }
+
+  void close() {
+    call(CLOSE, socket);
+  }
+
+  private int errno() {
+    return callState.get(JAVA_INT, ERRNO_OFFSET);
+  }
+
+  private long call(MethodHandle function, Object... arguments) {
+    try {
+      var all = Stream.concat(Stream.of(callState), Arrays.stream(arguments)).toList();
+      return ((Number) function.invokeWithArguments(all)).longValue();
+    } catch (Throwable e) {
+      throw new IllegalStateException("a C function throws nothing", e);
+    }
+  }
+
+  private static IOException refusal(int errno) {
+    return new IOException(
+        switch (errno) {
+          case EPERM -> "the kernel refused; the node needs CAP_NET_ADMIN";
+          case ENOENT -> "something else has removed from the node's table";
+          default -> "the kernel refused with errno " + errno;
+        });
+  }
+
+  private static MethodHandle function(String name, FunctionDescriptor shape) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(
+        linker.defaultLookup().findOrThrow(name), shape, Linker.Option.captureCallState("errno"));
+  }
+}

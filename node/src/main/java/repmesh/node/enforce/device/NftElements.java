@@ -1,0 +1,141 @@
+package repmesh.node.enforce.device;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import repmesh.core.log.Prefix;
+
+/**
+ * Changes the elements of one table's sets over netlink. The numbers are those of {@code
+ * linux/netfilter/nf_tables.h}.
+ */
+final class NftElements {
+  /** Three passes over so many IPv6 elements fit the buffer, and one an attribute's 64 KiB. */
+  private static final int PER_TRANSACTION = 1_000;
+
+  private static final int BATCH_BEGIN = 0x10;
+  private static final int BATCH_END = 0x11;
+  private static final int SUBSYSTEM = 10;
+  private static final int GET_RULE = SUBSYSTEM << 8 | 7;
+  private static final int NEW_ELEMENTS = SUBSYSTEM << 8 | 12;
+  private static final int GET_ELEMENTS = SUBSYSTEM << 8 | 13;
+  private static final int DELETE_ELEMENTS = SUBSYSTEM << 8 | 14;
+
+  private static final int REQUEST = 1;
+  private static final int DUMP = 0x300;
+  private static final int CREATE = 0x400;
+  private static final byte INET = 1;
+
+  private static final int NESTED = 0x8000;
+  private static final int TABLE = 1;
+  private static final int CHAIN = 2;
+  private static final int SET = 2;
+  private static final int ELEMENTS = NESTED | 3;
+  private static final int ELEMENT = NESTED | 1;
+  private static final int KEY = NESTED | 1;
+  private static final int VALUE = 1;
+  private static final int TIMEOUT = 4;
+
+  private final Netlink netlink = new Netlink();
+  private final String table;
+  private ByteBuffer out = netlink.request();
+
+  /** Each is done in one transaction, so no packet sees a step of it. */
+  enum Edit {
+    /** Into a set that is known not to have them. */
+    FILL(NEW_ELEMENTS),
+    /** Before Linux 6.12, adding an element again leaves its timeout as it was. */
+    RENEW(NEW_ELEMENTS, DELETE_ELEMENTS, NEW_ELEMENTS),
+    /** Deleting an element that has expired would abort the transaction. */
+    REMOVE(NEW_ELEMENTS, DELETE_ELEMENTS);
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<Integer> steps;
+
+    Edit(Integer... steps) {
+      this.steps = List.of(steps);
+    }
+  }
+
+  NftElements(String table) throws IOException {
+    this.table = table;
+  }
+
+  void edit(Edit edit, String set, List<Prefix> prefixes, long timeoutMillis) throws IOException {
+    for (int from = 0; from < prefixes.size(); from += PER_TRANSACTION) {
+      List<Prefix> some = prefixes.subList(from, Math.min(prefixes.size(), from + PER_TRANSACTION));
+      out = netlink.request();
+      message(BATCH_BEGIN, 0, () -> {});
+      for (int step : edit.steps) {
+        message(step, CREATE, () -> elements(set, some, step == NEW_ELEMENTS ? timeoutMillis : 0));
+      }
+      message(BATCH_END, 0, () -> {});
+      netlink.exchange();
+    }
+  }
+
+  /** Fails unless the set has it. */
+  void require(String set, Prefix prefix) throws IOException {
+    out = netlink.request();
+    message(GET_ELEMENTS, 0, () -> elements(set, List.of(prefix), 0));
+    netlink.exchange();
+  }
+
+  /** The nft command would read every element to answer this. */
+  int countRules(String chain) throws IOException {
+    out = netlink.request();
+    message(
+        GET_RULE,
+        DUMP,
+        () -> {
+          text(TABLE, table);
+          text(CHAIN, chain);
+        });
+    return netlink.exchange();
+  }
+
+  void close() {
+    netlink.close();
+  }
+
+  private void elements(String set, List<Prefix> prefixes, long timeoutMillis) {
+    text(TABLE, table);
+    text(SET, set);
+    attribute(ELEMENTS, () -> prefixes.forEach(prefix -> element(prefix, timeoutMillis)));
+  }
+
+  private void element(Prefix prefix, long timeoutMillis) {
+    attribute(
+        ELEMENT,
+        () -> {
+          attribute(KEY, () -> attribute(VALUE, () -> out.put(Addresses.bytes(prefix))));
+          if (timeoutMillis > 0) {
+            attribute(TIMEOUT, () -> out.put(ByteBuffer.allocate(8).putLong(timeoutMillis).flip()));
+          }
+        });
+  }
+
+  private void message(int type, int flags, Runnable attributes) {
+    int start = out.position();
+    out.putInt(0).putChar((char) type).putChar((char) (REQUEST | flags)).putLong(0);
+    out.put(new byte[] {INET, 0, 0, SUBSYSTEM});
+    attributes.run();
+    out.putInt(start, out.position() - start);
+  }
+
+  private void text(int type, String text) {
+    attribute(type, () -> out.put(text.getBytes(US_ASCII)).put((byte) 0));
+  }
+
+  private void attribute(int type, Runnable value) {
+    int start = out.position();
+    out.putChar((char) 0).putChar((char) type);
+    value.run();
+    out.putChar(start, (char) (out.position() - start));
+    while (out.position() % 4 != 0) {
+      out.put((byte) 0);
+    }
+  }
+}

@@ -1,0 +1,194 @@
+package repmesh.node.enforce.device;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.node.enforce.device.NftElements.Edit;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Drops packets by their source, before routing, in a table of the node's own. The nft command lays
+ * out the sets and rules, which seldom change. Elements go over netlink, each with a timeout.
+ */
+public final class Nftables implements Device {
+  private static final String CHAIN = "sources";
+  private static final long CHECK_MILLIS = 1_000;
+
+  /** Outlasts a sweep. If the node dies during one, the spare sets empty themselves. */
+  private static final long SPARE_LEASE_MILLIS = 60_000;
+
+  /** The operator's way to the API, and the node's to BIRD, must outlast any block. */
+  private static final List<String> EXEMPTIONS =
+      List.of("iif lo ip saddr 127.0.0.1 accept", "iif lo ip6 saddr ::1 accept");
+
+  private final String table;
+  private final long leaseMillis;
+  private final boolean drops;
+  private final Set<NftSet> sets = new LinkedHashSet<>();
+  private @Nullable NftElements elements;
+
+  /** Whether sets were there before, and so may hold anything. */
+  private boolean inherited;
+
+  /** An element of each set, to notice a flush. It is an old one: a new one may have come since. */
+  private final Map<NftSet, Prefix> samples = new HashMap<>();
+
+  private long checkAtMillis;
+
+  public Nftables(String table, long leaseMillis, boolean drops) {
+    this.table = table;
+    this.leaseMillis = leaseMillis;
+    this.drops = drops;
+  }
+
+  /** The packets are still counted, which shows what enforcing would do. */
+  @Override
+  public Device inShadow(Collection<Prefix> leftovers) {
+    return new Nftables(table, leaseMillis, false);
+  }
+
+  @Override
+  public void open(long nowMillis) throws IOException {
+    sets.clear();
+    findSets();
+    inherited = !sets.isEmpty();
+    samples.clear();
+    layOut(List.of());
+    elements = new NftElements(table);
+  }
+
+  @Override
+  public void change(List<Prefix> added, List<Prefix> removed, long nowMillis) throws IOException {
+    Map<NftSet, List<Prefix>> additions = bySet(added);
+    if (sets.addAll(additions.keySet())) {
+      layOut(List.of());
+    }
+    for (var some : additions.entrySet()) {
+      elements().edit(Edit.RENEW, some.getKey().name(), some.getValue(), leaseMillis);
+      samples.putIfAbsent(some.getKey(), some.getValue().getFirst());
+    }
+    for (var some : bySet(removed).entrySet()) {
+      if (sets.contains(some.getKey())) {
+        elements().edit(Edit.REMOVE, some.getKey().name(), some.getValue(), leaseMillis);
+      }
+    }
+    removed.forEach(prefix -> samples.remove(NftSet.of(prefix), prefix));
+  }
+
+  /**
+   * Rebuilds the sets while spare ones stand in. Reading a large set back takes far longer, and one
+   * transaction for it all is more than a node in a container may send.
+   */
+  @Override
+  public void sweep(Collection<Prefix> wanted) throws IOException {
+    if (!inherited) {
+      return;
+    }
+    Map<NftSet, List<Prefix>> contents = bySet(wanted);
+    replace(true, contents.keySet().stream().map(NftSet::asSpare).toList());
+    for (var some : contents.entrySet()) {
+      String spare = some.getKey().asSpare().name();
+      elements().edit(Edit.FILL, spare, some.getValue(), SPARE_LEASE_MILLIS);
+    }
+    replace(false, contents.keySet());
+    for (var some : contents.entrySet()) {
+      elements().edit(Edit.FILL, some.getKey().name(), some.getValue(), leaseMillis);
+    }
+    replace(true, List.of());
+  }
+
+  /** Reloading a machine's firewall usually begins with {@code flush ruleset}. */
+  @Override
+  public long tend(long nowMillis) throws IOException {
+    if (nowMillis >= checkAtMillis) {
+      checkAtMillis = nowMillis + CHECK_MILLIS;
+      if (elements().countRules(CHAIN) != EXEMPTIONS.size() + sets.size()) {
+        throw new IOException("something else has changed the rules in the node's table");
+      }
+      for (var sample : samples.entrySet()) {
+        elements().require(sample.getKey().name(), sample.getValue());
+      }
+    }
+    return checkAtMillis;
+  }
+
+  @Override
+  public void close() {
+    if (elements != null) {
+      elements.close();
+      elements = null;
+    }
+  }
+
+  private NftElements elements() {
+    return Objects.requireNonNull(elements);
+  }
+
+  private void findSets() throws IOException {
+    String listing = nft("--json", "--terse", "list sets inet");
+    try {
+      for (JsonNode item : JsonMapper.shared().readTree(listing).path("nftables")) {
+        if (item.path("set").path("table").asString().equals(table)) {
+          NftSet.named(item.path("set").path("name").asString()).ifPresent(sets::add);
+        }
+      }
+    } catch (JacksonException e) {
+      throw new IOException("nft lists no JSON; the node needs version 0.9.4 or later", e);
+    }
+  }
+
+  /** Puts empty sets in the place of all the spare ones, or of all the usual ones. */
+  private void replace(boolean spare, Collection<NftSet> empty) throws IOException {
+    List<NftSet> old = sets.stream().filter(set -> set.spare() == spare).toList();
+    old.forEach(sets::remove);
+    sets.addAll(empty);
+    layOut(old);
+  }
+
+  /** In one transaction, and with the elements of every set that is not {@code dropped} kept. */
+  private void layOut(List<NftSet> dropped) throws IOException {
+    String own = "inet " + table;
+    var script = new ArrayList<String>();
+    script.add("add table " + own);
+    script.add("add counter %s matched".formatted(own));
+    script.add(
+        "add chain %s %s { type filter hook prerouting priority raw; }".formatted(own, CHAIN));
+    script.add("flush chain %s %s".formatted(own, CHAIN));
+    EXEMPTIONS.forEach(rule -> script.add("add rule %s %s %s".formatted(own, CHAIN, rule)));
+    dropped.forEach(set -> script.add("delete set %s %s".formatted(own, set.name())));
+    for (NftSet set : sets) {
+      script.add("add set %s %s %s".formatted(own, set.name(), set.declaration()));
+      script.add(
+          "add rule %s %s %s counter name matched %s"
+              .formatted(own, CHAIN, set.match(), drops ? "drop" : "accept"));
+    }
+    nft(String.join("; ", script));
+  }
+
+  private static String nft(String... arguments) throws IOException {
+    var command = new ArrayList<>(List.of("nft"));
+    command.addAll(List.of(arguments));
+    try {
+      return Program.run(command);
+    } catch (IOException e) {
+      throw String.valueOf(e.getMessage()).contains("not permitted")
+          ? new IOException("nft may not change the firewall; the node needs CAP_NET_ADMIN", e)
+          : e;
+    }
+  }
+
+  private static Map<NftSet, List<Prefix>> bySet(Collection<Prefix> prefixes) {
+    return prefixes.stream().collect(Collectors.groupingBy(NftSet::of));
+  }
+}

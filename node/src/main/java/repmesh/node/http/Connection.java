@@ -1,0 +1,329 @@
+package repmesh.node.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import repmesh.node.logbook.Logbook;
+
+/**
+ * One client's requests, answered in the order they came.
+ *
+ * <p>A POST runs as soon as it is read, so that pipelined verdicts share a page. A GET runs when
+ * all before it are answered, so it sees their effect, and one long answer is held at a time.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which we hear.
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+  private static final Logbook LOG = Logbook.of(Connection.class);
+
+  private final SocketChannel channel;
+  private final Router router;
+  private final Limits limits;
+  private final Budget budget;
+  private final IntConsumer statusSent;
+  private final Consumer<Connection> onToken;
+  private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
+  private @Nullable Exchange incoming;
+  private @Nullable Source streaming;
+  private boolean showedToken;
+  private boolean takesRequests = true;
+  private boolean clientFinished;
+  private boolean sendScheduled;
+  private int ticksReading;
+  private int ticksStalled;
+
+  Connection(
+      SocketChannel channel,
+      Router router,
+      Limits limits,
+      Budget budget,
+      IntConsumer statusSent,
+      Consumer<Connection> onToken) {
+    this.channel = channel;
+    this.router = router;
+    this.limits = limits;
+    this.budget = budget;
+    this.statusSent = statusSent;
+    this.onToken = onToken;
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+    if (part instanceof HttpRequest head && takesRequests) {
+      incoming = new Exchange(head, limits, budget, this::sendSoon);
+      unanswered.add(incoming);
+      ticksReading = 0;
+    }
+    Exchange exchange = incoming;
+    if (exchange == null) {
+      return;
+    }
+    try {
+      read(exchange, part);
+    } catch (Problem problem) {
+      // A client that waits to be asked for its body may or may not send it after a refusal.
+      if (!showedToken || HttpUtil.is100ContinueExpected(exchange.head())) {
+        exchange.makeLast();
+      }
+      exchange.refuse(problem);
+    }
+    takesRequests &= !exchange.isLast();
+    if (exchange.equals(unanswered.peek()) && exchange.isReading()) {
+      ticksStalled = 0;
+    }
+    if (part instanceof LastHttpContent) {
+      incoming = null;
+      exchange.endBody();
+      if (exchange.isPost()) {
+        exchange.run();
+      } else {
+        sendSoon();
+      }
+    }
+    throttle();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    sendSoon();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      clientFinished = true;
+      refuseIncoming(Problem.badRequest("The request ended before its body did."));
+      sendSoon();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    unanswered.forEach(Exchange::close);
+    unanswered.clear();
+    streaming = null;
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
+      LOG.warn("Closed the API connection from {}: {}", channel.remoteAddress(), cause.toString());
+    }
+    channel.close();
+  }
+
+  /** Gives up on whichever side has been slow for too long. */
+  void tick() {
+    if (incoming != null && channel.config().isAutoRead() && ++ticksReading > limits.slowTicks()) {
+      refuseIncoming(new Problem(408, "The body came too slowly. Nothing was taken."));
+    }
+    boolean idle = unanswered.isEmpty() && takesRequests && showedToken;
+    if (++ticksStalled <= (idle ? limits.idleTicks() : limits.slowTicks())) {
+      return;
+    }
+    Exchange first = unanswered.peek();
+    if (first != null && first.expectsAnswer() && channel.isWritable()) {
+      first.refuse(Problem.unavailable("The node did not answer in time. The outcome is unknown."));
+    } else if (first == null || streaming != null || !channel.isWritable()) {
+      channel.close();
+    }
+  }
+
+  /** Whether a whole tick has passed with nothing sent to it. */
+  boolean hasHadItsChance() {
+    return ticksStalled > 1;
+  }
+
+  /** Closes beneath TLS, which would wait for the client to take its goodbye. */
+  void drop() {
+    channel.pipeline().firstContext().close();
+  }
+
+  private void read(Exchange exchange, HttpObject part) {
+    if (part.decoderResult().isFailure()) {
+      exchange.makeLast();
+      throw Problem.badRequest("This is not well-formed HTTP, or its headers are too long.");
+    }
+    if (part instanceof HttpRequest head) {
+      exchange.route(router, admit(exchange, head));
+      if (HttpUtil.is100ContinueExpected(head) && unanswered.size() == 1) {
+        channel.writeAndFlush(
+            new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+      }
+    }
+    if (part instanceof HttpContent content) {
+      exchange.append(content.content());
+    }
+  }
+
+  /** Without a token, a connection is good for one request to an open route. */
+  private Access admit(Exchange exchange, HttpRequest head) {
+    if (!router.isOpen(head)) {
+      Access access = router.checkToken(head);
+      showedToken = true;
+      onToken.accept(this);
+      return access;
+    }
+    if (!showedToken) {
+      exchange.makeLast();
+    }
+    return Access.READ;
+  }
+
+  /** A client that is not taking its answers may ask no more. After the last, input is drained. */
+  private void throttle() {
+    boolean hasRoom = unanswered.size() < limits.pipelined() && channel.isWritable();
+    channel.config().setAutoRead(hasRoom || !takesRequests);
+  }
+
+  private void refuseIncoming(Problem problem) {
+    takesRequests = false;
+    if (incoming != null) {
+      incoming.makeLast();
+      incoming.refuse(problem);
+      incoming = null;
+    }
+    sendSoon();
+  }
+
+  /** Answers that are ready in the same turn of the loop share one flush. */
+  private void sendSoon() {
+    if (!sendScheduled && !channel.eventLoop().isShuttingDown()) {
+      sendScheduled = true;
+      channel.eventLoop().execute(this::send);
+    }
+  }
+
+  /** Scheduled, not queued: the loop reads no socket for as long as its queue keeps filling. */
+  private void sendNextTurn() {
+    sendScheduled = true;
+    channel.eventLoop().schedule(this::send, 0, TimeUnit.NANOSECONDS);
+  }
+
+  private void send() {
+    sendScheduled = false;
+    while (channel.isActive() && channel.isWritable() && !unanswered.isEmpty()) {
+      if (!sendFirst(unanswered.element())) {
+        break;
+      }
+      unanswered.remove().close();
+    }
+    channel.flush();
+    throttle();
+    boolean done = !takesRequests && unanswered.isEmpty();
+    if (clientFinished && streaming != null && streaming.isEndless()) {
+      channel.close();
+    } else if (done && channel.isActive()) {
+      channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> finish());
+    }
+  }
+
+  /** Closing with input unread would reset the connection, and could cost the client its answer. */
+  private void finish() {
+    if (clientFinished) {
+      channel.close();
+    } else if (!channel.isOutputShutdown()) {
+      SslHandler tls = channel.pipeline().get(SslHandler.class);
+      if (tls == null) {
+        channel.shutdownOutput();
+      } else {
+        tls.closeOutbound().addListener(_ -> channel.shutdownOutput());
+      }
+    }
+  }
+
+  /** Writes what there is of an answer, and tells whether that was all of it. */
+  private boolean sendFirst(Exchange exchange) {
+    exchange.run();
+    return switch (exchange.answer()) {
+      case null -> false;
+      case Answer.Whole whole -> {
+        writeWhole(exchange, whole);
+        yield true;
+      }
+      case Answer.Streamed streamed -> writePiece(exchange, streamed);
+    };
+  }
+
+  private void writeWhole(Exchange exchange, Answer.Whole whole) {
+    boolean headOnly = exchange.head().method().equals(HttpMethod.HEAD);
+    var response =
+        new DefaultFullHttpResponse(
+            HttpVersion.HTTP_1_1,
+            HttpResponseStatus.valueOf(whole.status()),
+            headOnly ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(whole.body()));
+    HttpUtil.setContentLength(response, whole.body().length);
+    writeHead(exchange, response, whole.contentType(), whole.headers());
+  }
+
+  /** One piece a turn, so that other clients are served between pieces. */
+  private boolean writePiece(Exchange exchange, Answer.Streamed streamed) {
+    Source source = streamed.source();
+    if (streaming == null) {
+      streaming = source;
+      var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+      if (exchange.head().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+        exchange.makeLast();
+        takesRequests = false;
+      } else {
+        HttpUtil.setTransferEncodingChunked(response, true);
+      }
+      writeHead(exchange, response, streamed.contentType(), streamed.headers());
+      source.open(this::sendSoon);
+    }
+    byte[] piece = source.next();
+    if (piece != null) {
+      if (piece.length > 0) {
+        write(new DefaultHttpContent(Unpooled.wrappedBuffer(piece)));
+      }
+      sendNextTurn();
+    }
+    if (!source.isFinished()) {
+      return false;
+    }
+    write(LastHttpContent.EMPTY_LAST_CONTENT);
+    streaming = null;
+    return true;
+  }
+
+  private void writeHead(
+      Exchange exchange, HttpResponse response, String contentType, Map<String, String> headers) {
+    response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+    headers.forEach(response.headers()::set);
+    if (exchange.isLast()) {
+      response.headers().set(HttpHeaderNames.CONNECTION, "close");
+    } else if (!exchange.head().protocolVersion().isKeepAliveDefault()) {
+      response.headers().set(HttpHeaderNames.CONNECTION, "keep-alive");
+    }
+    statusSent.accept(response.status().code());
+    write(response);
+  }
+
+  private void write(HttpObject part) {
+    ticksStalled = 0;
+    channel.write(part);
+  }
+}

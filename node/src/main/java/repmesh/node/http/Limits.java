@@ -1,0 +1,24 @@
+package repmesh.node.http;
+
+/**
+ * What clients may take up. Time is counted in ticks of the server's sweep, so that a process that
+ * was paused does not blame its clients when it wakes.
+ *
+ * @param pipelined requests of one connection that may await an answer before reading stops
+ * @param requestBytes memory for all requests that are being read or are with the core
+ * @param answerBytes memory for all long lists that are being sent
+ * @param slowTicks how long a client may take to send a request, or to take any of an answer
+ * @param idleTicks how long a connection that has shown the token may stay unused
+ */
+public record Limits(
+    int connections,
+    int pipelined,
+    int bodyBytes,
+    long requestBytes,
+    long answerBytes,
+    long tickMillis,
+    int slowTicks,
+    int idleTicks) {
+  public static final Limits DEFAULT =
+      new Limits(8_192, 4_096, 2 << 20, 32 << 20, 96 << 20, 2_000, 15, 1_800);
+}

@@ -1,0 +1,112 @@
+package repmesh.node.http;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tools.jackson.core.JsonGenerator;
+
+/** A JSON object that ends in lists of any length, rendered a piece at a time. */
+public final class Listing<T> implements Source {
+  /**
+   * The most that a listed item keeps on the heap: itself, its prefix and its place in the list.
+   */
+  public static final int ITEM_BYTES = 72;
+
+  private static final int SHORT_LIST = 256;
+
+  private final ByteArrayOutputStream piece = new ByteArrayOutputStream();
+  private final JsonGenerator out = Json.generator(piece);
+  private final Iterator<Part<T>> parts;
+  private final Runnable release;
+  private Part<T> part;
+  private Iterator<T> items;
+
+  public record Part<T>(String name, List<T> items, BiConsumer<T, JsonGenerator> itemFields) {}
+
+  private Listing(List<Part<T>> parts, Runnable release) {
+    this.parts = parts.iterator();
+    this.release = release;
+    this.part = this.parts.next();
+    this.items = part.items.iterator();
+  }
+
+  /** An object of the fields that {@code head} writes, and then the list under {@code name}. */
+  public static <T> Answer answer(
+      Budget budget,
+      Consumer<JsonGenerator> head,
+      String name,
+      List<T> items,
+      BiConsumer<T, JsonGenerator> itemFields) {
+    return answer(budget, head, List.of(new Part<>(name, items, itemFields)));
+  }
+
+  public static <T> Answer answer(
+      Budget budget, Consumer<JsonGenerator> head, List<Part<T>> parts) {
+    long count = parts.stream().mapToLong(part -> part.items.size()).sum();
+    if (count <= SHORT_LIST) {
+      Listing<T> listing = new Listing<>(parts, () -> {}).begin(head);
+      return Answer.ok(Answer.JSON, listing.render(Integer.MAX_VALUE));
+    }
+    return new Answer.Streamed(
+        Answer.JSON, Map.of(), streamed(budget, count * ITEM_BYTES, head, parts));
+  }
+
+  /** The same object, for items that keep {@code bytes} on the heap in all. */
+  public static <T> Source streamed(
+      Budget budget, long bytes, Consumer<JsonGenerator> head, List<Part<T>> parts) {
+    budget.take(bytes);
+    return new Listing<>(parts, () -> budget.giveBack(bytes)).begin(head);
+  }
+
+  @Override
+  public byte[] next() {
+    return render(PIECE_BYTES);
+  }
+
+  @Override
+  public boolean isFinished() {
+    return out.isClosed();
+  }
+
+  @Override
+  public void close() {
+    release.run();
+  }
+
+  private Listing<T> begin(Consumer<JsonGenerator> head) {
+    out.writeStartObject();
+    head.accept(out);
+    out.writeArrayPropertyStart(part.name);
+    return this;
+  }
+
+  private byte[] render(int enoughBytes) {
+    while (!out.isClosed() && piece.size() < enoughBytes) {
+      if (items.hasNext()) {
+        out.writeStartObject();
+        part.itemFields.accept(items.next(), out);
+        out.writeEndObject();
+      } else {
+        endPart();
+      }
+    }
+    byte[] bytes = piece.toByteArray();
+    piece.reset();
+    return bytes;
+  }
+
+  private void endPart() {
+    out.writeEndArray();
+    if (parts.hasNext()) {
+      part = parts.next();
+      items = part.items.iterator();
+      out.writeArrayPropertyStart(part.name);
+    } else {
+      out.writeEndObject();
+      out.close();
+    }
+  }
+}

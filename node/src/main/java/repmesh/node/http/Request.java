@@ -1,0 +1,48 @@
+package repmesh.node.http;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A request that was read in full.
+ *
+ * @param subject the rest of the path after its route's, decoded: a prefix or a reporter's id
+ */
+public record Request(
+    String subject, Map<String, List<String>> query, HttpHeaders headers, byte[] body) {
+  public @Nullable String header(String name) {
+    return atMostOne(name, headers.getAll(name));
+  }
+
+  public @Nullable String parameter(String name) {
+    return atMostOne(name, query.getOrDefault(name, List.of()));
+  }
+
+  public long positiveNumber(String name, long fallback) {
+    String text = parameter(name);
+    if (text == null) {
+      return fallback;
+    }
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) == 0) {
+      throw Problem.badField(name, "must be a whole number from 1 up, not " + Problem.quote(text));
+    }
+    return Long.parseLong(text);
+  }
+
+  public boolean flag(String name) {
+    String text = parameter(name);
+    if (text != null && !text.equals("true") && !text.equals("false")) {
+      throw Problem.badField(name, "must be true or false, not " + Problem.quote(text));
+    }
+    return "true".equals(text);
+  }
+
+  private static @Nullable String atMostOne(String name, List<String> values) {
+    if (values.size() > 1) {
+      throw Problem.badField(name, "is given more than once");
+    }
+    return values.isEmpty() ? null : values.getFirst();
+  }
+}

@@ -1,0 +1,94 @@
+package repmesh.node.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import repmesh.node.config.Tokens;
+
+/** Checks a request's token and finds its route, before any of its body is kept. */
+public final class Router {
+  private static final String SCHEME = "Bearer ";
+
+  private final Tokens tokens;
+  private final List<Route> routes;
+
+  public record Match(Route route, String subject, Map<String, List<String>> query) {}
+
+  public Router(Tokens tokens, List<Route> routes) {
+    this.tokens = tokens;
+    this.routes = routes;
+  }
+
+  Access checkToken(HttpRequest head) {
+    String given = head.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    if (!given.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
+      throw unauthorized("Send the node's token in the header 'Authorization: Bearer TOKEN'.");
+    }
+    byte[] shown = given.substring(SCHEME.length()).strip().getBytes(UTF_8);
+    if (isAmong(shown, tokens.full())) {
+      return Access.FULL;
+    }
+    if (isAmong(shown, tokens.sensor())) {
+      return Access.SENSOR;
+    }
+    if (isAmong(shown, tokens.read())) {
+      return Access.READ;
+    }
+    throw unauthorized("The token is wrong. Use one from [api] in this node's config.");
+  }
+
+  /** A body would be kept while it comes, which only a client with a token may cause. */
+  boolean isOpen(HttpRequest head) {
+    if (!head.method().equals(HttpMethod.GET)
+        || HttpUtil.isTransferEncodingChunked(head)
+        || HttpUtil.getContentLength(head, 0L) > 0) {
+      return false;
+    }
+    String path = new QueryStringDecoder(head.uri()).rawPath();
+    return routes.stream().anyMatch(route -> route.open() && route.subjectOf(path) != null);
+  }
+
+  public Match match(HttpRequest head) {
+    String path;
+    Map<String, List<String>> query;
+    try {
+      var target = new QueryStringDecoder(head.uri());
+      path = target.path();
+      query = target.parameters();
+    } catch (IllegalArgumentException _) {
+      throw Problem.badRequest("The URL has a '%' that two hexadecimal digits do not follow.");
+    }
+    var allowed = new StringJoiner(", ");
+    for (Route route : routes) {
+      String subject = route.subjectOf(path);
+      if (subject != null) {
+        if (route.method().equals(head.method().name())) {
+          return new Match(route, subject, query);
+        }
+        allowed.add(route.method());
+      }
+    }
+    if (allowed.length() == 0) {
+      throw new Problem(404, "There is nothing at " + Problem.quote(path) + ". See /openapi.json.");
+    }
+    throw new Problem(405, Problem.quote(path) + " takes only " + allowed + ".")
+        .withHeader("Allow", allowed.toString());
+  }
+
+  /** The time that a miss takes depends only on the length of what was shown. */
+  private static boolean isAmong(byte[] shown, List<String> tokens) {
+    return tokens.stream().anyMatch(token -> MessageDigest.isEqual(shown, token.getBytes(UTF_8)));
+  }
+
+  private static Problem unauthorized(String detail) {
+    return new Problem(401, detail).withHeader("WWW-Authenticate", "Bearer");
+  }
+}

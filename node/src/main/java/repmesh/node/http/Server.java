@@ -1,0 +1,136 @@
+package repmesh.node.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.node.net.Lobby;
+
+/** The API's thread, its listening sockets and its connections. */
+@SuppressWarnings("FutureReturnValueIgnored")
+public // Timers and channels end with the thread.
+final class Server implements Executor, AutoCloseable {
+  private final EventLoopGroup group =
+      new MultiThreadIoEventLoopGroup(
+          1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
+  private final EventLoop loop = group.next();
+  private final Set<Connection> connections = new LinkedHashSet<>();
+
+  /** Those over TLS that have shown no token. Each can tie up an answer by not reading it. */
+  private final Lobby<Connection> strangers = new Lobby<>(Connection::hasHadItsChance);
+
+  private final Limits limits;
+  private final Budget requests;
+
+  public Server(Limits limits) {
+    this.limits = limits;
+    this.requests = new Budget(limits.requestBytes());
+    everyTicks(1, () -> List.copyOf(connections).forEach(Connection::tick));
+  }
+
+  /** Returns the address that was bound. If none could be, the server is closed. */
+  public InetSocketAddress listen(InetSocketAddress address, Router router, IntConsumer statusSent)
+      throws IOException {
+    return listen(address, null, router, statusSent);
+  }
+
+  /** The same, with TLS unless {@code https} is null. All listeners share the limits. */
+  public InetSocketAddress listen(
+      InetSocketAddress address, @Nullable Https https, Router router, IntConsumer statusSent)
+      throws IOException {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(group)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(ChannelOption.SO_BACKLOG, limits.connections())
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+            .childHandler(
+                new ChannelInitializer<SocketChannel>() {
+                  @Override
+                  protected void initChannel(SocketChannel channel) {
+                    accept(channel, https, router, statusSent);
+                  }
+                })
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      close();
+      throw new IOException(
+          "the API cannot listen on %s:%d (%s): stop what uses that port, or configure another"
+              .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
+          bound.cause());
+    }
+    return (InetSocketAddress) bound.channel().localAddress();
+  }
+
+  public void everyTicks(int ticks, Runnable task) {
+    long millis = ticks * limits.tickMillis();
+    loop.scheduleWithFixedDelay(task, millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  public int connectionCount() {
+    return connections.size();
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException _) {
+      // The core outlives the API, and may answer a client whose connection has been closed.
+    }
+  }
+
+  @Override
+  public void close() {
+    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+
+  private void accept(
+      SocketChannel channel, @Nullable Https https, Router router, IntConsumer statusSent) {
+    // Half the room is kept from other machines, so that they cannot shut out the local sensor.
+    if (connections.size() >= limits.connections() / (https == null ? 1 : 2)) {
+      channel.close();
+      return;
+    }
+    var connection =
+        new Connection(channel, router, limits, requests, statusSent, strangers::leave);
+    connections.add(connection);
+    channel
+        .closeFuture()
+        .addListener(_ -> {
+          connections.remove(connection);
+          strangers.leave(connection);
+        });
+    if (https != null) {
+      channel.pipeline().addLast(https.newHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), connection);
+    Connection loser =
+        https == null ? null : strangers.enter(connection, channel.remoteAddress().getAddress());
+    if (loser != null) {
+      loser.drop();
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package repmesh.node.enforce.device;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.Prefix;
+import repmesh.node.enforce.device.Bouncers.Ban;
+
+final class BouncersTest {
+  private static final Prefix A = Prefix.parse("10.0.1.0/24");
+  private static final Prefix B = Prefix.parse("2001:db8::7/128");
+
+  private final Bouncers bouncers = new Bouncers(List.of("first", "second"), 3_600_000);
+
+  @Test
+  void aChangeIsRepeatedForAWhileInCaseAnAnswerWasLost() {
+    bouncers.poll(0, true, 0);
+    bouncers.change(List.of(A), List.of(), 5_000);
+    for (long millis = 10_000; millis <= 30_000; millis += 10_000) {
+      assertThat(bouncers.poll(0, false, millis).added()).map(Ban::prefix).containsExactly(A);
+    }
+    bouncers.poll(0, false, 40_000);
+    assertThat(bouncers.poll(0, false, 50_000).added()).isEmpty();
+    assertThat(bouncers.poll(0, true, 60_000).added()).map(Ban::prefix).containsExactly(A);
+  }
+
+  @Test
+  void aBouncerThatWasAwayHearsOnlyHowEachPrefixEndedUp() {
+    bouncers.poll(1, true, 0);
+    bouncers.change(List.of(A, B), List.of(), 1_000);
+    bouncers.change(List.of(), List.of(A, B), 2_000);
+    bouncers.change(List.of(B), List.of(), 3_000);
+    bouncers.poll(0, false, 500_000);
+    bouncers.tend(600_000);
+
+    Bouncers.Poll poll = bouncers.poll(1, false, 600_000);
+    assertThat(poll.deleted()).map(Ban::value).containsExactly("10.0.1.0/24");
+    assertThat(poll.added()).map(Ban::value).containsExactly("2001:db8::7");
+  }
+
+  @Test
+  void itComplainsWhenNoBouncerAsks() {
+    bouncers.open(0);
+    assertThat(bouncers.complaint(200_000)).contains("no bouncer");
+    bouncers.poll(0, false, 200_000);
+    assertThat(bouncers.complaint(201_000)).isNull();
+  }
+}
