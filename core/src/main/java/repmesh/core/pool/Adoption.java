@@ -6,7 +6,7 @@ import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.List;
 
-/** Enters the quorums of {@link Snapshot}s on the docket: this node's own, or its peers'. */
+/** The one way onto the docket for a quorum that is taken on trust, from the disk or from peers. */
 final class Adoption {
   private final Docket docket;
   private final States states;
@@ -18,32 +18,36 @@ final class Adoption {
     this.restored = restored;
   }
 
+  /** Takes a part from this node's own disk. */
   void restore(byte[] snapshot, long nowMillis) {
     Snapshot.merge(
         List.of(snapshot),
         0,
-        row -> {
-          take(row);
-          restored.doubt(row, nowMillis);
+        attested -> {
+          take(attested);
+          restored.doubt(attested.row(), nowMillis);
         });
   }
 
-  void adopt(List<byte[]> snapshots, int liarsAtMost) {
-    Snapshot.merge(snapshots, liarsAtMost, this::take);
-    restored.compare(snapshots, liarsAtMost);
+  /** Takes the quorums that more of the answers hold than can be lies. */
+  void adopt(List<byte[]> answers, int liarsAtMost) {
+    Snapshot.merge(answers, liarsAtMost, this::take);
   }
 
-  private void take(Snapshot.Row row) {
+  private void take(Snapshot.Attested attested) {
+    Snapshot.Row row = attested.row();
     Case open = docket.open(row.prefix());
-    // The node may have learned of the clears by other means a moment ago, and be waiting to lift.
-    boolean isLiftedElsewhere = row.sinceMillis() == NEVER && open.isBlocked() && open.leads(CLEAR);
-    if (isLiftedElsewhere
-        || row.attackMillis() > open.quorumMillis(ATTACK)
-        || row.clearMillis() > open.quorumMillis(CLEAR)) {
-      open.raise(ATTACK, row.attackMillis());
-      open.raise(CLEAR, row.clearMillis());
-      // This quorum has led elsewhere for a while, so a lift need not wait.
-      open.liftMillis = 0;
+    boolean isNews =
+        row.attackMillis() > open.quorumMillis(ATTACK)
+            || row.clearMillis() > open.quorumMillis(CLEAR);
+    open.raise(ATTACK, row.attackMillis());
+    open.raise(CLEAR, row.clearMillis());
+    // To wait for a lift that an honest node has made would only keep the two apart.
+    boolean followsLift = attested.isLifted() && open.awaitsLift();
+    if (followsLift) {
+      open.endWait();
+    }
+    if (isNews || followsLift || open.doubtedMillis != Case.NOT_DUE) {
       docket.hasten(open, 0);
     }
     if (!states.isOpen() && row.sinceMillis() != NEVER && open.leads(ATTACK)) {

@@ -117,4 +117,14 @@ final class Case {
   boolean isBlocked() {
     return sinceMillis != NEVER;
   }
+
+  /** Whether only the wait for a lift keeps it blocked. */
+  boolean awaitsLift() {
+    return isBlocked() && leads(Stance.CLEAR);
+  }
+
+  /** Lets the next review lift it. */
+  void endWait() {
+    liftMillis = 0;
+  }
 }

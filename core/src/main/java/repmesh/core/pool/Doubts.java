@@ -29,10 +29,12 @@ public final class Doubts {
 
   private final Docket docket;
   private final Cabinet cabinet;
+  private final Adoption adoption;
   private final Readings readings;
   private final SequencedSet<Prefix> waiting = new LinkedHashSet<>();
 
-  Doubts(Docket docket, Cabinet cabinet, Scales scales) {
+  Doubts(Docket docket, Cabinet cabinet, Scales scales, Adoption adoption) {
+    this.adoption = adoption;
     this.docket = docket;
     this.cabinet = cabinet;
     this.readings = new Readings(scales);
@@ -78,18 +80,9 @@ public final class Doubts {
             .toList());
   }
 
-  /** Takes the quorums that more of the answers hold than can be lies. */
-  public void adopt(List<byte[]> answers, int liarsAtMost, long nowMillis) {
-    Snapshot.merge(
-        answers,
-        liarsAtMost,
-        row -> {
-          Case open = docket.open(row.prefix());
-          for (Stance stance : Stance.values()) {
-            open.raise(stance, row.quorumMillis(stance));
-          }
-          docket.hasten(open, nowMillis);
-        });
+  /** Up to {@code liarsAtMost} of the answers may be anything. */
+  public void adopt(List<byte[]> answers, int liarsAtMost) {
+    adoption.adopt(answers, liarsAtMost);
   }
 
   /** A quorum that would turn the outcome is judged like a call, if its evidence is at hand. */

@@ -84,13 +84,13 @@ public final class Pool implements Evidence, Demand {
     scales = new Scales(rules, roster);
     tally = new Tally(rules, scales);
     cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
-    doubts = new Doubts(docket, cabinet, scales);
-    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, doubts, random);
-    judge = new Judge(rules, scales, tally, agreement, docket);
     states = new States(cabinet, docket, listener);
-    rounds = new Rounds(cabinet, docket, scales, judge, states);
     restored = new Restored(rules, docket);
     adoption = new Adoption(docket, states, restored);
+    doubts = new Doubts(docket, cabinet, scales, adoption);
+    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, doubts, random);
+    judge = new Judge(rules, scales, tally, agreement, docket);
+    rounds = new Rounds(cabinet, docket, scales, judge, states);
     blocklist = new Blocklist(docket, states, judge);
     intake = new Intake(scales, cabinet, docket, judge, rounds);
     trays = new Trays(cabinet, intake, scratch.memoryBytes());
@@ -371,6 +371,7 @@ public final class Pool implements Evidence, Demand {
   /** Takes one part from peers. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     adoption.adopt(snapshots, liarsAtMost);
+    restored.compare(snapshots, liarsAtMost);
   }
 
   private void countVerdict(

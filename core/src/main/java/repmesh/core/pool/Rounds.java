@@ -135,11 +135,19 @@ final class Rounds {
     return !docket.hasDue(settlingFromMillis) && !goesRoundAgain(nowMillis);
   }
 
-  /** Does all that is left, since the node is about to vouch for its answers. */
+  /**
+   * Does all that is left, since the node is about to vouch for its answers. It cannot tell how long
+   * ago the others began to wait for a lift, so it does not wait at all.
+   */
   void caughtUp(long nowMillis) {
     settlingFromMillis = Stance.NEVER;
     lastRoundMillis = Long.MAX_VALUE;
     takeStock(nowMillis);
+    reviewDue(Long.MAX_VALUE, nowMillis);
+    for (Case waiting : docket.all().filter(Case::awaitsLift).toList()) {
+      waiting.endWait();
+      docket.hasten(waiting, nowMillis);
+    }
     reviewDue(Long.MAX_VALUE, nowMillis);
   }
 

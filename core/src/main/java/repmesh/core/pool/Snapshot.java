@@ -39,6 +39,10 @@ final class Snapshot {
       return stance == Stance.ATTACK ? attackMillis : clearMillis;
     }
 
+    boolean isLifted() {
+      return sinceMillis == NEVER && Stance.CLEAR.wins(clearMillis, attackMillis);
+    }
+
     static Row read(ByteReader in) {
       return new Row(Prefix.read(in), in.number() - 1, in.number() - 1, in.number() - 1);
     }
@@ -50,6 +54,13 @@ final class Snapshot {
       out.number(sinceMillis + 1);
     }
   }
+
+  /**
+   * The latest times that an honest node holds for a prefix.
+   *
+   * @param isLifted whether an honest node holds a leading quorum of clears, and no block
+   */
+  record Attested(Row row, boolean isLifted) {}
 
   /** A row, and the rest of the snapshot that it is from. */
   private record Cursor(Row row, ByteReader rest) {}
@@ -92,7 +103,7 @@ final class Snapshot {
    * Gives, for each prefix, the latest times that more snapshots reach than can be lies. Sorted
    * rows let it hold one row of each at a time, and count nobody twice.
    */
-  static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Row> attested) {
+  static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Attested> visitor) {
     var waiting = new TreeMap<Prefix, List<Cursor>>(Docket.ORDER);
     advance(snapshots.stream().map(ByteReader::new).toList(), null, waiting);
     while (!waiting.isEmpty()) {
@@ -103,7 +114,10 @@ final class Snapshot {
       long clearMillis = highestBut(liarsAtMost, rows, Row::clearMillis);
       if (attackMillis != NEVER || clearMillis != NEVER) {
         long sinceMillis = highestBut(liarsAtMost, rows, Row::sinceMillis);
-        attested.accept(new Row(prefix, attackMillis, clearMillis, sinceMillis));
+        boolean isLifted =
+            clearMillis != NEVER
+                && rows.stream().filter(cursor -> cursor.row.isLifted()).count() > liarsAtMost;
+        visitor.accept(new Attested(new Row(prefix, attackMillis, clearMillis, sinceMillis), isLifted));
       }
     }
   }

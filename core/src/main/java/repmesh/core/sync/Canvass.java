@@ -42,7 +42,7 @@ public final class Canvass {
   public void tick() {
     if (answers.size() > Math.max(adopted, sample.liarsAtMost())) {
       adopted = answers.size();
-      doubts.adopt(List.copyOf(answers.values()), sample.liarsAtMost(), self.nowMillis());
+      doubts.adopt(List.copyOf(answers.values()), sample.liarsAtMost());
     }
     if (!doubts.isEmpty() && self.uptimeMillis() >= askAtMillis) {
       askAtMillis = self.uptimeMillis() + GAP_MILLIS;

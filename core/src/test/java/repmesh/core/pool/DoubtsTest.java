@@ -98,7 +98,7 @@ class DoubtsTest {
     node.tell(ATTACK, 0, LIARS);
     byte[] lie = Snapshot.write(List.of(new Row(PREFIX, START_MILLIS, Stance.NEVER, 0)));
     assertThat(node.pool.doubts().answer(0, lie, node.nowMillis)).isEmpty();
-    node.pool.doubts().adopt(Collections.nCopies(LIARS, lie), LIARS, node.nowMillis);
+    node.pool.doubts().adopt(Collections.nCopies(LIARS, lie), LIARS);
     node.pass(10_000);
     assertThat(node.history()).doesNotContain(State.BLOCK);
     assertThat(node.pool.takeNotices(10)).isEmpty();

@@ -98,21 +98,51 @@ class SnapshotTest {
     assertThat(fresh.starting.blocks()).hasSize(1).isEqualTo(fresh.peer.blocks());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void aLiftDoesNotWaitOnceAnHonestPeerHasMadeIt(int lifters, int blocks) {
+    TestNode node = waitingToLift();
+    var lifted = new Row(PREFIX, START_MILLIS, START_MILLIS + 15_000, Stance.NEVER);
+    var waiting = new Row(PREFIX, START_MILLIS, START_MILLIS + 15_000, START_MILLIS);
+    List<byte[]> answers = List.of(encode(lifted), encode(lifters > 1 ? lifted : waiting));
+
+    node.pool.doubts().adopt(answers, 1);
+    node.pass(TestNode.TICK_MILLIS);
+
+    assertThat(node.blocks()).hasSize(blocks);
+  }
+
   @Test
-  void aLiftThatPeersHaveMadeDoesNotWaitThoughItsQuorumWasKnownAlready() {
-    TestNode away = TestNode.open(Rules.DEFAULT, 10);
-    away.tell(Kind.ATTACK, 0, 3);
-    long attackMillis = away.nowMillis;
-    away.pass(15_000);
-    away.tell(Kind.CLEAR, 3, 6);
-    byte[] lifted = encode(new Row(TestNode.PREFIX, attackMillis, away.nowMillis, Stance.NEVER));
-    away.pass(500);
-    assertThat(away.blocks()).hasSize(1);
+  void aNodeThatTurnsFreshWaitsForNoLift() {
+    TestNode node = waitingToLift();
 
-    away.pool.adopt(List.of(lifted, lifted), 1, away.nowMillis);
-    away.pool.open(away.nowMillis);
+    node.pool.open(node.nowMillis);
 
-    assertThat(away.blocks()).isEmpty();
+    assertThat(node.blocks()).isEmpty();
+  }
+
+  @Test
+  void aBlockThatIsClearedAfterItWasAdoptedNeverShows() {
+    peer.tell(ATTACK, 0, 3);
+    byte[] blocked = peer.pool.snapshot(PART);
+    starting.pool.adopt(List.of(blocked, blocked), 1, starting.nowMillis);
+    starting.pass(15_000);
+    starting.tell(CLEAR, 3, 6);
+    starting.pass(15_000);
+
+    starting.pool.open(starting.nowMillis);
+
+    assertThat(starting.history()).isEmpty();
+  }
+
+  private static TestNode waitingToLift() {
+    TestNode node = TestNode.open(Rules.DEFAULT, 10);
+    node.tell(ATTACK, 0, 3);
+    node.pass(15_000);
+    node.tell(CLEAR, 3, 6);
+    node.pass(500);
+    assertThat(node.blocks()).hasSize(1);
+    return node;
   }
 
   private void adopt(byte[]... snapshots) {

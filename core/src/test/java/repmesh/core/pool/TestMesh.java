@@ -131,7 +131,7 @@ final class TestMesh {
               .filter(peer -> !peer.equals(node))
               .map(peer -> peer.pool.doubts().answer(seat, question, nowMillis))
               .toList();
-      doubts.adopt(answers, liarsAtMost, nowMillis);
+      doubts.adopt(answers, liarsAtMost);
     }
     if (seat != mute && node.pool.hasNotices()) {
       List<Notice> notices = node.pool.takeNotices(News.MAX_ITEMS);
