@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording.Outage;
+import java.util.function.BooleanSupplier;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Cut;
@@ -143,9 +144,11 @@ final class FaultPlayer implements AutoCloseable {
         Math.max(
             0, Math.min(lastEndMillis, trace.lengthMillis() + OVERRUN_MILLIS) - clock.millis());
     var api = cluster.api(seat.name());
-    if (!clock.await(
-        () -> api.probe().equals(Optional.of("fresh")), faultsLeftMillis + RECOVERY_MILLIS)) {
+    BooleanSupplier isFresh = () -> api.probe().equals(Optional.of("fresh"));
+    if (!clock.await(isFresh, faultsLeftMillis + RECOVERY_MILLIS)) {
       problems.add(seat.name() + " was not fresh 2 minutes after the last fault");
+      // It is still out. To hold it to blocks now would report a slow node as a wrong one.
+      clock.await(isFresh, Math.max(0, trace.lengthMillis() - clock.millis()));
     }
     outages.add(new Outage(seat.number(), fromMillis, clock.millis()));
   }
