@@ -40,7 +40,8 @@ final class Restored {
   void compare(List<byte[]> snapshots, int liarsAtMost) {
     if (liarsAtMost > 0 && !borneOut.isEmpty()) {
       hasAsked = true;
-      Snapshot.merge(snapshots, liarsAtMost - 1, it -> borneOut.replace(it.row().prefix(), it.row()));
+      Snapshot.merge(
+          snapshots, liarsAtMost - 1, it -> borneOut.replace(it.row().prefix(), it.row()));
     }
   }
 

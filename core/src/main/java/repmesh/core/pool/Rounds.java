@@ -136,8 +136,8 @@ final class Rounds {
   }
 
   /**
-   * Does all that is left, since the node is about to vouch for its answers. It cannot tell how long
-   * ago the others began to wait for a lift, so it does not wait at all.
+   * Does all that is left, since the node is about to vouch for its answers. It cannot tell how
+   * long ago the others began to wait for a lift, so it does not wait at all.
    */
   void caughtUp(long nowMillis) {
     settlingFromMillis = Stance.NEVER;

@@ -117,7 +117,8 @@ final class Snapshot {
         boolean isLifted =
             clearMillis != NEVER
                 && rows.stream().filter(cursor -> cursor.row.isLifted()).count() > liarsAtMost;
-        visitor.accept(new Attested(new Row(prefix, attackMillis, clearMillis, sinceMillis), isLifted));
+        visitor.accept(
+            new Attested(new Row(prefix, attackMillis, clearMillis, sinceMillis), isLifted));
       }
     }
   }

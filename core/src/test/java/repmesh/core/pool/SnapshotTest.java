@@ -15,7 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.Stance;
-import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
 import repmesh.core.quorum.Rules;

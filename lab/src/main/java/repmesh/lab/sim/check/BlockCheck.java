@@ -69,8 +69,17 @@ final class BlockCheck implements Watcher {
   }
 
   private void checkCaughtUp(Machine machine) {
-    if (machine.isRunning()) {
-      checkHolds(machine, blocksOf(machine), due(), A_FRESH_NODE_HOLDS_WHAT_IT_MISSED);
+    if (!machine.isRunning()) {
+      return;
+    }
+    Set<Prefix> blocks = blocksOf(machine);
+    checkHolds(machine, blocks, due(), A_FRESH_NODE_HOLDS_WHAT_IT_MISSED);
+    for (Prefix prefix : reference.prefixes()) {
+      if (blocks.contains(prefix)
+          && reference.mustLift(prefix, world.nowMillis() - PROMISED_MILLIS)) {
+        throw A_FRESH_NODE_HOLDS_WHAT_IT_MISSED.broken(
+            machine + " has not lifted " + machine.node().decide(prefix));
+      }
     }
   }
 

@@ -125,19 +125,29 @@ final class Reference implements Clients.Listener {
 
   /** Whether verdicts acknowledged by {@code acknowledgedMillis} make a block that still holds. */
   boolean mustBlock(Prefix prefix, long acknowledgedMillis) {
-    if (mayBeQuorum(prefix, false)) {
-      return false;
-    }
-    List<Vote> accusations =
+    return mustLead(prefix, true, acknowledgedMillis);
+  }
+
+  /** Whether those verdicts make a quorum of clears that is newer than any quorum of accusers. */
+  boolean mustLift(Prefix prefix, long acknowledgedMillis) {
+    return mustLead(prefix, false, acknowledgedMillis);
+  }
+
+  private boolean mustLead(Prefix prefix, boolean attack, long acknowledgedMillis) {
+    long rivalMillis =
+        mayBeQuorum(prefix, !attack) ? latestQuorumMillis(prefix, !attack) : Long.MIN_VALUE;
+    List<Vote> newer =
         votesOn(prefix).stream()
-            .filter(vote -> vote.attack && inReachMillis(vote.request) <= acknowledgedMillis)
+            .filter(vote -> vote.attack == attack)
+            .filter(vote -> vote.request.postedMillis() - SKEW_MILLIS > rivalMillis)
+            .filter(vote -> inReachMillis(vote.request) <= acknowledgedMillis)
             .filter(vote -> !world.isRetired(vote.request.machine()))
             .toList();
     long lifeMillis = rules.lifeMillis() - slackMillis();
-    for (Vote oldest : accusations) {
+    for (Vote oldest : newer) {
       long from = oldest.request.postedMillis();
       var support = new HashMap<Integer, Double>();
-      for (Vote vote : accusations) {
+      for (Vote vote : newer) {
         if (vote.request.postedMillis() >= from
             && inReachMillis(vote.request) <= from + lifeMillis) {
           double weight = lowestWeights.getOrDefault(vote.seat, 0.0);
@@ -150,6 +160,17 @@ final class Reference implements Clients.Listener {
       }
     }
     return false;
+  }
+
+  /**
+   * Every quorum has an honest verdict in it, so none is newer than the last of those. One that has
+   * not been acknowledged may yet be logged at any time.
+   */
+  private long latestQuorumMillis(Prefix prefix, boolean attack) {
+    return votesOn(prefix).stream()
+        .filter(vote -> vote.attack == attack && !vote.request.wasRefused())
+        .mapToLong(vote -> vote.request.acknowledgedMillis())
+        .reduce(Long.MIN_VALUE, Math::max);
   }
 
   boolean mayBlock(Prefix prefix) {

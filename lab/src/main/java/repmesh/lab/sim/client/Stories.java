@@ -65,7 +65,7 @@ public final class Stories {
     if (stopped) {
       return;
     }
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(12)) {
       case 0, 1 -> wideAttack();
       case 2 -> edgeAsAWeightFalls();
       case 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
@@ -73,6 +73,7 @@ public final class Stories {
       case 6 -> contest();
       case 7 -> blunder(shuffledSensors().subList(0, 1));
       case 8 -> clients.post(shuffledSensors().getFirst(), List.of());
+      case 9, 10 -> lift();
       default -> bulk();
     }
   }
@@ -110,6 +111,18 @@ public final class Stories {
     Prefix prefix = newPrefix();
     tell(Kind.ATTACK, prefix, random.nextDouble(0.2, 0.4), 0);
     tell(Kind.CLEAR, prefix, random.nextDouble(0.1, 0.4), random.nextInt(15_000));
+  }
+
+  /** Quorums beyond doubt, far enough apart that a node can be away for one and not the last. */
+  private void lift() {
+    Prefix prefix = newPrefix();
+    tell(Kind.ATTACK, prefix, random.nextDouble(0.25, 0.4), 0);
+    int clearMillis = random.nextInt(8_000, 25_000);
+    tell(Kind.CLEAR, prefix, random.nextDouble(0.3, 0.5), clearMillis);
+    if (random.nextInt(3) == 0) {
+      int againMillis = clearMillis + random.nextInt(8_000, 25_000);
+      tell(Kind.ATTACK, prefix, random.nextDouble(0.3, 0.5), againMillis);
+    }
   }
 
   private void bulk() {
