@@ -80,5 +80,9 @@ a proof perhaps five times smaller and tell nothing else of the log, but every p
   site, so with one site wiped, 4 logs of 40 had no good witness in four rounds. Rounds now stride across
   the cells.
 - In the third replay above no answer was complete in 77 s, against 20 s in every other try. It did not happen
-  again in 150 s of the same load, and was not traced. One cause would fit: after a timeout, a small mesh
-  fell back on the asker's own disk, and so read 8 logs one after another. That is now the last resort.
+  again in 150 s of the same load, and left no trace. One lost answer is enough to do that, and a witness loses
+  one by design when its link is congested. The search of that log was then begun anew, and of every log if the
+  quorum needed it, and the second round of a small mesh read all 8 from the asker's own disk. **Simulated**, with
+  8 seats and one answer dropped (`InquiriesTest.oneLostAnswer...`), a search of 12.1 s took 96.7 s that way.
+  With the own disk as the last resort it took 24.2 s. Now a witness that has been answering is asked once more,
+  from the same page, and it takes 12.1 s. That an answer was lost in the real run is not proven.

@@ -105,6 +105,7 @@ final class Sweep {
     private boolean isLookingBack;
     private boolean isWhole = true;
     private boolean hasFound;
+    private boolean hasJustAnswered;
 
     Trail(Lead lead) {
       this.lead = lead;
@@ -136,10 +137,17 @@ final class Sweep {
     }
 
     private void take(Search search, @Nullable Found found) {
+      if (found == null && hasJustAnswered) {
+        // A busy witness drops a search, and the next round would read the whole stretch again.
+        hasJustAnswered = false;
+        ask(search.fromPage());
+        return;
+      }
       if (found == null) {
         ended++;
         return;
       }
+      hasJustAnswered = true;
       Page page = found.page();
       if (page != null) {
         Optional<Statement> said = Statement.answering(search, page);

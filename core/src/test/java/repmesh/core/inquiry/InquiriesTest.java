@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -138,6 +139,29 @@ final class InquiriesTest {
               requireNonNull(each.page()).sealed().isGenuine(mesh.directory, Seats.VERIFIER));
     }
     assertThat(mesh.asked).containsAnyElementsOf(seats(1, 8));
+  }
+
+  @Test
+  void oneLostAnswerCostsItsTimeoutAndNotAnotherSearch() {
+    long undisturbedMillis = millisToExplain(0);
+
+    assertThat(millisToExplain(40)).isLessThan(undisturbedMillis + 3_500);
+  }
+
+  /** A block of a small, busy mesh, whose accuser's witness loses that answer; 0 for none. */
+  private static long millisToExplain(int lostAnswer) {
+    var small = new Witnesses(Seats.roster(3, 3, 2), 6_000);
+    small.say(Kind.ATTACK, PREFIX, 100, 1, 3);
+    small.pass(30 * MINUTE);
+    var answers = new AtomicInteger();
+    small.tricks.put(1, found -> answers.incrementAndGet() == lostAnswer ? null : found);
+    long startMillis = small.uptimeMillis();
+
+    Explanation why = small.why(WHY);
+
+    assertThat(accusers(why)).containsExactlyInAnyOrder(1, 2);
+    assertThat(answers).hasValueGreaterThan(lostAnswer);
+    return small.uptimeMillis() - startMillis;
   }
 
   @Test
