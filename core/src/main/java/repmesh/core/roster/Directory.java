@@ -9,8 +9,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
@@ -33,9 +36,11 @@ public final class Directory {
     this.cells = cells;
     this.invitations = invitations;
     roster.rows().forEach(this::list);
+    Set<String> seatNames =
+        roster.rows().stream().map(row -> plain(row.name())).collect(Collectors.toSet());
     var guests = new ArrayList<Reporter>();
     for (Invitation invitation : invitations.values()) {
-      guests.add(guest(invitation));
+      guests.add(guest(invitation, seatNames));
       byKey.putIfAbsent(invitation.key(), guests.getLast());
     }
     guests.stream().sorted(Comparator.comparingInt(Reporter::number)).forEach(this::list);
@@ -110,18 +115,24 @@ public final class Directory {
   }
 
   /** A guest sits at its sponsor's site, is never dialled, and leaves with its sponsor's key. */
-  private Reporter guest(Invitation invitation) {
+  private Reporter guest(Invitation invitation, Set<String> seatNames) {
     Reporter sponsor = roster.rows().get(invitation.sponsor());
     boolean hasAnotherNumber = byKey.containsKey(invitation.key());
+    // Or a liar could fork a guest's log, and have operators retire the seat of that name.
+    boolean posesAsSeat = seatNames.contains(plain(invitation.name()));
     return new Reporter(
         invitation.number(),
         invitation.number(),
         invitation.key(),
-        invitation.name(),
+        posesAsSeat ? "guest-of-" + sponsor.name() : invitation.name(),
         sponsor.site(),
         "",
         0,
         sponsor.retired() || hasAnotherNumber);
+  }
+
+  private static String plain(String name) {
+    return name.strip().toLowerCase(Locale.ROOT);
   }
 
   private void list(Reporter reporter) {

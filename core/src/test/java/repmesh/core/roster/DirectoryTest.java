@@ -57,6 +57,17 @@ class DirectoryTest {
   }
 
   @Test
+  void aGuestCannotGoByTheNameOfASeat() {
+    assertThat(directory.get(invitation.number()).name()).isEqualTo("g");
+    for (String name : List.of("s1", "S1 ")) {
+      Invitation impostor = directory.invite(signer(0), key(7), name);
+
+      assertThat(directory.with(List.of(impostor)).get(impostor.number()).name())
+          .isEqualTo("guest-of-s0");
+    }
+  }
+
+  @Test
   void aSeatHasOnlyAFewPlacesForGuests() {
     Directory growing = directory;
     for (int i = 1; i < Reporter.GUESTS_PER_SEAT; i++) {
