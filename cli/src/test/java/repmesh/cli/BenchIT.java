@@ -123,6 +123,37 @@ class BenchIT {
   }
 
   @Test
+  void aReplayThatHadToLeaveOutMostOfItsPrefixesDoesNotPass() throws IOException {
+    List<String> shared = List.of("198.18.0.0/24", "198.18.1.0/24");
+    write("sensors.csv", "sensor,site,role\n0,0,honest\n1,1,honest\n2,2,honest\n");
+    write(
+        "events/0.csv",
+        EVENTS
+            + "100,attack,198.18.0.0/24,scan,0.4\n"
+            + "100,attack,198.18.1.0/24,scan,0.4\n"
+            + "100,attack,198.18.2.0/24,scan,0.4\n");
+    Path dir = folder.resolve("cluster");
+    repmesh("cluster", "up", dir, "--sensors", folder.resolve("sensors.csv")).succeeds();
+    try {
+      // No block yet, but one with the trace's verdict.
+      Cluster.open(dir).api("sensor-1").attack(shared, 0.4);
+
+      Run run = repmesh("replay", folder, "--cluster", dir, "--json");
+
+      assertThat(run.status()).as("%s", run).isEqualTo(1);
+      JsonNode report = JsonMapper.shared().readTree(run.out().lines().toList().getLast());
+      assertThat(report.required("posted_on_by_others").asLong()).isEqualTo(2);
+      assertThat(report.required("false_blocks").asLong()).isZero();
+      assertThat(report.required("broken").valueStream().map(JsonNode::asString))
+          .singleElement()
+          .asString()
+          .contains("most of the trace's prefixes");
+    } finally {
+      repmesh("cluster", "down", dir);
+    }
+  }
+
+  @Test
   void aBadOptionOrTraceIsNamed() {
     repmesh("bench", "steady", "--nodes=2").failsWith(2, "--nodes");
     repmesh("replay", folder, "--cluster", folder).failsWith(1, "sensors.csv");
