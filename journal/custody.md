@@ -8,7 +8,7 @@ acknowledged entry must survive the same loss.
 
 ## What was chosen
 
-One draft at a time, as a single proposer with amnesia would run Paxos (`core/custody`).
+One draft at a time, as a single proposer with amnesia would run Paxos (`core.custody`).
 
 1. After every start the author signs a *claim* with a higher incarnation and sends it to every seat.
    Each stores it, refuses older drafts from then on, and answers with the highest sealed header and
