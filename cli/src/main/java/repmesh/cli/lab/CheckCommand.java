@@ -86,8 +86,7 @@ public final class CheckCommand implements Callable<Integer> {
         description = "Keep the history here. Otherwise it is kept only if the check fails.")
     private @Nullable Path out;
 
-    @Option(names = "--json", description = "Print the result as one JSON object.")
-    private boolean json;
+    @Mixin private ReportOptions report;
 
     Trial.Terms terms() {
       return new Trial.Terms(Duration.ofSeconds(lifeSeconds), Duration.ofSeconds(holdSeconds));
@@ -106,7 +105,7 @@ public final class CheckCommand implements Callable<Integer> {
       } else {
         System.err.println("To judge it again: repmesh check judge " + check.history());
       }
-      return show(findings, json);
+      return report.show(findings);
     }
   }
 
@@ -157,9 +156,8 @@ public final class CheckCommand implements Callable<Integer> {
   @Command(description = "Judge a recorded history, even one that is still growing.")
   int judge(
       @Parameters(paramLabel = "FILE", description = "A history.jsonl.") Path file,
-      @Option(names = "--json", description = "Print the result as one JSON object.")
-          boolean json) {
-    return show(Judge.judge(History.in(file)), json);
+      @Mixin ReportOptions report) {
+    return report.show(Judge.judge(History.in(file)));
   }
 
   private Trial trial() {
@@ -175,13 +173,5 @@ public final class CheckCommand implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(spec.commandLine(), e.getMessage());
     }
-  }
-
-  private static int show(Findings findings, boolean json) {
-    (json ? System.err : System.out).print(findings.text());
-    if (json) {
-      System.out.println(findings.json());
-    }
-    return findings.isOk() ? 0 : 1;
   }
 }

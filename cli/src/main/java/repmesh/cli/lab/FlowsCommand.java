@@ -1,5 +1,8 @@
 package repmesh.cli.lab;
 
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +20,8 @@ import repmesh.lab.flows.FlowScript;
     name = "flows",
     description = "Write generated flow summaries for each sensor, and their truth.")
 public final class FlowsCommand implements Callable<Integer> {
+  @Spec private CommandSpec command;
+
   @Parameters(paramLabel = "DIR", description = "A folder that holds no flows yet.")
   private Path folder;
 
@@ -31,7 +36,7 @@ public final class FlowsCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (sensors < 1 || sensors > 3_000) {
-      throw new IOException("--sensors is 1 to 3000");
+      throw new ParameterException(command.commandLine(), "--sensors is 1 to 3000.");
     }
     if (Files.exists(folder.resolve("flows")) || Files.exists(folder.resolve("truth.csv"))) {
       throw new IOException(folder + " already holds flows or a trace; name another folder");

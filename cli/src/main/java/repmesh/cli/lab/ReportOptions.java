@@ -1,5 +1,6 @@
 package repmesh.cli.lab;
 
+import repmesh.lab.check.judge.Findings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.lab.bench.judge.Report;
@@ -12,10 +13,18 @@ final class ReportOptions {
 
   /** Returns the exit code: 1 for a broken promise. */
   int show(Report report) {
-    (json ? System.err : System.out).print(report.text());
+    return show(report.text(), report.json(), report.isOk());
+  }
+
+  int show(Findings findings) {
+    return show(findings.text(), findings.json(), findings.isOk());
+  }
+
+  private int show(String text, Object asJson, boolean isOk) {
+    (json ? System.err : System.out).print(text);
     if (json) {
-      System.out.println(report.json());
+      System.out.println(asJson);
     }
-    return report.isOk() ? 0 : 1;
+    return isOk ? 0 : 1;
   }
 }
