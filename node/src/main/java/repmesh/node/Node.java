@@ -77,12 +77,9 @@ public final class Node implements AutoCloseable {
       var whereabouts = Whereabouts.of(config.peerListen());
       runOnCore(() -> checkPlace(whereabouts, core));
       enforcement.start(core);
-      var settings =
-          new Api.Settings(
-              config.apiListen(), config.apiTls(), config.apiTokens(), config.rules().threshold());
-      api =
-          Api.start(
-              settings, thread, core, events, () -> gauges(config), disk::archive, enforcement);
+      var backing =
+          new Api.Backing(thread, core, events, () -> gauges(config), disk::archive, enforcement);
+      api = Api.start(Api.Settings.of(config), backing);
       stops.push(() -> save(core, disk));
       stops.push(api::close);
       LOG.info(
@@ -114,7 +111,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  public InetSocketAddress peerAddress() {
+  InetSocketAddress peerAddress() {
     return network.address();
   }
 

@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import repmesh.node.config.Config;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -32,6 +33,9 @@ public final class Api implements AutoCloseable {
 
   private final Server server = new Server(Limits.DEFAULT);
   private final Metrics metrics = new Metrics();
+  private final Budget answers = new Budget(Limits.DEFAULT.answerBytes());
+  private final CoreCalls core;
+  private final Surveyor surveyor;
   private final EventStreams streams;
   private final EnforcerRoutes enforcers;
   private final InetSocketAddress address;
@@ -39,73 +43,54 @@ public final class Api implements AutoCloseable {
 
   /** Where to listen, the tokens of which a request must carry one, and the threshold to report. */
   public record Settings(
-      InetSocketAddress address, @Nullable ApiTls tls, Tokens tokens, double threshold) {}
+      InetSocketAddress address, @Nullable ApiTls tls, Tokens tokens, double threshold) {
+    public static Settings of(Config config) {
+      return new Settings(
+          config.apiListen(), config.apiTls(), config.apiTokens(), config.rules().threshold());
+    }
+  }
 
   /** Moves pages older than {@code age} into a folder. It may block for as long as that takes. */
   public interface Archiver {
     Archive.Moved archive(Path folder, Duration age) throws IOException;
   }
 
-  private Api(
-      Settings settings,
-      Executor coreThread,
-      MeshNode node,
-      Events events,
-      Supplier<Map<String, Long>> gauges,
-      Archiver archiver,
-      Enforcement enforcement)
-      throws IOException {
-    var core = new CoreCalls(node, coreThread, server);
-    var answers = new Budget(Limits.DEFAULT.answerBytes());
-    var surveyor = new Surveyor(core, events);
-    this.streams = new EventStreams(events, server, answers);
-    this.enforcers = new EnforcerRoutes(enforcement, server, answers);
-    List<Route> routes = new ArrayList<>();
-    routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
-    routes.addAll(new DecisionRoutes(core, events, streams, answers).routes());
-    routes.addAll(new StatusRoutes(core, settings.threshold(), enforcers, answers).routes());
-    routes.add(new WhyRoute(core, answers).route());
-    routes.addAll(new RosterRoutes(core).routes());
-    routes.add(enforcers.route());
-    routes.addAll(new AllowlistRoutes(enforcement.allowlist(), server, answers).routes());
-    routes.addAll(new BouncerRoutes(enforcement.bouncers(), answers).routes());
-    routes.add(new ArchiveRoute(archiver, server).route());
-    routes.addAll(new MeshRoutes(surveyor, events).routes());
-    routes.addAll(
-        new HealthRoutes(() -> events.census().condition(), surveyor::coreSilenceMillis).routes());
-    routes.add(
-        new MetricsRoute(core, events, surveyor, metrics)
-            .route(gauges, out -> putGauges(settings.threshold(), out)));
-    routes.addAll(new StaticRoutes().routes());
-    operations = routes.stream().map(route -> route.method() + " " + route.path()).toList();
-    server.execute(surveyor::survey);
-    server.everyTicks(1, surveyor::survey);
-    server.everyTicks(KEEP_ALIVE_TICKS, streams::keepAlive);
-    var router = new Router(settings.tokens(), routes);
-    this.address = server.listen(settings.address(), router, metrics::statusSent);
-    if (settings.tls() != null) {
-      listenWithTls(settings.tls(), router);
-    }
-  }
-
   /**
-   * Starts to listen, or throws with a message for the operator.
+   * What the routes answer from.
    *
    * @param coreThread the only thread on which {@code node} and {@code gauges} are called
    * @param events must have heard the node from its start
    * @param gauges more numbers for {@code /metrics}; a name that ends in {@code _total} is a
    *     counter
    */
-  public static Api start(
-      Settings settings,
+  public record Backing(
       Executor coreThread,
       MeshNode node,
       Events events,
       Supplier<Map<String, Long>> gauges,
       Archiver archiver,
-      Enforcement enforcement)
-      throws IOException {
-    return new Api(settings, coreThread, node, events, gauges, archiver, enforcement);
+      Enforcement enforcement) {}
+
+  private Api(Settings settings, Backing backing) throws IOException {
+    core = new CoreCalls(backing.node(), backing.coreThread(), server);
+    surveyor = new Surveyor(core, backing.events());
+    streams = new EventStreams(backing.events(), server, answers);
+    enforcers = new EnforcerRoutes(backing.enforcement(), server, answers);
+    List<Route> routes = routes(backing, settings.threshold());
+    operations = routes.stream().map(route -> route.method() + " " + route.path()).toList();
+    server.execute(surveyor::survey);
+    server.everyTicks(1, surveyor::survey);
+    server.everyTicks(KEEP_ALIVE_TICKS, streams::keepAlive);
+    var router = new Router(settings.tokens(), routes);
+    address = server.listen(settings.address(), router, metrics::statusSent);
+    if (settings.tls() != null) {
+      listenWithTls(settings.tls(), router);
+    }
+  }
+
+  /** Starts to listen, or throws with a message for the operator. */
+  public static Api start(Settings settings, Backing backing) throws IOException {
+    return new Api(settings, backing);
   }
 
   /** The address that was bound, with the port that was chosen if 0 was asked for. */
@@ -121,6 +106,29 @@ public final class Api implements AutoCloseable {
   @Override
   public void close() {
     server.close();
+  }
+
+  private List<Route> routes(Backing backing, double threshold) {
+    Events events = backing.events();
+    Enforcement enforcement = backing.enforcement();
+    List<Route> routes = new ArrayList<>();
+    routes.addAll(new LogRoutes(core, answers, metrics::acknowledged).routes());
+    routes.addAll(new DecisionRoutes(core, events, streams, answers).routes());
+    routes.addAll(new StatusRoutes(core, threshold, enforcers, answers).routes());
+    routes.add(new WhyRoute(core, answers).route());
+    routes.addAll(new RosterRoutes(core).routes());
+    routes.add(enforcers.route());
+    routes.addAll(new AllowlistRoutes(enforcement.allowlist(), server, answers).routes());
+    routes.addAll(new BouncerRoutes(enforcement.bouncers(), answers).routes());
+    routes.add(new ArchiveRoute(backing.archiver(), server).route());
+    routes.addAll(new MeshRoutes(surveyor, events).routes());
+    routes.addAll(
+        new HealthRoutes(() -> events.census().condition(), surveyor::coreSilenceMillis).routes());
+    routes.add(
+        new MetricsRoute(core, events, surveyor, metrics)
+            .route(backing.gauges(), out -> putGauges(threshold, out)));
+    routes.addAll(new StaticRoutes().routes());
+    return routes;
   }
 
   private void listenWithTls(ApiTls tls, Router router) throws IOException {

@@ -142,13 +142,17 @@ final class DecisionRoutes {
 
   private <T> CompletableFuture<Marked<T>> decided(Function<MeshNode, T> question) {
     return core.ask(node -> {
-      if (node.condition() == Condition.SYNCING) {
-        throw Problem.unavailable("The node is syncing, and decides nothing until it is done.");
-      }
+      refuseWhileSyncing(node);
       // Looking for the answer may show that evidence is lost, which makes the node stale.
       T answer = question.apply(node);
       return new Marked<>(answer, node.condition() == Condition.STALE);
     });
+  }
+
+  static void refuseWhileSyncing(MeshNode node) {
+    if (node.condition() == Condition.SYNCING) {
+      throw Problem.unavailable("The node is syncing, and decides nothing until it is done.");
+    }
   }
 
   private static Set<State> states(@Nullable String list) {

@@ -37,10 +37,7 @@ final class WhyRoute {
     var question = new Question(asked, request.flag("exact"), request.flag("proof"));
     return core.<Explanation>await(
             (node, done) -> {
-              if (node.condition() == Condition.SYNCING) {
-                throw Problem.unavailable(
-                    "The node is syncing, and decides nothing until it is done.");
-              }
+              DecisionRoutes.refuseWhileSyncing(node);
               if (question.withPages() && node.status().self().isGuest()) {
                 throw new Problem(
                     409, "A guest is not in the roster, so it signs no proof. Ask a seat.");
