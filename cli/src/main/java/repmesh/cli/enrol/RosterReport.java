@@ -13,8 +13,6 @@ import repmesh.node.crypto.Ed25519;
 
 /** A roster, described for the operator who has it in hand. */
 final class RosterReport {
-  private static final int SEATS_TO_NEED_TWO = 5;
-
   private final Roster roster;
 
   /** Why a node would refuse it whatever roster it has, if it would. */
@@ -31,7 +29,7 @@ final class RosterReport {
             roster.charter().name(),
             roster.version(),
             roster.seatCount(),
-            roster.seatCount() < SEATS_TO_NEED_TWO ? ", so any one of them can block anything" : "",
+            roster.isOneSeatAQuorum() ? ", so any one of them can block anything" : "",
             problem == null ? "signed, and ready to publish" : problem);
   }
 

@@ -1,9 +1,9 @@
 package repmesh.cli.lab;
 
-import repmesh.lab.check.judge.Findings;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.lab.bench.judge.Report;
+import repmesh.lab.check.judge.Findings;
 
 /** How the report of a run is shown. */
 @Command

@@ -82,7 +82,12 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
 
   /** The prefix around this that is one bit shorter. */
   public Prefix wider() {
-    return new Prefix(v6, high & mask(length - 1), low & mask(length - 65), length - 1);
+    return widenedTo(length - 1);
+  }
+
+  /** The prefix around this that has only so many bits. */
+  public Prefix widenedTo(int bits) {
+    return new Prefix(v6, high & mask(bits), low & mask(bits - 64), bits);
   }
 
   /** Reads a prefix that a verdict may name. */

@@ -110,6 +110,11 @@ public final class Roster {
     return seats;
   }
 
+  /** Whether the mesh is so small that any one seat can block anything. */
+  public boolean isOneSeatAQuorum() {
+    return seatCount() < 5;
+  }
+
   public int seatCount() {
     return seats.size();
   }

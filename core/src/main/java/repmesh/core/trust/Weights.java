@@ -19,7 +19,7 @@ public final class Weights {
   }
 
   /** The sum over all seats. */
-  public long total() {
+  long total() {
     return Arrays.stream(bySeat).asLongStream().sum();
   }
 

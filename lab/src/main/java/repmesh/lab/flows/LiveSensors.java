@@ -60,7 +60,7 @@ public final class LiveSensors implements AutoCloseable {
   }
 
   /** Stops them, and tells what each did. */
-  public List<Figures> stop() {
+  List<Figures> stop() {
     sensors.forEach(running -> running.sensor().stop());
     var all = new ArrayList<Figures>();
     for (Running running : sensors) {

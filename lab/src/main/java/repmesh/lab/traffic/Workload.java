@@ -66,7 +66,7 @@ public record Workload(
     return Math.ceilDiv(liars(nodes, liarShare), 5);
   }
 
-  public int liars() {
+  int liars() {
     return liars(nodes, liarShare);
   }
 

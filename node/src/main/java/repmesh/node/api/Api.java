@@ -1,6 +1,5 @@
 package repmesh.node.api;
 
-import repmesh.node.config.Config;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -16,6 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import repmesh.core.MeshNode;
 import repmesh.node.config.ApiTls;
+import repmesh.node.config.Config;
 import repmesh.node.config.Tokens;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.http.Budget;

@@ -7,6 +7,7 @@ import repmesh.core.MeshNode;
 import repmesh.core.Status;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import repmesh.node.http.Answer;
@@ -18,7 +19,6 @@ import tools.jackson.core.JsonGenerator;
 
 /** How the node is, and what it thinks of each reporter. These answer in every condition. */
 final class StatusRoutes {
-  private static final int SEATS_FOR_QUORUM_OF_ONE = 5;
   private static final long NOTABLE_CLOCK_ERROR_MILLIS = 2_000;
 
   private final CoreCalls core;
@@ -48,11 +48,10 @@ final class StatusRoutes {
   }
 
   private void write(Status status, Directory directory, JsonGenerator out) {
-    int seats = directory.roster().seatCount();
     writeIdentity(status.self(), out);
     out.writeNumberProperty("threshold", threshold);
     out.writeStringProperty("state", Json.word(status.condition()));
-    out.writeNumberProperty("seats", seats);
+    out.writeNumberProperty("seats", directory.roster().seatCount());
     out.writeNumberProperty("roster_version", directory.roster().version());
     out.writeBooleanProperty("writable", status.writable());
     out.writeStringProperty("disk_failure", status.diskFailure());
@@ -63,16 +62,16 @@ final class StatusRoutes {
     enforcers.writeStatus(out);
     out.writeArrayPropertyStart("warnings");
     enforcers.warnings().forEach(out::writeString);
-    warnings(status, seats).forEach(out::writeString);
+    warnings(status, directory.roster()).forEach(out::writeString);
     out.writeEndArray();
   }
 
-  private static List<String> warnings(Status status, int seats) {
+  private static List<String> warnings(Status status, Roster roster) {
     var warnings = new ArrayList<String>();
-    if (seats < SEATS_FOR_QUORUM_OF_ONE) {
+    if (roster.isOneSeatAQuorum()) {
       warnings.add(
           "With %d seats, one node alone is a quorum: any of them can block or lift anything."
-              .formatted(seats));
+              .formatted(roster.seatCount()));
     }
     if (status.diskFailure() != null) {
       warnings.add("The disk has failed: " + status.diskFailure());

@@ -8,7 +8,6 @@ import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.sync.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Fields;

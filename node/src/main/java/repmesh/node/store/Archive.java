@@ -36,7 +36,7 @@ public final class Archive {
   }
 
   /** The lowest page number held that is at least {@code from}, or 0. */
-  public long ceiling(int reporter, long from) {
+  long ceiling(int reporter, long from) {
     return sources.stream()
         .mapToLong(source -> source.ceiling(reporter, Math.max(from, 1)))
         .filter(number -> number != 0)
@@ -44,7 +44,7 @@ public final class Archive {
         .orElse(0);
   }
 
-  public byte @Nullable [] get(int reporter, long number) {
+  byte @Nullable [] get(int reporter, long number) {
     for (Volumes source : sources) {
       byte[] page = source.get(reporter, number);
       if (page != null) {

@@ -18,7 +18,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
 import repmesh.core.pool.State;
 import repmesh.node.config.Enforcing;
-import repmesh.node.enforce.device.Addresses;
 
 final class SelectionTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
@@ -99,7 +98,7 @@ final class SelectionTest {
   }
 
   private static Prefix draw(Random random) {
-    return Addresses.widen(Prefix.v4(10 << 24 | random.nextInt(32), 32), 27 + random.nextInt(6));
+    return Prefix.v4(10 << 24 | random.nextInt(32), 32).widenedTo(27 + random.nextInt(6));
   }
 
   private static final class Plain {

@@ -50,10 +50,7 @@ public record Networks(
   }
 
   private Prefix widened(Prefix address) {
-    int length = address.v6() ? v6Length : v4Length;
-    long high = address.high() & (length < 64 ? -1L << (64 - length) : -1L);
-    long low = length <= 64 ? 0 : address.low() & (-1L << (128 - length));
-    return new Prefix(address.v6(), high, low, length);
+    return address.widenedTo(address.v6() ? v6Length : v4Length);
   }
 
   private static @Nullable Prefix pieceWith(Prefix address, List<Prefix> pieces) {

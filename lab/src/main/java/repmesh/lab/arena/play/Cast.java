@@ -25,7 +25,7 @@ public record Cast(Roster roster, List<Integer> liars, List<Integer> honest) {
   }
 
   /** The liars fill whole sites, the smallest first, so that they hold as many as they can. */
-  public static Cast bySite(int seats, int liars) {
+  static Cast bySite(int seats, int liars) {
     return of(IntStream.range(0, seats).boxed().toList(), liars);
   }
 

@@ -36,7 +36,7 @@ public final class Findings {
     return broken().isEmpty();
   }
 
-  public List<Promise> broken() {
+  List<Promise> broken() {
     return scores.keySet().stream().filter(promise -> !score(promise).broken.isEmpty()).toList();
   }
 

@@ -3,7 +3,7 @@ package repmesh.lab.check.judge;
 import java.util.Locale;
 
 /** What a history is held to. */
-public enum Promise {
+enum Promise {
   NOTHING_LOST("an acknowledged entry is never lost or altered"),
   THREE_COPIES("it is on 3 nodes by the time of the 200"),
   REPAIR("it is on 3 honest nodes in the end, and any node can fetch it"),
@@ -30,11 +30,11 @@ public enum Promise {
     this.words = words;
   }
 
-  public String words() {
+  String words() {
     return words;
   }
 
-  public String key() {
+  String key() {
     return name().toLowerCase(Locale.ROOT);
   }
 }

@@ -37,7 +37,7 @@ public final class Stories {
     stopped = true;
   }
 
-  public Prefix newPrefix() {
+  Prefix newPrefix() {
     prefixes++;
     return prefixes % 5 == 0
         ? new Prefix(true, 0x2001_0db8L << 32 | (long) prefixes << 16, 0, 48)

@@ -177,7 +177,7 @@ public final class World {
     return EPOCH_MILLIS + nowMillis();
   }
 
-  public Physics physics() {
+  Physics physics() {
     return physics;
   }
 

@@ -5,7 +5,7 @@ import java.util.Arrays;
 import repmesh.core.log.Prefix;
 
 /** Prefixes as devices see them. */
-public final class Addresses {
+final class Addresses {
   private Addresses() {}
 
   /** The first address, in network order: 4 bytes or 16. */
@@ -22,12 +22,6 @@ public final class Addresses {
 
   static boolean isSingle(Prefix prefix) {
     return prefix.length() == (prefix.v6() ? 128 : 32);
-  }
-
-  /** The prefix of that length around {@code inner}. */
-  public static Prefix widen(Prefix inner, int length) {
-    return new Prefix(
-        inner.v6(), inner.high() & ones(length), inner.low() & ones(length - 64), length);
   }
 
   static Prefix netmask(boolean v6, int length) {

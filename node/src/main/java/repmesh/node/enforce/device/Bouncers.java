@@ -81,7 +81,7 @@ public final class Bouncers implements Device {
     heardMillis = Uptime.millis();
     var found = new ArrayList<Ban>();
     for (int length = inner.length(); length >= 0; length--) {
-      Ban ban = bans.get(Addresses.widen(inner, length));
+      Ban ban = bans.get(inner.widenedTo(length));
       if (ban != null) {
         found.add(ban);
       }
