@@ -122,7 +122,7 @@ public final class MeshNode implements Inbox {
             fetcher,
             teller,
             () -> condition() == Condition.FRESH,
-            probes::isOnAnIsland);
+            probes);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     this.inquiries =
         new Inquiries(

@@ -18,6 +18,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.Probes;
 import repmesh.core.wire.Message.Held;
 import repmesh.core.wire.Message.Hold;
 import repmesh.core.wire.Message.Keep;
@@ -39,12 +40,15 @@ public final class Author {
   /** The part of the allowance that clients may use. The rest is for notices and heartbeats. */
   private static final double CLIENTS_SHARE = 0.9;
 
+  /** Stand-ins are often only a little quicker than the witnesses, and probes cost more. */
+  private static final long WITNESSES_MILLIS = 100;
+
   private final Self self;
   private final Vault vault;
   private final Fetcher fetcher;
   private final Telling telling;
   private final BooleanSupplier isFresh;
-  private final BooleanSupplier isOnAnIsland;
+  private final Probes probes;
   private final Holders holders;
   private final Acknowledgements acknowledgements;
   private final SpotChecks spotChecks;
@@ -68,13 +72,13 @@ public final class Author {
       Fetcher fetcher,
       Telling telling,
       BooleanSupplier isFresh,
-      BooleanSupplier isOnAnIsland) {
+      Probes probes) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
     this.telling = telling;
     this.isFresh = isFresh;
-    this.isOnAnIsland = isOnAnIsland;
+    this.probes = probes;
     this.holders = new Holders(self);
     this.acknowledgements = new Acknowledgements(self, holders);
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
@@ -117,7 +121,7 @@ public final class Author {
   /** Drafts a page if one is due, and returns the uptime at which the next may be. */
   public long poll() {
     // An island can have a member in most cells, but a recovery need not hear from any of it.
-    if (drafting != null || !isWritable() || isOnAnIsland.getAsBoolean()) {
+    if (drafting != null || !isWritable() || probes.isOnAnIsland()) {
       return Long.MAX_VALUE;
     }
     boolean hasEntries = outbox.entries() > 0;
@@ -156,6 +160,7 @@ public final class Author {
         drafting.round().judge();
         drafting.round().send();
       }
+      sealIfHeld(drafting);
     }
   }
 
@@ -183,14 +188,7 @@ public final class Author {
       return;
     }
     current.round().receipt(peer);
-    if (!current.round().hasMajority()) {
-      return;
-    }
-    if (current.posts().stream().anyMatch(Post::confirms) && !isFresh.getAsBoolean()) {
-      abandonDraft("this node lost touch with the mesh");
-    } else {
-      seal(current);
-    }
+    sealIfHeld(current);
   }
 
   public void kept(int peer, long number) {
@@ -304,6 +302,22 @@ public final class Author {
     var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
     drafting =
         new Drafting(draft, new Round(self, holders, new Hold(draft)), posts, self.uptimeMillis());
+  }
+
+  /** A recovery need not hear from any stand-in, so with those the mesh must be in reach too. */
+  private void sealIfHeld(Drafting current) {
+    if (!current.round().hasMajority()) {
+      return;
+    }
+    if (current.round().restsOnStandIns() && !probes.isInReachSince(current.sinceMillis())) {
+      if (self.uptimeMillis() - current.sinceMillis() >= WITNESSES_MILLIS) {
+        probes.askUnlessAskedSince(current.sinceMillis());
+      }
+    } else if (current.posts().stream().anyMatch(Post::confirms) && !isFresh.getAsBoolean()) {
+      abandonDraft("this node lost touch with the mesh");
+    } else {
+      seal(current);
+    }
   }
 
   private void seal(Drafting held) {

@@ -15,6 +15,7 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -137,7 +138,9 @@ final class Recovery {
       self.send(ahead[self.random().nextInt(ahead.length)], new AskRoster());
     }
     long others = answering().count() - ahead.length;
-    if (others < answersNeeded(self.roster()) || !answered.containsKey(self.number())) {
+    if (others < answersNeeded(self.roster())
+        || !answered.containsKey(self.number())
+        || mayHaveSealedOutOfReach()) {
       enoughAtMillis = Long.MAX_VALUE;
       return false;
     }
@@ -181,6 +184,17 @@ final class Recovery {
 
   private boolean diskIsBehind() {
     return highestOnDisk < last().number();
+  }
+
+  /**
+   * Whether the witnesses that are out of reach could by themselves hold a page that this disk has
+   * lost. One that has a link is on no island, and holds nothing up by not answering.
+   */
+  private boolean mayHaveSealedOutOfReach() {
+    Cells cells = self.directory().cells();
+    return diskIsBehind()
+        && cells.areMostWitnesses(
+            self.reporter(), witness -> !answered.containsKey(witness) && !self.isLinked(witness));
   }
 
   private void ask(int peer) {

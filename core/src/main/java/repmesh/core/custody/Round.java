@@ -67,6 +67,11 @@ final class Round {
     return receipts.contains(self.number()) && seats * 2 > self.roster().seatCount();
   }
 
+  /** Whether the majority is one only with stand-ins, who can be found on any island. */
+  boolean restsOnStandIns() {
+    return !self.directory().cells().areMostWitnesses(self.reporter(), receipts::contains);
+  }
+
   /**
    * In a large mesh liars can be most of one log's witnesses, and a receipt for nothing comes
    * first. So unless the receipts are too many to be theirs, every holder gets its time to answer.

@@ -85,6 +85,21 @@ public final class Cells {
     return first;
   }
 
+  /**
+   * Whether the cells whose witness of the author's log is {@code among} some seats have more than
+   * half the seats. A seat stands for its own cell, since it holds its pages too.
+   */
+  public boolean areMostWitnesses(Reporter author, IntPredicate among) {
+    int balance = 0;
+    for (int cell = 0; cell < count(); cell++) {
+      boolean counts =
+          (author.isSeated() && cell == cellOf(author))
+              || among.test(witness(cell, author.number()));
+      balance += (counts ? 1 : -1) * members(cell).size();
+    }
+    return balance > 0;
+  }
+
   private void split(IntList seats, double size) {
     int parts = Math.min(seats.size(), (int) Math.max(1, Math.round(seats.size() / size)));
     for (int part = 0; part < parts; part++) {

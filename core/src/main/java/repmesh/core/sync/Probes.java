@@ -53,6 +53,7 @@ public final class Probes {
     final Long2LongLinkedOpenHashMap askedAtByNonce = new Long2LongLinkedOpenHashMap(4);
 
     long dueMillis;
+    long askedMillis = Long.MIN_VALUE / 2;
     long answeredMillis = Long.MIN_VALUE / 2;
     long readAtMillis = Long.MIN_VALUE / 2;
     long timeAtStart;
@@ -113,8 +114,7 @@ public final class Probes {
         ask(entry.getIntKey(), entry.getValue(), now);
       }
     }
-    long linked = contacts.keySet().intStream().filter(self::isLinked).count();
-    if (linked + 1 > ISLAND_SHARE * (contacts.size() + 1)) {
+    if (areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
       inReachMillis = now;
     }
     if (readTheTime.isDue(now) || !self.knowsTheTime() || step != null) {
@@ -125,6 +125,21 @@ public final class Probes {
   /** Whether this node has had links to only a minority for a while. */
   public boolean isOnAnIsland() {
     return self.uptimeMillis() - inReachMillis > ISLAND_MILLIS;
+  }
+
+  /** Whether more than an island has answered a question that was asked at that uptime or later. */
+  public boolean isInReachSince(long millis) {
+    return areMoreThanAnIsland(
+        contacts.values().stream().filter(contact -> contact.answeredMillis >= millis).count());
+  }
+
+  /** Asks at once those who have not been asked since that uptime. */
+  public void askUnlessAskedSince(long millis) {
+    for (var entry : contacts.int2ObjectEntrySet()) {
+      if (entry.getValue().askedMillis < millis) {
+        ask(entry.getIntKey(), entry.getValue(), self.uptimeMillis());
+      }
+    }
   }
 
   /**
@@ -145,6 +160,10 @@ public final class Probes {
     return sample;
   }
 
+  private boolean areMoreThanAnIsland(long others) {
+    return others + 1 > ISLAND_SHARE * (contacts.size() + 1);
+  }
+
   private void draw() {
     var before = new Int2ObjectOpenHashMap<>(contacts);
     contacts.clear();
@@ -160,6 +179,7 @@ public final class Probes {
       contact.askedAtByNonce.removeFirstLong();
     }
     contact.askedAtByNonce.put(nonce, now);
+    contact.askedMillis = now;
     contact.dueMillis = now + RETRY_MILLIS;
     self.send(peer, new Probe(nonce));
   }

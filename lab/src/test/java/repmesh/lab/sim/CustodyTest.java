@@ -3,9 +3,11 @@ package repmesh.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Category;
@@ -113,6 +115,65 @@ class CustodyTest {
 
     heal.run();
     assertThat(post(world, island.getFirst())).isInstanceOf(Outcome.Acknowledged.class);
+  }
+
+  @Test
+  void anIslandOfStandInsAcknowledgesNothing() {
+    World world = started(32);
+    Machine author = world.machine(0);
+    List<Machine> witnesses = world.witnessesOf(author);
+    List<Machine> island =
+        withAuthor(author, world.members().stream().filter(it -> !witnesses.contains(it)));
+
+    world.network().cut(island, Way.BOTH);
+
+    assertThat(post(world, author)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  void anAuthorWhoseWitnessesAreAllDeadIsAcknowledgedByStandIns() {
+    World world = started(100);
+    Machine author = world.machine(0);
+    world.witnessesOf(author).forEach(Machine::pause);
+    long start = world.nowMillis();
+
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    assertThat(world.nowMillis() - start).isLessThan(3_000);
+  }
+
+  @Test
+  void aWipedAuthorWaitsForTheIslandThatAcknowledgedItsLastPage() {
+    World world = started(40);
+    Machine author = world.machine(0);
+    List<Machine> island = withAuthor(author, world.witnessesOf(author).stream());
+    Runnable healIsland = world.network().cut(island, Way.BOTH);
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+
+    author.kill();
+    author.disk().damage(1);
+    world.timeline().runFor(5_000);
+    Runnable healWitnesses = world.network().cut(island.subList(1, island.size()), Way.BOTH);
+    healIsland.run();
+    author.start();
+    world.timeline().runFor(15_000);
+    assertThat(post(world, author)).isInstanceOf(Outcome.NotDurable.class);
+
+    healWitnesses.run();
+    world.timeline().runFor(5_000);
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(2, 2));
+  }
+
+  /** The author, and one of those machines in each other cell until they have most of the seats. */
+  private static List<Machine> withAuthor(Machine author, Stream<Machine> machines) {
+    Directory directory = author.node().directory();
+    Cells cells = directory.cells();
+    var byCell = new LinkedHashMap<Integer, Machine>();
+    Stream.concat(Stream.of(author), machines)
+        .takeWhile(_ ->
+            2 * byCell.keySet().stream().mapToInt(cell -> cells.members(cell).size()).sum()
+                <= directory.roster().seatCount())
+        .forEach(it -> byCell.putIfAbsent(cells.cellOf(directory.get(it.number())), it));
+    return List.copyOf(byCell.values());
   }
 
   private static World started(int seats) {
