@@ -15,7 +15,7 @@ import repmesh.core.wire.Message.Fetched;
 
 /** Gets whole pages from other nodes, checks their seals, and answers others who ask the same. */
 public final class Fetcher {
-  private static final long TIMEOUT_MILLIS = 1_000;
+  static final long TIMEOUT_MILLIS = 1_000;
 
   /** Enough to dial a node that is up. One that has no link is most often down. */
   private static final long UNLINKED_TIMEOUT_MILLIS = 300;

@@ -1,6 +1,7 @@
 package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.List;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
@@ -17,6 +18,9 @@ final class RequestKeys {
   private static final long READ_BACK_MILLIS = 3_600_000;
   private static final int PAGES_PER_STEP = 256;
 
+  /** A source that takes longer over a step is left for the next, until all have proved slow. */
+  private static final long FIRST_PATIENCE_MILLIS = 200;
+
   private final Self self;
   private final Vault vault;
   private final Fetcher fetcher;
@@ -29,6 +33,10 @@ final class RequestKeys {
   private long unreadStampMillis;
   private int attempt;
   private boolean fetching;
+  private long patienceMillis = FIRST_PATIENCE_MILLIS;
+
+  /** Whether a witness has given a whole step since the first of them was last asked. */
+  private boolean hasSource;
 
   /** {@code last} is the end of the log. */
   RequestKeys(Self self, Vault vault, Fetcher fetcher, Telling telling, Header last) {
@@ -89,6 +97,7 @@ final class RequestKeys {
     long from =
         Math.min(
             number, vault.firstMissing(self.number(), Math.max(1, number - PAGES_PER_STEP + 1)));
+    long askedMillis = self.uptimeMillis();
     fetcher.pages(
         fetcher.source(self.number(), attempt),
         self.number(),
@@ -96,13 +105,32 @@ final class RequestKeys {
         (int) (number - from + 1),
         pages -> {
           fetching = false;
-          pages.forEach(vault::put);
-          if (pages.isEmpty() || !vault.has(self.number(), number)) {
-            attempt++;
-          }
+          List<Page> gained =
+              pages.stream().filter(it -> !vault.has(self.number(), it.header().number())).toList();
+          gained.forEach(vault::put);
+          chooseSource(
+              Vault.isFull(gained) || vault.firstMissing(self.number(), from) > number,
+              self.uptimeMillis() - askedMillis);
           if (!pages.isEmpty()) {
             readBack();
           }
         });
+  }
+
+  /**
+   * Requests wait for this, so it stays with a source that is whole and prompt. Each dead one costs
+   * a timeout, and most seats other than the witnesses have nothing to give.
+   */
+  private void chooseSource(boolean wasWhole, long tookMillis) {
+    hasSource |= wasWhole;
+    if (wasWhole && tookMillis <= patienceMillis) {
+      return;
+    }
+    attempt = attempt % fetcher.allSources() + 1;
+    if (hasSource && attempt == fetcher.likelySources()) {
+      attempt = 1;
+      hasSource = false;
+      patienceMillis = Math.min(2 * patienceMillis, Fetcher.TIMEOUT_MILLIS);
+    }
   }
 }

@@ -120,6 +120,11 @@ public final class Vault {
     return page != null && page.header().firstSeq() <= seq ? page : null;
   }
 
+  /** Whether an answer has no room for more than these pages. */
+  public static boolean isFull(List<Page> run) {
+    return isFull(run, run.stream().mapToInt(Page::weight).sum());
+  }
+
   private static boolean isFull(List<Page> run, int bytes) {
     return run.size() >= MAX_RUN_PAGES || bytes >= MAX_RUN_BYTES;
   }

@@ -8,8 +8,6 @@ import repmesh.core.log.Pages;
 
 /** Logs for a {@link Follower}. */
 final class EmptyPages {
-  static final byte[] NO_BODY = {};
-
   private EmptyPages() {}
 
   /** Adds empty pages, 100 ms apart. */

@@ -10,7 +10,10 @@ import repmesh.core.log.Bulletin;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
+import repmesh.core.log.Pages;
 import repmesh.core.log.Sequel;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Head;
@@ -133,7 +136,7 @@ class GossipTest {
     List<Bulletin> alive = grow(expired, 3, OLD_MILLIS).subList(20, 23);
     node.takes(PEER, alive);
     Bulletin future = grow(List.of(), 1, Follower.START_MILLIS + 600_000).getLast();
-    node.vault.put(new Page(future.header(), future.news(), EmptyPages.NO_BODY, future.seal()));
+    node.vault.put(new Page(future.header(), future.news(), Pages.body(), future.seal()));
 
     node.gossip.pull(5, new Pull(List.of(new Position(AUTHOR, 1)), OLD_MILLIS - 300_000));
 
@@ -234,6 +237,23 @@ class GossipTest {
 
     node.takes(PEER, log.subList(2, 3));
     assertThat(replyTo(List.of(new Head(AUTHOR, 3, 0)))).isEmpty();
+  }
+
+  @Test
+  void aPeerThatKnowsAGuestByAnotherKeyIsAskedForItsLogOnlyOnce() {
+    Directory directory = node.self.directory();
+    Invitation twin = directory.invite(Seats.signer(AUTHOR), Seats.signer(77).key(), "twin");
+    node.self.know(directory.with(List.of(twin)));
+    int guest = twin.number();
+
+    node.gossip.want(PEER, guest, 3);
+    assertThat(node.sent(Pull.class)).hasSize(1);
+    node.takes(PEER, EmptyPages.grow(guest, List.of(), 3, OLD_MILLIS));
+    node.gossip.want(PEER, guest, 4);
+    assertThat(node.sent(Pull.class)).hasSize(1);
+
+    node.gossip.want(PEER + 1, guest, 4);
+    assertThat(node.sent(Pull.class)).hasSize(2);
   }
 
   private List<Head> replyTo(List<Head> shown) {

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
+import repmesh.core.log.Pages;
 import repmesh.core.log.Sequel;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
@@ -49,7 +50,7 @@ class RetirementsTest {
   @Test
   void theLastPageOfARotatedKeyIsFollowedThoughOnlyTheVaultHasIt() {
     Bulletin last = oldLog.getLast();
-    node.vault.put(new Page(last.header(), last.news(), EmptyPages.NO_BODY, last.seal()));
+    node.vault.put(new Page(last.header(), last.news(), Pages.body(), last.seal()));
     begin(NEW_KEY, ROTATED_MILLIS);
     node.gossip.poll();
 

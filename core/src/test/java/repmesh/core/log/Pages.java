@@ -12,6 +12,12 @@ import repmesh.core.roster.Seats;
 public final class Pages {
   private Pages() {}
 
+  /** The body of every page here. */
+  public static byte[] body() {
+    var entry = new Entry(Kind.ATTACK, Prefix.parse("198.51.100.0/24"), Category.SCAN, 80);
+    return ByteWriter.encode(new Body(List.of(entry), List.of())::write);
+  }
+
   /** Sealed pages of one entry, 100 ms apart, each with so many bytes of junk after its news. */
   public static List<Page> of(
       Roster roster, int author, int count, long fromMillis, int junkBytes) {
@@ -25,7 +31,7 @@ public final class Pages {
     var pages = new ArrayList<Page>();
     byte[] none = ByteWriter.encode(News.NONE::write);
     byte[] news = Arrays.copyOf(none, none.length + junkBytes);
-    byte[] body = {};
+    byte[] body = body();
     Allowance allowance = Allowance.toWrite(roster, author);
     Header last = head;
     for (long stamp = fromMillis; pages.size() < count; stamp += 100) {
