@@ -119,7 +119,11 @@ public final class Gossip {
     long takenBytes = 0;
     int log = -1;
     for (Run run : Run.among(pulled.bulletins(), this::keepsItsSeal)) {
-      if (!mayOffer(peer) || logs.offer(run, peer) != Logs.Result.ACCEPTED) {
+      Logs.Result result = mayOffer(peer) ? logs.offer(run, peer) : Logs.Result.REFUSED;
+      if (result == Logs.Result.FORGED && Reporter.isGuest(run.first().reporter())) {
+        pulls.shun(peer, run.first().reporter());
+      }
+      if (result != Logs.Result.ACCEPTED) {
         continue;
       }
       takenBytes += run.weight();
@@ -150,6 +154,7 @@ public final class Gossip {
   public void directoryChanged() {
     retirements.directoryChanged();
     sources.reconsider();
+    pulls.directoryChanged();
     lateness.resize(self.roster().seatCount());
   }
 

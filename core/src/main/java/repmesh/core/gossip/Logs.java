@@ -34,6 +34,8 @@ public final class Logs {
     AFTER_A_GAP,
     /** A sequel whose seal fails. The whole page will tell a fork from a forgery. */
     ILL_FITTING,
+    /** Whole pages whose seal fails. */
+    FORGED,
     REFUSED
   }
 
@@ -160,9 +162,10 @@ public final class Logs {
       return Result.REFUSED;
     }
     List<News> news = admit(head, rest);
-    return news != null && self.isGenuine(rest.last().sealed(), from)
-        ? accept(rest, news)
-        : Result.REFUSED;
+    if (news == null) {
+      return Result.REFUSED;
+    }
+    return self.isGenuine(rest.last().sealed(), from) ? accept(rest, news) : Result.FORGED;
   }
 
   /** Takes abridged pages that are in a row, on the strength of the last one's seal. */

@@ -3,6 +3,7 @@ package repmesh.core.gossip;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -38,11 +39,16 @@ final class Pulls {
   /** A long pull takes up a place no longer than this, so slow peers cannot hold up the rest. */
   private static final long PLACE_MILLIS = 150;
 
+  private static final int MOST_SHUNNED = 4_096;
+
   private final Self self;
   private final Logs logs;
   private final RecentNews recent;
   private final Int2ObjectLinkedOpenHashMap<Wants> byPeer = new Int2ObjectLinkedOpenHashMap<>();
   private final List<LongPull> longPulls = new ArrayList<>();
+
+  /** Pairs of a peer and a guest, the oldest first. */
+  private final LongLinkedOpenHashSet shunned = new LongLinkedOpenHashSet();
 
   /** An open request, and the log that its answer begins with. */
   private record LongPull(int peer, int log, long untilMillis) {}
@@ -67,7 +73,21 @@ final class Pulls {
   }
 
   void want(int peer, int log, long number) {
-    wants(peer).claimed.mergeLong(log, number, Math::max);
+    if (!shunned.contains(pair(peer, log))) {
+      wants(peer).claimed.mergeLong(log, number, Math::max);
+    }
+  }
+
+  /** The peer lies, or knows the guest by another key. Either way, asking again would not help. */
+  void shun(int peer, int guest) {
+    shunned.add(pair(peer, guest));
+    if (shunned.size() > MOST_SHUNNED) {
+      shunned.removeFirstLong();
+    }
+  }
+
+  void directoryChanged() {
+    shunned.clear();
   }
 
   void suspect(int peer, int log, long number) {
@@ -187,6 +207,10 @@ final class Pulls {
       }
     }
     return (nowMillis - head.stampMillis()) / FAR_MILLIS;
+  }
+
+  private static long pair(int peer, int log) {
+    return (long) peer << Integer.SIZE | log;
   }
 
   private Wants wants(int peer) {
