@@ -9,29 +9,42 @@ import repmesh.core.log.Page;
 
 /**
  * Bounds how fast one log can fill this disk. It goes by when pages arrive, since a liar can make
- * up any amount of history, and is several times the allowance, so no honest author meets it.
+ * up any amount of history.
  */
 final class Intake {
-  private static final int TIMES_THE_ALLOWANCE = 4;
+  /** Pages that were held up on their way can come all at once. */
+  private static final int BURSTS = 4;
 
   /** A page with few entries can still be large, since its author may fill it with anything. */
   private static final int BYTES_PER_ITEM = 64;
 
   private final Self self;
+  private final double timesTheAllowance;
   private final Int2LongMap paidUntil = new Int2LongOpenHashMap();
 
-  Intake(Self self) {
+  private Intake(Self self, double timesTheAllowance) {
     this.self = self;
+    this.timesTheAllowance = timesTheAllowance;
+  }
+
+  /** For pages as they are written. The margin is for their headers, so no honest author meets it. */
+  static Intake ofNewPages(Self self) {
+    return new Intake(self, 1.25);
+  }
+
+  /** A repair must gain on an author that uses all its allowance. */
+  static Intake ofRepairs(Self self) {
+    return new Intake(self, 4);
   }
 
   boolean admits(Page page) {
     Header header = page.header();
     int items = Math.max(header.entryCount(), page.weight() / BYTES_PER_ITEM);
     Allowance allowance = Allowance.toWrite(self.roster(), header.reporter());
-    long now = self.uptimeMillis() * TIMES_THE_ALLOWANCE;
+    long now = (long) (self.uptimeMillis() * timesTheAllowance);
     long next = allowance.paidUntil(paidUntil.get(header.reporter()), now, items);
     if (header.reporter() != self.number()
-        && next - now > allowance.burstMillis() * TIMES_THE_ALLOWANCE) {
+        && next - now > allowance.burstMillis() * BURSTS) {
       return false;
     }
     paidUntil.put(header.reporter(), next);

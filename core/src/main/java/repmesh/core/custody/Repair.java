@@ -76,7 +76,7 @@ public final class Repair {
     this.fetcher = fetcher;
     this.witness = witness;
     this.heads = heads;
-    this.intake = new Intake(self);
+    this.intake = Intake.ofRepairs(self);
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
   }
 

@@ -74,7 +74,7 @@ public final class Witness {
     this.vault = vault;
     this.recent = recent;
     this.onSealed = onSealed;
-    this.intake = new Intake(self);
+    this.intake = Intake.ofNewPages(self);
   }
 
   public void askTail(int author, Claim claim) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
+import repmesh.core.log.Allowance;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.ForkProof;
@@ -67,6 +68,23 @@ class WitnessTest {
     log(500, 100_000).forEach(page -> witness.keep(AUTHOR, page));
 
     assertThat(node.vault.highest(AUTHOR)).isBetween(1L, 400L);
+  }
+
+  @Test
+  void aFlooderIsStoredAtLittleMoreThanItsAllowance() {
+    Allowance allowance = Allowance.toWrite(node.self.roster(), AUTHOR);
+    List<Page> flood = log(2_000, 64_000);
+    double pageMillis = allowance.pageMillis() + 1_000 * allowance.itemMillis();
+    long stored = 0;
+    for (Page page : flood) {
+      node.uptimeMillis += (long) pageMillis / 4;
+      witness.keep(AUTHOR, page);
+      stored += node.vault.has(AUTHOR, page.header().number()) ? 1 : 0;
+    }
+
+    double burstMillis = 4.0 * allowance.burstMillis();
+    assertThat(stored * pageMillis - burstMillis)
+        .isBetween(1.0 * node.uptimeMillis, 1.3 * node.uptimeMillis);
   }
 
   private void proveFork() {
