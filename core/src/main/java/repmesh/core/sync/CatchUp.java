@@ -1,5 +1,6 @@
 package repmesh.core.sync;
 
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -43,6 +44,9 @@ public final class CatchUp {
   /** With no progress for this long, the sample is too small or its best members have gone. */
   private static final long STUCK_MILLIS = 8_000;
 
+  /** A log that none of so many samples could serve is given up. */
+  private static final int MOST_STALLS = 3;
+
   /** What takes the parts after the heads. */
   public interface Learner {
     int lastPart();
@@ -64,6 +68,10 @@ public final class CatchUp {
   private final int lastPart;
   private final Every pullAgain = new Every(1_000);
   private final Int2ObjectMap<Target> targets = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** How often each log was still missing when the catch-up got stuck. */
+  private final Int2IntOpenHashMap stalls = new Int2IntOpenHashMap();
+
   private Sample sample;
   private Answers answers;
 
@@ -130,6 +138,7 @@ public final class CatchUp {
       sample =
           Sample.draw(self, targets.isEmpty() ? 2 * sample.seats().size() : sample.seats().size());
       expected = sample.seats().size();
+      noteStalls();
       targets.clear();
       begin(HEADS, 1);
     }
@@ -155,6 +164,20 @@ public final class CatchUp {
     }
     progressAtMillis = part > lastPart ? now : progressAtMillis;
     return part > lastPart && (lastPart == HEADS || learner.settle());
+  }
+
+  private void noteStalls() {
+    stalls.keySet().removeIf((int log) -> !targets.containsKey(log) && stalls.get(log) < MOST_STALLS);
+    targets.keySet().forEach((int log) -> stalls.addTo(log, 1));
+  }
+
+  /**
+   * An honest log can be had whole from its witnesses. A liar's may have a gap at every node that
+   * claims it, and the blocks that rest on it come with the snapshots. If more logs are missing than
+   * there can be liars, the fault is this node's.
+   */
+  private boolean isGivenUp(int log) {
+    return stalls.get(log) >= MOST_STALLS && stalls.size() <= self.roster().liarsAtMost();
   }
 
   private void begin(int next, int count) {
@@ -239,7 +262,7 @@ public final class CatchUp {
 
   /** No decision rests on a guest, and one with a lying sponsor may never be had. */
   private long lacks(int log, long number) {
-    return !Reporter.isGuest(log) && gossip.logs().counts(log)
+    return !Reporter.isGuest(log) && gossip.logs().counts(log) && !isGivenUp(log)
         ? Math.max(0, number - gossip.logs().reached(log))
         : 0;
   }

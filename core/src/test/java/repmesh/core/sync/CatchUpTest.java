@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.gossip.Follower;
 import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Snapshot;
+import repmesh.core.wire.Wire;
 
 class CatchUpTest implements QuickLearner {
   private static final int LAST_PART = 65;
@@ -49,6 +52,33 @@ class CatchUpTest implements QuickLearner {
 
     assertThat(adopted).containsExactly(CatchUp.CREDIBILITY);
     assertThat(catchUp.advance()).isTrue();
+  }
+
+  @Test
+  void aLogThatPeersClaimAndNeverServeIsGivenUp() {
+    assertThat(catchesUpThoughNobodyServes(1)).isTrue();
+    assertThat(node.uptimeMillis).isBetween(24_000L, 26_000L);
+  }
+
+  @Test
+  void moreLogsThanThereCanBeLiarsAreNeverGivenUp() {
+    assertThat(catchesUpThoughNobodyServes(1, 2)).isFalse();
+  }
+
+  private boolean catchesUpThoughNobodyServes(int... logs) {
+    List<Position> claims = IntStream.of(logs).mapToObj(log -> new Position(log, 9)).toList();
+    byte[] heads = ByteWriter.encode(out -> out.list(claims, Wire::writePosition));
+    for (; node.uptimeMillis < 120_000; node.uptimeMillis += 50) {
+      if (catchUp.advance()) {
+        return true;
+      }
+      for (AskSnapshot ask : node.sent(AskSnapshot.class)) {
+        var answer = new Snapshot(ask.request(), ask.part() == CatchUp.HEADS ? heads : new byte[0]);
+        IntStream.range(1, 6).forEach(peer -> catchUp.take(peer, answer));
+      }
+      node.sent.clear();
+    }
+    return false;
   }
 
   private void catchUpOn(IntUnaryOperator bytesOfPart) {
