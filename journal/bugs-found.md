@@ -273,7 +273,7 @@ Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` o
 
 | change | verdict | what was done |
 |---|---|---|
-| The simulated disk keeps news 5 s longer (seed 3373) | The old model was harsher than any real disk, and this one still is by 55 s | Kept. A log whose oldest needed page no peer holds can still stall a new node |
+| The simulated disk keeps news 5 s longer (seed 3373) | The old model was harsher than any real disk, and this one still is by 55 s | Kept. A log whose oldest needed page no peer holds could still stall a new node, [until later](#the-leftovers) |
 | `CaptureIT` passes `-a` to softflowd | As strict; the fixture was wrong | Kept |
 | `replay` leaves out prefixes that others posted on | Weaker: it could pass while judging nothing, and dropped what it had found | It keeps those findings, and fails if most prefixes are left out. The second rule has no test, and an entry logged twice still looks like another's |
 | `ApiTest` took any documented status, and any route marked open | Weaker | The open routes and the unusual statuses are listed in the test |
@@ -288,3 +288,33 @@ holds the clear quorum already and its peers have lifted. `SnapshotTest` has the
 That the node had just learned the quorum by asking its sample, which is new, is a guess from the code. The
 first 380 s of the same seed had four violations before the fix, and none after. 10,000 simulator seeds had
 not shown it, so the simulator's check of a first fresh answer probably misses lifts.
+
+## The leftovers
+
+What earlier reviews had noted and left. Each test was seen to fail before its fix, and its figures are simulated.
+
+| bug | fix | test |
+|---|---|---|
+| An island acknowledged for 6 s. If the author then lost its disk and started on the other side, it forked and those entries were lost. | [Two rules](custody.md#islands), for stand-ins and for witnesses. | `CustodyTest`, `RecoveryTest` |
+| A node never finished catching up if more than *f* peers claimed a log that none could serve. No seed shows it any more; it takes a liar's log and a damaged or full disk at each honest node that has it. | After three samples in a row it goes on without that log, for at most *f* logs. | `CatchUpTest` |
+| A wiped node was slow to acknowledge requests with keys, since it first reads back an hour of its log. It stayed with a witness however slowly that answered, and left one whose answer was merely full, for dead seats and seats that hold nothing. | It stays with a witness that is whole and prompt, and goes round the witnesses alone while any is of use. For 8,000 pages, 28.8 s and 18.8 s became under 3 s. | `RequestKeysTest` |
+| Witnesses stored a flooder's pages at 4 times its allowance. | 1.25 times. Repair has a bound of its own, which that figure had left out. It stays at 4 times, or a repair would hardly gain on a busy author. | `WitnessTest` |
+| A node that knew a liar's guest by its twin key pulled that log at every swap, and threw it away. | A peer is not asked again for a guest's log once its seal has failed. | `GossipTest` |
+
+**The 12.4 s in the second hour** had nothing to do with the fault that it was counted against. The node had been wiped,
+and gave its first acknowledgement 24.7 s after its start. The checker counts a node among "the rest" 10 s after
+its own fault. The only other node to wait over 1.5 s had just been wiped too. Over the 33 wipes that time grew with the
+log, from about 4 s to about 9 s, with six between 11 and 25 s. The history does not show which of the two flaws
+above made those six. The growth is left: an hour of pages must be fetched and checked before a retry can be told
+from a new request.
+
+**The slow seed** is 2192 again, with its 99 nodes and 19 flooders. A profile of 8 s shows counting votes and reading
+evidence back, and no pulls. It is no loop.
+
+**Left:** liars can still draw a notice from every seat for a block at the edge. [No option](edge-of-the-threshold.md#what-an-agreement-costs)
+does better than a fixed share of the seats.
+
+**The outage drill** was repeated on `edd62c9`: `./repmesh check --nodes 50 --faults outages --seconds 130 --seed 4`, real
+processes, at a load average of up to 285 from other work. The rest were acknowledged again within 1.8 s. But it broke
+`catches_up` once: after the cut, a node turned fresh with a block that had been lifted a minute before. So the fix
+after the second hour had not been enough.

@@ -72,10 +72,28 @@ pages are on three disks and spread at the heal. But recovery may leave 30% unhe
 loses its disk *and* starts on the other side while the cut lasts, it forks, and what the island
 acknowledged is on the dead branch.
 
-No count closes that. Recovery would need whole cells to answer, which 1% of 3,000 nodes being down
-already denies; a seal would need half of all seats. So it is narrowed: a node drafts nothing once it
-has had links to at most 45% of its private sample for 2 s. A silent link ends after 4 s, so an island
-acknowledges for about 6 s. For those pages the assumption of one reachable holder stands.
+`CustodyTest` plays that at 40 seats, and entry 1 was acknowledged twice.
+
+| option | outcome |
+|---|---|
+| Recovery waits for whole cells | Not built: 1% of 3,000 nodes being down already denies it. |
+| A seal needs half of all seats | Not built: 1,500 receipts for a page. |
+| A node drafts nothing once it has had links to at most 45% of its private sample for 2 s | The first fix, and kept. A silent link ends after 4 s, so it left an island 6 s. |
+| Treat witnesses and stand-ins apart | Chosen, as below. |
+
+I had taken it that no count closes this, since any member of a cell may be its holder. But the witnesses
+are few and known, and stand-ins are rarely needed for a majority. So each gets its own rule:
+
+- **A majority that needs stand-ins** seals only once 45% of the sample have answered a probe sent after
+  the draft. So an island cannot seal that way. It costs nothing while most witnesses answer, and otherwise a
+  round of probes and at least 100 ms a page.
+- **A node whose disk is behind** does not write while the witnesses that it cannot reach could be a
+  majority with it. So it finds what an island of witnesses has sealed. One that has a link and does not
+  answer holds nothing up.
+
+The price: if most of a wiped node's witnesses are gone for good, or are liars who refuse its links, it writes
+again only with a new key. Up to 16 seats neither rule can apply. [What is left](../docs/threats.md#a-lost-disk)
+is an assumption. The Spin model has neither rule.
 
 ## A stolen key
 

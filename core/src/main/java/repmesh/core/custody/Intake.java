@@ -27,7 +27,9 @@ final class Intake {
     this.timesTheAllowance = timesTheAllowance;
   }
 
-  /** For pages as they are written. The margin is for their headers, so no honest author meets it. */
+  /**
+   * For pages as they are written. The margin is for their headers, so no honest author meets it.
+   */
   static Intake ofNewPages(Self self) {
     return new Intake(self, 1.25);
   }
@@ -43,8 +45,7 @@ final class Intake {
     Allowance allowance = Allowance.toWrite(self.roster(), header.reporter());
     long now = (long) (self.uptimeMillis() * timesTheAllowance);
     long next = allowance.paidUntil(paidUntil.get(header.reporter()), now, items);
-    if (header.reporter() != self.number()
-        && next - now > allowance.burstMillis() * BURSTS) {
+    if (header.reporter() != self.number() && next - now > allowance.burstMillis() * BURSTS) {
       return false;
     }
     paidUntil.put(header.reporter(), next);

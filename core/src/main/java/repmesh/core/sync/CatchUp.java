@@ -167,14 +167,16 @@ public final class CatchUp {
   }
 
   private void noteStalls() {
-    stalls.keySet().removeIf((int log) -> !targets.containsKey(log) && stalls.get(log) < MOST_STALLS);
+    stalls
+        .keySet()
+        .removeIf((int log) -> !targets.containsKey(log) && stalls.get(log) < MOST_STALLS);
     targets.keySet().forEach((int log) -> stalls.addTo(log, 1));
   }
 
   /**
    * An honest log can be had whole from its witnesses. A liar's may have a gap at every node that
-   * claims it, and the blocks that rest on it come with the snapshots. If more logs are missing than
-   * there can be liars, the fault is this node's.
+   * claims it, and the blocks that rest on it come with the snapshots. If more logs are missing
+   * than there can be liars, the fault is this node's.
    */
   private boolean isGivenUp(int log) {
     return stalls.get(log) >= MOST_STALLS && stalls.size() <= self.roster().liarsAtMost();

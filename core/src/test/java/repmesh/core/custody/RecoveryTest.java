@@ -61,14 +61,16 @@ class RecoveryTest {
     List<Integer> witnesses =
         IntStream.range(0, cells.count()).mapToObj(cell -> cells.witness(cell, 0)).toList();
     node.unlinked.addAll(areLinked ? List.of() : witnesses);
-    SealedHeader last = Pages.of(node.self.roster(), 0, 1, Follower.START_MILLIS, 0).getFirst().sealed();
+    SealedHeader last =
+        Pages.of(node.self.roster(), 0, 1, Follower.START_MILLIS, 0).getFirst().sealed();
 
     IntStream.range(0, 100)
         .filter(peer -> !witnesses.contains(peer))
         .forEach(peer ->
             recovery.tell(
                 peer,
-                new Tail(recovery.incarnation(), 1, null, peer == 0 && isWiped ? null : last, null)));
+                new Tail(
+                    recovery.incarnation(), 1, null, peer == 0 && isWiped ? null : last, null)));
 
     assertThat(endsWithinAMinute(recovery, node)).isEqualTo(ends);
   }

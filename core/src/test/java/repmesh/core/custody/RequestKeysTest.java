@@ -51,7 +51,8 @@ class RequestKeysTest {
 
   /** The log has 8,000 pages, and only its witnesses hold it. */
   private long millisToReadBack(int junkBytes, IntToLongFunction delayMillis) {
-    List<Page> log = Pages.of(node.self.roster(), 0, 8_000, Follower.START_MILLIS - 800_000, junkBytes);
+    List<Page> log =
+        Pages.of(node.self.roster(), 0, 8_000, Follower.START_MILLIS - 800_000, junkBytes);
     var theirs = new Vault(new MemoryDisk());
     log.forEach(theirs::put);
     var pool = new Pool(Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});
@@ -71,7 +72,8 @@ class RequestKeysTest {
       } else {
         var fetch = (Fetch) node.sent.removeFirst();
         node.uptimeMillis += delayMillis.applyAsLong(peer);
-        fetcher.fetched(peer, answer(isWitness(peer) ? theirs : new Vault(new MemoryDisk()), fetch));
+        fetcher.fetched(
+            peer, answer(isWitness(peer) ? theirs : new Vault(new MemoryDisk()), fetch));
       }
     }
     return node.uptimeMillis;
