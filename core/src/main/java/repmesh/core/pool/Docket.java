@@ -181,7 +181,7 @@ final class Docket {
   }
 
   /** Never negative. */
-  private static long rank(Prefix prefix) {
+  static long rank(Prefix prefix) {
     return HashCommon.murmurHash3(prefix.high() + HashCommon.murmurHash3(prefix.low())) >>> 1;
   }
 

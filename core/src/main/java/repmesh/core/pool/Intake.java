@@ -24,9 +24,11 @@ final class Intake {
   private final Docket docket;
   private final Judge judge;
   private final Rounds rounds;
+  private final Reprieve reprieve;
   private final Readings readings;
 
-  Intake(Scales scales, Cabinet cabinet, Docket docket, Judge judge, Rounds rounds) {
+  Intake(Scales scales, Cabinet cabinet, Docket docket, Judge judge, Rounds rounds, Reprieve reprieve) {
+    this.reprieve = reprieve;
     this.scales = scales;
     this.cabinet = cabinet;
     this.docket = docket;
@@ -36,6 +38,7 @@ final class Intake {
   }
 
   void verdict(Prefix prefix, long mark, long nowMillis) {
+    reprieve.count(prefix, Mark.stance(mark));
     Dossier dossier = cabinet.admit(prefix, mark, nowMillis);
     if (dossier == null) {
       return;
@@ -64,6 +67,7 @@ final class Intake {
   }
 
   void notice(int seat, Notice notice, long nowMillis) {
+    reprieve.count(notice);
     Prefix prefix = notice.prefix();
     if (notice.attack()
         && (notice.second() ? isAnswered(seat, notice) : isEcho(notice, nowMillis))) {

@@ -105,6 +105,15 @@ final class Judge {
         open, Math.min(Math.min(agreementMillis, satietyMillis), nextMillis(open, nowMillis)));
   }
 
+  /** Leaves a block as it is, unread, until clears make up the shortfall or its quorum dies. */
+  void adjourn(Case blocked, Dossier dossier, long shortfall, long nowMillis) {
+    dossier.settled = true;
+    dossier.renewed = true;
+    dossier.tracked = true;
+    blocked.dueRise = scales.rise() + shortfall;
+    docket.schedule(blocked, nextMillis(blocked, nowMillis));
+  }
+
   long untilMillis(Case open) {
     return open.quorumMillis(ATTACK) + rules.lifeMillis() + rules.holdMillis();
   }

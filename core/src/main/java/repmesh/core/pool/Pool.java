@@ -90,9 +90,10 @@ public final class Pool implements Evidence, Demand {
     doubts = new Doubts(docket, cabinet, scales, adoption);
     var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, doubts, random);
     judge = new Judge(rules, scales, tally, agreement, docket);
-    rounds = new Rounds(cabinet, docket, scales, judge, states);
+    var reprieve = new Reprieve(rules, cabinet, scales, judge, scratch.memoryBytes());
+    rounds = new Rounds(cabinet, docket, scales, judge, states, reprieve);
     blocklist = new Blocklist(docket, states, judge);
-    intake = new Intake(scales, cabinet, docket, judge, rounds);
+    intake = new Intake(scales, cabinet, docket, judge, rounds, reprieve);
     trays = new Trays(cabinet, intake, scratch.memoryBytes());
   }
 

@@ -62,6 +62,7 @@ final class Rounds {
   private final Scales scales;
   private final Judge judge;
   private final States states;
+  private final Reprieve reprieve;
   private long workLeftInTick;
   private long workSinceTick;
   private long sweepCredit;
@@ -75,7 +76,8 @@ final class Rounds {
   private long settlingFromMillis = Stance.NEVER;
   private long lastRoundMillis = Long.MAX_VALUE;
 
-  Rounds(Cabinet cabinet, Docket docket, Scales scales, Judge judge, States states) {
+  Rounds(Cabinet cabinet, Docket docket, Scales scales, Judge judge, States states, Reprieve reprieve) {
+    this.reprieve = reprieve;
     this.cabinet = cabinet;
     this.docket = docket;
     this.scales = scales;
@@ -143,6 +145,7 @@ final class Rounds {
     settlingFromMillis = Stance.NEVER;
     lastRoundMillis = Long.MAX_VALUE;
     takeStock(nowMillis);
+    reprieve.end();
     reviewDue(Long.MAX_VALUE, nowMillis);
     for (Case waiting : docket.all().filter(Case::awaitsLift).toList()) {
       waiting.endWait();
@@ -203,7 +206,7 @@ final class Rounds {
 
   private void takeStock(long nowMillis) {
     scales.caughtUp(nowMillis);
-    docket.all().forEach(open -> inspect(open, nowMillis));
+    docket.all().filter(open -> !reprieve.grant(open, nowMillis)).forEach(open -> inspect(open, nowMillis));
   }
 
   /** Returns the work done. */
