@@ -69,7 +69,9 @@ final class Script {
     heal.run();
   }
 
+  /** The node first gets some blocks, so that it can miss their lifts. */
   void cutForAMinute() {
+    world.timeline().runFor(20_000);
     Machine alone = shuffledSeats().getFirst();
     Runnable heal = cut(List.of(alone));
     world.timeline().runFor(60_000);
