@@ -27,7 +27,13 @@ final class Intake {
   private final Reprieve reprieve;
   private final Readings readings;
 
-  Intake(Scales scales, Cabinet cabinet, Docket docket, Judge judge, Rounds rounds, Reprieve reprieve) {
+  Intake(
+      Scales scales,
+      Cabinet cabinet,
+      Docket docket,
+      Judge judge,
+      Rounds rounds,
+      Reprieve reprieve) {
     this.reprieve = reprieve;
     this.scales = scales;
     this.cabinet = cabinet;

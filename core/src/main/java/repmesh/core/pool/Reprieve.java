@@ -55,7 +55,9 @@ final class Reprieve {
     }
   }
 
-  /** Puts off the case's review until any node's is due, if that is safe, and says whether it was. */
+  /**
+   * Puts off the case's review until any node's is due, if that is safe, and says whether it was.
+   */
   boolean grant(Case open, long nowMillis) {
     if (clears == null
         || !open.isBlocked()

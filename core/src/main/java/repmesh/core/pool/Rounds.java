@@ -76,7 +76,13 @@ final class Rounds {
   private long settlingFromMillis = Stance.NEVER;
   private long lastRoundMillis = Long.MAX_VALUE;
 
-  Rounds(Cabinet cabinet, Docket docket, Scales scales, Judge judge, States states, Reprieve reprieve) {
+  Rounds(
+      Cabinet cabinet,
+      Docket docket,
+      Scales scales,
+      Judge judge,
+      States states,
+      Reprieve reprieve) {
     this.reprieve = reprieve;
     this.cabinet = cabinet;
     this.docket = docket;
@@ -206,7 +212,10 @@ final class Rounds {
 
   private void takeStock(long nowMillis) {
     scales.caughtUp(nowMillis);
-    docket.all().filter(open -> !reprieve.grant(open, nowMillis)).forEach(open -> inspect(open, nowMillis));
+    docket
+        .all()
+        .filter(open -> !reprieve.grant(open, nowMillis))
+        .forEach(open -> inspect(open, nowMillis));
   }
 
   /** Returns the work done. */

@@ -79,11 +79,20 @@ final class States {
   }
 
   void allow(Allowlist next) {
-    changeAll(prefix -> allowlist.covers(prefix) != next.covers(prefix), () -> allowlist = next);
+    Map<Prefix, State> before = all(prefix -> allowlist.covers(prefix) != next.covers(prefix));
+    allowlist = next;
+    before.forEach((prefix, state) -> announce(prefix, state, of(prefix)));
   }
 
+  /** A million prefixes may be watched, so they are announced as they are found. */
   void open() {
-    changeAll(_ -> true, () -> open = true);
+    open = true;
+    docket.all().filter(Case::isBlocked).forEach(next -> reveal(next.prefix, true));
+    cabinet.forEachWatched(prefix -> {
+      if (!isBlocked(prefix)) {
+        reveal(prefix, false);
+      }
+    });
   }
 
   boolean isOpen() {
@@ -92,6 +101,10 @@ final class States {
 
   Allowlist allowlist() {
     return allowlist;
+  }
+
+  private void reveal(Prefix prefix, boolean blocked) {
+    announce(prefix, of(prefix, false, false), of(prefix, blocked, !blocked));
   }
 
   private boolean isBlocked(Prefix prefix) {
@@ -137,12 +150,6 @@ final class States {
     certain.prefixes().forEach(note);
     cabinet.forEachWatched(note);
     return all;
-  }
-
-  private void changeAll(Predicate<Prefix> affected, Runnable change) {
-    Map<Prefix, State> before = all(affected);
-    change.run();
-    before.forEach((prefix, state) -> announce(prefix, state, of(prefix)));
   }
 
   private void announce(Prefix prefix, State from, State to) {

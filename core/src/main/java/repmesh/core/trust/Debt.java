@@ -61,7 +61,10 @@ record Debt(int errors, int dues) {
   }
 
   static Debt read(ByteReader in) {
-    return new Debt(in.upTo(MOST), in.upTo(NEWCOMER.dues));
+    int errors = in.upTo(MOST);
+    int dues = in.upTo(NEWCOMER.dues);
+    // A catch-up holds a debt for every seat from every peer in its sample, and most are none.
+    return errors == 0 && dues == 0 ? NONE : new Debt(errors, dues);
   }
 
   void write(ByteWriter out) {
