@@ -8,109 +8,114 @@ import repmesh.core.pool.Demand;
 
 /**
  * Decides when the next page is due. A verdict that may be among the last that its prefix needs
- * goes out at once, within a budget, so the worst that liars can do is to make the pace a fixed
- * one.
+ * waits only for this reporter's <i>patience</i>, which is nothing while pages are rare and grows
+ * as they outrun the budget. It never passes the budget's gap, so the worst that liars can do is to
+ * make the pace a fixed one.
  */
 final class Hurry {
-  /** How many hurried pages may follow each other closely. */
-  private static final int BURST_PAGES = 2;
+  private static final long NEVER = Long.MAX_VALUE;
 
-  /**
-   * Once an urgent verdict has had to wait for the budget, this many pages go at the budget's pace,
-   * urgent or not. They would have been spent anyway, and waiting to see a prefix heat up is
-   * slower.
-   */
-  private static final int STEADY_PAGES = 6;
+  /** Patience is a whole gap once the budget is spent this far ahead. */
+  private static final long CREDIT_MILLIS = 6_000;
+
+  /** With all its credit, a reporter suspects this many verdicts behind each one that it hears. */
+  private static final int MOST_UNTOLD_PER_GAINED = 50;
+
+  /** A verdict this close to the threshold is urgent even if its prefix has been still. */
+  private static final long NEAR_POINTS = 2;
 
   /** Looking at more verdicts than this would cost more than it could gain. */
   private static final int MOST_WATCHED = 1_000;
 
-  private static final int LOOKS_PER_IDLE_GAP = 40;
+  private static final int LOOKS_PER_GAP = 16;
 
-  /**
-   * Where idle pages come this often, only a verdict near the threshold hurries. A prefix that is
-   * heating up gets there as soon without, and a notice has seconds to spare.
-   */
-  private static final long BRISK_MILLIS = 300;
+  /** A notice has seconds to spare. */
+  private static final long NOTICE_MILLIS = 250;
 
   private final Demand demand;
   private final List<Waiting> waiting = new ArrayList<>();
   private Pace pace;
-  private int nearHundredths;
-  private int noiseHundredths;
-  private boolean brisk;
-  private boolean urgent;
+  private int seats;
+  private long urgentAtMillis = NEVER;
   private long lookAtMillis;
   private long toldAtMillis = Long.MIN_VALUE / 2;
   private long spentUntilMillis;
-  private long steadyUntilMillis;
 
   /** An accusation that is not told yet, and how its prefix stood when it was posted. */
   private record Waiting(Prefix prefix, int headroom, long sinceMillis) {}
 
   Hurry(Demand demand, int seats) {
     this.demand = demand;
+    this.seats = seats;
     this.pace = Pace.of(seats);
-    resize(seats);
   }
 
   void resize(int seats) {
+    this.seats = seats;
     pace = Pace.of(seats);
-    brisk = pace.idleMillis() <= BRISK_MILLIS;
-    // In hundredths of a seat, a point of support is the number of seats.
-    nearHundredths = 2 * seats + Entry.CERTAIN / 2;
-    noiseHundredths = seats / 4 + Entry.CERTAIN;
   }
 
-  void pace(Pace next) {
-    pace = next;
+  void queueing(long millis) {
+    pace = Pace.of(seats).slowedBy(millis);
   }
 
   void posted(Prefix prefix, long uptimeMillis) {
-    int headroom = urgent ? Demand.BLOCKED : demand.headroom(prefix);
-    if (headroom <= nearHundredths) {
-      urgent = true;
-    } else if (headroom != Demand.BLOCKED && waiting.size() < MOST_WATCHED) {
-      waiting.add(new Waiting(prefix, headroom, uptimeMillis));
+    int headroom = demand.headroom(prefix);
+    if (headroom == Demand.BLOCKED) {
+      return;
     }
+    var one = new Waiting(prefix, headroom, uptimeMillis);
+    long dueMillis = dueMillis(one, headroom, uptimeMillis);
+    if (waiting.size() < MOST_WATCHED || (dueMillis != NEVER && urgentAtMillis == NEVER)) {
+      waiting.add(one);
+    }
+    urgentAtMillis = Math.min(urgentAtMillis, dueMillis);
   }
 
   /** The uptime at which a page is due, which may move as the pool hears more. */
-  long dueMillis(long uptimeMillis, boolean hasWork, boolean hasUrgentWork) {
-    long gap = uptimeMillis < steadyUntilMillis ? pace.hurryMillis() : pace.idleMillis();
-    long usual = toldAtMillis + (hasWork ? gap : pace.heartbeatMillis());
-    long earnedMillis = spentUntilMillis - (BURST_PAGES - 1) * pace.hurryMillis();
-    long hurried = Math.max(toldAtMillis + pace.hurryMillis() / 4, earnedMillis);
-    if (!urgent && uptimeMillis >= Math.max(lookAtMillis, hurried)) {
-      lookAtMillis = uptimeMillis + Math.max(5, pace.idleMillis() / LOOKS_PER_IDLE_GAP);
-      urgent = waiting.stream().anyMatch(one -> isHeatingUp(one, uptimeMillis));
+  long dueMillis(long uptimeMillis, boolean hasWork, boolean hasNotices) {
+    long earliestMillis = toldAtMillis + pace.leastMillis();
+    if (uptimeMillis >= Math.max(earliestMillis, Math.min(lookAtMillis, urgentAtMillis))) {
+      look(uptimeMillis);
     }
-    if (!urgent && (brisk || !hasUrgentWork)) {
-      return usual;
+    long gap = hasWork ? pace.idleMillis() : pace.heartbeatMillis();
+    if (hasNotices) {
+      gap = Math.min(gap, Math.max(NOTICE_MILLIS, pace.hurryMillis()));
     }
-    if (!brisk && uptimeMillis < earnedMillis) {
-      steadyUntilMillis = uptimeMillis + STEADY_PAGES * pace.hurryMillis();
-    }
-    return Math.min(usual, hurried);
+    return Math.min(toldAtMillis + gap, Math.max(earliestMillis, urgentAtMillis));
   }
 
   void told(long uptimeMillis) {
-    // A page at the idle pace is free, so it never makes the next urgent one wait.
-    if (uptimeMillis < toldAtMillis + pace.idleMillis()) {
-      spentUntilMillis = Math.max(spentUntilMillis, uptimeMillis) + pace.hurryMillis();
-    }
+    spentUntilMillis = Math.max(spentUntilMillis, uptimeMillis) + pace.hurryMillis();
     toldAtMillis = uptimeMillis;
-    urgent = false;
+    urgentAtMillis = NEVER;
     waiting.clear();
   }
 
-  /** What is seen lags by up to an idle gap, and this verdict would wait for another. */
-  private boolean isHeatingUp(Waiting one, long uptimeMillis) {
-    long headroom = demand.headroom(one.prefix());
-    long gained = one.headroom() - headroom;
-    return headroom <= nearHundredths
-        || (!brisk
-            && gained >= noiseHundredths
-            && headroom * (uptimeMillis - one.sinceMillis()) <= gained * 2 * pace.idleMillis());
+  /** A verdict stops being urgent once others' have blocked its prefix. */
+  private void look(long uptimeMillis) {
+    lookAtMillis = uptimeMillis + Math.max(5, pace.hurryMillis() / LOOKS_PER_GAP);
+    urgentAtMillis = NEVER;
+    for (int i = 0; i < waiting.size() && urgentAtMillis > uptimeMillis; i++) {
+      Waiting one = waiting.get(i);
+      urgentAtMillis =
+          Math.min(urgentAtMillis, dueMillis(one, demand.headroom(one.prefix()), uptimeMillis));
+    }
+  }
+
+  /**
+   * What a prefix has gained while the verdict waited is the tip of what others have yet to tell.
+   * The less credit is left, the better the reason has to be.
+   */
+  private long dueMillis(Waiting one, long headroom, long uptimeMillis) {
+    long owedMillis = Math.clamp(spentUntilMillis - uptimeMillis, 0, CREDIT_MILLIS);
+    long gained = Math.max(0, one.headroom() - headroom);
+    long untold =
+        gained * CREDIT_MILLIS / (2 * owedMillis + CREDIT_MILLIS / MOST_UNTOLD_PER_GAINED);
+    // In hundredths of a seat, a point of support is the number of seats.
+    long near = NEAR_POINTS * seats + Entry.CERTAIN / 2;
+    return headroom != Demand.BLOCKED && headroom <= near + untold
+        ? one.sinceMillis() + pace.hurryMillis() * owedMillis / CREDIT_MILLIS
+        : NEVER;
   }
 }

@@ -68,7 +68,7 @@ public final class Teller implements Telling {
 
   @Override
   public void queueing(long millis) {
-    hurry.pace(Pace.of(seats).slowedBy(millis));
+    hurry.queueing(millis);
   }
 
   @Override

@@ -62,29 +62,27 @@ class TellerTest {
   void aVerdictNearTheThresholdGoesAtOnce() {
     tell(10_000);
     view.headroom = SEATS;
-    teller.posted(List.of(attack(80)), 10_500);
-    assertThat(teller.dueMillis(10_500, true)).isLessThanOrEqualTo(10_500);
+    teller.posted(List.of(attack(80)), 10_700);
+    assertThat(teller.dueMillis(10_700, true)).isLessThanOrEqualTo(10_700);
   }
 
   @Test
   void aWaitingVerdictGoesOnceItsPrefixHeatsUp() {
     tell(10_000);
-    teller.posted(List.of(attack(80)), 10_500);
+    teller.posted(List.of(attack(80)), 10_600);
     view.headroom -= SEATS;
-    assertThat(teller.dueMillis(10_600, true)).isLessThanOrEqualTo(10_600);
+    assertThat(teller.dueMillis(10_700, true)).isLessThanOrEqualTo(10_700);
   }
 
   @Test
-  void inASmallMeshOnlyAVerdictNearTheThresholdHurries() {
-    teller.resize(100);
-    view.headroom = 2_100;
-    tell(10_000);
-    teller.posted(List.of(attack(80)), 10_010);
+  void aVerdictStopsBeingUrgentOnceOthersHaveBlockedItsPrefix() {
+    long now = spendCredit(10_000, 20);
+    teller.posted(List.of(attack(80)), now);
+    long due = teller.dueMillis(now, true);
+    assertThat(due).isLessThanOrEqualTo(now + PACE.hurryMillis());
 
-    view.headroom = 1_000;
-    assertThat(teller.dueMillis(10_050, true)).isEqualTo(10_000 + Pace.of(100).idleMillis());
-    view.headroom = 200;
-    assertThat(teller.dueMillis(10_100, true)).isLessThanOrEqualTo(10_100);
+    view.sated = true;
+    assertThat(teller.dueMillis(due, true)).isEqualTo(now + PACE.idleMillis());
   }
 
   @Test
@@ -98,24 +96,38 @@ class TellerTest {
       now = due;
       tell(now, attack(80));
     }
-    assertThat(pages).isLessThanOrEqualTo((int) (100_000 / PACE.hurryMillis()) + 4);
+    long creditMillis = 6_000;
+    assertThat(pages).isLessThanOrEqualTo((int) ((100_000 + creditMillis) / PACE.hurryMillis()) + 2);
   }
 
   @Test
-  void aReporterThatUsesAllItsBudgetKeepsASteadyPaceForAWhile() {
-    view.headroom = 0;
-    long now = 10_000;
-    for (int page = 0; page < 5; page++) {
-      teller.posted(List.of(attack(80)), now);
-      now = Math.max(now, teller.dueMillis(now, true));
-      tell(now, attack(80));
-    }
+  void aReporterThatHasHurriedMuchWaitsLongerAndWantsABetterReason() {
+    long now = spendCredit(10_000, 20);
+    teller.posted(List.of(attack(80)), now + 200);
+    assertThat(teller.dueMillis(now + 200, true)).isGreaterThan(now + 200 + PACE.hurryMillis() / 2);
+
+    now = spendCredit(now + 200, 1);
     view.headroom = 21 * SEATS;
     teller.posted(List.of(attack(80)), now);
-    assertThat(teller.dueMillis(now, true)).isEqualTo(now + PACE.hurryMillis());
+    view.headroom -= SEATS;
+    assertThat(teller.dueMillis(now + 200, true)).isEqualTo(now + PACE.idleMillis());
+  }
 
-    tell(now + 10_000);
-    assertThat(teller.dueMillis(now + 10_000, true)).isEqualTo(now + 10_000 + PACE.idleMillis());
+  @Test
+  void aRestRestoresTheCredit() {
+    long now = spendCredit(10_000, 20) + 7_000;
+    tell(now);
+    teller.posted(List.of(attack(80)), now + 700);
+    assertThat(teller.dueMillis(now + 700, true)).isEqualTo(now + 700);
+  }
+
+  @Test
+  void noHurryOutrunsAMeshThatIsQueueing() {
+    tell(10_000);
+    teller.queueing(170);
+    view.headroom = 0;
+    teller.posted(List.of(attack(80)), 10_100);
+    assertThat(teller.dueMillis(10_100, true)).isEqualTo(10_900);
   }
 
   @Test
@@ -152,6 +164,18 @@ class TellerTest {
     view.sated = true;
     teller.resize(100);
     assertThat(tell(100_000, attack(70))).containsExactly(News.Item.of(attack(70)));
+  }
+
+  /** Tells so many urgent pages, each as soon as it is due. Returns the time of the last. */
+  private long spendCredit(long fromMillis, int pages) {
+    view.headroom = 0;
+    long now = fromMillis;
+    for (int page = 0; page < pages; page++) {
+      teller.posted(List.of(attack(80)), now);
+      now = Math.max(now, teller.dueMillis(now, true));
+      tell(now, attack(80));
+    }
+    return now;
   }
 
   private List<News.Item> tell(long millis, Entry... entries) {
