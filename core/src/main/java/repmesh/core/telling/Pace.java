@@ -40,7 +40,9 @@ public record Pace(long idleMillis, long hurryMillis, long leastMillis, long hea
     long idle = Math.clamp(1_000L * seats / IDLE_PAGES_PER_SECOND, 25, SLOWEST_MILLIS);
     int pages =
         Math.clamp(
-            (long) HURRIED_PAGES_PER_SEAT * seats, FEWEST_HURRIED_PAGES, MOST_HURRIED_PAGES + seats);
+            (long) HURRIED_PAGES_PER_SEAT * seats,
+            FEWEST_HURRIED_PAGES,
+            MOST_HURRIED_PAGES + seats);
     long hurry = Math.clamp(1_000L * seats / pages, 10, SLOWEST_MILLIS);
     return new Pace(idle, hurry, hurry / SPRINT, Math.max(1_000, idle));
   }

@@ -97,7 +97,8 @@ class TellerTest {
       tell(now, attack(80));
     }
     long creditMillis = 6_000;
-    assertThat(pages).isLessThanOrEqualTo((int) ((100_000 + creditMillis) / PACE.hurryMillis()) + 2);
+    assertThat(pages)
+        .isLessThanOrEqualTo((int) ((100_000 + creditMillis) / PACE.hurryMillis()) + 2);
   }
 
   @Test
