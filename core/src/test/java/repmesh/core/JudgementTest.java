@@ -10,16 +10,23 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Seats;
 
 class JudgementTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
+  private static final News ACCUSATION =
+      new News(
+          List.of(News.Item.of(new Entry(Kind.ATTACK, PREFIX, Category.SCAN, Entry.CERTAIN))),
+          List.of());
   private static final int SEAT = 1;
 
   private final Follower node = new Follower();
   private final Judgement judgement =
       new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
+  private long heardMillis = node.self.nowMillis();
 
   @Test
   void aForkTakesAllOfASeatsWeight() {
@@ -44,6 +51,34 @@ class JudgementTest {
     assertThat(supportFromTheSeat()).isEqualTo(1.0 / 6);
   }
 
+  @Test
+  void aNodeThatIsTooLittleBehindToSayStaleStillFindsQuorums() {
+    judgement.setFresh(true);
+    hearEverySeatFor(20_000, 6_500, News.NONE);
+    hearEverySeatFor(100, 6_500, ACCUSATION);
+
+    assertThat(judgement.pool().stateOf(PREFIX)).isEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aNodeThatIsFurtherBehindFindsNoneOnItsOldWeights() {
+    judgement.setFresh(true);
+    hearEverySeatFor(20_000, 8_500, News.NONE);
+    hearEverySeatFor(100, 8_500, ACCUSATION);
+
+    assertThat(judgement.pool().stateOf(PREFIX)).isNotEqualTo(State.BLOCK);
+  }
+
+  private void hearEverySeatFor(long millis, long lateMillis, News news) {
+    long fromMillis = heardMillis;
+    for (; heardMillis < fromMillis + millis; heardMillis += 50) {
+      for (Reporter seat : node.self.roster().seats()) {
+        judgement.pool().count(seat.seat(), heardMillis - lateMillis, news, heardMillis);
+      }
+      judgement.pool().tick(heardMillis);
+    }
+  }
+
   private void fork() {
     judgement.forked(node.self.directory().get(SEAT));
   }
@@ -55,10 +90,9 @@ class JudgementTest {
   }
 
   private double supportFromTheSeat() {
-    var verdict = new Entry(Kind.ATTACK, PREFIX, Category.SCAN, Entry.CERTAIN);
     long now = node.self.nowMillis();
     judgement.setFresh(true);
-    judgement.pool().count(SEAT, now, new News(List.of(News.Item.of(verdict)), List.of()), now);
+    judgement.pool().count(SEAT, now, ACCUSATION, now);
     return judgement.pool().decide(PREFIX, now).support();
   }
 }

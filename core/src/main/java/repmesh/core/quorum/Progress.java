@@ -9,10 +9,15 @@ import java.util.stream.IntStream;
  * would follow.
  */
 final class Progress {
-  /** A log is followed if its last page is this recent. */
-  private static final long RECENT_MILLIS = 5_000;
+  /**
+   * A node is current only while most logs have a page here that is younger. A node that reads says
+   * stale before that, so one that says fresh never sits on its quorums.
+   */
+  private static final long OLDEST_MILLIS = 8_000;
 
-  /** How long a node stays current after it last followed most logs. */
+  private static final long LONGEST_DELAY_MILLIS = 5_000;
+
+  /** How long a node stays current after it last looked. */
   private static final long LEASE_MILLIS = 3_000;
 
   /** How long weights take to reflect the news. */
@@ -23,6 +28,7 @@ final class Progress {
   private long[] stampBySeat = new long[0];
   private long[] ageBySeat = new long[0];
   private long delayMillis;
+  private long reachedMillis;
   private long surveyedMillis;
   private long fromMillis;
   private long untilMillis;
@@ -46,6 +52,7 @@ final class Progress {
   void caughtUp(Seats seats, long nowMillis) {
     stampBySeat = new long[seats.limit()];
     Arrays.fill(stampBySeat, nowMillis);
+    reachedMillis = nowMillis;
     stale = false;
     fromMillis = 0;
     untilMillis = nowMillis + LEASE_MILLIS;
@@ -58,21 +65,13 @@ final class Progress {
     if (Math.abs(nowMillis - surveyedMillis) >= SURVEY_MILLIS) {
       surveyedMillis = nowMillis;
       ageBySeat = Arrays.copyOf(ageBySeat, seats.limit());
-      long[] ages =
-          IntStream.range(0, seats.limit())
-              .filter(seats::has)
-              .mapToLong(seat -> ageBySeat[seat])
-              .sorted()
-              .toArray();
-      delayMillis = Math.clamp(ages[ages.length / 2], 0, RECENT_MILLIS);
+      long[] ages = sorted(ageBySeat, seats);
+      delayMillis = Math.clamp(ages[ages.length / 2], 0, LONGEST_DELAY_MILLIS);
+      reachedMillis = sorted(stampBySeat, seats)[(ages.length - 1) / 2];
     }
-    int followed = 0;
-    for (int seat = 0; seat < stampBySeat.length; seat++) {
-      followed += seats.has(seat) && stampBySeat[seat] > nowMillis - RECENT_MILLIS ? 1 : 0;
-    }
-    if (2 * followed > seats.count() && (!stale || nowMillis < untilMillis)) {
+    if (nowMillis < reachedMillis + OLDEST_MILLIS && (!stale || nowMillis < untilMillis)) {
       fromMillis = nowMillis < untilMillis ? fromMillis : nowMillis + LEARNING_MILLIS;
-      untilMillis = nowMillis + LEASE_MILLIS;
+      untilMillis = Math.min(nowMillis + LEASE_MILLIS, reachedMillis + OLDEST_MILLIS);
     }
   }
 
@@ -88,5 +87,13 @@ final class Progress {
 
   boolean isCurrent(long nowMillis) {
     return fromMillis <= nowMillis && nowMillis < untilMillis;
+  }
+
+  private static long[] sorted(long[] bySeat, Seats seats) {
+    return IntStream.range(0, seats.limit())
+        .filter(seats::has)
+        .mapToLong(seat -> bySeat[seat])
+        .sorted()
+        .toArray();
   }
 }
