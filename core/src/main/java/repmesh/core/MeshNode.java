@@ -116,7 +116,7 @@ public final class MeshNode implements Inbox {
     this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
     judgement.pool().onWanted(teller::wanted);
     this.author =
-        new Author(self, vault, fetcher, teller, () -> condition() == Condition.FRESH, probes);
+        new Author(self, vault, fetcher, teller, freshness, probes);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     this.inquiries =
         new Inquiries(

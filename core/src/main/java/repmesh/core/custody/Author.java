@@ -1,7 +1,6 @@
 package repmesh.core.custody;
 
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
@@ -18,6 +17,8 @@ import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.Condition;
+import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
 import repmesh.core.wire.Message.Held;
 import repmesh.core.wire.Message.Hold;
@@ -47,8 +48,9 @@ public final class Author {
   private final Vault vault;
   private final Fetcher fetcher;
   private final Telling telling;
-  private final BooleanSupplier isFresh;
+  private final Freshness freshness;
   private final Probes probes;
+  private final Brake brake;
   private final Holders holders;
   private final Acknowledgements acknowledgements;
   private final SpotChecks spotChecks;
@@ -71,14 +73,15 @@ public final class Author {
       Vault vault,
       Fetcher fetcher,
       Telling telling,
-      BooleanSupplier isFresh,
+      Freshness freshness,
       Probes probes) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
     this.telling = telling;
-    this.isFresh = isFresh;
+    this.freshness = freshness;
     this.probes = probes;
+    this.brake = new Brake(freshness::isOverloaded);
     this.holders = new Holders(self);
     this.acknowledgements = new Acknowledgements(self, holders);
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
@@ -100,7 +103,7 @@ public final class Author {
         outbox.entries()
             + entries.size()
             - (int) (CLIENTS_SHARE * allowance.room(paidUntilMillis(), self.nowMillis()));
-    if (post.confirms() && !isFresh.getAsBoolean()) {
+    if (post.confirms() && freshness.condition() != Condition.FRESH) {
       post.answer(new Outcome.NotFresh());
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
@@ -112,8 +115,7 @@ public final class Author {
               (long) Math.ceil(over * allowance.itemMillis() / CLIENTS_SHARE)));
       return false;
     } else {
-      outbox.add(post);
-      telling.posted(entries, self.uptimeMillis());
+      admit(post);
     }
     return true;
   }
@@ -209,6 +211,17 @@ public final class Author {
     }
   }
 
+  private void admit(Post post) {
+    long waitMillis = brake.waitMillis(post.entries().size(), allowance(), self.uptimeMillis());
+    if (waitMillis > 0) {
+      self.count("requests_braked");
+      post.answer(new Outcome.Overloaded(waitMillis));
+    } else {
+      outbox.add(post);
+      telling.posted(post.entries(), self.uptimeMillis());
+    }
+  }
+
   private void settle(Recovery found) {
     recovery = null;
     incarnation = found.incarnation();
@@ -261,7 +274,7 @@ public final class Author {
   }
 
   private boolean takeInto(Batch batch, Post post) {
-    if (post.confirms() && !isFresh.getAsBoolean()) {
+    if (post.confirms() && freshness.condition() != Condition.FRESH) {
       post.answer(new Outcome.NotFresh());
       return true;
     }
@@ -313,7 +326,7 @@ public final class Author {
       if (self.uptimeMillis() - current.sinceMillis() >= WITNESSES_MILLIS) {
         probes.askUnlessAskedSince(current.sinceMillis());
       }
-    } else if (current.posts().stream().anyMatch(Post::confirms) && !isFresh.getAsBoolean()) {
+    } else if (current.posts().stream().anyMatch(Post::confirms) && freshness.condition() != Condition.FRESH) {
       abandonDraft("this node lost touch with the mesh");
     } else {
       seal(current);

@@ -8,6 +8,9 @@ public sealed interface Outcome {
   /** Over the allowance. Nothing was logged. */
   record OverAllowance(long retryAfterMillis) implements Outcome {}
 
+  /** Over the little that a node takes while it cannot keep up. Nothing was logged. */
+  record Overloaded(long retryAfterMillis) implements Outcome {}
+
   /** Confirmations at a node that is not fresh. Nothing was logged. */
   record NotFresh() implements Outcome {}
 

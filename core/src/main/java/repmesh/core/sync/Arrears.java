@@ -11,6 +11,12 @@ final class Arrears {
   /** A short cut or pause is made up for in less. */
   private static final long LASTING_MILLIS = 2_000;
 
+  /** No cut or pause takes this long to make up for, unless the node has little time to spare. */
+  private static final long OVERLOAD_MILLIS = 10_000;
+
+  /** An overload ends only here, or the node would stay on the edge of it. */
+  private static final long RELIEVED_MILLIS = 2_500;
+
   /** With no newer page for this long, the node is cut off instead. */
   private static final long STILL_MILLIS = 3_000;
 
@@ -18,6 +24,7 @@ final class Arrears {
   private long movedMillis = Long.MIN_VALUE / 2;
   private long sinceMillis;
   private boolean isOld;
+  private boolean isOverload;
 
   /** Most seats have a page here from {@code stampMillis} or later, which was so long ago. */
   void reached(long stampMillis, long ageMillis, long uptimeMillis) {
@@ -28,6 +35,8 @@ final class Arrears {
       sinceMillis = uptimeMillis;
     }
     isOld = ageMillis > OLD_MILLIS;
+    isOverload |= isOld && uptimeMillis - sinceMillis >= OVERLOAD_MILLIS;
+    isOverload &= ageMillis > RELIEVED_MILLIS;
     movedMillis = uptimeMillis;
     this.stampMillis = stampMillis;
   }
@@ -35,6 +44,10 @@ final class Arrears {
   /** Whether the node took newer pages when it was last told of any. */
   boolean haveMovedAt(long uptimeMillis) {
     return movedMillis == uptimeMillis;
+  }
+
+  boolean areAnOverload() {
+    return isOverload;
   }
 
   boolean areTooLong() {

@@ -71,6 +71,11 @@ public final class Freshness {
     return condition;
   }
 
+  /** Whether the node has been reading as fast as it can for a while, and is still far behind. */
+  public boolean isOverloaded() {
+    return condition() == Condition.STALE && arrears.areAnOverload();
+  }
+
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
     if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS

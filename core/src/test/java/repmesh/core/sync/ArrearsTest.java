@@ -31,6 +31,30 @@ class ArrearsTest {
     }
   }
 
+  @Test
+  void anOverloadBeginsAfterTenSecondsBehindAndLastsUntilTheNodeIsNearlyLevel() {
+    pass(23_000, 0.5);
+    assertThat(arrears.areAnOverload()).isFalse();
+    pass(2_000, 0.5);
+    assertThat(arrears.areAnOverload()).isTrue();
+
+    pass(9_000, 2);
+    assertThat(arrears.areTooLong()).isFalse();
+    assertThat(arrears.areAnOverload()).isTrue();
+    pass(2_000, 2);
+    assertThat(arrears.areAnOverload()).isFalse();
+  }
+
+  @Test
+  void makingUpForALongCutIsNoOverload() {
+    pass(1_000, 1);
+    pass(60_000, 0);
+    for (int i = 0; i < 40; i++) {
+      pass(200, 8);
+      assertThat(arrears.areAnOverload()).isFalse();
+    }
+  }
+
   private void pass(long millis, double speed) {
     for (long left = millis; left > 0; left -= 200) {
       nowMillis += 200;

@@ -68,6 +68,10 @@ final class LogRoutes {
           new Problem(429, "This node is over its allowance. Nothing was logged; retry later.")
               .retryAfter(retryAfterMillis)
               .toAnswer();
+      case Outcome.Overloaded(long retryAfterMillis) ->
+          new Problem(429, "This node cannot keep up with the mesh. Nothing was logged; retry later.")
+              .retryAfter(retryAfterMillis)
+              .toAnswer();
       case Outcome.NotFresh() ->
           Problem.unavailable(
                   "This node is not fresh, so it refuses confirmations. Nothing was logged.")
