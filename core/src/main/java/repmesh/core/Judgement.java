@@ -192,6 +192,11 @@ public final class Judgement implements CatchUp.Learner {
   }
 
   @Override
+  public long delayMillis() {
+    return pool.delayMillis();
+  }
+
+  @Override
   public long papersDigest() {
     return papersDigest.getAsLong();
   }

@@ -219,6 +219,11 @@ public final class Pool implements Evidence, Demand {
     cabinet.trim(nowMillis);
   }
 
+  /** How old pages are when they are counted: the median over the seats. */
+  public long delayMillis() {
+    return scales.delayMillis();
+  }
+
   /** False for as long as evidence that the disk has lost would still count. */
   public boolean isWhole(long nowMillis) {
     return cabinet.isWhole(nowMillis);

@@ -11,7 +11,7 @@ import repmesh.core.wire.Message;
  * Tells whether this node's answers can be relied on.
  *
  * <pre>
- * syncing, stale  in touch, and caught up   fresh
+ * syncing, stale  caught up, and level      fresh
  * syncing, fresh  cut off for 30 s          stale
  * syncing, fresh  evidence lost on the disk stale
  * fresh           reading, but 7 s behind   stale
@@ -39,6 +39,7 @@ public final class Freshness {
   private final Alignment alignment;
   private final Every review = new Every(200);
   private final Arrears arrears = new Arrears();
+  private final Levelling levelling = new Levelling();
   private Condition condition = Condition.SYNCING;
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
@@ -64,6 +65,7 @@ public final class Freshness {
     this.onChange = onChange;
     this.alignment = new Alignment(self, probes, learner);
     this.startedMillis = self.uptimeMillis();
+    levelling.rest(startedMillis);
   }
 
   public Condition condition() {
@@ -118,6 +120,9 @@ public final class Freshness {
     }
     if (review.isDue(now)) {
       long answered = probes.majorityAnsweredMillis();
+      if (fresh || now - answered > IN_TOUCH_MILLIS) {
+        levelling.rest(now);
+      }
       long stamp = majorityStampMillis();
       if (gossip.isFollowing() && self.knowsTheTime()) {
         heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
@@ -142,7 +147,7 @@ public final class Freshness {
               nextSlice,
               fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
     }
-    if (catchUp.advance()) {
+    if (catchUp.advance() && (fresh || levelling.isOver(learner.delayMillis(), now))) {
       catchUp = null;
       recheckAtMillis =
           Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextCheckMillis(now));

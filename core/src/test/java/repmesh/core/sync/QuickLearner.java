@@ -13,6 +13,11 @@ interface QuickLearner extends CatchUp.Learner {
   }
 
   @Override
+  default long delayMillis() {
+    return 0;
+  }
+
+  @Override
   default long papersDigest() {
     return 0;
   }
