@@ -86,7 +86,8 @@ public final class Judgement implements CatchUp.Learner {
     }
   }
 
-  void setFresh(boolean fresh) {
+  @Override
+  public void setFresh(boolean fresh) {
     this.fresh = fresh;
     if (fresh) {
       pool.open(self.nowMillis());

@@ -2,6 +2,7 @@ package repmesh.core;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +109,7 @@ public final class MeshNode implements Inbox {
     this.judgement = new Judgement(self, rules, registry::digest, listener);
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
     this.probes = new Probes(self);
-    this.freshness = new Freshness(self, gossip, probes, judgement, this::conditionChanged);
+    this.freshness = new Freshness(self, gossip, probes, judgement, listener::conditionChanged);
     this.tutor = new Tutor(self, registry, gossip, judgement);
     this.canvass = new Canvass(self, probes, judgement.pool().doubts());
     this.fetcher = new Fetcher(self, vault);
@@ -244,9 +245,9 @@ public final class MeshNode implements Inbox {
     return judgement.pool().supportInMemory(prefix, self.nowMillis());
   }
 
-  /** Visits every prefix whose state is not NONE. */
-  public void forEachDecided(BiConsumer<Prefix, State> visitor) {
-    judgement.pool().forEachDecided(visitor);
+  /** Visits every prefix that is in one of these states, other than NONE. */
+  public void forEachDecided(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    judgement.pool().forEachDecided(wanted, visitor);
   }
 
   public List<Standing> standings() {
@@ -343,11 +344,6 @@ public final class MeshNode implements Inbox {
       case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
       case Message.Compare compare -> canvass.take(peer, compare);
     }
-  }
-
-  private void conditionChanged(Condition condition) {
-    judgement.setFresh(condition == Condition.FRESH);
-    listener.conditionChanged(condition);
   }
 
   private static int ownNumber(Directory directory, Key key) {

@@ -5,6 +5,7 @@ import static repmesh.core.evidence.Stance.CLEAR;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -328,15 +329,9 @@ public final class Pool implements Evidence, Demand {
     return states.of(prefix);
   }
 
-  /** Visits every prefix whose state, as the listener last heard it, is not none. */
-  public void forEachDecided(BiConsumer<Prefix, State> visitor) {
-    states
-        .all()
-        .forEach((prefix, state) -> {
-          if (state != State.NONE) {
-            visitor.accept(prefix, state);
-          }
-        });
+  /** Visits every prefix whose state, as the listener last heard it, is wanted and is not none. */
+  public void forEachDecided(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    states.forEachIn(wanted, visitor);
   }
 
   /** Benign confirmations come as clear verdicts. Of a seat's repeats, the first and last stay. */

@@ -3,6 +3,8 @@ package repmesh.core.pool;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import repmesh.core.evidence.Cabinet;
@@ -130,17 +132,29 @@ final class States {
     return watched ? State.WATCH : State.NONE;
   }
 
-  /** Every prefix that is blocked, watched or sighted, allowed or not. It takes a while. */
-  Map<Prefix, State> all() {
-    return all(_ -> true);
+  /** Most clients want only blocks, and there are many times more watches. */
+  void forEachIn(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    Map<Prefix, State> found =
+        wanted.equals(Set.of(State.BLOCK)) ? blocked(_ -> true) : all(_ -> true);
+    found.forEach((prefix, state) -> {
+      if (state != State.NONE && wanted.contains(state)) {
+        visitor.accept(prefix, state);
+      }
+    });
   }
 
-  private Map<Prefix, State> all(Predicate<Prefix> wanted) {
-    var all = new LinkedHashMap<Prefix, State>();
+  private Map<Prefix, State> blocked(Predicate<Prefix> wanted) {
+    var blocked = new LinkedHashMap<Prefix, State>();
     docket
         .all()
         .filter(next -> next.isBlocked() && wanted.test(next.prefix))
-        .forEach(next -> all.put(next.prefix, of(next.prefix, true)));
+        .forEach(next -> blocked.put(next.prefix, of(next.prefix, true)));
+    return blocked;
+  }
+
+  /** Every prefix that is blocked, watched or sighted, allowed or not. It takes a while. */
+  private Map<Prefix, State> all(Predicate<Prefix> wanted) {
+    Map<Prefix, State> all = blocked(wanted);
     Consumer<Prefix> note =
         prefix -> {
           if (wanted.test(prefix)) {

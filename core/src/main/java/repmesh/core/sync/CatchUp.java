@@ -59,6 +59,9 @@ public final class CatchUp {
     /** False while it lacks evidence that its disk has lost. No peer can make up for that. */
     boolean isWhole();
 
+    /** The node has caught up, or is behind again. */
+    void setFresh(boolean fresh);
+
     /** How old pages are when it takes them. */
     long delayMillis();
 

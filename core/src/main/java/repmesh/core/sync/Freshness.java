@@ -41,6 +41,10 @@ public final class Freshness {
   private final Arrears arrears = new Arrears();
   private final Levelling levelling = new Levelling();
   private Condition condition = Condition.SYNCING;
+
+  /** What the node says of itself. While it is {@link Levelling}, that is what it said before. */
+  private Condition shown = Condition.SYNCING;
+
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
 
@@ -70,7 +74,7 @@ public final class Freshness {
 
   public Condition condition() {
     lapse();
-    return condition;
+    return shown;
   }
 
   /** Whether the node has been reading as fast as it can for a while, and is still far behind. */
@@ -102,8 +106,19 @@ public final class Freshness {
   }
 
   public void tick() {
+    lapse();
+    catchUp();
     long now = self.uptimeMillis();
-    boolean fresh = condition() == Condition.FRESH;
+    if (condition != shown && now - heardMillis > IN_TOUCH_MILLIS) {
+      become(shown);
+    } else if (condition != shown && levelling.isOver(learner.delayMillis(), now)) {
+      show(condition);
+    }
+  }
+
+  private void catchUp() {
+    long now = self.uptimeMillis();
+    boolean fresh = condition == Condition.FRESH;
     if (fresh) {
       alignment.tick();
     }
@@ -120,7 +135,7 @@ public final class Freshness {
     }
     if (review.isDue(now)) {
       long answered = probes.majorityAnsweredMillis();
-      if (fresh || now - answered > IN_TOUCH_MILLIS) {
+      if (shown == Condition.FRESH || now - answered > IN_TOUCH_MILLIS) {
         levelling.rest(now);
       }
       long stamp = majorityStampMillis();
@@ -147,7 +162,7 @@ public final class Freshness {
               nextSlice,
               fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
     }
-    if (catchUp.advance() && (fresh || levelling.isOver(learner.delayMillis(), now))) {
+    if (catchUp.advance()) {
       catchUp = null;
       recheckAtMillis =
           Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextCheckMillis(now));
@@ -195,6 +210,16 @@ public final class Freshness {
       condition = next;
       nextSlice = CatchUp.FIRST_SLICE;
       alignment.postpone();
+      learner.setFresh(next == Condition.FRESH);
+      if (next != Condition.FRESH) {
+        show(next);
+      }
+    }
+  }
+
+  private void show(Condition next) {
+    if (shown != next) {
+      shown = next;
       onChange.accept(next);
     }
   }

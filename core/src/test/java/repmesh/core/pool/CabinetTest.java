@@ -8,6 +8,7 @@ import static repmesh.core.pool.State.NONE;
 import static repmesh.core.pool.State.WATCH;
 import static repmesh.core.pool.TestNode.PREFIX;
 
+import java.util.EnumSet;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -374,7 +375,7 @@ class CabinetTest {
 
   private static Map<Prefix, State> announced(TestNode node) {
     var states = new HashMap<Prefix, State>();
-    node.pool.forEachDecided(states::put);
+    node.pool.forEachDecided(EnumSet.allOf(State.class), states::put);
     return states;
   }
 

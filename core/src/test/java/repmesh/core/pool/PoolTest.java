@@ -14,6 +14,7 @@ import static repmesh.core.pool.State.WATCH;
 import static repmesh.core.pool.TestNode.PREFIX;
 import static repmesh.core.pool.TestNode.START_MILLIS;
 
+import java.util.EnumSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -293,7 +294,7 @@ class PoolTest {
     assertThat(node.heard()).isEqualTo(ALLOWED);
     assertThat(node.blocks()).isEmpty();
     var decided = new HashMap<Prefix, State>();
-    node.pool.forEachDecided(decided::put);
+    node.pool.forEachDecided(EnumSet.allOf(State.class), decided::put);
     assertThat(decided).containsExactly(entry(PREFIX, ALLOWED));
     node.pool.allow(List.of(), node.nowMillis);
     assertThat(node.heard()).isEqualTo(BLOCK);

@@ -13,6 +13,9 @@ interface QuickLearner extends CatchUp.Learner {
   }
 
   @Override
+  default void setFresh(boolean fresh) {}
+
+  @Override
   default long delayMillis() {
     return 0;
   }
