@@ -116,8 +116,7 @@ public final class MeshNode implements Inbox {
     this.witness = new Witness(self, vault, recent, gossip::witnessed, gossip.logs()::counts);
     this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
     judgement.pool().onWanted(teller::wanted);
-    this.author =
-        new Author(self, vault, fetcher, teller, freshness, probes);
+    this.author = new Author(self, vault, fetcher, teller, freshness, probes);
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     this.inquiries =
         new Inquiries(

@@ -326,7 +326,8 @@ public final class Author {
       if (self.uptimeMillis() - current.sinceMillis() >= WITNESSES_MILLIS) {
         probes.askUnlessAskedSince(current.sinceMillis());
       }
-    } else if (current.posts().stream().anyMatch(Post::confirms) && freshness.condition() != Condition.FRESH) {
+    } else if (current.posts().stream().anyMatch(Post::confirms)
+        && freshness.condition() != Condition.FRESH) {
       abandonDraft("this node lost touch with the mesh");
     } else {
       seal(current);

@@ -25,6 +25,9 @@ public final class Freshness {
   /** Longer than a heartbeat and a round of probes, with room to spare. */
   private static final long IN_TOUCH_MILLIS = 6_000;
 
+  /** A longer silence may hide a block that is overdue, so levelling ends in a new catch-up. */
+  private static final long OVERDUE_MILLIS = 10_000;
+
   private static final long SPREAD_MILLIS = 1_500;
   private static final int MOST_SEATS_TO_COMPARE = 32;
   private static final long COMPARE_MILLIS = 4_000;
@@ -109,7 +112,7 @@ public final class Freshness {
     lapse();
     catchUp();
     long now = self.uptimeMillis();
-    if (condition != shown && now - heardMillis > IN_TOUCH_MILLIS) {
+    if (condition != shown && now - heardMillis > OVERDUE_MILLIS) {
       become(shown);
     } else if (condition != shown && levelling.isOver(learner.delayMillis(), now)) {
       show(condition);
@@ -135,7 +138,7 @@ public final class Freshness {
     }
     if (review.isDue(now)) {
       long answered = probes.majorityAnsweredMillis();
-      if (shown == Condition.FRESH || now - answered > IN_TOUCH_MILLIS) {
+      if (shown == Condition.FRESH || (!fresh && now - answered > IN_TOUCH_MILLIS)) {
         levelling.rest(now);
       }
       long stamp = majorityStampMillis();

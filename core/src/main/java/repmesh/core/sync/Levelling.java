@@ -1,9 +1,9 @@
 package repmesh.core.sync;
 
 /**
- * Keeps a node from saying fresh while the pages that piled up during a long catch-up, and while
- * it opened its pool, still wait. It would show each new block seconds after the others. Its
- * enforcers need not wait: what it decides meanwhile is right.
+ * Keeps a node from saying fresh while the pages that piled up during a long catch-up, and while it
+ * opened its pool, still wait. It would show each new block seconds after the others. Its enforcers
+ * need not wait: what it decides meanwhile is right.
  */
 final class Levelling {
   /** A catch-up that was quicker had time to spare, and has left no pile. */

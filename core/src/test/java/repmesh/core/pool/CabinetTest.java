@@ -8,8 +8,8 @@ import static repmesh.core.pool.State.NONE;
 import static repmesh.core.pool.State.WATCH;
 import static repmesh.core.pool.TestNode.PREFIX;
 
-import java.util.EnumSet;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -14,9 +14,9 @@ import static repmesh.core.pool.State.WATCH;
 import static repmesh.core.pool.TestNode.PREFIX;
 import static repmesh.core.pool.TestNode.START_MILLIS;
 
-import java.util.EnumSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -295,8 +295,11 @@ class PoolTest {
     assertThat(node.blocks()).isEmpty();
     var decided = new HashMap<Prefix, State>();
     node.pool.forEachDecided(EnumSet.allOf(State.class), decided::put);
+    node.pool.forEachDecided(EnumSet.of(BLOCK), (_, _) -> decided.clear());
     assertThat(decided).containsExactly(entry(PREFIX, ALLOWED));
     node.pool.allow(List.of(), node.nowMillis);
+    node.pool.forEachDecided(EnumSet.of(BLOCK), decided::put);
+    assertThat(decided).containsExactly(entry(PREFIX, BLOCK));
     assertThat(node.heard()).isEqualTo(BLOCK);
   }
 

@@ -132,7 +132,8 @@ final class DecisionRoutes {
     }
     var current = new ArrayList<Change>();
     boolean stale = node.condition() == Condition.STALE;
-    node.forEachDecided(states, (prefix, state) -> current.add(new Change(prefix, State.NONE, state, stale)));
+    node.forEachDecided(
+        states, (prefix, state) -> current.add(new Change(prefix, State.NONE, state, stale)));
     return new EventStreams.Start(events.end(), current);
   }
 

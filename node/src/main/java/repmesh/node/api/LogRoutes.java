@@ -69,7 +69,8 @@ final class LogRoutes {
               .retryAfter(retryAfterMillis)
               .toAnswer();
       case Outcome.Overloaded(long retryAfterMillis) ->
-          new Problem(429, "This node cannot keep up with the mesh. Nothing was logged; retry later.")
+          new Problem(
+                  429, "This node cannot keep up with the mesh. Nothing was logged; retry later.")
               .retryAfter(retryAfterMillis)
               .toAnswer();
       case Outcome.NotFresh() ->
