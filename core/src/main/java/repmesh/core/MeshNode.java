@@ -70,7 +70,6 @@ public final class MeshNode implements Inbox {
   }
 
   private final Self self;
-  private final Listener listener;
   private final Registry registry;
   private final Judgement judgement;
   private final Gossip gossip;
@@ -102,7 +101,6 @@ public final class MeshNode implements Inbox {
         new Directory(Objects.requireNonNull(papers.roster()).roster()).with(papers.invitations());
     var vault = new Vault(host.disk());
     var recent = new RecentNews(host.disk(), vault);
-    this.listener = listener;
     this.self =
         new Self(host, ownNumber(directory, host.signer().key()), directory, listener::warn);
     this.registry = new Registry(self, papers, new PapersListener());
