@@ -20,13 +20,8 @@ import repmesh.core.quorum.Scales;
  * warm or were just read. Those that do not fit on the {@link Desk} are shelved.
  */
 public final class Cabinet {
-  /**
-   * A mesh of this size would fill the memory within minutes, and with objects that make the
-   * collector's pauses long. So it starts with cellars, unless memory is ample.
-   */
-  private static final int MANY_SEATS = 80;
-
-  private static final long AMPLE_BYTES_PER_SEAT = 2 << 20;
+  /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
+  private static final int MANY_SEATS = 300;
 
   /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
   private static final int RECOUNT_WORK_PER_TICK = 200_000;
@@ -63,8 +58,7 @@ public final class Cabinet {
     watches = new Watches(scales, tally, listener);
     desk = new Desk(shared, spares, watches);
     int seats = scales.seats().count();
-    boolean isAmple = layout.memoryBytes() > seats * AMPLE_BYTES_PER_SEAT;
-    cellars = seats >= MANY_SEATS && !isAmple ? drawers.length : 0;
+    cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
   }
 
   /** Makes these items quicker to file. */
