@@ -317,4 +317,5 @@ does better than a fixed share of the seats.
 **The outage drill** was repeated on `edd62c9`: `./repmesh check --nodes 50 --faults outages --seconds 130 --seed 4`, real
 processes, at a load average of up to 285 from other work. The rest were acknowledged again within 1.8 s. But it broke
 `catches_up` once: after the cut, a node turned fresh with a block that had been lifted a minute before. So the fix
-after the second hour had not been enough.
+after the second hour had not been enough. On `7f69042`, where a node that turns fresh waits for no lift, the same
+command passed, with acknowledgements back within 0.74 s.
