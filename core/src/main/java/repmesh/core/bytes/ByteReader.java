@@ -19,10 +19,17 @@ public final class ByteReader {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] bytes;
+  private final int end;
   private int at;
 
   public ByteReader(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  private ByteReader(byte[] bytes, int at, int end) {
     this.bytes = bytes;
+    this.at = at;
+    this.end = end;
   }
 
   /** Reads one value that must take up all of {@code bytes}. */
@@ -40,11 +47,11 @@ public final class ByteReader {
   }
 
   public int remaining() {
-    return bytes.length - at;
+    return end - at;
   }
 
   public int u8() {
-    require(at < bytes.length, "cut short");
+    require(at < end, "cut short");
     return bytes[at++] & 0xff;
   }
 
@@ -92,6 +99,14 @@ public final class ByteReader {
 
   public byte[] bytes() {
     return raw(integer());
+  }
+
+  /** As {@link #bytes}, but to be read in place. */
+  public ByteReader section() {
+    int length = integer();
+    require(length <= remaining(), "cut short");
+    at += length;
+    return new ByteReader(bytes, at - length, at);
   }
 
   /** ASCII only, so that what is read is written back the same. */

@@ -10,7 +10,7 @@ import java.util.function.BiConsumer;
 /** What a sample has answered to one question. All of it is held at once, so it is kept small. */
 final class Answers {
   /** What the honest answers should add up to. */
-  private static final int USUAL_BYTES = 16 << 20;
+  private static final int USUAL_BYTES = 8 << 20;
 
   /** What the liars' answers may add up to. */
   private static final int LIARS_BYTES = 64 << 20;

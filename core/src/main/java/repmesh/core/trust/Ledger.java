@@ -122,12 +122,12 @@ final class Ledger {
    * Takes the peers' {@link #openCounts}. A replay alone would find other claims than they did: it
    * weighs old confirmations by the say that their authors have now.
    */
-  void adoptOpen(List<byte[]> peers, int seats, int liarsAtMost) {
+  void adoptOpen(List<ByteReader> peers, int seats, int liarsAtMost) {
     if (peers.size() <= liarsAtMost) {
       return;
     }
     List<OpenCounts> answers =
-        peers.stream().map(bytes -> new OpenCounts(bytes, firstOpen)).toList();
+        peers.stream().map(in -> new OpenCounts(in, firstOpen)).toList();
     var poll = new Poll(peers.size(), liarsAtMost);
     for (int seat = 0; seat < seats; seat++) {
       answers.forEach(OpenCounts::nextSeat);

@@ -13,8 +13,8 @@ final class OpenCounts {
   private final int[] counts = new int[Account.COUNTS];
   private final long shift;
 
-  OpenCounts(byte[] bytes, int firstOpen) {
-    in = new ByteReader(bytes);
+  OpenCounts(ByteReader in, int firstOpen) {
+    this.in = in;
     shift = 2L * ((long) firstOpen - next());
   }
 

@@ -50,8 +50,8 @@ public final class Trust {
       Debt[] verdicts,
       Debt[] confirmations,
       Charges charges,
-      byte[] openVerdicts,
-      byte[] openConfirmations) {}
+      ByteReader openVerdicts,
+      ByteReader openConfirmations) {}
 
   public Trust(Directory directory, Evidence evidence) {
     this.directory = directory;
@@ -269,8 +269,8 @@ public final class Trust {
                 verdicts.readClosed(in),
                 confirmations.readClosed(in),
                 Charges.read(in),
-                in.bytes(),
-                in.bytes()));
+                in.section(),
+                in.section()));
       } catch (MalformedException _) {
         // The peer knows nothing or is lying. Either way the others decide.
       }

@@ -17,7 +17,7 @@ class AnswersTest {
   void liarsCannotFillMemoryOrMakeTheSlicesThinner() {
     answer(0, LIARS / 2, 8 << 20);
     answer(LIARS / 2, LIARS, 1 << 20);
-    answer(LIARS, 128, 16 << 10);
+    answer(LIARS, 128, 8 << 10);
 
     assertThat(answers.contents()).allMatch(content -> content.length <= 1 << 20);
     assertThat(answers.areTooLarge()).isFalse();
@@ -27,7 +27,7 @@ class AnswersTest {
   @Test
   void liarsCannotMakeTheSlicesThicker() {
     answer(0, LIARS, 0);
-    answer(LIARS, 2 * LIARS + 1, 256 << 10);
+    answer(LIARS, 2 * LIARS + 1, 128 << 10);
 
     assertThat(answers.partsThatFit(4)).isEqualTo(2);
   }
