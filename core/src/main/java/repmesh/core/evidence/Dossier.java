@@ -37,6 +37,9 @@ public final class Dossier {
   /** Whether its case has been told of every verdict since the last review. */
   public boolean tracked;
 
+  /** Whether its case is to be reviewed as soon as the node has caught up. */
+  public boolean deferred;
+
   private boolean shelved;
   private boolean hadNotices;
   private long[] marks = NO_MARKS;

@@ -64,7 +64,7 @@ final class Intake {
       dossier.tracked = false;
     } else if (scales.isCurrent(nowMillis)) {
       press(docket.open(prefix), dossier, mark, adds, nowMillis);
-    } else if (dossier.tracked || !dossier.renewed) {
+    } else if (!dossier.deferred) {
       defer(docket.open(prefix), dossier, nowMillis);
     }
     if (attack && adds && !dossier.spilled && !dossier.watched) {
@@ -119,6 +119,7 @@ final class Intake {
   private void defer(Case open, Dossier dossier, long nowMillis) {
     dossier.tracked = false;
     dossier.renewed = true;
+    dossier.deferred = true;
     open.dueRise = 0;
     docket.hasten(open, nowMillis + BEHIND_MILLIS);
   }

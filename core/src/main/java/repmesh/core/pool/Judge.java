@@ -93,6 +93,7 @@ final class Judge {
     rule(open, dossier, nowMillis);
     dossier.settled = open.leads(ATTACK) && open.liftMillis == NOT_DUE;
     dossier.renewed = false;
+    dossier.deferred = false;
     dossier.tracked = true;
     long satietyMillis = satiety.review(open, dossier, nowMillis);
     if (!open.hasQuorum() && !deservesCase(dossier) && agreementMillis == NOT_DUE) {
@@ -109,6 +110,7 @@ final class Judge {
   void adjourn(Case blocked, Dossier dossier, long shortfall, long nowMillis) {
     dossier.settled = true;
     dossier.renewed = true;
+    dossier.deferred = false;
     dossier.tracked = true;
     blocked.dueRise = scales.rise() + shortfall;
     docket.schedule(blocked, nextMillis(blocked, nowMillis));

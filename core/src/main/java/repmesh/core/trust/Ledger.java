@@ -126,8 +126,7 @@ final class Ledger {
     if (peers.size() <= liarsAtMost) {
       return;
     }
-    List<OpenCounts> answers =
-        peers.stream().map(in -> new OpenCounts(in, firstOpen)).toList();
+    List<OpenCounts> answers = peers.stream().map(in -> new OpenCounts(in, firstOpen)).toList();
     var poll = new Poll(peers.size(), liarsAtMost);
     for (int seat = 0; seat < seats; seat++) {
       answers.forEach(OpenCounts::nextSeat);

@@ -134,6 +134,24 @@ class SnapshotTest {
     assertThat(starting.history()).isEmpty();
   }
 
+  @Test
+  void clearsThatAStaleNodeReplaysLiftABlockWhoseFirstEvidenceIsGone() {
+    TestNode node = TestNode.open(Rules.DEFAULT, 20);
+    node.tell(ATTACK, 0, 5);
+    node.pass(400_000);
+    node.tell(ATTACK, 5, 6);
+    node.pass(400_000);
+    node.cutOff = true;
+    node.pass(30_000);
+    node.pool.lag();
+    node.tell(ATTACK, PREFIX, 6, 7, node.nowMillis - 25_000);
+    node.tell(CLEAR, PREFIX, 10, 15, node.nowMillis - 20_000);
+
+    node.pool.open(node.nowMillis);
+
+    assertThat(node.blocks()).isEmpty();
+  }
+
   private static TestNode waitingToLift() {
     TestNode node = TestNode.open(Rules.DEFAULT, 10);
     node.tell(ATTACK, 0, 3);
