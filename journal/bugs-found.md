@@ -275,8 +275,21 @@ Real processes: `./repmesh check --nodes 50 --liars 7 --seconds 3600 --seed 1` o
 |---|---|---|
 | The simulated disk keeps news 5 s longer (seed 3373) | The old model was harsher than any real disk, and this one still is by 55 s | Kept. A log whose oldest needed page no peer holds could still stall a new node, [until later](#the-leftovers) |
 | `CaptureIT` passes `-a` to softflowd | As strict; the fixture was wrong | Kept |
-| `replay` leaves out prefixes that others posted on | Weaker: it could pass while judging nothing, and dropped what it had found | It keeps those findings, and fails if most prefixes are left out. The second rule has no test, and an entry logged twice still looks like another's |
+| `replay` leaves out prefixes that others posted on | Weaker: it could pass while judging nothing, and dropped what it had found | It keeps those findings, and fails if most prefixes are left out. `BenchIT` tests both. An entry logged twice still looks like another's |
 | `ApiTest` took any documented status, and any route marked open | Weaker | The open routes and the unusual statuses are listed in the test |
+
+A fourth reader found both changes stricter than what they replaced, and `ApiTest` as strict as it was at first.
+`replay` still excuses whatever happens to a prefix that others posted on, up to half of all prefixes.
+
+## By the second audit
+
+[Its runs](../docs/promises.md#b-the-second-audit) found one fault, and reading found two.
+
+| bug | fix | test |
+|---|---|---|
+| A liar could give a guest an honest seat's name and fork the guest's log. Every node would then log that the seat of that name had forked, which tells operators to retire it. | Such a guest is shown as `guest-of-SPONSOR`. | `DirectoryTest` |
+| One lost answer made `why` [search a whole log again](why.md#what-went-wrong). | It asks once more, from the same page. | `InquiriesTest` |
+| In a mesh of 3, pages are acknowledged while an earlier one is on two disks. Losing those two leaves a gap, and posts with a key then wait for it. | None yet. A page could wait until those before it have 3 copies. | |
 
 ## By the second hour
 
