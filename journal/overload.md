@@ -88,3 +88,33 @@ A flight recording of the rig's node at 3,000 seats, on a busy machine, showed i
 on end, mostly hearing confirmations, while pages waited. A smaller budget for each tick would have been less than
 the steady need (arithmetic). So the budget stays, and hearings and reviews are done in steps of about 2 ms between
 batches of pages (`c6bbfee`). The sweep spreads its readings likewise (`959396c`). Neither was timed by itself.
+
+## Slowing the sensors
+
+The allowance admits nine times the usual rate, and a node can follow far less. An overloaded mesh would have stayed
+`stale` for as long as its sensors kept it up. Neither memory nor durability needs a refusal: waiting pages are bounded,
+the rest are pulled later, and an acknowledgement rests on witnesses' disks.
+
+| option | why, or why not |
+|---|---|
+| Refuse all verdicts while behind | One slow node would silence its sensor for nothing, and liars who overload the mesh would silence them all. Not built |
+| Shrink the allowance for everyone | Readers must work it out alike, and they differ on who is overloaded. Not built |
+| **Take only the usual rate while behind** (`Brake`) | A ninth of the allowance is 155 entries a second at 3,000 seats. If every node is overloaded, the mesh falls back to the load that it is sized for |
+
+It begins after 10 s of being 7 s behind, so that making up for a short cut is no overload, and ends at 2.5 s. A refused
+verdict gets a 429, and still counts toward the node's `local` decisions.
+
+Rig, one run each, on the changes that landed as `4b1eeda`, at a load average of 15 to 80:
+
+    ./repmesh bench rig --nodes 1000 --rate 450 --warmup 30 --seconds 130 --traffic steady --json
+    ./repmesh bench rig --nodes 3000 --rate 450 --warmup 40 --seconds 70 --traffic steady --json
+
+| seats | the node | `stale` | 429s | MiB | afterwards |
+|---|---|---|---|---|---|
+| 1,000 | held to half a core for 45 s | never | 0 | 436 | p99 570 ms, every promise kept |
+| 1,000 | stopped for 80 ms in each 100, for 45 s | within 16 s | 829, from about 30 s on | 565 | `fresh` within 16 s. Every entry was acknowledged in the end, and no block was false. 9,077 blocks were late and 18 missing |
+| 3,000 | left alone | from the end of the ramp | 8,664 | 550 | not seen |
+
+At 3,000 the node took up to 1.3 million items a second, on a little over a core. But the rig filled its 28 GiB of heap
+and stalled for up to 20 s, the node was still `stale` when the run ended, and the judging was given up. **So recovery at 3,000
+is not shown.** Nor is the relief of a whole mesh, since the rig's simulated seats have no brake.
