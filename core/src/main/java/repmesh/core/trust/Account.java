@@ -29,6 +29,10 @@ final class Account {
    */
   private final int[] unfound = new int[COUNTS];
 
+  /** This node's counts and its peers', as the last {@link #align} found them. */
+  private record Comparison(int[] own, int[] theirs) {}
+
+  private @Nullable Comparison compared;
   private Debt closed;
   private @Nullable Debt current;
 
@@ -83,6 +87,7 @@ final class Account {
     shift(restored, minutes);
     shift(unfound, minutes);
     adopted = Math.clamp(adopted - 2L * minutes, 0, adopted);
+    compared = null;
   }
 
   /** Replaces what closed minutes left. */
@@ -95,6 +100,21 @@ final class Account {
   void adopt(int[] counts) {
     System.arraycopy(counts, 0, restored, 0, COUNTS);
     adopted = COUNTS - 2;
+    compared = null;
+    current = null;
+  }
+
+  /**
+   * Takes the peers' count wherever neither it nor this node's has moved since the last call. Any
+   * other difference may be news that one side has yet to hear.
+   */
+  void align(int[] theirs) {
+    for (int i = 0; compared != null && i < COUNTS - 2; i++) {
+      if (counted[i] == compared.own[i] && theirs[i] == compared.theirs[i]) {
+        counted[i] = theirs[i];
+      }
+    }
+    compared = new Comparison(counted.clone(), theirs);
     current = null;
   }
 

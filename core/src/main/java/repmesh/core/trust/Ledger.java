@@ -3,6 +3,7 @@ package repmesh.core.trust;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import java.util.function.BiConsumer;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Reporter;
@@ -123,6 +124,16 @@ final class Ledger {
    * weighs old confirmations by the say that their authors have now.
    */
   void adoptOpen(List<ByteReader> peers, int seats, int liarsAtMost) {
+    pollOpen(peers, seats, liarsAtMost, Account::adopt);
+  }
+
+  /** Takes the peers' {@link #openCounts} only where a difference has come to stay. */
+  void alignOpen(List<ByteReader> peers, int seats, int liarsAtMost) {
+    pollOpen(peers, seats, liarsAtMost, Account::align);
+  }
+
+  private void pollOpen(
+      List<ByteReader> peers, int seats, int liarsAtMost, BiConsumer<Account, int[]> take) {
     if (peers.size() <= liarsAtMost) {
       return;
     }
@@ -139,7 +150,7 @@ final class Ledger {
           }
           counts[i] = poll.close(account.count(i));
         }
-        account.adopt(counts);
+        take.accept(account, counts);
       }
     }
   }

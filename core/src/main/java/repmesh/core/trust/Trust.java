@@ -26,6 +26,12 @@ public final class Trust {
   /** More than two honest nodes' mesh times differ. */
   private static final long SKEW_MILLIS = 2_000;
 
+  /** Larger meshes compare too seldom for open minutes, and one seat weighs little in them. */
+  private static final int MOST_SEATS_TO_ALIGN_OPEN = 32;
+
+  /** Long enough for a confirmation that one node has heard to be heard by the others. */
+  private static final long SETTLING_MILLIS = 3_000;
+
   private final Ledger verdicts = new Ledger();
   private final Ledger confirmations = new Ledger();
   private final Docket docket = new Docket();
@@ -38,6 +44,7 @@ public final class Trust {
   private Say say = new Say(weights, 0);
   private boolean isInTick;
   private long publishedMillis;
+  private long alignedOpenMillis;
 
   /** False from an empty disk until the node has caught up: its clean slate is no testimony. */
   private boolean isInformed;
@@ -230,14 +237,16 @@ public final class Trust {
 
   /**
    * For a node that has missed nothing. Nodes score a few claims differently, and without this the
-   * differences would add up for hours. Open minutes are left alone, since there this node's own
-   * counts are newer than any snapshot.
+   * differences would add up for hours. In open minutes this node's own counts are newer than any
+   * snapshot, so there it gives way only to a difference that lasts.
    */
   public void align(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     advance(nowMillis);
     // Peers may have closed a minute that is still open here, and it would count twice.
     if (Minutes.of(nowMillis + SKEW_MILLIS) == Minutes.of(nowMillis)) {
-      adoptClosed(read(snapshots), liarsAtMost);
+      List<Shown> peers = read(snapshots);
+      adoptClosed(peers, liarsAtMost);
+      alignOpen(peers, liarsAtMost, nowMillis);
     }
   }
 
@@ -282,6 +291,19 @@ public final class Trust {
     verdicts.adopt(peers.stream().map(Shown::verdicts).toList(), rows(), liarsAtMost);
     confirmations.adopt(peers.stream().map(Shown::confirmations).toList(), rows(), liarsAtMost);
     charges.adopt(peers.stream().map(Shown::charges).toList(), liarsAtMost);
+  }
+
+  /** The counts that a catch-up adopts may be from peers who had yet to hear some outcomes. */
+  private void alignOpen(List<Shown> peers, int liarsAtMost, long nowMillis) {
+    if (isEndingReplay
+        || directory.roster().seatCount() > MOST_SEATS_TO_ALIGN_OPEN
+        || Math.abs(nowMillis - alignedOpenMillis) < SETTLING_MILLIS) {
+      return;
+    }
+    alignedOpenMillis = nowMillis;
+    verdicts.alignOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
+    confirmations.alignOpen(
+        peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);
   }
 
   private void hearOutcomes(long nowMillis) {

@@ -150,6 +150,49 @@ class RestartTest {
     assertThat(node.credibility(1)).isLessThan(0.1);
   }
 
+  /** After a power loss everywhere, peers answer from their checkpoints while they replay. */
+  @Test
+  void aNodeThatAdoptedCountsFromBeforeAnOutcomeComesBackInLine() {
+    List<byte[]> early = Collections.nCopies(9, peer.trust.snapshot());
+    catchOut(peer, 0, 20);
+    peer.passMinutes(1);
+    Observer node = start();
+    replay(node);
+    node.trust.adopt(early, LIARS, node.nowMillis);
+    alignTwice(node, Collections.nCopies(9, peer.trust.snapshot()));
+    assertThat(node.credibility(0)).isEqualTo(peer.credibility(0)).isLessThan(0.5);
+  }
+
+  @Test
+  void aLateOutcomeIsNotUndoneByPeersWhoHaveYetToHearIt() {
+    Observer node = caughtUp();
+    List<byte[]> unaware = Collections.nCopies(9, peer.trust.snapshot());
+    node.tell(0, ATTACK, 0, 20);
+    node.passMinutes(1);
+    alignTwice(node, unaware);
+    node.tellAll(12, 20, CONFIRM_BENIGN, 0, 20);
+    node.passSeconds(2);
+    node.trust.align(unaware, LIARS, node.nowMillis);
+    node.passSeconds(1);
+    node.trust.align(unaware, LIARS, node.nowMillis);
+    assertThat(node.trust.conduct(0).errors()).isGreaterThan(19);
+  }
+
+  @Test
+  void liarsCanNeitherWashNorStainOpenMinutesHoweverLongTheyInsist() {
+    Observer forger = caughtUp();
+    catchOut(peer, 0, 20);
+    catchOut(forger, 5, 100);
+    peer.passMinutes(1);
+    forger.passMinutes(1);
+    Weights before = peer.trust.weights();
+    var snapshots = new ArrayList<>(Collections.nCopies(LIARS, forger.trust.snapshot()));
+    alignTwice(peer, snapshots);
+    snapshots.add(peer.trust.snapshot());
+    alignTwice(peer, snapshots);
+    assertThat(peer.trust.weights()).isEqualTo(before);
+  }
+
   @Test
   void aPeerWhoseMinuteHasTurnedFirstDoesNotMakeItCountTwice() {
     Observer node = caughtUp();
@@ -197,6 +240,13 @@ class RestartTest {
     node.tell(liar, ATTACK, 0, lies);
     node.tellAll(12, 20, CONFIRM_BENIGN, 0, lies);
     node.passSeconds(2);
+  }
+
+  private static void alignTwice(Observer node, List<byte[]> snapshots) {
+    for (int i = 0; i < 2; i++) {
+      node.trust.align(snapshots, LIARS, node.nowMillis);
+      node.passSeconds(4);
+    }
   }
 
   private Observer start() {
