@@ -132,6 +132,7 @@ five times a second, which is a tenth.
 | An accuser could lift a block by forking, at any node that had heard no call within 7 s. | reading | The rule is gone. A node that cannot call tells its sample. |
 | A restarted node took its peers' counts, and ended its replay while the confirmers' say was just short of a quorum. When the say rose it scored 88 claims again, weighed a seat at 0.79 where the others had 0.58, and blocked alone. | seed 318 on `de2fbac`; `RestartTest` | It remembers how many of the peers' counts it has not found, and old confirmations use those up first. |
 | Nodes' scores of closed minutes were never compared, so their differences added up. | runs of 15 minutes | Fresh nodes take their sample's median. |
+| After a power loss everywhere, a node took the counts of peers that were still replaying, and they overruled three errors that its own replay had found. The peers then found them too. Open minutes were never compared again, so 5 minutes later it weighed a seat at 0.77 where the others had 0.64. It blocked at 21.2%, and they, at 19.7%, could not second. | seed 2376 on `e52352c`, 1 of 4,800; `RestartTest` | Up to 32 seats, a fresh node takes the median for open minutes too, [where a difference lasts](edge-of-the-threshold.md#open-minutes). |
 
 ## By a review
 

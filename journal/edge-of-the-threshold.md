@@ -130,3 +130,21 @@ nodes for 10 s on end.
 
 These runs last about 15 minutes, of which 11 are open, so they understate the gain. The difference is
 now bounded by what 11 minutes can bring, not by a point. In meshes of over 32 seats it was not measured.
+
+### Open minutes
+
+Seed 2376 on `e52352c` showed that 11 minutes can bring too much. In a mesh of 8 seats, three errors that
+one node lacked were worth 1.5 points ([how it lost them](bugs-found.md#at-the-edge-of-the-threshold)).
+
+| option | outcome |
+|---|---|
+| Second a call from under 20% | Liars could then block. Not built. |
+| A peer that is replaying shows no open counts | Not built: a fresh peer's snapshot can also be a moment older than an outcome. |
+| Take the median of a count once neither it nor the node's own has moved between two comparisons, 3 s or more apart | Chosen, for up to 32 seats. It does not ask how the difference arose, and what a node has just learned stays. |
+
+With the change on that commit, the node loses the same three errors at 360 s and has them back by 370 s.
+The same three verdicts come at 662 s, and nobody blocks (simulated).
+
+We also compared each node's weights with the median, over about 30 runs of `long-random` at 8 nodes, with
+a probe that was not kept. It could not leave out hostile and cut-off nodes, and showed no clear change:
+0.68% of its samples had been over a point off for 15 s before, and 0.57% after.
