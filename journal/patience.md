@@ -1,0 +1,67 @@
+# Which verdicts hurry, and for how long they wait
+
+## The problem
+
+At 3,000 seats the rig's p99 was 845 ms, though a plain fixed pace with the same number of pages had
+[given 718](telling.md#when). So hurry was doing harm. At 100 seats the p99 was that of the wide attacks
+(196 ms against 91 for the slow ones), which did not hurry at all.
+
+A run of the rig takes minutes and a quiet machine. So we wrote a model: the benchmark's traffic, one
+shared tally that hears each page after a fixed lag, and simulated time. With the old policy it gave
+183 ms where the rig had 182 (100 seats), and 825 where it had 824 (3,000). Then we searched some
+thousands of settings of three families of rules, in a throwaway version of the model.
+
+## Options
+
+Simulated: p99 in ms, at about the same pages a second (590, 1,700, 2,400 and 4,400), seed 1.
+
+| rule | 100 seats | 300 | 1,000 | 3,000 |
+|---|---|---|---|---|
+| the old one: at once within two points, from a budget two pages deep (`edd62c9`) | 185 | 242 | 502 | 825 |
+| a fixed pace | 216 | 246 | 460 | 731 |
+| a steady pace, cut short for a prefix that is near and moving; 12 numbers fitted to each size | 135 | 218 | | 619 |
+| patience; 8 numbers fitted to each size | 109 | 137 | 352 | 643 |
+| patience, with four classes of verdict and one set of numbers | 120 | 165 | 398 | 668 |
+| **patience, with one class** (`411301b`) | **117** | **151** | **368** | **678** |
+
+**Chosen: the last.** The fitted rules are up to a tenth better, on the one workload that they were
+fitted to. This one has two ideas, and both follow from how much of its budget a reporter has spent.
+
+- **An urgent verdict waits a little.** With the old rule the first urgent verdict spent the budget at
+  once, and the next waited a whole gap. The p99 is set by the unlucky one. Now every urgent verdict waits
+  about as long: nothing while pages are rare, and a whole gap once the budget is spent 6 s ahead. The
+  wait settles by itself where the pages fit the budget. Often others block the prefix meanwhile, and the
+  page is saved.
+- **What counts as urgent narrows.** A prefix that gains while a verdict waits has more gains that nobody
+  has told yet. A rested reporter suspects 50 times as much, and a spent one half as much. We found this
+  from the fitted factor, which was 4 to 6 where the budget was ample and 1.5 where it was tight.
+
+Idle pages are rarer too (250 a second in the mesh, not 400), since nothing urgent waits for them. That
+makes a cold verdict's acknowledgement slower: up to 400 ms at 100 seats, where it was 250.
+
+## On new traffic
+
+The model as it is kept, with the real policy and seed 2. *Thin* keeps one prefix in 20, so that attacks
+are few and most reporters are idle. It times only about 180 blocks, so its p99 is nearly its maximum.
+
+    scripts/pace-model 3000 170 1 2      # seats, lag in ms, one prefix in so many, seed
+
+| seats | lag | p50, p99 before | after | pages/s | thin: p99 before | after | pages/s |
+|---|---|---|---|---|---|---|---|
+| 30 | 20 | 24, 67 | 24, 63 | 446 → 328 | 68 | 65 | 402 → 253 |
+| 100 | 50 | 62, 192 | 80, **115** | 563 → 563 | 218 | **91** | 407 → 274 |
+| 300 | 80 | 174, 242 | 113, **160** | 1,653 → 1,641 | 353 | **208** | 469 → 384 |
+| 1,000 | 110 | 330, 505 | 331, **381** | 2,300 → 2,289 | 1,238 | **268** | 781 → 1,114 |
+| 3,000 | 170 | 540, 813 | 583, **690** | 4,201 → 4,196 | 954 | **410** | 2,521 → 3,206 |
+
+**The price** is a worse median at 100 and 3,000 seats, and a higher peak when attacks begin: 10,400 pages
+in one second at 3,000 seats, where it was 8,200. A mesh that is queueing sets a gap that no hurry shortens.
+
+## Wrong guesses
+
+- That a quiet mesh is the easy case. The old rule *missed the target* on thin traffic, which no benchmark
+  had: a sudden attack had to be seen to heat up through pages that came every 2 s. Our first new rule,
+  tuned on the busy traffic alone, was worse still (1,593 ms).
+- That it pays to skip a page when a prefix rises so fast that it will cross anyway. Every search kept that
+  rule, and taking it out made the maximum better and the p99 no worse.
+- One search gained much by spending a deep budget in a short run. Its "471 ms" took 6,000 pages a second.
