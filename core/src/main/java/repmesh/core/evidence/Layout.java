@@ -57,7 +57,7 @@ record Layout(
 
   /** The length of the chunk that a {@link Folder} has in memory. */
   int looseWords() {
-    return Math.clamp(chunkWords / 4, 4, 48);
+    return Math.clamp(chunkWords / 4, 4, 32);
   }
 
   /** One of {@code count} places, by 16 bits of a key. Each use of the key has its own bits. */

@@ -25,7 +25,7 @@ import repmesh.core.host.Scratch;
  * {@link #flush}. While writes fail, batches wait in memory, and those that do not fit are lost.
  */
 final class FileScratch implements Scratch {
-  private static final long MEMORY_BYTES = 160 << 20;
+  private static final long MEMORY_BYTES = 128 << 20;
   private static final int BATCH_BYTES = 256 << 10;
   private static final int BATCHES_PER_FILE = 256;
   private static final long FILE_BYTES = (long) BATCH_BYTES * BATCHES_PER_FILE;
