@@ -25,7 +25,6 @@ record Layout(
   private static final int MAX_BUCKETS = 16_384;
   private static final int DRAWER_BYTES = 160 << 10;
   private static final int BYTES_PER_BUCKET = 10 << 10;
-  private static final int BUSY_SEATS = 80;
 
   static Layout of(long memoryBytes) {
     int drawers = Math.clamp(memoryBytes / DRAWER_BYTES, 1, MAX_DRAWERS);
@@ -43,12 +42,11 @@ record Layout(
   }
 
   /**
-   * What dossiers may take before any go to the disk. Both are in memory while they move, so that
-   * is never all. A mesh that everyday traffic will fill anyway moves early, since a heap of small
-   * dossiers makes the collector's pauses long.
+   * What dossiers may take before any go to the disk. Both are in memory while they move, so a mesh
+   * that only a flood can fill moves sooner.
    */
   long residentBytes(int seats) {
-    return memoryBytes / 10 * (seats >= BUSY_SEATS ? 1 : 6);
+    return (long) (memoryBytes * Math.clamp(seats / 100.0, 0.6, 1));
   }
 
   int bucketOf(long key) {
