@@ -295,13 +295,36 @@ A fourth reader found both changes stricter than what they replaced, and `ApiTes
 ## By the second hour
 
 A node that turned fresh after a long cut or pause showed a block that had been lifted meanwhile, 34 times
-in the hour on 50 real processes. A lift waits 3 s, unless the quorum comes from peers' snapshots. That
-exception applied only if the snapshot told the node something new. Now it also applies when the node
-holds the clear quorum already and its peers have lifted. `SnapshotTest` has the case, and fails without it.
+in the hour on 50 real processes. All 34 were of that kind, 22 to 61 s after the clears.
 
-That the node had just learned the quorum by asking its sample, which is new, is a guess from the code. The
-first 380 s of the same seed had four violations before the fix, and none after. 10,000 simulator seeds had
-not shown it, so the simulator's check of a first fresh answer probably misses lifts.
+A lift waits 3 s, counted from when a node *finds* the quorum. The wait was skipped only if a peer's snapshot
+brought the quorum as news. A node that found it any other way while it caught up began a wait, and said
+fresh during it: from a sample asked about a doubt, from seconds, or by its own count as it settled. The
+history does not say which way each of the 34 took.
+
+The first fix, `1fd4d34`, was a guess, and too narrow: it skipped the wait if the snapshots showed no block.
+
+| it still failed | because |
+|---|---|
+| in the outage drill on 50 real processes, once | The peers that had been cut off with the node still reported the block, and they were more than can be liars. |
+| in the rig at 3,000 seats, with 2 blocks lifted 12 and 18 s before the node said fresh | It had adopted them as blocks, the clears came afterwards, and it first reviewed them as it opened. No snapshot could have helped. |
+
+The rule is now about the node and not about the source: **as it turns fresh, it waits for no lift.** It still
+takes a leading quorum of clears. The price is that a returning node may lift a contested block up to 7 s before
+the others, and block it again if the accusers answer in that time. Snapshots, the disk and answers to doubts
+all go through `Adoption`, which also ends a wait once more peers have lifted than can be liars.
+
+Looking for other ways turned up one more. A node that is behind puts off a review once for each prefix, and took
+the mark for "renewed" to mean that it had. If a block's first evidence had expired and one new accusation came,
+replayed clears called for no review, and only a snapshot or the sweep would lift it. It now has a mark of its
+own. `SnapshotTest` has all these cases.
+
+**Why 10,000 seeds missed it.** The simulator never asked whether a block was lifted, only whether connected nodes
+differed for 10 s, and it excused any prefix that might have been cleared. It now knows which quorum is surely the newer,
+demands the lift at the first fresh answer, and demands a block that comes back. One story in six is a plain lift.
+With the first fix taken out, 2 of `--seeds 1..150` failed; with the new one, `1..440` pass, in three parts on
+three successive commits. `long-cut` began its cut before the node held any block, and so missed the bug even
+then. It now runs 20 s first, and catches it: `scripts/planted simulate wait-for-missed-lifts`.
 
 ## The leftovers
 

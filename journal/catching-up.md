@@ -7,7 +7,8 @@ million items, while the mesh makes 4,500 more pages a second. It took [10,500 t
 second](cheaper-pages.md#how-long-a-wiped-node-takes), slowing as it went, and was still syncing after 5
 minutes. A node that falls behind, or restarts with a good disk, pays most of the same costs.
 
-**It now gets there, but two minutes and 512 MiB are both still missed.**
+**It now gets there, but two minutes and 512 MiB are both still missed.** The latest figures are
+[further down](#wrong-answers-and-settling).
 
 ## Figures
 
@@ -60,7 +61,7 @@ node's own disk it takes 42,000. By then the rig had run so long that it had 72,
 
 The first three landed together, so we have no figure for each but the profiles.
 
-## What is left
+## What was left
 
 Settling reads and tallies 60,000 dossiers, some 20 s of work. But by then the node follows the mesh live, which
 on this machine takes three quarters of its thread, so it takes 80 s or more. Whatever makes live news cheaper
@@ -79,6 +80,42 @@ Not built:
   when a log may have a gap.
 
 We had guessed that the replay was the whole problem. With all the news it is now about two thirds.
+
+## Wrong answers, and settling
+
+    ./repmesh bench rig --nodes 3000 --warmup 30 --seconds 900 --wipe-at 630 --traffic steady
+
+The first judged run, of 960 s, said fresh after 142 s, and seemed to show 7,023 blocks 20 s after that. We
+suspected a backlog of events. **The benchmark was wrong:** it gave a node two minutes to recover, and then counted it
+as connected whatever it said. An earlier run, fresh after 165 s, was "late" by 43 s in the same way. A
+node now counts as out until it is fresh, and taking over two minutes still fails the run. No test covers this.
+
+The lifted blocks that it showed were [a real bug](bugs-found.md#by-the-second-hour), the one that broke the hour.
+
+Two changes were made for time and memory:
+
+- **Adopted blocks are shown unread** (`Reprieve`). Only clears can lift a block, so a starting node counts them
+  as it replays, in 1 MiB of shared counters that can only be too high. A block whose count is short of a quorum is
+  read when it would be on any node. A tab could not tell this, since it has one bound for both stances. Liars
+  can push the counts up, and then it is read as before.
+- **Less is held at once.** The pool opens without first listing every watch, the peers' credibility is read in
+  place, and a round of answers is 8 MiB, not 16.
+
+Two rigs side by side at a load of 10 to 14, one run each, polled every 5 s. `f94b64f` has other changes too, among
+them a wait for pages to arrive promptly before it says fresh.
+
+| build | has the news | fresh | MiB in the replay, peak | judged |
+|---|---|---|---|---|
+| `edd62c9` | 105 s | 173 to 178 s | 473, 702 | no |
+| `f94b64f` | 119 s | 149 to 154 s | 480, 633 | JUDGED |
+
+What follows the replay fell from about 70 s to 33. The replay itself was slower in the newer build, and we do not
+know why. It alone now takes the two minutes, with its thread saturated. In one profile of it the pool took 35%,
+signatures 12% and decoding 9%. The last 33 s were not profiled. Soon after a catch-up, in an earlier run, a full collection
+freed 75 MiB of a heap of 430, so about half of the rise is garbage.
+
+A run of 840 s without that wait was fresh after 160 s, with no late or missing block. But it was up to 8 s behind
+as it said so, and showed one block 3 s after its clears, which counted as a false block.
 
 ## Opinions, and the rig's judging
 
