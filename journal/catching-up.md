@@ -107,7 +107,7 @@ them a wait for pages to arrive promptly before it says fresh.
 | build | has the news | fresh | MiB in the replay, peak | judged |
 |---|---|---|---|---|
 | `edd62c9` | 105 s | 173 to 178 s | 473, 702 | no |
-| `f94b64f` | 119 s | 149 to 154 s | 480, 633 | JUDGED |
+| `f94b64f` | 119 s | 152 s | 480, 635 | no late, missing or false block or lift |
 
 What follows the replay fell from about 70 s to 33. The replay itself was slower in the newer build, and we do not
 know why. It alone now takes the two minutes, with its thread saturated. In one profile of it the pool took 35%,
