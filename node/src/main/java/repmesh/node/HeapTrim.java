@@ -14,7 +14,7 @@ public final class HeapTrim {
   private static final Set<String> OLD_GENERATION = Set.of("G1 Old Gen", "Tenured Gen");
 
   /** Less would have the collector walk the whole heap more often. */
-  private static final long GARBAGE_BYTES = 16 << 20;
+  private static final long GARBAGE_BYTES = 24 << 20;
 
   private static final Duration LOOK = Duration.ofSeconds(1);
 
