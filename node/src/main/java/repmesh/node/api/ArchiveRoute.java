@@ -1,12 +1,14 @@
 package repmesh.node.api;
 
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Problem;
@@ -62,9 +64,11 @@ final class ArchiveRoute {
   }
 
   private static Path absolutePath(String text) {
-    ByteReader.require(
-        text.startsWith("/") && text.indexOf('\0') < 0,
-        "give an absolute path on the node's machine");
-    return Path.of(text);
+    ByteReader.require(text.startsWith("/"), "give an absolute path on the node's machine");
+    try {
+      return Path.of(text);
+    } catch (InvalidPathException _) {
+      throw new MalformedException("the node's machine cannot name it; keep to printable ASCII");
+    }
   }
 }

@@ -238,6 +238,7 @@ final class ApiTest {
     CheckedClient client = mesh.client(0);
     String body = "{'folder':'%s','older_than_seconds':%d}";
     assertThat(client.post("/v1/archive", body.formatted("here", 1)).status()).isEqualTo(400);
+    assertThat(client.post("/v1/archive", body.formatted("/\\ud800", 1)).status()).isEqualTo(400);
     assertThat(client.post("/v1/archive", body.formatted(folder, -1)).status()).isEqualTo(400);
     assertThat(client.post("/v1/archive", body.formatted("/dev/null/x", 86_400)).status())
         .isEqualTo(409);
