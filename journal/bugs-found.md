@@ -226,7 +226,7 @@ Left as it is, and from reading only:
 
 ## By the audit
 
-[Its runs under faults](../docs/promises.md#a-the-audit) found no wrong answer. These came from reading the
+[Its runs under faults](../docs/promises.md#a-the-audits) found no wrong answer. These came from reading the
 code as an attacker, and from trying the commands on real processes.
 
 | bug | fix | test |
@@ -284,7 +284,7 @@ A fourth reader found both changes stricter than what they replaced, and `ApiTes
 
 ## By the second audit
 
-[Its runs](../docs/promises.md#b-the-second-audit) found one fault, and reading found two.
+[Its runs](../docs/promises.md#what-the-audits-left-open) found one fault, and reading found two.
 
 | bug | fix | test |
 |---|---|---|
@@ -356,3 +356,19 @@ processes, at a load average of up to 285 from other work. The rest were acknowl
 `catches_up` once: after the cut, a node turned fresh with a block that had been lifted a minute before. So the fix
 after the second hour had not been enough. On `7f69042`, where a node that turns fresh waits for no lift, the same
 command passed, with acknowledgements back within 0.74 s.
+
+## By the last audit
+
+| bug | fix | test |
+|---|---|---|
+| An archive folder whose name the machine cannot encode got a 500, and a stack trace in the log. | It gets a 400. | `ApiTest` |
+| A node with almost no CPU [says `fresh` for too long](../docs/promises.md#what-the-audits-left-open). By reading: it judges its arrears by the median log, only as that moves, and starts over after 3 s without a move. | None yet. | |
+
+| change to a test since `edd62c9` | verdict |
+|---|---|
+| `FaultPlayer` counts a slow node as out until it is fresh | As strict: the run still fails, for the slowness. But its missing blocks and its p99 now leave that node out, so they must not be quoted alone |
+| `AnswersTest` has inputs of half the size | As strict: the limit that they are measured against was halved, and the liars' inputs and the assertions are the same |
+| `TellerTest` lets decoys cost 11 pages over the budget in 100 s, and not 4 | Looser, by the new credit of 6 s. The bound on the delay is the same |
+| `TellerTest` posts an urgent verdict 700 ms after a page, and not 500 | Looser: inside the budget's gap a verdict now waits a little. Two cases of the old pace went with it, and four are new |
+| The simulator's long cut begins 20 s later, and a node that turns fresh is held to lifts | Stricter. It also demands a block that follows a lift, which it used to excuse. The older stories are drawn a sixth less often |
+| `SnapshotTest` splits its case of a lift that peers have made | Stricter: either rule alone would have passed the old one |
