@@ -1,5 +1,8 @@
 package repmesh.lab.cluster;
 
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.net.URI;
 import java.nio.channels.FileChannel;
@@ -83,7 +86,7 @@ final class Manifest {
     try {
       // A temporary file is for its owner's eyes only, as the tokens need.
       Path next = Files.createTempFile(folder.nodes(), "cluster", ".json");
-      Files.writeString(next, json.toPrettyString() + "\n");
+      Files.writeString(next, json.toPrettyString() + "\n", WRITE, SYNC);
       Files.move(next, folder.manifest(), StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new ClusterException("write " + folder.manifest(), e);

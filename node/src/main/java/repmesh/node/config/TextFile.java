@@ -1,5 +1,10 @@
 package repmesh.node.config;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.AccessDeniedException;
@@ -8,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.function.Function;
 import repmesh.core.bytes.MalformedException;
@@ -48,11 +52,11 @@ public final class TextFile {
     return read(what, file, parse);
   }
 
-  /** Replaces a file atomically. */
+  /** Replaces a file atomically, so that a loss of power leaves the old text or the new. */
   public static void replace(String what, Path file, String text) {
     Path next = file.resolveSibling(file.getFileName() + ".new");
     try {
-      Files.writeString(next, text);
+      Files.writeString(next, text, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
       Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw failure("write the " + what, file, e);
@@ -64,7 +68,7 @@ public final class TextFile {
     try {
       Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-      Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+      Files.writeString(file, text, WRITE, SYNC);
     } catch (IOException e) {
       throw failure("write the " + what, file, e);
     }
