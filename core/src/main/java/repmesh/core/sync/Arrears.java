@@ -20,7 +20,12 @@ final class Arrears {
   /** With no newer page for this long, the node is cut off instead. */
   private static final long STILL_MILLIS = 3_000;
 
+  /** A longer gap between two looks is the node's own pause, and says nothing of a cut. */
+  private static final long LOOK_MILLIS = 300;
+
   private long stampMillis;
+  private long lookedMillis;
+  private long stillMillis;
   private long movedMillis = Long.MIN_VALUE / 2;
   private long sinceMillis;
   private boolean isOld;
@@ -28,16 +33,19 @@ final class Arrears {
 
   /** Most seats have a page here from {@code stampMillis} or later, which was so long ago. */
   void reached(long stampMillis, long ageMillis, long uptimeMillis) {
+    stillMillis += Math.min(uptimeMillis - lookedMillis, LOOK_MILLIS);
+    lookedMillis = uptimeMillis;
     if (stampMillis <= this.stampMillis) {
       return;
     }
-    if (!isOld || uptimeMillis - movedMillis > STILL_MILLIS) {
+    if (!isOld || stillMillis > STILL_MILLIS) {
       sinceMillis = uptimeMillis;
     }
     isOld = ageMillis > OLD_MILLIS;
     isOverload |= isOld && uptimeMillis - sinceMillis >= OVERLOAD_MILLIS;
     isOverload &= ageMillis > RELIEVED_MILLIS;
     movedMillis = uptimeMillis;
+    stillMillis = 0;
     this.stampMillis = stampMillis;
   }
 

@@ -55,6 +55,17 @@ class ArrearsTest {
     }
   }
 
+  @Test
+  void aNodeThatIsPausedAgainAndAgainOwnsUpThoughOnePauseIsNoArrears() {
+    pass(1_000, 1);
+    nowMillis += 8_000;
+    pass(200, 1);
+    assertThat(arrears.areTooLong()).isFalse();
+    nowMillis += 3_500;
+    pass(200, 1);
+    assertThat(arrears.areTooLong()).isTrue();
+  }
+
   private void pass(long millis, double speed) {
     for (long left = millis; left > 0; left -= 200) {
       nowMillis += 200;
