@@ -362,7 +362,7 @@ command passed, with acknowledgements back within 0.74 s.
 | bug | fix | test |
 |---|---|---|
 | An archive folder whose name the machine cannot encode got a 500, and a stack trace in the log. | It gets a 400. | `ApiTest` |
-| A node with almost no CPU [says `fresh` for too long](../docs/promises.md#what-the-audits-left-open). By reading: it judges its arrears by the median log, only as that moves, and starts over after 3 s without a move. | None yet. | |
+| A node with almost no CPU [says `fresh` for too long](../docs/promises.md#what-the-audits-left-open). By reading: it judges its arrears by the median log, only as that moves, and starts over after 3 s without a move. | In part: its own pauses no longer count toward those 3 s. It still goes by the median log. Going by the slowest fifth would let a returning site make every node stale, so we did not try it. | `ArrearsTest` |
 
 | change to a test since `edd62c9` | verdict |
 |---|---|
@@ -372,3 +372,9 @@ command passed, with acknowledgements back within 0.74 s.
 | `TellerTest` posts an urgent verdict 700 ms after a page, and not 500 | Looser: inside the budget's gap a verdict now waits a little. Two cases of the old pace went with it, and four are new |
 | The simulator's long cut begins 20 s later, and a node that turns fresh is held to lifts | Stricter. It also demands a block that follows a lift, which it used to excuse. The older stories are drawn a sixth less often |
 | `SnapshotTest` splits its case of a lift that peers have made | Stricter: either rule alone would have passed the old one |
+
+## By a loss of power
+
+| bug | fix | test |
+|---|---|---|
+| The launcher replaced `cluster.json` without a sync, so after a loss of power it was empty and no node could be started. Roster, invitation and proof files were written the same way. | They are synced before they replace the old file. | None in the suite. [The same faults](../docs/real-machines.md) then passed |

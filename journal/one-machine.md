@@ -1,7 +1,7 @@
 # A hundred nodes on one machine
 
 A node cost 0.29 core, so 100 filled 32 cores, and blocks waited for whichever node was behind. Figures
-are from real processes on 32-core virtual machines, **one run each** until the last section. Their hosts were busy at times.
+are from real processes on 32-core virtual machines, **one run each** unless more are shown. Their hosts were busy at times.
 
 ## Where the time went
 
@@ -81,3 +81,36 @@ these runs prove no gain in p99. They do show 8% less CPU, and that this version
 0.22 on the quiet host, so a busy host seems to slow the cores as well as withhold them.
 
 Not done: three runs on a quiet host, and `burst --console`, whose effect this noise would hide.
+
+## Cellars for a hundred seats: a wrong guess
+
+In the rig, keeping the evidence [on the disk](cold-evidence.md) from the start cut a node's pauses from about 22 ms to 7,
+and its CPU by a tenth (one run each, on a busy machine). But it makes the end of a watch inexact, which a test of the
+pool refused (`62cb770`). So `e52352c` moved there only under load, at 16 MiB. On real processes, in turn with `edd62c9`:
+
+    ./repmesh bench burst --nodes 100 --warmup 80 --seconds 30 --seed 7 --json
+
+| | p99, ms | p50 | cores, mean | MiB, mean | CPU time withheld by the host, s |
+|---|---|---|---|---|---|
+| `edd62c9` | 678; 2,194; 379 | 226; 724; 150 | 0.25; 0.27; 0.23 | 253 | 22; 353; 3 |
+| `e52352c` | 3,186; 1,904; 2,611 | 266; 280; 176 | 0.25; 0.25; 0.24 | 355 | 7; 108; 3 |
+
+It saved no CPU, and the tail was far worse. Probably all the nodes moved at once, each touching 100 MiB afresh and
+compiling its pool again. `594732c` took it out. A hundred nodes on one machine will meet that move all the same,
+some minutes into a long run; we have not timed it there.
+
+## Against the baseline again
+
+`./repmesh bench burst --nodes 100 --seed 11 --json`, in turn, on one machine that ran nothing else. Every promise was kept.
+
+| in order | p50 | p99 | max | ack p99, ms | cores, mean | MiB, worst | CPU time withheld by the host, s |
+|---|---|---|---|---|---|---|---|
+| `baseline` | 1,472 | 3,625 | 5,513 | 1,049 | 0.294 | 292 | 37 |
+| `91620d6` | 148 | **270** | 411 | 458 | 0.235 | 282 | 3 |
+| `baseline` | 240 | 428 | 578 | 364 | 0.284 | 272 | 2 |
+| `91620d6` | 144 | **249** | 329 | 456 | 0.231 | 282 | 2 |
+| `baseline` | 225 | 387 | 517 | 340 | 0.288 | 272 | 3 |
+| `91620d6` | 147 | **248** | 339 | 455 | 0.231 | 289 | 1 |
+
+This time the host was quiet, but for the first run. The p99 is about 40% under the baseline's, on a fifth less CPU. The target of
+250 ms was met twice, with no margin. Acknowledgements are 100 ms slower, since [idle pages are rarer](patience.md).

@@ -65,3 +65,36 @@ in one second at 3,000 seats, where it was 8,200. A mesh that is queueing sets a
 - That it pays to skip a page when a prefix rises so fast that it will cross anyway. Every search kept that
   rule, and taking it out made the maximum better and the p99 no worse.
 - One search gained much by spending a deep budget in a short run. Its "471 ms" took 6,000 pages a second.
+- That the gain would show on one full machine. Against `edd62c9` it does not ([below](#on-real-sockets)).
+
+## On real sockets
+
+The rig, on 8-core VMs, one run each, on `0c2cc21` and a few hours later on `91620d6`:
+
+    ./repmesh bench rig --nodes N --seconds 120 --warmup 60 --json
+
+| seats | 100 | 300 | 1,000 | 2,000 | 3,000 |
+|---|---|---|---|---|---|
+| p50, p99 before | 60, 182 | 146, 216 | 276, 456 | 402, 660 | 503, 824 |
+| after | 88, **138** | 87, **130** | 275, **348** | 402, **519** | 491, **695** |
+
+In runs of 15 minutes at 3,000 seats, made at the same time, the p99 of a usual ten seconds fell from 798 ms to
+622 and 644. But the p99 of a whole run is set by stalls, and was 1,330 before, and 790 and 2,097 after.
+The rig's 3,000 seats look at their verdicts more often under this rule, so the rig itself takes 5.5 to 6 of
+the machine's 8 cores, where it took 4.4.
+
+With **100 real processes on one machine** the way to the last node takes 100 ms and has a long tail, which the
+model leaves out. One run each of `bench burst --nodes 100 --warmup 80 --seconds 30 --seed 7`:
+
+| | p50, p99 | slow attacks, p99 | wide ones | cores, mean |
+|---|---|---|---|---|
+| `edd62c9` | 118, 269 | 235 | 276 | 0.20 |
+| `594732c`, which also collected garbage more often | 140, 304 | 313 | 270 | 0.22 |
+| the same with a budget of 400 pages a second, not 600 | 199, 277 | 283 | 245 | 0.19 |
+
+So there the rule gains nothing that these runs can show. Nor did it on [300 real nodes](../docs/real-machines.md),
+whose machines were half as slow again as the time before. We kept it for the larger meshes and for thin traffic.
+
+**A larger budget** buys time: with 6,000 pages a second at 3,000 seats, the rig's median was 392 ms against 483, and its
+first ten seconds had a p99 of 454 against 593. But the node took 0.86 core against 0.63, and fell behind more often: the whole
+run's p99 was 1,660 against 1,189 (240 s each, on one VM, with a throwaway setting). The budget stays.

@@ -67,3 +67,17 @@ There was no full collection, and pauses were 11 ms at the median, 44 at p99 and
 270 of them in arrays of numbers, and 14 of those the index of recent pages. No flag cures that.
 About 160 MiB lie outside the heap: the class cache 48, `malloc` 28, compiled code 28, the JVM's own library 19
 and class metadata 10. The cache and the library are files, shared by the nodes of one machine.
+
+## Fitting into 512 MiB
+
+A heap dump at 3,000 seats, three minutes in, had 220 MiB live: the cellars' tabs 48, their buffers 32, dossiers read back 25,
+opinions 17, the overflow 15. Folders, scores and the index of pages grow after that. So the pool's fixed share was the
+thing to cut. The rig, `--nodes 3000 --warmup 30 --seconds 720`, side by side on like VMs, one run each:
+
+| | MiB | cores |
+|---|---|---|
+| as it was | 547 | 0.82 |
+| 128 MiB for evidence, not 160; shorter folders; less spare heap; a young heap of 32 MiB, and marking after 16 (`ef5adaf`) | 484 | 0.80 |
+
+The last two seemed to cost a mesh of 100 a tenth more CPU (one pair of runs), so `91620d6` took them back. Runs of 15 minutes then
+had 509 and 511 MiB, where the old code had 555. **That meets the target by a hair.** Zipf 0.7 (518) and a flood (554) miss it.

@@ -58,6 +58,8 @@ about 20 MB at once (arithmetic).
 
 ## When
 
+This is the first rule. [Patience](patience.md) has replaced it.
+
 A verdict is urgent if its prefix is within two points of the threshold, or is gaining fast enough to
 cross before the next idle page. Urgent pages go at once, within a budget of 4,500 pages a second for
 the mesh at 3,000 seats. It was the same for every size, and is now [less in a smaller mesh](overload.md#a-slow-minority).
