@@ -66,6 +66,16 @@ class ArrearsTest {
     assertThat(arrears.areTooLong()).isTrue();
   }
 
+  @Test
+  void aCutWhileBehindStartsTheCountAgain() {
+    pass(1_000, 1);
+    nowMillis += 8_000;
+    pass(200, 1);
+    pass(4_000, 0);
+    pass(200, 1);
+    assertThat(arrears.areTooLong()).isFalse();
+  }
+
   private void pass(long millis, double speed) {
     for (long left = millis; left > 0; left -= 200) {
       nowMillis += 200;
