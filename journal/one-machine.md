@@ -86,7 +86,8 @@ Not done: three runs on a quiet host, and `burst --console`, whose effect this n
 
 In the rig, keeping the evidence [on the disk](cold-evidence.md) from the start cut a node's pauses from about 22 ms to 7,
 and its CPU by a tenth (one run each, on a busy machine). But it makes the end of a watch inexact, which a test of the
-pool refused (`62cb770`). So `e52352c` moved there only under load, at 16 MiB. On real processes, in turn with `edd62c9`:
+pool refused (`62cb770`). So `e52352c`, which also had [the new pace](patience.md), moved there only under load, at 16 MiB.
+On real processes, in turn with `edd62c9`:
 
     ./repmesh bench burst --nodes 100 --warmup 80 --seconds 30 --seed 7 --json
 

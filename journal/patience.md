@@ -9,11 +9,12 @@ At 3,000 seats the rig's p99 was 845 ms, though a plain fixed pace with the same
 A run of the rig takes minutes and a quiet machine. So we wrote a model: the benchmark's traffic, one
 shared tally that hears each page after a fixed lag, and simulated time. With the old policy it gave
 183 ms where the rig had 182 (100 seats), and 825 where it had 824 (3,000). Then we searched some
-thousands of settings of three families of rules, in a throwaway version of the model.
+thousands of settings of three families of rules, in a throwaway version of the model. So of the rules that lost,
+only the old one is in the history.
 
 ## Options
 
-Simulated: p99 in ms, at about the same pages a second (590, 1,700, 2,400 and 4,400), seed 1.
+Simulated: p99 in ms, at about the same pages a second (590, 1,700, 2,400, and 4,200 to 4,700), seed 1.
 
 | rule | 100 seats | 300 | 1,000 | 3,000 |
 |---|---|---|---|---|
@@ -21,7 +22,7 @@ Simulated: p99 in ms, at about the same pages a second (590, 1,700, 2,400 and 4,
 | a fixed pace | 216 | 246 | 460 | 731 |
 | a steady pace, cut short for a prefix that is near and moving; 12 numbers fitted to each size | 135 | 218 | | 619 |
 | patience; 8 numbers fitted to each size | 109 | 137 | 352 | 643 |
-| patience, with four classes of verdict and one set of numbers | 120 | 165 | 398 | 668 |
+| patience, with two classes of verdict and one set of numbers | 120 | 165 | 398 | 668 |
 | **patience, with one class** (`411301b`) | **117** | **151** | **368** | **678** |
 
 **Chosen: the last.** The fitted rules are up to a tenth better, on the one workload that they were
@@ -62,7 +63,7 @@ in one second at 3,000 seats, where it was 8,200. A mesh that is queueing sets a
 - That a quiet mesh is the easy case. The old rule *missed the target* on thin traffic, which no benchmark
   had: a sudden attack had to be seen to heat up through pages that came every 2 s. Our first new rule,
   tuned on the busy traffic alone, was worse still (1,593 ms).
-- That it pays to skip a page when a prefix rises so fast that it will cross anyway. Every search kept that
+- That it pays to skip a page when a prefix rises so fast that it will cross anyway. Most searches kept that
   rule, and taking it out made the maximum better and the p99 no worse.
 - One search gained much by spending a deep budget in a short run. Its "471 ms" took 6,000 pages a second.
 - That the gain would show on one full machine. Against `edd62c9` it does not ([below](#on-real-sockets)).
@@ -80,8 +81,7 @@ The rig, on 8-core VMs, one run each, on `0c2cc21` and a few hours later on `916
 
 In runs of 15 minutes at 3,000 seats, made at the same time, the p99 of a usual ten seconds fell from 798 ms to
 622 and 644. But the p99 of a whole run is set by stalls, and was 1,330 before, and 790 and 2,097 after.
-The rig's 3,000 seats look at their verdicts more often under this rule, so the rig itself takes 5.5 to 6 of
-the machine's 8 cores, where it took 4.4.
+The new code had the slower VMs: a signature took 34 and 41 µs there, against 29.
 
 With **100 real processes on one machine** the way to the last node takes 100 ms and has a long tail, which the
 model leaves out. One run each of `bench burst --nodes 100 --warmup 80 --seconds 30 --seed 7`:
@@ -93,7 +93,7 @@ model leaves out. One run each of `bench burst --nodes 100 --warmup 80 --seconds
 | the same with a budget of 400 pages a second, not 600 | 199, 277 | 283 | 245 | 0.19 |
 
 So there the rule gains nothing that these runs can show. Nor did it on [300 real nodes](../docs/real-machines.md),
-whose machines were half as slow again as the time before. We kept it for the larger meshes and for thin traffic.
+whose machines were slower than the time before. We kept it for the larger meshes and for thin traffic.
 
 **A larger budget** buys time: with 6,000 pages a second at 3,000 seats, the rig's median was 392 ms against 483, and its
 first ten seconds had a p99 of 454 against 593. But the node took 0.86 core against 0.63, and fell behind more often: the whole
