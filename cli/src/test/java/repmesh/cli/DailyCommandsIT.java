@@ -130,7 +130,7 @@ class DailyCommandsIT {
         .until(() -> json(3, "reporters sensor-5").get("wrong_recently").asInt() == 40);
 
     assertThat(at(3, "reporters").out().lines().skip(1).findFirst().orElseThrow())
-        .containsPattern("^sensor-5 .* probation .*wrong verdicts");
+        .containsPattern("^sensor-5 .* discredited .*wrong verdicts");
     assertThat(at(3, "reporters %s", MESH.node(5).id().substring(0, 8)).out())
         .containsPattern("it accused 10.2.0.\\d+/32, which a quorum confirmed as benign");
     assertThat(json(3, "reporters sensor-0").get("reason").isNull()).isTrue();

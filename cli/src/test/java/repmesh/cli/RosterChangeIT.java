@@ -48,7 +48,7 @@ class RosterChangeIT {
 
   @Test
   @Order(2)
-  void aNewSeatCatchesUpAndStartsOnProbation() {
+  void aNewSeatCatchesUpAndWeighsLikeAFounder() {
     List<String> attackers = addresses(1, 10);
     MESH.nodes().subList(0, 2).forEach(node -> node.attack(attackers, 0.9));
     Cluster cluster = MESH.cluster();
@@ -66,8 +66,8 @@ class RosterChangeIT {
         MESH.nodes(),
         node -> {
           assertThat(prefixes(node.log(member.id(), false))).isEqualTo(addresses(2, 3));
-          assertThat(node.reporter(member.id()).orElseThrow().required("probation").asBoolean())
-              .isTrue();
+          assertThat(node.reporter(member.id()).orElseThrow().required("share").asDouble())
+              .isEqualTo(1.0 / 7);
         });
   }
 

@@ -144,7 +144,7 @@ public final class RosterCommand {
     write(target, RosterFile.read(target.file).signedBy(KeyFile.read(keyFile)));
   }
 
-  @Command(description = "Add a seat. It starts on probation.")
+  @Command(description = "Add a seat.")
   void add(
       @Mixin Target target,
       @Mixin Named seat,

@@ -129,7 +129,10 @@ public final class ReportersCommand implements Callable<Integer> {
     if (isGuest(reporter)) {
       return "guest";
     }
-    return reporter.required("probation").asBoolean() ? "probation" : "seat";
+    if (reporter.required("probation").asBoolean()) {
+      return "probation";
+    }
+    return reporter.required("discredited").asBoolean() ? "discredited" : "seat";
   }
 
   private static boolean isGuest(JsonNode reporter) {

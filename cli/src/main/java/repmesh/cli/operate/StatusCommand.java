@@ -74,7 +74,7 @@ public final class StatusCommand implements Callable<Integer> {
                     mesh.required("mesh").asString(), status.required("roster_version").asLong()))
         .row(
             "seats",
-            "%s, %,d on probation".formatted(heard(mesh), mesh.required("on_probation").asLong()));
+            "%s, %,d discredited".formatted(heard(mesh), mesh.required("discredited").asLong()));
   }
 
   private static String work(JsonNode enforcer) {

@@ -10,7 +10,7 @@ import repmesh.core.roster.Reporter;
 /**
  * A seat's statement, and how much it counts.
  *
- * @param credibility the seat's weight at this node now, from 0 to 1, after probation
+ * @param credibility the seat's weight at this node now, from 0 to 1
  * @param signed whether its sealed page was seen. If not, this node only remembers counting it.
  * @param page that page, if it was asked for and there was room for it
  */

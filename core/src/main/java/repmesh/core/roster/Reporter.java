@@ -43,7 +43,6 @@ public record Reporter(
     return !isGuest() && !retired;
   }
 
-  /** A seat made after the founding starts on probation. */
   public boolean isFounder() {
     return !isGuest() && enrolledMillis == 0;
   }

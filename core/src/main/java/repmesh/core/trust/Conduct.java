@@ -8,7 +8,7 @@ import repmesh.core.log.Prefix;
  *
  * @param errors verdicts that a quorum's confirmations contradicted, less what has been made good
  * @param charges the errors that many confirmers, each by itself, hold against it
- * @param dues what a newcomer has yet to earn, in errors
+ * @param dues what a guest has yet to earn, in errors
  * @param wrongLately verdicts of the minutes still open that a quorum contradicted
  * @param rightLately those that it bore out
  * @param lastMistake null if there has been none since this node started

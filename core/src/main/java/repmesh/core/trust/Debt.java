@@ -8,7 +8,7 @@ import repmesh.core.bytes.ByteWriter;
  * so a long good record buys no lies.
  *
  * @param errors wrong claims not yet made good, in {@link #ERROR}s. They fade.
- * @param dues what a newcomer has yet to earn, in the same unit. Waiting pays none of it.
+ * @param dues what a guest has yet to earn, in the same unit. Waiting pays none of it.
  */
 record Debt(int errors, int dues) {
   /** The cost of one wrong claim. */
@@ -21,7 +21,7 @@ record Debt(int errors, int dues) {
   static final int MOST = 120 * ERROR;
 
   static final Debt NONE = new Debt(0, 0);
-  static final Debt NEWCOMER = new Debt(0, 36 * ERROR);
+  static final Debt GUEST = new Debt(0, 36 * ERROR);
 
   private static final int FORGIVEN = 5 * ERROR;
   private static final int HALVING = 12 * ERROR;
@@ -61,10 +61,7 @@ record Debt(int errors, int dues) {
   }
 
   static Debt read(ByteReader in) {
-    int errors = in.upTo(MOST);
-    int dues = in.upTo(NEWCOMER.dues);
-    // A catch-up holds a debt for every seat from every peer in its sample, and most are none.
-    return errors == 0 && dues == 0 ? NONE : new Debt(errors, dues);
+    return new Debt(in.upTo(MOST), in.upTo(GUEST.dues));
   }
 
   void write(ByteWriter out) {

@@ -86,20 +86,22 @@ final class Ledger {
     for (int minutes = 0; minutes <= 1; minutes++) {
       for (int seat = 0; seat < seats; seat++) {
         Account account = accounts.get(seat);
-        (account == null ? Debt.NONE : account.debtAfter(minutes)).write(out);
+        out.number(account == null ? 0 : account.debtAfter(minutes).errors());
       }
     }
   }
 
-  /** Reads a peer's {@link #writeClosed}: its debts by seat, as of this ledger's closed minutes. */
-  Debt[] readClosed(ByteReader in) {
+  /**
+   * Reads a peer's {@link #writeClosed}: its errors by seat, as of this ledger's closed minutes.
+   */
+  int[] readClosed(ByteReader in) {
     boolean isBehind = in.integer() < firstOpen;
-    var debts = new Debt[in.upTo(Math.min(Reporter.FIRST_GUEST, in.remaining()))];
+    var debts = new int[in.upTo(Math.min(Reporter.FIRST_GUEST, in.remaining()))];
     for (int minutes = 0; minutes <= 1; minutes++) {
       for (int seat = 0; seat < debts.length; seat++) {
-        Debt debt = Debt.read(in);
+        int errors = in.upTo(Debt.MOST);
         if (minutes == 0 || isBehind) {
-          debts[seat] = debt;
+          debts[seat] = errors;
         }
       }
     }
@@ -156,22 +158,19 @@ final class Ledger {
   }
 
   /** Takes the peers' word for the closed minutes, as far as liars cannot have shaped it. */
-  void adopt(List<Debt[]> peers, int seats, int liarsAtMost) {
+  void adopt(List<int[]> peers, int seats, int liarsAtMost) {
     var errors = new Poll(peers.size(), liarsAtMost);
-    var dues = new Poll(peers.size(), liarsAtMost);
     for (int seat = 0; seat < seats; seat++) {
       Account account = accounts.get(seat);
       if (account == null) {
         continue;
       }
-      for (Debt[] peer : peers) {
+      for (int[] peer : peers) {
         if (seat < peer.length) {
-          errors.add(peer[seat].errors());
-          dues.add(peer[seat].dues());
+          errors.add(peer[seat]);
         }
       }
-      Debt own = account.debtAfter(0);
-      account.owe(new Debt(errors.close(own.errors()), dues.close(own.dues())));
+      account.owe(new Debt(errors.close(account.debtAfter(0).errors()), 0));
     }
   }
 }

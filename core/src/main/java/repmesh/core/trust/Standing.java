@@ -3,4 +3,16 @@ package repmesh.core.trust;
 import repmesh.core.roster.Reporter;
 
 /** What a node thinks of a reporter: credibility from 0 to 1, and its share of all weight. */
-public record Standing(Reporter reporter, double credibility, double share, boolean probation) {}
+public record Standing(Reporter reporter, double credibility, double share) {
+  private static final double DISCREDITED_BELOW = 0.25;
+
+  /** Whether it is scored but weighs nothing: a guest, or a seat that does not count yet. */
+  public boolean probation() {
+    return !reporter.isSeated();
+  }
+
+  /** Whether it has fallen so far that an operator should look. No rule depends on this. */
+  public boolean isDiscredited() {
+    return credibility < DISCREDITED_BELOW;
+  }
+}

@@ -54,8 +54,8 @@ public final class Trust {
 
   /** A peer's {@link #snapshot}. */
   private record Shown(
-      Debt[] verdicts,
-      Debt[] confirmations,
+      int[] verdicts,
+      int[] confirmations,
       Charges charges,
       ByteReader openVerdicts,
       ByteReader openConfirmations) {}
@@ -74,7 +74,7 @@ public final class Trust {
     opinions.resize(rows(), next.roster().liarsAtMost());
     charges.resize(rows());
     for (Reporter reporter : next.reporters()) {
-      verdicts.open(reporter.seat(), reporter.isFounder() ? Debt.NONE : Debt.NEWCOMER);
+      verdicts.open(reporter.seat(), reporter.isGuest() ? Debt.GUEST : Debt.NONE);
       if (!reporter.isGuest()) {
         confirmations.open(reporter.seat(), Debt.NONE);
       }
@@ -174,13 +174,11 @@ public final class Trust {
     var standings = new ArrayList<Standing>();
     for (Reporter reporter : directory.reporters()) {
       if (!reporter.retired()) {
-        int credibility = credibility(reporter);
         standings.add(
             new Standing(
                 reporter,
-                (double) credibility / Weights.FULL,
-                weights.of(reporter.seat()) / total,
-                reporter.isGuest() || Probation.holds(credibility)));
+                (double) credibility(reporter) / Weights.FULL,
+                weights.of(reporter.seat()) / total));
       }
     }
     return standings;
@@ -333,7 +331,7 @@ public final class Trust {
     for (Reporter reporter : directory.roster().seats()) {
       bySeat[reporter.seat()] = credibility(reporter);
     }
-    Weights next = Probation.weigh(bySeat, seatCount);
+    Weights next = new Weights(bySeat);
     weights = next.equals(weights) ? weights : next;
     for (Reporter reporter : directory.roster().seats()) {
       int seat = reporter.seat();

@@ -2,7 +2,7 @@ package repmesh.core.trust;
 
 import java.util.Arrays;
 
-/** An immutable table of effective weights by seat, after probation. Guests weigh 0. */
+/** An immutable table of weights by seat. Guests, and seats that do not count, weigh 0. */
 public final class Weights {
   /** The weight of a seat in full credit. */
   public static final int FULL = 1 << 16;

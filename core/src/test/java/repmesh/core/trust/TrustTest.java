@@ -197,35 +197,19 @@ class TrustTest {
   }
 
   @Test
-  void aNewSeatLeavesProbationOnlyByBeingRightBeforeTheOutcome() {
-    node.trust.admit(new Directory(Observer.roster(20).add(Observer.applicant(20), 1)));
-    double atFirst = node.credibility(20);
-    for (int minute = 0; minute < 12; minute++) {
-      node.tellAll(12, 20, CONFIRM_ATTACK, 20 * minute, 20);
-      node.passSeconds(1);
-      node.tell(20, ATTACK, 20 * minute, 20);
-      node.passMinutes(1);
-    }
-    assertThat(node.standing(20).probation()).isTrue();
-    assertThat(node.credibility(20)).isEqualTo(atFirst);
-
-    for (int minute = 12; minute < 24; minute++) {
-      node.tell(20, ATTACK, 20 * minute, 20);
-      node.tellAll(12, 20, CONFIRM_ATTACK, 20 * minute, 20);
-      node.passMinutes(1);
-    }
-    assertThat(node.standing(20).probation()).isFalse();
-  }
-
-  @Test
-  void seatsOnProbationTogetherWeighTwoPercentAtMost() {
+  void newSeatsWeighLikeFoundersHoweverManyTheyAre() {
     Roster roster = Observer.roster(20);
     for (int seat = 20; seat < 50; seat++) {
       roster = roster.add(Observer.applicant(seat), 1);
     }
     node.trust.admit(new Directory(roster));
-    assertThat(node.trust.weights().total() - 20L * Weights.FULL)
-        .isBetween(Weights.FULL - 30L, (long) Weights.FULL);
+    assertThat(node.trust.weights().total()).isEqualTo(50L * Weights.FULL);
+
+    node.tell(49, ATTACK, 0, 100);
+    node.tellAll(20, 30, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+    assertThat(node.credibility(49)).isLessThan(0.1);
+    assertThat(node.standing(49).probation()).isFalse();
   }
 
   @Test

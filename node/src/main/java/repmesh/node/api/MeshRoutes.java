@@ -66,7 +66,7 @@ final class MeshRoutes {
   private static void write(Group group, JsonGenerator out) {
     out.writeNumberProperty("seats", group.seats());
     out.writeNumberProperty("heard", group.heard());
-    out.writeNumberProperty("on_probation", group.onProbation());
+    out.writeNumberProperty("discredited", group.discredited());
     out.writeNumberProperty("credibility", group.credibility());
     out.writeNumberProperty("lowest", group.lowest());
     out.writeNumberProperty("share", group.share());

@@ -80,7 +80,7 @@ final class MetricsRoute {
     Group all = survey.all();
     out.put("seats", all.seats());
     out.put("seats_heard", all.heard());
-    out.put("seats_on_probation", all.onProbation());
+    out.put("seats_discredited", all.discredited());
     out.put("credibility", all.credibility());
     out.put("heard_credibility", all.heardCredibility());
     long ageMillis = all.newsAgeMillis();

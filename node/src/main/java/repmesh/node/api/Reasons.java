@@ -40,10 +40,10 @@ final class Reasons {
     var reasons = new StringJoiner(" ");
     if (standing.reporter().isGuest()) {
       reasons.add("It is a guest, and guests weigh nothing.");
+    } else if (standing.probation()) {
+      reasons.add("It is a new seat, and weighs nothing until the time that the roster states.");
     } else if (standing.credibility() == 1) {
       return null;
-    } else if (conduct.dues() > 0) {
-      reasons.add("It is a new seat, and earns credibility as its verdicts are confirmed.");
     }
     if (conduct.charges() > conduct.errors()) {
       reasons.add(

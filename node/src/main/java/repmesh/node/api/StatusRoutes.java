@@ -106,6 +106,7 @@ final class StatusRoutes {
     out.writeNumberProperty("credibility", row.standing.credibility());
     out.writeNumberProperty("share", row.standing.share());
     out.writeBooleanProperty("probation", row.standing.probation());
+    out.writeBooleanProperty("discredited", row.standing.isDiscredited());
     out.writeBooleanProperty("forked", row.forked);
     out.writeStringProperty("reason", Reasons.of(row.standing, row.conduct, row.forked));
     out.writeNumberProperty("errors", Math.max(row.conduct.errors(), row.conduct.charges()));

@@ -19,8 +19,8 @@ public final class Chronicle {
       new Trouble("no seat is heard at these sites: {}", "these sites are heard again: {}");
   private final Trouble silentSeats =
       new Trouble("these seats have fallen silent: {}", "these seats are heard again: {}");
-  private final Trouble onProbation =
-      new Trouble("these seats are on probation: {}", "these seats have left probation: {}");
+  private final Trouble discredited =
+      new Trouble("these seats are discredited: {}", "these seats are no longer discredited: {}");
   private long summaryAtMillis;
   private long begunBefore;
   private long heldBefore;
@@ -44,7 +44,7 @@ public final class Chronicle {
             .map(site -> site.getKey())
             .collect(Collectors.toSet()));
     silentSeats.update(seats, names(survey, seat -> !seat.isHeard()));
-    onProbation.update(seats, names(survey, seat -> seat.standing().probation()));
+    discredited.update(seats, names(survey, seat -> seat.standing().isDiscredited()));
     summarise(survey, blocksBegun);
   }
 

@@ -29,7 +29,7 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
     return new Roll(
         node.directory().roster().charter().name(),
         node.standings().stream()
-            .filter(standing -> !standing.reporter().isGuest())
+            .filter(standing -> standing.reporter().isSeated())
             .map(standing -> new Seat(standing, node.silenceMillis(standing.reporter().number())))
             .toList(),
         node.status().counts().getOrDefault("news_items", 0L));

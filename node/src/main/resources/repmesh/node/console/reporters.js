@@ -63,8 +63,9 @@ function rows(reporter) {
   return [line, el("tr", set(reason, { colSpan: 4 }))];
 }
 
-function mark({ forked, guest, probation }) {
+function mark({ forked, guest, probation, discredited }) {
   if (forked) return pill("block", "forked");
   if (guest) return pill("none", "guest");
-  return probation && pill("watch", "probation");
+  if (probation) return pill("none", "probation");
+  return discredited && pill("watch", "discredited");
 }

@@ -28,7 +28,7 @@ export function showTiles(mesh, status) {
   show(tiles.watched, decided(mesh.watched), `and ${decided(mesh.local)} blocked only here`);
   show(tiles.heard, [count(mesh.heard), el("span", ` / ${count(mesh.seats)}`)],
     `in ${count(heardSites)} of ${plural(mesh.sites.length, "site")}`);
-  show(tiles.credibility, mesh.credibility.toFixed(2), `${plural(mesh.on_probation, "seat")} on probation`);
+  show(tiles.credibility, mesh.credibility.toFixed(2), `${plural(mesh.discredited, "seat")} discredited`);
   refill(tiles.news.note, mesh.news_age_ms == null ? "none from most seats" : `median age ${duration(mesh.news_age_ms)}`);
 }
 

@@ -121,7 +121,7 @@ final class ConsoleTest {
 
     browser.see("#legend", "site-4 0.0", "site-3 1.00");
     browser.see("#sites tbody tr:first-child", "site-4");
-    browser.see("#reporters tbody tr:first-child", "node-4", "probation");
+    browser.see("#reporters tbody tr:first-child", "node-4", "discredited");
     browser.click("#reporters button");
     browser.see("#reporters .reason", mesh.id(4), "wrong");
     browser.click("#sites button[value='site-2']");

@@ -29,7 +29,7 @@ final class ChronicleTest {
   @Test
   void aSeatThatIsRetiredIsNotSaidToHaveRecovered() {
     assertThat(note(List.of(WELL, seat("liar", "ams", 0.1, 0))))
-        .containsExactly("WARN these seats are on probation: liar");
+        .containsExactly("WARN these seats are discredited: liar");
     assertThat(note(List.of(WELL))).isEmpty();
   }
 

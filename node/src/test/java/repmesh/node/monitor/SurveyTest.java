@@ -19,9 +19,9 @@ final class SurveyTest {
               seat("d", "nyc", 1, Long.MAX_VALUE)));
 
   @Test
-  void seatsThatAreSilentOrOnProbationAreNotCountedOnForAQuorum() {
+  void onlySeatsThatAreHeardAreCountedOnForAQuorumEachByItsCredibility() {
     assertThat(survey.all().heard()).isEqualTo(2);
-    assertThat(survey.all().heardCredibility()).isEqualTo(0.25);
+    assertThat(survey.all().heardCredibility()).isEqualTo((1 + 0.125) / 4);
   }
 
   @Test

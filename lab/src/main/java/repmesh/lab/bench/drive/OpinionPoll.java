@@ -57,7 +57,7 @@ final class OpinionPoll {
     }
   }
 
-  /** On probation, a seat's effective weight can be anything below its credibility. */
+  /** On probation, a seat weighs nothing whatever its credibility. */
   private synchronized void note(String asked, JsonNode reporters) {
     Opinion opinion = opinionAt(clock.millis() / Opinion.ROUND_MILLIS * Opinion.ROUND_MILLIS);
     for (JsonNode row : reporters) {

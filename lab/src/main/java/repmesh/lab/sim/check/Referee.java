@@ -138,7 +138,7 @@ public final class Referee {
   private void checkNotSunk(Machine judge, Standing standing) {
     Reporter reporter = standing.reporter();
     if (standing.credibility() < SPOTLESS
-        && reporter.isFounder()
+        && !reporter.isGuest()
         && world.isHonest(reporter.number())
         && !reference.hasBlundered(reporter.seat())) {
       throw LIARS_SINK_NOBODY.broken(
