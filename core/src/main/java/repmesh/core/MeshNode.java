@@ -58,7 +58,7 @@ public final class MeshNode implements Inbox {
   /** The most entries in one request. */
   public static final int MAX_REQUEST = 5_000;
 
-  /** What any message costs of its sender's ration. */
+  /** What any message costs of its sender's ration, besides its size. */
   private static final int MESSAGE_BYTES = 200;
 
   /** Hears what the node decides, on the node's thread. */
@@ -154,16 +154,21 @@ public final class MeshNode implements Inbox {
   }
 
   @Override
-  public void receive(int peer, Message message) {
+  public boolean admit(int peer, int frameBytes) {
     Reporter sender = self.directory().find(peer);
     if (sender == null
         || sender.retired()
         || peer == self.number()
         || !self.rations().hasAny(peer)) {
       self.count("messages_ignored");
-      return;
+      return false;
     }
-    self.rations().charge(peer, MESSAGE_BYTES);
+    self.rations().charge(peer, MESSAGE_BYTES + frameBytes);
+    return true;
+  }
+
+  @Override
+  public void receive(int peer, Message message) {
     freshness.lapse();
     dispatch(peer, message);
   }

@@ -52,13 +52,14 @@ public final class Fetcher {
     Asked ask = asked.get(answer.request());
     if (ask != null && ask.peer() == peer) {
       asked.remove(answer.request());
-      ask.done()
-          .accept(
-              answer.pages().stream()
-                  .limit(Vault.MAX_RUN_PAGES)
-                  .takeWhile(page ->
-                      answers(ask.fetch(), page.header()) && self.isGenuine(page.sealed(), peer))
-                  .toList());
+      List<Page> genuine =
+          answer.pages().stream()
+              .limit(Vault.MAX_RUN_PAGES)
+              .takeWhile(page ->
+                  answers(ask.fetch(), page.header()) && self.isGenuine(page.sealed(), peer))
+              .toList();
+      genuine.forEach(page -> self.rations().refund(peer, page.weight()));
+      ask.done().accept(genuine);
     }
   }
 

@@ -91,7 +91,7 @@ public final class Witness {
     long number = draft.header().number();
     Service service = service(author);
     Draft held = draftOf(author);
-    self.rations().charge(author, SYNC_BYTES + draft.page().weight());
+    self.rations().charge(author, SYNC_BYTES);
     boolean fenced =
         (service.claim != null && service.claim.incarnation() > draft.incarnation())
             || isOfALaterLife(held, draft.incarnation());
@@ -132,7 +132,7 @@ public final class Witness {
   }
 
   public void keep(int author, Page page) {
-    self.rations().charge(author, Rations.SIGNATURE_BYTES + page.weight());
+    self.rations().charge(author, Rations.SIGNATURE_BYTES);
     if (page.header().reporter() == author && self.isGenuine(page.sealed(), author)) {
       store(page);
     }

@@ -102,7 +102,7 @@ public final class Gossip {
 
   public void relay(int peer, Relay relay) {
     for (Relayed page : relay.pages()) {
-      if (mayOffer(peer) && !arrivals.add(peer, page)) {
+      if (mayOffer(peer) && logs.counts(page.reporter()) && !arrivals.add(peer, page)) {
         take(arrivals.take(peer, page.reporter()));
       }
     }
@@ -115,7 +115,7 @@ public final class Gossip {
   /** An answer that comes too late to count as one may still hold pages that are wanted. */
   public void pulled(int peer, Pulled pulled) {
     boolean awaited = pulls.awaits(peer);
-    long bytes = pulled.bulletins().stream().mapToLong(Bulletin::weight).sum();
+
     long takenBytes = 0;
     int log = -1;
     for (Run run : Run.among(pulled.bulletins(), this::keepsItsSeal)) {
@@ -137,7 +137,7 @@ public final class Gossip {
       }
       log = last.reporter();
     }
-    self.rations().charge(peer, bytes - takenBytes);
+    self.rations().refund(peer, takenBytes);
     if (awaited) {
       pulls.answered(peer, pulled.served(), takenBytes);
     }
@@ -206,6 +206,7 @@ public final class Gossip {
       if (run.isEmpty() || logs.offer(run) != Logs.Result.ACCEPTED) {
         break;
       }
+      run.forEach(page -> self.rations().refund(batch.peer, page.weight()));
       cameUnasked(run.getFirst().reporter(), lastStampMillis + run.getFirst().gapMillis());
       pages = pages.subList(run.size(), pages.size());
     }
@@ -247,6 +248,7 @@ public final class Gossip {
               whole.isSealed() ? logs.offer(Run.of(whole), peer) : Logs.Result.REFUSED;
         };
     if (result == Logs.Result.ACCEPTED) {
+      self.rations().refund(peer, page.weight());
       followers.relay(page, peer);
       cameUnasked(page.reporter(), logs.stampMillis(page.reporter()));
       return;
@@ -255,9 +257,9 @@ public final class Gossip {
       sources.cameAgain(page, peer);
       cameTooLate(page, peer);
     }
-    // Accepted pages are bounded by their authors' allowances, and all others by this.
-    self.rations()
-        .charge(peer, page.weight() + (result == Logs.Result.ILL_FITTING ? ILL_FITTING_BYTES : 0));
+    if (result == Logs.Result.ILL_FITTING) {
+      self.rations().charge(peer, ILL_FITTING_BYTES);
+    }
     if (result == Logs.Result.AFTER_A_GAP || result == Logs.Result.ILL_FITTING) {
       want(peer, page.reporter(), page.number());
     }

@@ -109,13 +109,7 @@ public final class Registry {
   public void take(int peer, Papers papers) {
     try {
       SignedRoster offered = papers.roster();
-      self.rations()
-          .charge(
-              peer,
-              100L
-                  * ((offered == null ? 0 : offered.roster().rows().size())
-                      + papers.invitations().size()
-                      + papers.forks().size()));
+
       if (offered != null && offered.roster().version() > roster.roster().version()) {
         enrol(offered);
       }

@@ -8,5 +8,12 @@ public interface Inbox {
 
   void linkDown(int peer);
 
+  /**
+   * Charges the peer for a frame, before anything is spent on decoding it. If this says false, the
+   * frame is dropped.
+   */
+  boolean admit(int peer, int frameBytes);
+
+  /** The message of a frame that has just been admitted. */
   void receive(int peer, Message message);
 }

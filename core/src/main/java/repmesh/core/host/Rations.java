@@ -47,6 +47,16 @@ public final class Rations {
     usedBytes.addTo(payer(peer), bytes);
   }
 
+  /**
+   * Gives back the price of bytes that turned out to be wanted: new pages, which their authors'
+   * allowances bound, and answers, which this node's own questions do.
+   */
+  public void refund(int peer, long bytes) {
+    if (usedBytes.addTo(payer(peer), -bytes) <= bytes) {
+      usedBytes.remove(payer(peer));
+    }
+  }
+
   public boolean hasAny(int peer) {
     long used = used(peer);
     return used < rationBytes || used - offeredAtBytes.get(payer(peer)) < rationBytes / 2;

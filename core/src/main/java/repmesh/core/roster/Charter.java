@@ -1,7 +1,7 @@
 package repmesh.core.roster;
 
 import java.util.List;
-import java.util.Set;
+import java.util.TreeSet;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -19,7 +19,7 @@ public record Charter(String name, List<Key> enrolmentKeys, int needed) {
     RefusedException.unless(
         enrolmentKeys.size() <= MAX_KEYS, "a mesh has at most 64 enrolment keys");
     RefusedException.unless(
-        Set.copyOf(enrolmentKeys).size() == enrolmentKeys.size(),
+        new TreeSet<>(enrolmentKeys).size() == enrolmentKeys.size(),
         "an enrolment key is listed twice");
     RefusedException.unless(
         needed >= 1 && needed <= enrolmentKeys.size(),

@@ -6,13 +6,14 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public final class Directory {
   private final Map<Integer, Invitation> invitations;
 
   private final Int2ObjectMap<Reporter> byNumber = new Int2ObjectLinkedOpenHashMap<>();
-  private final Map<Key, Reporter> byKey = new HashMap<>();
+  private final Map<Key, Reporter> byKey = new TreeMap<>();
 
   public Directory(Roster roster) {
     this(roster, new Cells(roster), Map.of());
@@ -37,7 +38,9 @@ public final class Directory {
     this.invitations = invitations;
     roster.rows().forEach(this::list);
     Set<String> seatNames =
-        roster.rows().stream().map(row -> plain(row.name())).collect(Collectors.toSet());
+        roster.rows().stream()
+            .map(row -> plain(row.name()))
+            .collect(Collectors.toCollection(TreeSet::new));
     var guests = new ArrayList<Reporter>();
     for (Invitation invitation : invitations.values()) {
       guests.add(guest(invitation, seatNames));

@@ -8,7 +8,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 
 /** An Ed25519 public key. Its hexadecimal form is a reporter's id. */
-public final class Key {
+public final class Key implements Comparable<Key> {
   public static final int BYTES = 32;
 
   private final byte[] bytes;
@@ -46,6 +46,11 @@ public final class Key {
   @Override
   public int hashCode() {
     return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public int compareTo(Key other) {
+    return Arrays.compareUnsigned(bytes, other.bytes);
   }
 
   @Override

@@ -2,8 +2,8 @@ package repmesh.core.roster;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -29,6 +29,10 @@ public final class Roster {
 
   /** Throws {@link RefusedException} if the rows make no roster. */
   public Roster(Charter charter, long version, List<Reporter> rows) {
+    this(charter, version, rows, true);
+  }
+
+  private Roster(Charter charter, long version, List<Reporter> rows, boolean check) {
     this.charter = charter;
     this.version = version;
     this.rows = List.copyOf(rows);
@@ -42,7 +46,9 @@ public final class Roster {
             .toArray();
     this.founders =
         (int) rows.stream().filter(row -> row.seat() == row.number() && row.isFounder()).count();
-    checkRows();
+    if (check) {
+      checkRows();
+    }
   }
 
   public static Roster found(Charter charter, List<Applicant> founders) {
@@ -168,8 +174,10 @@ public final class Roster {
     }
   }
 
+  /** Anyone can send rows, so they are left for {@link SignedRoster#check} to check. */
   static Roster read(ByteReader in) {
-    return new Roster(Charter.read(in), in.number(), in.list(Reporter.FIRST_GUEST, Reporter::read));
+    return new Roster(
+        Charter.read(in), in.number(), in.list(Reporter.FIRST_GUEST, Reporter::read), false);
   }
 
   void write(ByteWriter out) {
@@ -202,12 +210,12 @@ public final class Roster {
     return next;
   }
 
-  private void checkRows() {
+  void checkRows() {
     RefusedException.unless(version >= 1, "a roster's version is 1 or more");
     RefusedException.unless(
         rows.size() <= Reporter.FIRST_GUEST, "a roster has at most 65,536 rows");
     RefusedException.unless(seats.size() >= MIN_SEATS, "a mesh needs at least 3 seats");
-    var keys = new HashSet<Key>();
+    var keys = new TreeSet<Key>();
     for (int number = 0; number < rows.size(); number++) {
       Reporter row = rows.get(number);
       checkText("a name", row.name());
@@ -223,7 +231,7 @@ public final class Roster {
           "a new key keeps its seat's date of enrolment");
       RefusedException.unless(keys.add(row.key()), "the key of " + row.name() + " is listed twice");
     }
-    var names = new HashSet<String>();
+    var names = new TreeSet<String>();
     var taken = new BitSet();
     for (Reporter seat : seats) {
       RefusedException.unless(names.add(seat.name()), "two seats are named " + seat.name());

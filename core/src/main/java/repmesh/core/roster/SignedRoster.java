@@ -1,8 +1,8 @@
 package repmesh.core.roster;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
+import java.util.TreeSet;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -28,10 +28,13 @@ public record SignedRoster(Roster roster, List<Approval> approvals) {
     return new SignedRoster(roster, next);
   }
 
-  /** Throws {@link RefusedException} unless enough enrolment keys signed exactly this roster. */
+  /**
+   * Throws {@link RefusedException} unless enough enrolment keys signed exactly this roster, and
+   * its rows make one. A roster that was {@link #read} is good for nothing until then.
+   */
   public void check(Verifier verifier) {
     byte[] message = message();
-    var signers = new HashSet<Key>();
+    var signers = new TreeSet<Key>();
     for (Approval approval : approvals) {
       checkKnown(approval.key());
       RefusedException.unless(
@@ -46,6 +49,7 @@ public record SignedRoster(Roster roster, List<Approval> approvals) {
         signers.size() >= needed,
         "the roster is short of signatures: it has %d and needs %d"
             .formatted(signers.size(), needed));
+    roster.checkRows();
   }
 
   public static SignedRoster read(ByteReader in) {

@@ -34,12 +34,13 @@ final class Answers {
             Math.min(MAX_ANSWER_BYTES, LIARS_BYTES / (sample.liarsAtMost() + 1)));
   }
 
-  void take(int peer, byte[] content) {
+  /** Tells whether the answer was kept. */
+  boolean take(int peer, byte[] content) {
     if (content.length > largestBytes) {
       tooLarge.add(peer);
-    } else {
-      byPeer.putIfAbsent(peer, content);
+      return false;
     }
+    return byPeer.putIfAbsent(peer, content) == null;
   }
 
   boolean has(int peer) {

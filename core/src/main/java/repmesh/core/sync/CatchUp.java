@@ -127,7 +127,9 @@ public final class CatchUp {
 
   void take(int peer, Snapshot snapshot) {
     if (snapshot.request() == request && sample.seats().contains(peer)) {
-      answers.take(peer, snapshot.content());
+      if (answers.take(peer, snapshot.content())) {
+        self.rations().refund(peer, snapshot.content().length);
+      }
     }
   }
 

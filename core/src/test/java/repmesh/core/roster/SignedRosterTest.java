@@ -6,6 +6,7 @@ import static repmesh.core.roster.RosterTest.assertRefused;
 import static repmesh.core.roster.Seats.VERIFIER;
 import static repmesh.core.roster.Seats.signer;
 
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteReader;
@@ -57,5 +58,20 @@ class SignedRosterTest {
       assertThatThrownBy(() -> ByteReader.decode(changed, SignedRoster::read).check(VERIFIER))
           .isInstanceOfAny(MalformedException.class, RefusedException.class);
     }
+  }
+
+  @Test
+  void rowsAreLookedAtOnlyOnceTheyAreKnownToBeSigned() {
+    var out = new ByteWriter();
+    roster.charter().write(out);
+    out.number(2);
+    out.list(Collections.nCopies(4, roster.rows().getFirst()), Reporter::write);
+    out.number(0);
+
+    SignedRoster read = ByteReader.decode(out.toBytes(), SignedRoster::read);
+
+    assertRefused(() -> read.check(VERIFIER), "short of signatures");
+    assertRefused(
+        () -> read.signedBy(signer(-1)).signedBy(signer(-2)).check(VERIFIER), "rows are numbered");
   }
 }

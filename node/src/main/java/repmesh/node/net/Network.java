@@ -200,7 +200,13 @@ public final class Network implements Links, AutoCloseable {
 
   private void deliver(Peer peer, Link link) {
     byte[] frame = link.takeFrame();
-    if (frame.length == 0) {
+    Inbox core = inbox;
+    if (frame.length == 0 || core == null) {
+      return;
+    }
+    traffic.messagesIn++;
+    link.used();
+    if (!core.admit(peer.number, frame.length)) {
       return;
     }
     Message message;
@@ -210,9 +216,7 @@ public final class Network implements Links, AutoCloseable {
       switchboard.dismiss(link, "it sent a malformed frame: " + e.getMessage());
       return;
     }
-    traffic.messagesIn++;
-    link.used();
-    tell(peer, core -> core.receive(peer.number, message));
+    tell(peer, _ -> core.receive(peer.number, message));
   }
 
   private void tell(Peer peer, Consumer<Inbox> news) {

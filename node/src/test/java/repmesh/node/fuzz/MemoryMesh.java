@@ -107,7 +107,11 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
         said.add(new Said(steps, peer, frame));
       }
       if (peer < nodes.size()) {
-        tasks.add(() -> nodes.get(peer).receive(seat, Wire.decode(frame)));
+        tasks.add(() -> {
+          if (nodes.get(peer).admit(seat, frame.length)) {
+            nodes.get(peer).receive(seat, Wire.decode(frame));
+          }
+        });
       }
     }
 

@@ -36,7 +36,7 @@ final class PeerTarget implements Target {
     for (int step = 0; step < LIAR_STEPS; step++) {
       for (Said said : script) {
         Message message = said.step() == step ? WireTarget.decode(said.frame()) : null;
-        if (message != null) {
+        if (message != null && mesh.nodes.get(said.to()).admit(Cast.LIAR, said.frame().length)) {
           mesh.nodes.get(said.to()).receive(Cast.LIAR, message);
         }
       }

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -216,5 +217,19 @@ class HostilePeerTest {
     eventually(() -> victim.from(1).contains(HELLO));
     victim.send(1, HELLO);
     eventually(() -> honest.from(0).contains(HELLO));
+  }
+
+  @Test
+  void aFrameThatIsNotPaidForIsNeverDecoded() throws Exception {
+    byte[] junk = new byte[1_000];
+    Arrays.fill(junk, (byte) 0xff);
+    victim.admits = frameBytes -> frameBytes != junk.length;
+    RawPeer peer = mesh.linkAs(2, victim);
+
+    peer.write(RawPeer.frame(junk));
+    peer.send(HELLO);
+
+    Station.eventually(() -> victim.from(2).equals(List.of(HELLO)));
+    assertThat(victim.count("links_closed_for_cause_total")).isZero();
   }
 }

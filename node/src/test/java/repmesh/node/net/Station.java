@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import repmesh.core.host.Inbox;
 import repmesh.core.roster.Directory;
 import repmesh.core.wire.Message;
@@ -30,6 +31,8 @@ final class Station implements Inbox, AutoCloseable {
   final Queue<String> linkEvents = new ConcurrentLinkedQueue<>();
   final Queue<Heard> heard = new ConcurrentLinkedQueue<>();
   volatile BiConsumer<Integer, Message> onMessage = (peer, m) -> heard.add(new Heard(peer, m));
+
+  volatile IntPredicate admits = _ -> true;
 
   private final CoreThread thread = new CoreThread(death::complete);
   private final Network network;
@@ -79,6 +82,11 @@ final class Station implements Inbox, AutoCloseable {
   @Override
   public void linkDown(int peer) {
     linkEvents.add("down " + peer);
+  }
+
+  @Override
+  public boolean admit(int peer, int frameBytes) {
+    return admits.test(frameBytes);
   }
 
   @Override

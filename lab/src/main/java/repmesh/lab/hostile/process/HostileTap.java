@@ -72,6 +72,11 @@ public final class HostileTap implements Tap {
       }
 
       @Override
+      public boolean admit(int peer, int frameBytes) {
+        return core.admit(peer, frameBytes);
+      }
+
+      @Override
       public void receive(int peer, Message message) {
         made.peer.receive(peer, message);
       }

@@ -193,9 +193,12 @@ public final class Machine {
     return links;
   }
 
-  void receive(Machine from, Message message) {
+  void receive(Machine from, Message message, int frameBytes) {
     world.delivered(from, this, message);
     call(node -> {
+      if (!node.admit(from.number(), frameBytes)) {
+        return;
+      }
       if (hostile == null) {
         node.receive(from.number(), message);
       } else {

@@ -25,7 +25,7 @@ final class SimulatedLinks implements Links {
   private static final int MAX_FRAMES = 4_096;
 
   /** A message on its way, or with none, word that the other end has closed. */
-  private record Frame(long dueMillis, @Nullable Message message) {}
+  private record Frame(long dueMillis, @Nullable Message message, int bytes) {}
 
   /** This process's end of a link. */
   private final class End {
@@ -41,9 +41,13 @@ final class SimulatedLinks implements Links {
     }
 
     void carry(@Nullable Message message) {
+      carry(message, 0);
+    }
+
+    void carry(@Nullable Message message, int bytes) {
       long delay = world.network().delayMillis(far.machine, machine);
       lastDueMillis = Math.max(lastDueMillis, world.nowMillis() + delay);
-      inbound.add(new Frame(lastDueMillis, message));
+      inbound.add(new Frame(lastDueMillis, message, bytes));
       world.timeline().at(lastDueMillis, this::deliver);
     }
 
@@ -54,12 +58,13 @@ final class SimulatedLinks implements Links {
           && machine.isRunning()
           && world.nowMillis() >= deafUntilMillis
           && world.network().carries(far.machine, machine)) {
-        Message message = inbound.remove().message;
+        Frame frame = inbound.remove();
+        Message message = frame.message;
         heardMillis = world.nowMillis();
         if (message == null) {
           close(this);
         } else {
-          machine.receive(far.machine, message);
+          machine.receive(far.machine, message, frame.bytes);
         }
       }
     }
@@ -85,7 +90,7 @@ final class SimulatedLinks implements Links {
     End end = ends.get(peer);
     if (end != null) {
       if (end.other.inbound.size() < MAX_FRAMES) {
-        end.other.carry(asReceived(message));
+        carryTo(end.other, message);
       }
     } else if (admits(peer) && !Reporter.isGuest(peer)) {
       List<Message> waiting = dialling.get(peer);
@@ -224,23 +229,26 @@ final class SimulatedLinks implements Links {
     return reporter != null && !reporter.retired() && peer != machine.number();
   }
 
-  /** A liar may send what no decoder takes, and that closes the link. */
-  private @Nullable Message asReceived(Message message) {
-    if (machine.isHonest()) {
-      return world.physics().encodes() ? throughBytes(message) : message;
+  /**
+   * A liar may send what no decoder takes, and that closes the link. A message that does not travel
+   * as bytes has no size to be charged for.
+   */
+  private void carryTo(End end, Message message) {
+    if (machine.isHonest() && !world.physics().encodes()) {
+      end.carry(message);
+      return;
     }
-    try {
-      return throughBytes(message);
-    } catch (MalformedException _) {
-      return null;
-    }
-  }
-
-  private static Message throughBytes(Message message) {
     byte[] frame = Wire.encode(message);
     if (frame.length > Wire.MAX_FRAME_BYTES) {
       throw new IllegalArgumentException("a frame of " + frame.length + " bytes is too large");
     }
-    return Wire.decode(frame);
+    try {
+      end.carry(Wire.decode(frame), frame.length);
+    } catch (MalformedException e) {
+      if (machine.isHonest()) {
+        throw e;
+      }
+      end.carry(null);
+    }
   }
 }
