@@ -194,7 +194,17 @@ public final class Judgement implements CatchUp.Learner {
 
   @Override
   public long delayMillis() {
-    return pool.delayMillis();
+    return pool.scales().delayMillis();
+  }
+
+  @Override
+  public void wholeUntil(long meshMillis) {
+    pool.scales().wholeUntil(meshMillis);
+  }
+
+  @Override
+  public boolean isCurrent() {
+    return pool.scales().isCurrent(self.nowMillis());
   }
 
   @Override

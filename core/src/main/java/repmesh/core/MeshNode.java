@@ -342,6 +342,8 @@ public final class MeshNode implements Inbox {
       case Papers papers -> registry.take(peer, papers);
       case Message.Probe probe -> probes.probe(peer, probe);
       case Message.Echo echo -> probes.echo(peer, echo);
+      case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);
+      case Message.LastPage last -> freshness.lastPage(peer, last);
       case AskSnapshot ask -> tutor.answer(peer, ask);
       case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
       case Message.Compare compare -> canvass.take(peer, compare);

@@ -125,7 +125,7 @@ public final class Logs {
   }
 
   /** News stamped before this no longer matters. */
-  long horizonMillis() {
+  public long horizonMillis() {
     return self.nowMillis() - memoryMillis;
   }
 

@@ -220,9 +220,9 @@ public final class Pool implements Evidence, Demand {
     cabinet.trim(nowMillis);
   }
 
-  /** How old pages are when they are counted: the median over the seats. */
-  public long delayMillis() {
-    return scales.delayMillis();
+  /** The weights in use, and how far the news behind them goes. */
+  public Scales scales() {
+    return scales;
   }
 
   /** False for as long as evidence that the disk has lost would still count. */

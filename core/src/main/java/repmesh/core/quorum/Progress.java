@@ -10,8 +10,8 @@ import java.util.stream.IntStream;
  */
 final class Progress {
   /**
-   * A node is current only while most logs have a page here that is younger. A node that reads says
-   * stale before that, so one that says fresh never sits on its quorums.
+   * A node is current only while most logs are whole here up to a later time. A node that reads
+   * says stale before that, so one that says fresh never sits on its quorums.
    */
   private static final long OLDEST_MILLIS = 8_000;
 
@@ -40,6 +40,16 @@ final class Progress {
     }
     if (seat < stampBySeat.length) {
       stampBySeat[seat] = Math.max(stampBySeat[seat], stampMillis);
+    }
+  }
+
+  /** The last page of a seat that has stopped writing says nothing of how late pages are now. */
+  void wholeUntil(long meshMillis) {
+    for (int seat = 0; seat < Math.min(stampBySeat.length, ageBySeat.length); seat++) {
+      if (stampBySeat[seat] < meshMillis) {
+        stampBySeat[seat] = meshMillis;
+        ageBySeat[seat] = 0;
+      }
     }
   }
 

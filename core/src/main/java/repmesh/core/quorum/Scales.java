@@ -71,6 +71,12 @@ public final class Scales {
     progress.heard(seat, stampMillis, nowMillis);
   }
 
+  /** Most logs are whole here up to that time, although their last pages are older. */
+  public void wholeUntil(long meshMillis) {
+    progress.wholeUntil(meshMillis);
+  }
+
+  /** How old pages are when they are counted: the median over the seats. */
   public long delayMillis() {
     return progress.delayMillis();
   }

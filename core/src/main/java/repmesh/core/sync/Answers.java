@@ -68,9 +68,13 @@ final class Answers {
    * How many parts to ask for next, if these answers were of {@code parts}. Liars cannot lower it.
    */
   int partsThatFit(int parts) {
-    int[] sizes = byPeer.values().stream().mapToInt(content -> content.length).sorted().toArray();
-    int honestBytes = sizes[Math.max(0, sizes.length - 1 - sample.liarsAtMost())];
     long roomBytes = Math.min(largestBytes / 2, USUAL_BYTES / sample.seats().size());
-    return (int) Math.max(1, roomBytes * parts / Math.max(1, honestBytes));
+    return (int) Math.max(1, roomBytes * parts / Math.max(1, honestBytes()));
+  }
+
+  /** A size that an honest answer has reached. Liars cannot raise it. */
+  int honestBytes() {
+    int[] sizes = byPeer.values().stream().mapToInt(content -> content.length).sorted().toArray();
+    return sizes[Math.max(0, sizes.length - 1 - sample.liarsAtMost())];
   }
 }

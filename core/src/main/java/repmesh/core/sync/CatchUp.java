@@ -65,6 +65,12 @@ public final class CatchUp {
     /** How old pages are when it takes them. */
     long delayMillis();
 
+    /** Most logs are whole here up to that time, although their last pages are older. */
+    void wholeUntil(long meshMillis);
+
+    /** Whether its weights are recent enough for it to find quorums. */
+    boolean isCurrent();
+
     long papersDigest();
   }
 
@@ -94,6 +100,7 @@ public final class CatchUp {
   private long enoughAtMillis;
   private long progressAtMillis;
   private long missingPages;
+  private long honestBytes;
 
   /** A page that an honest node has, and those who say that they have it. */
   private record Target(long number, List<Claimed> claimants) {}
@@ -123,6 +130,11 @@ public final class CatchUp {
   /** The first slice that it has yet to adopt. */
   int nextSlice() {
     return Math.max(firstSlice, part);
+  }
+
+  /** About what its answers have cost, had they all been honest. */
+  long honestBytes() {
+    return honestBytes;
   }
 
   void take(int peer, Snapshot snapshot) {
@@ -160,6 +172,7 @@ public final class CatchUp {
         learner.adopt(part, answers.contents(), sample.liarsAtMost());
       }
       expected = answers.size();
+      honestBytes += (long) answers.size() * answers.honestBytes();
       int next = part == CREDIBILITY ? firstSlice : part + parts;
       begin(next, part < FIRST_SLICE ? 1 : answers.partsThatFit(parts));
     }

@@ -15,6 +15,7 @@ import repmesh.core.wire.Message;
  * syncing, fresh  cut off for 30 s          stale
  * syncing, fresh  evidence lost on the disk stale
  * fresh           reading, but 7 s behind   stale
+ * fresh           starved, and 8 s behind   stale
  * </pre>
  *
  * <p>It counts seats, not links: a site that hears only itself is cut off.
@@ -28,6 +29,9 @@ public final class Freshness {
   /** A longer silence may hide a block that is overdue, so levelling ends in a new catch-up. */
   private static final long OVERDUE_MILLIS = 10_000;
 
+  /** Leaves room for the logs that are further behind than most. */
+  private static final long STARVED_MILLIS = OVERDUE_MILLIS - 2_000;
+
   private static final long SPREAD_MILLIS = 1_500;
   private static final int MOST_SEATS_TO_COMPARE = 32;
   private static final long COMPARE_MILLIS = 4_000;
@@ -40,6 +44,8 @@ public final class Freshness {
   private final CatchUp.Learner learner;
   private final Consumer<Condition> onChange;
   private final Alignment alignment;
+  private final SilentSeats silentSeats;
+  private final Starvation starvation;
   private final Every review = new Every(200);
   private final Arrears arrears = new Arrears();
   private final Levelling levelling = new Levelling();
@@ -51,9 +57,14 @@ public final class Freshness {
   private @Nullable CatchUp catchUp;
   private long heardMillis = Long.MIN_VALUE / 2;
 
+  /** The uptime up to which most logs were whole here, at the last review. */
+  private long readMillis = Long.MIN_VALUE / 2;
+
+  /** The same, for what the pool has also had a turn to decide on. */
+  private long decidedMillis = Long.MIN_VALUE / 2;
+
   private int nextSlice = CatchUp.FIRST_SLICE;
   private int retiredKeys;
-  private long snapshotBytes;
   private long recheckAtMillis = Long.MAX_VALUE;
 
   /** Until when a starting node was known to be within reach of the mesh. */
@@ -71,7 +82,9 @@ public final class Freshness {
     this.learner = learner;
     this.onChange = onChange;
     this.alignment = new Alignment(self, probes, learner);
+    this.silentSeats = new SilentSeats(self, gossip, probes);
     this.startedMillis = self.uptimeMillis();
+    this.starvation = new Starvation(startedMillis);
     levelling.rest(startedMillis);
   }
 
@@ -89,26 +102,36 @@ public final class Freshness {
   public void lapse() {
     if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS
         || (condition == Condition.FRESH && arrears.areTooLong())
+        || (shown == Condition.FRESH && isBehindByItsOwnFault())
         || !learner.isWhole()) {
       become(Condition.STALE);
     }
+  }
+
+  public void askLastPage(int peer, Message.AskLastPage ask) {
+    silentSeats.answer(peer, ask);
+  }
+
+  public void lastPage(int peer, Message.LastPage last) {
+    silentSeats.take(peer, last);
   }
 
   public void snapshot(int peer, Message.Snapshot snapshot) {
     alignment.take(peer, snapshot);
     if (catchUp != null) {
       catchUp.take(peer, snapshot);
-      snapshotBytes += snapshot.content().length;
     }
   }
 
   public void linkUp(int peer) {
+    silentSeats.linkUp(peer);
     if (catchUp != null) {
       catchUp.ask(peer);
     }
   }
 
   public void tick() {
+    starvation.tick(self.uptimeMillis());
     lapse();
     catchUp();
     long now = self.uptimeMillis();
@@ -137,19 +160,7 @@ public final class Freshness {
       breakOff(now - heardMillis);
     }
     if (review.isDue(now)) {
-      long answered = probes.majorityAnsweredMillis();
-      if (shown == Condition.FRESH || (!fresh && now - answered > IN_TOUCH_MILLIS)) {
-        levelling.rest(now);
-      }
-      long stamp = majorityStampMillis();
-      if (gossip.isFollowing() && self.knowsTheTime()) {
-        heardMillis = Math.max(heardMillis, Math.min(answered, now - (self.nowMillis() - stamp)));
-      }
-      arrears.reached(stamp, self.nowMillis() - stamp, now);
-      // A node that works through a backlog has no recent pages yet, but is not cut off.
-      if (condition == Condition.SYNCING && (arrears.haveMovedAt(now) || !gossip.isFollowing())) {
-        startedMillis = Math.max(startedMillis, answered);
-      }
+      review(now);
     }
     if ((fresh && now < recheckAtMillis)
         || now - heardMillis > IN_TOUCH_MILLIS
@@ -166,13 +177,45 @@ public final class Freshness {
               fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
     }
     if (catchUp.advance()) {
-      catchUp = null;
+      long nextMillis = nextCheckMillis(catchUp.honestBytes(), now);
       recheckAtMillis =
-          Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextCheckMillis(now));
-      snapshotBytes = 0;
+          Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextMillis);
+      catchUp = null;
+      decidedMillis = fresh ? decidedMillis : readMillis;
       nextSlice = CatchUp.FIRST_SLICE;
       become(Condition.FRESH);
     }
+  }
+
+  private void review(long now) {
+    long answered = probes.majorityAnsweredMillis();
+    if (shown == Condition.FRESH
+        || (condition != Condition.FRESH && now - answered > IN_TOUCH_MILLIS)) {
+      levelling.rest(now);
+    }
+    long byPages = self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
+    long stamp = silentSeats.extend(byPages);
+    if (stamp > byPages) {
+      learner.wholeUntil(stamp);
+    }
+    if (learner.isCurrent()) {
+      decidedMillis = readMillis;
+    }
+    if (gossip.isFollowing() && self.knowsTheTime()) {
+      readMillis = now - (self.nowMillis() - stamp);
+      heardMillis = Math.max(heardMillis, Math.min(answered, readMillis));
+    }
+    arrears.reached(stamp, self.nowMillis() - stamp, now);
+    // A node that works through a backlog has no recent pages yet, but is not cut off.
+    if (condition == Condition.SYNCING && (arrears.haveMovedAt(now) || !gossip.isFollowing())) {
+      startedMillis = Math.max(startedMillis, answered);
+    }
+  }
+
+  /** Only a node that has been listening all along can tell that it is cut off, and wait 30 s. */
+  private boolean isBehindByItsOwnFault() {
+    long now = self.uptimeMillis();
+    return now - decidedMillis >= STARVED_MILLIS && starvation.lastMillis(now) > decidedMillis;
   }
 
   /**
@@ -197,15 +240,10 @@ public final class Freshness {
     return self.roster().seatCount() <= MOST_SEATS_TO_COMPARE;
   }
 
-  private long nextCheckMillis(long now) {
+  private long nextCheckMillis(long snapshotBytes, long now) {
     long pauseMillis =
         Math.clamp(snapshotBytes / COMPARED_BYTES_PER_MILLI, COMPARE_MILLIS, LONGEST_PAUSE_MILLIS);
     return comparesBlocks() ? now + pauseMillis : Long.MAX_VALUE;
-  }
-
-  /** The time since which more than half the seats have sealed a page that is here. */
-  private long majorityStampMillis() {
-    return self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
   }
 
   private void become(Condition next) {

@@ -101,6 +101,12 @@ public sealed interface Message {
   /** Answers a {@link Probe}, with what the machine's own clock says. */
   record Echo(long nonce, long wallMillis) implements Message {}
 
+  /** Asks a seat that has no heartbeat where its log ends. The time is the asker's own uptime. */
+  record AskLastPage(long askedMillis) implements Message {}
+
+  /** Answers an {@link AskLastPage} with the stamp of the sender's last page, or 0. */
+  record LastPage(long askedMillis, long stampMillis) implements Message {}
+
   /**
    * Asks for part of what a node holds, on behalf of one that is catching up. Parts that are slices
    * of the blocks may be asked for several in a row.

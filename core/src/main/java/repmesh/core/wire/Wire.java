@@ -19,6 +19,7 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.AskTail;
@@ -35,6 +36,7 @@ import repmesh.core.wire.Message.Hold;
 import repmesh.core.wire.Message.Keep;
 import repmesh.core.wire.Message.Kept;
 import repmesh.core.wire.Message.Lack;
+import repmesh.core.wire.Message.LastPage;
 import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Probe;
@@ -232,6 +234,17 @@ public final class Wire {
               (m, out) -> {
                 out.bytes(m.rows());
                 out.flag(m.wantsReply());
+              }),
+          new Form<>(
+              AskLastPage.class,
+              in -> new AskLastPage(in.number()),
+              (m, out) -> out.number(m.askedMillis())),
+          new Form<>(
+              LastPage.class,
+              in -> new LastPage(in.number(), in.number()),
+              (m, out) -> {
+                out.number(m.askedMillis());
+                out.number(m.stampMillis());
               }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();

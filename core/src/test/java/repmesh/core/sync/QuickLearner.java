@@ -21,6 +21,14 @@ interface QuickLearner extends CatchUp.Learner {
   }
 
   @Override
+  default void wholeUntil(long meshMillis) {}
+
+  @Override
+  default boolean isCurrent() {
+    return true;
+  }
+
+  @Override
   default long papersDigest() {
     return 0;
   }

@@ -107,6 +107,8 @@ final class Samples {
                 new ForkProof(page.sealed(), List.of(page(2_002).header()), page(2_001).sealed()))),
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000),
+        new Message.AskLastPage(5_000),
+        new Message.LastPage(5_000, 1_000),
         new Message.Compare(new byte[] {1, 2, 3}, true),
         new Message.AskSnapshot(-5, 2, 3, 6),
         new Message.Snapshot(-5, new byte[] {1, 2, 3}),

@@ -5,6 +5,7 @@ import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Head;
 import repmesh.core.wire.Message.Heads;
+import repmesh.core.wire.Message.LastPage;
 
 /** False signs of time and of life. */
 final class Faking {
@@ -39,7 +40,18 @@ final class Faking {
               peer,
               new Heads(means.random().nextLong(), heads, false, means.random().nextLong(), false));
         });
-    return Tactic.PASS;
+    return new Tactic() {
+      @Override
+      public void send(int peer, Message message, Route onward) {
+        // An empty log is whole everywhere, and one that ends in the future is whole nowhere.
+        long stampMillis = peer == means.pact().victim() ? 0 : means.wallMillis() + 600_000;
+        onward.pass(
+            peer,
+            message instanceof LastPage last
+                ? new LastPage(last.askedMillis(), stampMillis)
+                : message);
+      }
+    };
   }
 
   private static Head falseHead(Means means, int log) {

@@ -41,7 +41,7 @@ public enum Trick {
   /** Stamps votes in the past or the future. */
   MISDATE,
   FAKE_TIME,
-  /** Claims heads that no log has, and answers probes that were never sent. */
+  /** Claims heads that no log has, answers probes never sent, and lies about where its log ends. */
   FAKE_HEARTBEATS,
   READ_SLOWLY,
   FLOOD_PAGES,

@@ -117,6 +117,8 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Pulled _,
           Message.Papers _,
           Message.Echo _,
+          Message.AskLastPage _,
+          Message.LastPage _,
           Message.Snapshot _ -> {
         // Answers, which cost the node its work and change nothing here.
       }

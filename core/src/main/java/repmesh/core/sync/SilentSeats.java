@@ -1,0 +1,175 @@
+package repmesh.core.sync;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Self;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message.AskLastPage;
+import repmesh.core.wire.Message.LastPage;
+
+/**
+ * Counts the seats that are up and following, but cannot write. A heartbeat shows that a log is
+ * whole up to its stamp. So does its author's word that nothing comes after the page that is here.
+ * Nobody is asked while most seats have a heartbeat.
+ *
+ * <p>Each seat speaks only for its own log, so a liar gains nothing that a heartbeat would not give
+ * it. But a log that stands still is whole at any node, however slow. So the logs that do grow must
+ * be here too, all but as many as liars could withhold.
+ */
+final class SilentSeats {
+  /** Longer than the gap between heartbeats. */
+  private static final long SILENT_MILLIS = 3_000;
+
+  private static final long ASK_AGAIN_MILLIS = 1_000;
+
+  /** Keeps the questions of a large mesh well under its heartbeats. */
+  private static final int SEATS_PER_MILLI = 3;
+
+  /** Under half, so that a sample's bad luck does not stop a node that reaches a bare majority. */
+  private static final double PROMISING_SHARE = 0.4;
+
+  /** A seat may have died with the page that it spoke of. */
+  private static final long ANSWER_LIFE_MILLIS = 30_000;
+
+  /** A page that is about to age out cannot be pulled any more. */
+  private static final long TIME_TO_PULL_MILLIS = 10_000;
+
+  private static final long NEVER = Long.MIN_VALUE / 2;
+
+  /**
+   * A seat's latest answer.
+   *
+   * @param wholeMillis the uptime at which its log was last known to be whole here
+   */
+  private record Answer(long askedMillis, long stampMillis, long wholeMillis) {}
+
+  private final Self self;
+  private final Gossip gossip;
+  private final Probes probes;
+  private final Int2ObjectMap<Answer> answers = new Int2ObjectOpenHashMap<>();
+  private long askedSampleMillis = NEVER;
+  private long askedAllMillis = NEVER;
+
+  SilentSeats(Self self, Gossip gossip, Probes probes) {
+    this.self = self;
+    this.gossip = gossip;
+    this.probes = probes;
+  }
+
+  void answer(int peer, AskLastPage ask) {
+    if (gossip.isFollowing()) {
+      self.send(peer, new LastPage(ask.askedMillis(), gossip.logs().stampMillis(self.number())));
+    }
+  }
+
+  /** An answer counts as of when it was asked for, so one that waited out a pause shows nothing. */
+  void take(int peer, LastPage last) {
+    long asked = last.askedMillis();
+    if (Reporter.isGuest(peer) || asked > Math.max(askedSampleMillis, askedAllMillis)) {
+      return;
+    }
+    Answer before = answers.get(peer);
+    long whole = before == null ? NEVER : before.wholeMillis();
+    whole = lacks(peer, last.stampMillis()) ? whole : Math.max(whole, asked);
+    answers.put(peer, new Answer(asked, last.stampMillis(), whole));
+  }
+
+  /** The question that dialled the peer may have been dropped. */
+  void linkUp(int peer) {
+    long asked = Math.max(askedSampleMillis, askedAllMillis);
+    if (self.uptimeMillis() - asked < SILENT_MILLIS && !Reporter.isGuest(peer) && isSilent(peer)) {
+      self.send(peer, new AskLastPage(asked));
+    }
+  }
+
+  /**
+   * The time up to which most seats' logs are whole here, given the time up to which their pages
+   * show that. Asks the silent seats if the pages are old.
+   */
+  long extend(long byPagesMillis) {
+    if (self.nowMillis() - byPagesMillis <= SILENT_MILLIS
+        || !gossip.isFollowing()
+        || !self.knowsTheTime()) {
+      return byPagesMillis;
+    }
+    ask();
+    long byMost = self.roster().reachedByMost(seat -> wholeMillis(seat.number()));
+    long byGrowing =
+        self.roster().seats().stream()
+            .mapToInt(Reporter::number)
+            .filter(this::isAhead)
+            .mapToLong(this::wholeMillis)
+            .sorted()
+            .skip(self.roster().liarsAtMost())
+            .findFirst()
+            .orElse(Long.MAX_VALUE);
+    return Math.max(byPagesMillis, Math.min(byMost, byGrowing));
+  }
+
+  /**
+   * Only a count of all seats tells a majority from an island with a lucky sample. But a node that
+   * is cut off or overloaded would dial them all in vain, so it tries its sample first.
+   */
+  private void ask() {
+    long now = self.uptimeMillis();
+    var question = new AskLastPage(now);
+    int seats = self.roster().seatCount();
+    if (now - askedAllMillis < ASK_AGAIN_MILLIS + seats / SEATS_PER_MILLI) {
+      return;
+    }
+    if (isSamplePromising()) {
+      askedAllMillis = now;
+      self.roster().seats().stream()
+          .mapToInt(Reporter::number)
+          .filter(this::isSilent)
+          .forEach(seat -> self.send(seat, question));
+    } else if (now - askedSampleMillis >= ASK_AGAIN_MILLIS) {
+      askedSampleMillis = now;
+      probes
+          .sample()
+          .seats()
+          .intStream()
+          .filter(this::isSilent)
+          .forEach(seat -> self.send(seat, question));
+    }
+  }
+
+  private boolean isSamplePromising() {
+    long recent = self.nowMillis() - SILENT_MILLIS;
+    var sample = probes.sample().seats();
+    return sample.intStream().filter(seat -> wholeMillis(seat) >= recent).count()
+        > PROMISING_SHARE * sample.size();
+  }
+
+  private boolean isSilent(int seat) {
+    return seat != self.number()
+        && self.nowMillis() - gossip.logs().stampMillis(seat) > SILENT_MILLIS;
+  }
+
+  /** Whether the seat has lately spoken of a page that is still not here. */
+  private boolean isAhead(int seat) {
+    Answer answer = answers.get(seat);
+    return answer != null
+        && self.uptimeMillis() - answer.askedMillis() < ANSWER_LIFE_MILLIS
+        && lacks(seat, answer.stampMillis());
+  }
+
+  private boolean lacks(int seat, long stampMillis) {
+    return stampMillis > gossip.logs().stampMillis(seat)
+        && stampMillis > gossip.logs().horizonMillis() + TIME_TO_PULL_MILLIS;
+  }
+
+  /** In mesh time. A log that has forked is never whole again. */
+  private long wholeMillis(int seat) {
+    if (seat == self.number()) {
+      return self.nowMillis();
+    }
+    Answer answer = answers.get(seat);
+    long byAnswer =
+        answer == null || !gossip.logs().counts(seat)
+            ? NEVER
+            : self.nowMillis() - (self.uptimeMillis() - answer.wholeMillis());
+    return Math.max(gossip.logs().stampMillis(seat), byAnswer);
+  }
+}

@@ -1,0 +1,78 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.RunningMesh.accuse;
+import static repmesh.lab.sim.RunningMesh.blocks;
+import static repmesh.lab.sim.RunningMesh.isFresh;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.log.Prefix;
+import repmesh.core.sync.Condition;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
+
+/** Being unable to write is not being absent. */
+class SeatsThatCannotWriteTest {
+  private static final Prefix OLD = Prefix.parse("198.51.100.0/24");
+  private static final Prefix NEW = Prefix.parse("203.0.113.0/24");
+
+  /** Above 129 seats a node probes only a sample. */
+  @ParameterizedTest
+  @CsvSource({"7, 2, 2", "20, 9, 1", "20, 6, 8", "140, 66, 8"})
+  void restartsDuringAnOutageStopNoBlock(int seats, int down, int restarted) {
+    var mesh = RunningMesh.of(seats);
+    List<Machine> up = mesh.machines(down, seats);
+    accuse(up, OLD);
+    mesh.runFor(2_000);
+    mesh.machines(0, down).forEach(Machine::kill);
+    mesh.runFor(5_000);
+
+    up.subList(0, restarted).forEach(RunningMesh::restart);
+    mesh.runFor(40_000);
+    accuse(up, NEW);
+    mesh.runFor(10_000);
+
+    assertThat(up).allMatch(it -> isFresh(it) && blocks(it, OLD) && blocks(it, NEW));
+  }
+
+  @Test
+  void theSurvivorsOfACrashShowTheirBlocksWhetherOrNotTheyMayWrite() {
+    var mesh = RunningMesh.of(7);
+    accuse(mesh.machines(0, 7), OLD);
+    mesh.runFor(6_000);
+    mesh.machines(0, 7).forEach(Machine::losePower);
+    mesh.runFor(120_000);
+
+    mesh.machines(0, 4).forEach(Machine::start);
+    mesh.runFor(10_000);
+
+    assertThat(mesh.machines(0, 4)).allMatch(it -> isFresh(it) && blocks(it, OLD));
+  }
+
+  @Test
+  void seatsWithFullDisksKeepEachOtherFresh() {
+    var mesh = RunningMesh.of(7);
+    mesh.machines(0, 2).forEach(Machine::kill);
+    mesh.machines(2, 4).forEach(it -> it.disk().setFull(true));
+
+    mesh.runFor(45_000);
+
+    assertThat(mesh.machines(2, 7))
+        .allMatch(it -> isFresh(it) && it.node().silenceMillis(it.number()) > 30_000);
+  }
+
+  @Test
+  void halfTheSeatsAreCutOffHoweverWellTheyAnswerEachOther() {
+    var mesh = RunningMesh.of(20);
+    List<Machine> island = mesh.machines(0, 10);
+    mesh.world().network().cut(island, Way.BOTH);
+    island.subList(0, 5).forEach(RunningMesh::restart);
+
+    mesh.runFor(30_500);
+
+    assertThat(island).allMatch(it -> it.node().condition() == Condition.STALE);
+  }
+}
