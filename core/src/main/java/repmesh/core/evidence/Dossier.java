@@ -70,7 +70,8 @@ public final class Dossier {
   }
 
   /**
-   * Adds a mark, and drops those of its run that it makes redundant.
+   * Adds a mark unless it is redundant, and drops those of its run that it makes so. A run thus
+   * holds at most two verdicts of each confidence in any one life.
    *
    * @return false if it surely makes no new quorum: a notice that is known, or a repeat of a
    *     verdict that outlives all there are so far
@@ -220,7 +221,12 @@ public final class Dossier {
         repeatsMillis = grade(i) >= confidence ? millis : repeatsMillis;
       }
     }
-    if (repeatsMillis == stampMillis) {
+    int runEnd = at;
+    while (runEnd < size && runAt(runEnd) == run) {
+      runEnd++;
+    }
+    if (repeatsMillis == stampMillis
+        || isCoveredAfter(repeatsMillis, confidence, at, runEnd, lifeMillis, nowMillis)) {
       return repeatsMillis;
     }
     if (confidence > highest) {
@@ -232,7 +238,14 @@ public final class Dossier {
         && isCovered(from, kept - 1, stampMillis, lifeMillis, nowMillis)) {
       kept--;
     }
-    replace(kept, at, mark);
+    // A reporter chooses the ages of its accusations, so they can come in any order of time.
+    int next = at;
+    while (next < runEnd
+        && grade(next) <= confidence
+        && isCoveredAfter(stampMillis, grade(next), next + 1, runEnd, lifeMillis, nowMillis)) {
+      next++;
+    }
+    replace(kept, next, mark);
     return repeatsMillis;
   }
 
@@ -267,6 +280,17 @@ public final class Dossier {
     for (int i = index - 1; i >= from; i--) {
       if (grade(i) >= grade(index)) {
         return laterMillis - millis(i, now) <= lifeMillis;
+      }
+    }
+    return false;
+  }
+
+  /** Whether a verdict of this grade is redundant between an earlier one and one of these marks. */
+  private boolean isCoveredAfter(
+      long earlierMillis, int grade, int from, int to, long lifeMillis, long nowMillis) {
+    for (int i = from; i < to; i++) {
+      if (grade(i) >= grade) {
+        return earlierMillis >= millis(i, nowMillis) - lifeMillis;
       }
     }
     return false;

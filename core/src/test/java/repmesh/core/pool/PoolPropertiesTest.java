@@ -144,4 +144,37 @@ class PoolPropertiesTest {
         TestNode.news(verdict.attack() ? Kind.ATTACK : Kind.CLEAR, PREFIX, verdict.confidence());
     node.pool.count(verdict.seat(), verdict.stampMillis(), news, node.nowMillis);
   }
+
+  /** What is held of a prefix is read at every review of it, so a seat must not make it long. */
+  @Property(tries = 20)
+  void aSeatThatTellsOnePrefixAtManyAgesIsHeldAsAFewVerdicts(
+      @ForAll @IntRange(min = 1, max = 100) int confidences,
+      @ForAll boolean oldestLast,
+      @ForAll long seed) {
+    var random = new Random(seed);
+    TestNode node = TestNode.open(Rules.DEFAULT, 6);
+    var items = new ArrayList<News.Item>();
+    for (int ageMillis = 0; ageMillis < 500_000; ageMillis += 100) {
+      items.add(new News.Item(Kind.ATTACK, PREFIX, 1 + random.nextInt(confidences), ageMillis));
+    }
+    if (!oldestLast) {
+      Collections.shuffle(items, random);
+    }
+
+    node.pool.count(0, node.nowMillis, new News(items, List.of()), node.nowMillis);
+
+    var held = new ArrayList<Integer>();
+    node.pool.forEachVerdict(PREFIX, (_, _, confidence, _) -> held.add(confidence));
+    assertThat(held.size()).isBetween(1, 2 * confidences);
+    var plain = new PlainPool(new ArrayList<>(), TestNode.fullWeights(6), 600_000);
+    for (News.Item item : items) {
+      plain
+          .verdicts()
+          .add(new Verdict(0, true, item.confidence(), START_MILLIS - item.ageMillis()));
+    }
+    for (int step = 0; step < 12; step++) {
+      node.nowMillis += 50_000;
+      assertThat(node.decide().support()).isEqualTo(plain.support(true, node.nowMillis));
+    }
+  }
 }
