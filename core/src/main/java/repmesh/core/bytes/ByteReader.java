@@ -7,6 +7,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,19 @@ public final class ByteReader {
     return value;
   }
 
+  /**
+   * As {@link #decode}, but only from the very bytes that {@code write} gives for the value. So no
+   * value has two encodings, whatever freedom its reader leaves.
+   */
+  public static <T> T decodeCanonical(
+      byte[] bytes, Function<ByteReader, T> read, BiConsumer<T, ByteWriter> write) {
+    T value = decode(bytes, read);
+    var again = new ByteWriter(bytes.length);
+    write.accept(value, again);
+    require(again.holds(bytes), "not the one valid encoding");
+    return value;
+  }
+
   public static void require(boolean condition, String problem) {
     if (!condition) {
       throw new MalformedException(problem);
@@ -65,6 +79,7 @@ public final class ByteReader {
       int next = u8();
       value |= (long) (next & 0x7f) << shift;
       if (next < 0x80) {
+        require(next > 0 || shift == 0, "a number is padded");
         return value;
       }
     }

@@ -9,8 +9,16 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds what {@link ByteReader} reads. */
 public final class ByteWriter {
-  private byte[] buffer = new byte[256];
+  private byte[] buffer;
   private int size;
+
+  public ByteWriter() {
+    this(256);
+  }
+
+  ByteWriter(int expectedBytes) {
+    buffer = new byte[expectedBytes];
+  }
 
   public void u8(int value) {
     room(1);
@@ -79,6 +87,10 @@ public final class ByteWriter {
     var out = new ByteWriter();
     write.accept(out);
     return out.toBytes();
+  }
+
+  boolean holds(byte[] bytes) {
+    return Arrays.equals(buffer, 0, size, bytes, 0, bytes.length);
   }
 
   private void room(int more) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Header;
+import repmesh.core.log.News;
 import repmesh.core.log.Page;
 
 /**
@@ -14,9 +15,6 @@ import repmesh.core.log.Page;
 final class Intake {
   /** Pages that were held up on their way can come all at once. */
   private static final int BURSTS = 4;
-
-  /** A page with few entries can still be large, since its author may fill it with anything. */
-  private static final int BYTES_PER_ITEM = 64;
 
   private final Self self;
   private final double timesTheAllowance;
@@ -39,9 +37,11 @@ final class Intake {
     return new Intake(self, 4);
   }
 
+  /** A page is paid for before it is opened, and only one in its valid encoding is stored. */
   boolean admits(Page page) {
     Header header = page.header();
-    int items = Math.max(header.entryCount(), page.weight() / BYTES_PER_ITEM);
+    int newsItems = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
+    int items = Math.max(header.entryCount(), newsItems);
     Allowance allowance = Allowance.toWrite(self.roster(), header.reporter());
     long now = (long) (self.uptimeMillis() * timesTheAllowance);
     long next = allowance.paidUntil(paidUntil.get(header.reporter()), now, items);
@@ -49,6 +49,6 @@ final class Intake {
       return false;
     }
     paidUntil.put(header.reporter(), next);
-    return true;
+    return page.isWellFormed();
   }
 }

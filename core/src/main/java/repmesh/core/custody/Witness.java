@@ -14,6 +14,7 @@ import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
+import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Reporter;
@@ -91,13 +92,17 @@ public final class Witness {
     long number = draft.header().number();
     Service service = service(author);
     Draft held = draftOf(author);
-    self.rations().charge(author, SYNC_BYTES);
+    self.rations()
+        .charge(
+            author,
+            SYNC_BYTES + (long) Rations.ITEM_BYTES * News.claimedItems(draft.page().news()));
     boolean fenced =
         (service.claim != null && service.claim.incarnation() > draft.incarnation())
             || isOfALaterLife(held, draft.incarnation());
     if (draft.header().reporter() != author
         || isBarred(author)
-        || (!fenced && isOlder(draft, held))) {
+        || (!fenced && isOlder(draft, held))
+        || !draft.page().isWellFormed()) {
       return;
     }
     if (fenced || vault.highest(author) >= number) {

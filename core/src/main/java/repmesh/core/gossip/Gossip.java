@@ -203,7 +203,7 @@ public final class Gossip {
     while (pages.size() > 1 && mayOffer(batch.peer) && mayGoUnsealed(pages.getFirst().reporter())) {
       List<Sequel> run = Sequel.runAtStartOf(pages);
       long lastStampMillis = logs.stampMillis(pages.getFirst().reporter());
-      if (run.isEmpty() || logs.offer(run) != Logs.Result.ACCEPTED) {
+      if (run.isEmpty() || logs.offer(run, batch.peer) != Logs.Result.ACCEPTED) {
         break;
       }
       run.forEach(page -> self.rations().refund(batch.peer, page.weight()));
@@ -243,7 +243,7 @@ public final class Gossip {
     }
     Logs.Result result =
         switch (page) {
-          case Sequel sequel -> logs.offer(List.of(sequel));
+          case Sequel sequel -> logs.offer(List.of(sequel), peer);
           case Bulletin whole ->
               whole.isSealed() ? logs.offer(Run.of(whole), peer) : Logs.Result.REFUSED;
         };

@@ -4,9 +4,9 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Bulletin;
@@ -161,15 +161,11 @@ public final class Logs {
       }
       return Result.REFUSED;
     }
-    List<News> news = admit(head, rest);
-    if (news == null) {
-      return Result.REFUSED;
-    }
-    return self.isGenuine(rest.last().sealed(), from) ? accept(rest, news) : Result.FORGED;
+    return self.isGenuine(rest.last().sealed(), from) ? open(head, rest, from) : Result.FORGED;
   }
 
   /** Takes abridged pages that are in a row, on the strength of the last one's seal. */
-  Result offer(List<Sequel> sequels) {
+  Result offer(List<Sequel> sequels, int from) {
     Sequel sequel = sequels.getFirst();
     if (!isFollowed(sequel.reporter())) {
       return Result.REFUSED;
@@ -179,12 +175,11 @@ public final class Logs {
       return sequel.number() <= head.number() ? Result.KNOWN : Result.AFTER_A_GAP;
     }
     Run run = Run.after(head, tracks.headHash(head.reporter()), sequels);
-    List<News> news = fits(head, run) ? admit(head, run) : null;
-    if (news == null) {
+    if (!fits(head, run)) {
       return Result.REFUSED;
     }
     return run.last().sealed().isGenuine(self.directory(), self.verifier())
-        ? accept(run, news)
+        ? open(head, run, from)
         : Result.ILL_FITTING;
   }
 
@@ -202,26 +197,39 @@ public final class Logs {
     return ageMillis <= memoryMillis && ageMillis >= -FUTURE_MILLIS;
   }
 
-  /** The news of each page, or null unless all are well formed and within the allowance. */
-  private @Nullable List<News> admit(Header head, Run run) {
+  /** Takes pages whose seal holds, if all are well formed and within the allowance. */
+  private Result open(Header head, Run run, int from) {
     var all = new ArrayList<News>(run.pages().size());
     Header before = head;
+    long workBytes = Rations.SIGNATURE_BYTES;
     for (Bulletin page : run.pages()) {
-      News news;
-      try {
-        news = ByteReader.decode(page.news(), News::read);
-      } catch (MalformedException _) {
-        return null;
-      }
-      Header header = page.header();
-      if (!Allowance.toRead(self.roster(), header).admits(before, header, news.size())) {
-        self.count("pages_over_allowance");
-        return null;
+      workBytes += (long) Rations.ITEM_BYTES * News.claimedItems(page.news());
+      News news = paidNews(before, page);
+      if (news == null) {
+        // No allowance pays for this, and it could be sent again and again.
+        self.rations().charge(from, workBytes);
+        return Result.REFUSED;
       }
       all.add(news);
-      before = header;
+      before = page.header();
     }
-    return all;
+    return accept(run, all);
+  }
+
+  private @Nullable News paidNews(Header before, Bulletin page) {
+    Header header = page.header();
+    Allowance allowance = Allowance.toRead(self.roster(), header);
+    int claimed = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
+    try {
+      News news = allowance.admits(before, header, claimed) ? News.decode(page.news()) : null;
+      if (news != null && allowance.admits(before, header, news.size())) {
+        return news;
+      }
+      self.count("pages_over_allowance");
+      return null;
+    } catch (MalformedException _) {
+      return null;
+    }
   }
 
   private Result accept(Run run, List<News> news) {

@@ -16,6 +16,9 @@ public final class Rations {
   /** What checking one signature is worth. */
   public static final int SIGNATURE_BYTES = 1_000;
 
+  /** What decoding one item of news is worth. */
+  public static final int ITEM_BYTES = 4;
+
   private static final long TOTAL_BYTES_PER_MILLI = 16_000;
   private static final long MOST_BYTES_PER_MILLI = 8_000;
 

@@ -14,6 +14,9 @@ public record Allowance(double pageMillis, double itemMillis, long burstMillis) 
   private static final double LEAST_ITEM_MILLIS = 0.1;
   private static final long BURST_MILLIS = 15_000;
 
+  /** More than any item or notice needs, so an author with room for its items can pay for bytes. */
+  private static final int NEWS_BYTES_PER_ITEM = 32;
+
   /** All the guests of a seat together get half as much as the seat. */
   private static final int GUEST_DIVISOR = 2 * Reporter.GUESTS_PER_SEAT;
 
@@ -32,16 +35,21 @@ public record Allowance(double pageMillis, double itemMillis, long burstMillis) 
         header.reporter());
   }
 
-  /** {@code items} is the page's entries or its news, whichever are more. */
+  /** What news counts as: its items and notices, or its bytes if those come to more. */
+  public static int itemsIn(int newsSize, int newsBytes) {
+    return Math.max(newsSize, newsBytes / NEWS_BYTES_PER_ITEM);
+  }
+
+  /** {@code items} is the page's entries or the {@link #itemsIn} its news, whichever are more. */
   public long paidUntil(long paidBeforeMillis, long stampMillis, int items) {
     return Math.max(paidBeforeMillis, stampMillis)
         + (long) Math.ceil(pageMillis + items * itemMillis);
   }
 
-  public boolean admits(Header before, Header page, int newsSize) {
+  public boolean admits(Header before, Header page, int newsItems) {
     long due =
         paidUntil(
-            before.paidUntilMillis(), page.stampMillis(), Math.max(page.entryCount(), newsSize));
+            before.paidUntilMillis(), page.stampMillis(), Math.max(page.entryCount(), newsItems));
     return page.paidUntilMillis() >= due
         && page.paidUntilMillis() - page.stampMillis() <= burstMillis;
   }

@@ -21,8 +21,18 @@ public record Body(List<Entry> entries, List<Request> requests) {
   }
 
   public static Body read(ByteReader in) {
-    return new Body(
-        in.list(Header.MAX_ENTRIES, Entry::read), in.list(Header.MAX_ENTRIES, Request::read));
+    List<Entry> entries = in.list(Header.MAX_ENTRIES, Entry::read);
+    List<Request> requests = in.list(entries.size(), Request::read);
+    int free = 0;
+    for (Request request : requests) {
+      ByteReader.require(
+          request.offset >= free
+              && request.count >= 1
+              && request.offset + request.count <= entries.size(),
+          "requests hold entries of the page, in order, and share none");
+      free = request.offset + request.count;
+    }
+    return new Body(entries, requests);
   }
 
   public void write(ByteWriter out) {

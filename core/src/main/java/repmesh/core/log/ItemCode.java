@@ -1,7 +1,6 @@
 package repmesh.core.log;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import repmesh.core.bytes.BitReader;
 import repmesh.core.bytes.BitWriter;
@@ -19,13 +18,11 @@ final class ItemCode {
 
   private static final int SECOND_MILLIS = 1_000;
 
-  private static final Comparator<News.Item> ORDER =
-      Comparator.comparingInt(ItemCode::group).thenComparing(News.Item::prefix);
-
   private ItemCode() {}
 
   static void write(List<News.Item> items, ByteWriter bytes) {
-    List<News.Item> sorted = items.stream().sorted(ORDER).toList();
+    var sorted = new ArrayList<>(items);
+    sorted.sort(ItemCode::compare);
     bytes.number(sorted.size());
     var out = new BitWriter(bytes);
     for (int from = 0, to = 0; from < sorted.size(); from = to) {
@@ -61,16 +58,22 @@ final class ItemCode {
             BitWriter.widthOf(
                     (items.getLast().prefix().high() >>> (64 - sortedBits)) / items.size() * 3 / 4)
                 - 1);
-    var confidence = items.stream().mapToInt(News.Item::confidence).summaryStatistics();
-    int confidenceBits = BitWriter.widthOf(confidence.getMax() - confidence.getMin());
-    int unit =
-        items.stream().allMatch(item -> item.ageMillis() % SECOND_MILLIS == 0) ? SECOND_MILLIS : 1;
-    int ageBits =
-        BitWriter.widthOf(items.stream().mapToInt(News.Item::ageMillis).max().orElseThrow() / unit);
+    int leastConfidence = first.confidence();
+    int mostConfidence = first.confidence();
+    int oldestMillis = 0;
+    int unit = SECOND_MILLIS;
+    for (News.Item item : items) {
+      leastConfidence = Math.min(leastConfidence, item.confidence());
+      mostConfidence = Math.max(mostConfidence, item.confidence());
+      oldestMillis = Math.max(oldestMillis, item.ageMillis());
+      unit = item.ageMillis() % SECOND_MILLIS == 0 ? unit : 1;
+    }
+    int confidenceBits = BitWriter.widthOf(mostConfidence - leastConfidence);
+    int ageBits = BitWriter.widthOf(oldestMillis / unit);
     out.bits(first.kind().ordinal(), 2);
     out.bits(first.prefix().shape(), 8);
     out.bits(shift, 6);
-    out.bits(confidence.getMin(), 7);
+    out.bits(leastConfidence, 7);
     out.bits(confidenceBits, 3);
     out.bits(ageBits, 5);
     out.bits(unit == 1 ? 0 : 1, 1);
@@ -83,7 +86,7 @@ final class ItemCode {
       out.bits(gap, shift);
       out.bits(prefix.high() >>> (64 - Math.min(length, 64)), Math.min(length, 64) - sortedBits);
       out.bits(prefix.low() >>> (128 - length), Math.max(0, length - 64));
-      out.bits(item.confidence() - confidence.getMin(), confidenceBits);
+      out.bits(item.confidence() - leastConfidence, confidenceBits);
       out.bits(item.ageMillis() / unit, ageBits);
     }
   }
@@ -118,6 +121,14 @@ final class ItemCode {
           "only an accusation is told late");
       items.add(new News.Item(kind, shape.at(high, low), confidence, (int) ageMillis));
     }
+  }
+
+  /** Only equal items tie, so the same items are always written the same. */
+  private static int compare(News.Item one, News.Item other) {
+    int order = Integer.compare(group(one), group(other));
+    order = order != 0 ? order : one.prefix().compareTo(other.prefix());
+    order = order != 0 ? order : Integer.compare(one.ageMillis(), other.ageMillis());
+    return order != 0 ? order : Integer.compare(one.confidence(), other.confidence());
   }
 
   private static int group(News.Item item) {

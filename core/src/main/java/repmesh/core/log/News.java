@@ -3,6 +3,7 @@ package repmesh.core.log;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
 
 /** The part of a page that goes to every node. Its time is the page's stamp. */
 public record News(List<Item> items, List<Notice> notices) {
@@ -30,6 +31,23 @@ public record News(List<Item> items, List<Notice> notices) {
 
   public int size() {
     return items.size() + notices.size();
+  }
+
+  /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
+  public static News decode(byte[] bytes) {
+    return ByteReader.decodeCanonical(bytes, News::read, News::write);
+  }
+
+  /**
+   * How many items encoded news says that it has, or 0 if it does not say. An item can take a
+   * single bit, so it is this, and not the size, that tells what decoding will cost.
+   */
+  public static int claimedItems(byte[] bytes) {
+    try {
+      return new ByteReader(bytes).upTo(MAX_ITEMS);
+    } catch (MalformedException _) {
+      return 0;
+    }
   }
 
   public static News read(ByteReader in) {

@@ -3,6 +3,7 @@ package repmesh.core.log;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.bytes.MalformedException;
 
 /**
  * A whole page. {@code news} and {@code body} are an encoded News and Body. The signature is the
@@ -28,6 +29,17 @@ public record Page(Header header, byte[] news, byte[] body, byte[] signature) {
     Body opened = ByteReader.decode(body, Body::read);
     ByteReader.require(opened.entries().size() == header.entryCount(), "wrong count of entries");
     return opened;
+  }
+
+  /** Whether the news and the body are both in their one valid encoding. */
+  public boolean isWellFormed() {
+    try {
+      News.decode(news);
+      openBody();
+      return true;
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /** About how many bytes this takes on the wire. */

@@ -55,7 +55,7 @@ class RepairTest {
     }
   }
 
-  private Page firstPage(int junkBytes) {
-    return Pages.of(node.self.roster(), AUTHOR, 1, Follower.START_MILLIS, junkBytes).getFirst();
+  private Page firstPage(int newsBytes) {
+    return Pages.of(node.self.roster(), AUTHOR, 1, Follower.START_MILLIS, newsBytes).getFirst();
   }
 }

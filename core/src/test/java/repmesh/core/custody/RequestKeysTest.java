@@ -50,9 +50,9 @@ class RequestKeysTest {
   }
 
   /** The log has 8,000 pages, and only its witnesses hold it. */
-  private long millisToReadBack(int junkBytes, IntToLongFunction delayMillis) {
+  private long millisToReadBack(int newsBytes, IntToLongFunction delayMillis) {
     List<Page> log =
-        Pages.of(node.self.roster(), 0, 8_000, Follower.START_MILLIS - 800_000, junkBytes);
+        Pages.of(node.self.roster(), 0, 8_000, Follower.START_MILLIS - 800_000, newsBytes);
     var theirs = new Vault(new MemoryDisk());
     log.forEach(theirs::put);
     var pool = new Pool(Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});

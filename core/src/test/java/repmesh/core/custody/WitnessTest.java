@@ -73,7 +73,7 @@ class WitnessTest {
   @Test
   void aFlooderIsStoredAtLittleMoreThanItsAllowance() {
     Allowance allowance = Allowance.toWrite(node.self.roster(), AUTHOR);
-    List<Page> flood = log(2_000, 64_000);
+    List<Page> flood = log(2_000, 1_000 * Pages.LONG_ITEM_BYTES);
     double pageMillis = allowance.pageMillis() + 1_000 * allowance.itemMillis();
     long stored = 0;
     for (Page page : flood) {
@@ -92,8 +92,8 @@ class WitnessTest {
     node.registry.take(2, new Papers(null, List.of(), List.of(proof)));
   }
 
-  private List<Page> log(int pages, int junkBytes) {
-    return Pages.of(node.self.roster(), AUTHOR, pages, Follower.START_MILLIS, junkBytes);
+  private List<Page> log(int pages, int newsBytes) {
+    return Pages.of(node.self.roster(), AUTHOR, pages, Follower.START_MILLIS, newsBytes);
   }
 
   private Draft draft(Page page) {

@@ -74,4 +74,27 @@ class ItemCodeTest {
         length <= 64 ? 0 : bits & (-1L << (128 - length)),
         length);
   }
+
+  /** Or an honest author's page would be refused, and its log would stop. */
+  @Property
+  void whatIsWrittenIsInItsOneEncodingAndCostsNoMoreThanItsItems(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var items = new ArrayList<News.Item>();
+    var notices = new ArrayList<Notice>();
+    int shapes = random.nextInt(1, 200);
+    for (int i = random.nextInt(200); i > 0; i--) {
+      Prefix prefix = prefix(new SplittableRandom(seed + random.nextInt(shapes)), random);
+      int age = random.nextBoolean() ? 0 : random.nextInt(Integer.MAX_VALUE);
+      items.add(new News.Item(Kind.ATTACK, prefix, random.nextInt(101), age));
+      if (seed % 2 == 0) {
+        notices.add(new Notice(prefix, true, false, random.nextLong(1L << random.nextInt(56))));
+      }
+    }
+    var news = new News(items, notices);
+    byte[] bytes = ByteWriter.encode(news::write);
+
+    assertThat(News.decode(bytes).items()).containsExactlyInAnyOrderElementsOf(items);
+    assertThat(ByteWriter.encode(new News(items.reversed(), notices)::write)).isEqualTo(bytes);
+    assertThat(Allowance.itemsIn(news.size(), bytes.length)).isEqualTo(news.size());
+  }
 }
