@@ -6,10 +6,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Host;
+import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.ForkProof;
 import repmesh.core.roster.Invitation;
@@ -37,9 +39,19 @@ public final class Registry {
     void spread(Papers papers);
   }
 
+  private record TwinFork(Invitation twin, ForkProof proof) {}
+
   private final Self self;
   private final Listener listener;
   private final Map<Integer, ForkProof> forks = new TreeMap<>();
+
+  /**
+   * Forks under a key that is not the one known here, since a lying sponsor gave one place to two
+   * keys. They say nothing against the guest that this node knows. They are held all the same, or
+   * its papers and those of the nodes that know the other key would differ for good.
+   */
+  private final Map<Integer, TwinFork> twinForks = new TreeMap<>();
+
   private SignedRoster roster;
   private long digest;
   private boolean unsaved = true;
@@ -49,7 +61,15 @@ public final class Registry {
     this.self = self;
     this.listener = listener;
     this.roster = Objects.requireNonNull(papers.roster());
-    papers.forks().forEach(proof -> forks.put(proof.reporter(), proof));
+    Map<Integer, Invitation> twins = twinsAmong(papers.invitations());
+    for (ForkProof proof : papers.forks()) {
+      Invitation twin = twins.get(proof.reporter());
+      if (twin == null || proof.holds(self.directory(), self.verifier())) {
+        forks.put(proof.reporter(), proof);
+      } else {
+        twinForks.put(proof.reporter(), new TwinFork(twin, proof));
+      }
+    }
     this.digest = workOutDigest();
   }
 
@@ -114,16 +134,24 @@ public final class Registry {
         enrol(offered);
       }
       admit(unknownAmong(papers.invitations()));
+      Map<Integer, Invitation> twins = twinsAmong(papers.invitations());
+      for (ForkProof proof : papers.forks()) {
+        accuse(proof, peer);
+        Invitation twin = twins.get(proof.reporter());
+        if (twin != null) {
+          accuseTwin(twin, proof, peer);
+        }
+      }
     } catch (RefusedException _) {
       self.caughtForging(peer);
     }
-    papers.forks().forEach(proof -> accuse(proof, peer));
   }
 
   public void sendAll(int peer) {
     if (self.mayServe(peer)) {
       Papers all = all();
-      self.rations().charge(peer, 200L * (self.directory().reporters().size() + forks.size()));
+      self.rations()
+          .charge(peer, 200L * (self.directory().reporters().size() + all.forks().size()));
       self.send(peer, all);
     }
   }
@@ -154,11 +182,42 @@ public final class Registry {
     }
     if (proof.holds(self.directory(), self.verifier())) {
       forks.put(reporter.number(), proof);
+      twinForks.remove(reporter.number());
       listener.forked(reporter);
-      changed(new Papers(null, List.of(), List.of(proof)));
+      List<Invitation> itsOwn =
+          self.directory().invitations().stream()
+              .filter(it -> it.number() == reporter.number())
+              .toList();
+      changed(new Papers(null, itsOwn, List.of(proof)));
     } else if (from != self.number()) {
       self.caughtForging(from, reporter.number());
     }
+  }
+
+  private void accuseTwin(Invitation twin, ForkProof proof, int from) {
+    if (hasForked(twin.number())
+        || twinForks.containsKey(twin.number())
+        || !self.rations().hasAny(from)) {
+      return;
+    }
+    self.rations().charge(from, 3 * Rations.SIGNATURE_BYTES);
+    twin.check(self.roster(), self.verifier());
+    if (proof.holds(twin.key(), self.roster().meshId(), self.verifier())) {
+      twinForks.put(twin.number(), new TwinFork(twin, proof));
+      changed(new Papers(null, List.of(twin), List.of(proof)));
+    }
+  }
+
+  /** For each place, the last of these that gives it to another key than is known here. */
+  private Map<Integer, Invitation> twinsAmong(List<Invitation> invitations) {
+    var twins = new TreeMap<Integer, Invitation>();
+    for (Invitation invitation : invitations) {
+      Reporter known = self.directory().find(invitation.number());
+      if (known != null && !known.key().equals(invitation.key())) {
+        twins.put(invitation.number(), invitation);
+      }
+    }
+    return twins;
   }
 
   /** One whose sponsor is not in this roster yet is left for later. */
@@ -188,20 +247,28 @@ public final class Registry {
     listener.spread(news);
   }
 
+  /** Twins come last, so a node that knows neither key takes the one that is known here. */
   private Papers all() {
-    return new Papers(
-        roster, List.copyOf(self.directory().invitations()), List.copyOf(forks.values()));
+    var invitations = new ArrayList<>(self.directory().invitations());
+    var proofs = new ArrayList<>(forks.values());
+    for (TwinFork fork : twinForks.values()) {
+      invitations.add(fork.twin());
+      proofs.add(fork.proof());
+    }
+    return new Papers(roster, invitations, proofs);
   }
 
   /** Of numbers only: a liar can sign two invitations for one place, or fork in many ways. */
   private long workOutDigest() {
+    var forked = new TreeSet<>(forks.keySet());
+    forked.addAll(twinForks.keySet());
     return Hash.of(
             ByteWriter.encode(out -> {
               out.number(roster.roster().version());
               out.list(
                   self.directory().invitations().stream().map(Invitation::number).sorted().toList(),
                   (number, w) -> w.number(number));
-              out.list(forks.keySet(), (reporter, w) -> w.number(reporter));
+              out.list(forked, (reporter, w) -> w.number(reporter));
             }))
         .a();
   }

@@ -3,7 +3,9 @@ package repmesh.core.log;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
 
@@ -22,6 +24,11 @@ public record ForkProof(SealedHeader first, List<Header> lead, SealedHeader last
   }
 
   public boolean holds(Directory directory, Verifier verifier) {
+    Reporter author = directory.find(reporter());
+    return author != null && holds(author.key(), directory.roster().meshId(), verifier);
+  }
+
+  public boolean holds(Key author, Hash mesh, Verifier verifier) {
     Header second = last.header();
     for (Header before : lead.reversed()) {
       if (!second.follows(before, before.hash())) {
@@ -30,8 +37,8 @@ public record ForkProof(SealedHeader first, List<Header> lead, SealedHeader last
       second = before;
     }
     return conflict(first.header(), second)
-        && first.isGenuine(directory, verifier)
-        && last.isGenuine(directory, verifier);
+        && first.isSignedBy(author, mesh, verifier)
+        && last.isSignedBy(author, mesh, verifier);
   }
 
   /**

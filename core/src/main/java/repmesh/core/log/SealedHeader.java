@@ -5,6 +5,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
+import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
@@ -17,9 +18,11 @@ public record SealedHeader(Header header, byte[] seal) {
 
   public boolean isGenuine(Directory directory, Verifier verifier) {
     Reporter author = directory.find(header.reporter());
-    return author != null
-        && verifier.verify(
-            author.key(), Domain.SEAL.message(directory.roster().meshId(), header::write), seal);
+    return author != null && isSignedBy(author.key(), directory.roster().meshId(), verifier);
+  }
+
+  boolean isSignedBy(Key author, Hash mesh, Verifier verifier) {
+    return verifier.verify(author, Domain.SEAL.message(mesh, header::write), seal);
   }
 
   public static SealedHeader read(ByteReader in) {

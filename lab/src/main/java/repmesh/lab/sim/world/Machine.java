@@ -185,6 +185,10 @@ public final class Machine {
     return config.signer.key();
   }
 
+  Signer signer() {
+    return config.signer;
+  }
+
   void countSeal() {
     seals++;
   }
