@@ -1,6 +1,7 @@
 package repmesh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static repmesh.cli.Mesh.addresses;
 import static repmesh.cli.Mesh.soonBlockedAt;
 import static repmesh.cli.Run.repmesh;
@@ -13,9 +14,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Faults;
+import repmesh.node.config.RosterFile;
+import repmesh.node.crypto.Ed25519;
+import tools.jackson.databind.JsonNode;
 
 /** The cluster command, on the smallest mesh there is. */
 class ClusterCommandIT {
@@ -65,6 +71,43 @@ class ClusterCommandIT {
   }
 
   @Test
+  void aMeshThatGrowsKeepsItsBlocksAndNewSeatsCountFromTheirTime() {
+    repmesh("cluster", "up", dir(), "--nodes", 3, LIGHT).succeeds();
+    Cluster cluster = Cluster.open(dir());
+    Api founder = cluster.api("sensor-0");
+    founder.attack(addresses(1, 1), 0.9);
+
+    repmesh("cluster", "grow", dir(), "--seats", 3).succeeds();
+    soonBlockedAt(cluster.apis(), addresses(1, 1));
+    cluster.api("sensor-4").attack(addresses(2, 1), 0.9);
+    cluster.api("sensor-5").attack(addresses(2, 1), 0.9);
+    soonBlockedAt(cluster.apis(), addresses(2, 1));
+    assertThat(founder.prefix(addresses(2, 1).getFirst()).required("support").asDouble())
+        .isCloseTo(0.3, within(1e-3));
+
+    repmesh("cluster", "grow", dir(), "--seats", 1, "--counts-after", 3_600).succeeds();
+    cluster.api("sensor-6").attack(addresses(3, 1), 1);
+    JsonNode status = founder.get("/v1/status").body();
+    assertThat(status.required("seats").asInt()).isEqualTo(6);
+    assertThat(status.required("waiting_seats").asInt()).isOne();
+    assertThat(founder.prefix(addresses(3, 1).getFirst()).required("support").asDouble()).isZero();
+
+    Path next = temp.resolve("next.json");
+    repmesh("roster", "fetch", next, "--cluster", dir()).succeeds();
+    Roster roster = RosterFile.read(next).roster();
+    for (int i = 1; i <= 7; i++) {
+      var applicant =
+          new Roster.Applicant(Ed25519.generate().key(), "absent-" + i, "far", "127.0.0.1:" + i);
+      roster = roster.add(applicant, 1);
+    }
+    RosterFile.write(next, SignedRoster.unsigned(roster));
+    publish(cluster, next).failsWith(1, "well past", "roster schedule");
+    repmesh("roster", "schedule", next, "--site", "far", "--counts-after", 7_200).succeeds();
+    assertThat(publish(cluster, next).succeeds().out())
+        .contains("WARNING: A block will be out of reach", "of the 14 seats");
+  }
+
+  @Test
   void aPlannedMeshStartsHostByHostFromAMovedFolder() throws IOException {
     String net = "127.255." + ThreadLocalRandom.current().nextInt(255) + ".";
     Path planned = temp.resolve("planned");
@@ -92,6 +135,13 @@ class ClusterCommandIT {
     assertThat(dir()).isEmptyDirectory();
     repmesh("cluster", "up", dir(), "--nodes", 2).failsWith(2, "at least 3");
     repmesh("cluster", "down", dir()).failsWith(1, "no cluster.json");
+  }
+
+  private Run publish(Cluster cluster, Path roster) {
+    for (int key = 0; key < 2; key++) {
+      repmesh("roster", "sign", roster, "--with", cluster.folder().enrolmentKey(key)).succeeds();
+    }
+    return repmesh("roster", "publish", roster, "--cluster", dir());
   }
 
   private Path dir() {

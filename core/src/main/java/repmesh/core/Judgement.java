@@ -99,7 +99,7 @@ public final class Judgement implements CatchUp.Learner {
 
   void directoryChanged() {
     trust.admit(self.directory());
-    pool.admit(self.roster());
+    pool.admit(self.roster(), self.nowMillis());
     for (Reporter forker : List.copyOf(forkers)) {
       if (self.roster().hasReplaced(forker)) {
         forkers.remove(forker);

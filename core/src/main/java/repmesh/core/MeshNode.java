@@ -36,6 +36,7 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.shelf.Vault;
@@ -97,8 +98,9 @@ public final class MeshNode implements Inbox {
       @Nullable Invitation invitation,
       Listener listener) {
     Papers papers = Registry.atStart(host, roster, invitation);
+    Roster listed = Objects.requireNonNull(papers.roster()).roster();
     Directory directory =
-        new Directory(Objects.requireNonNull(papers.roster()).roster()).with(papers.invitations());
+        new Directory(listed.at(host.clock().wallMillis())).with(papers.invitations());
     var vault = new Vault(host.disk());
     var recent = new RecentNews(host.disk(), vault);
     this.self =
@@ -278,6 +280,12 @@ public final class MeshNode implements Inbox {
    * the disk.
    */
   public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
+    RefusedException.unless(
+        next.roster().listed().stream()
+                .filter(seat -> seat.countsFromMillis() <= self.nowMillis())
+                .count()
+            >= Roster.MIN_SEATS,
+        "fewer than 3 of its seats count now; retire the old seats once the new ones count");
     registry.enrol(next);
     registry.save();
     self.disk().sync(() -> done.accept(next));
@@ -304,6 +312,7 @@ public final class MeshNode implements Inbox {
 
   private void tick() {
     probes.tick();
+    registry.tick();
     canvass.tick();
     judgement.beginTick();
     gossip.tick();

@@ -166,7 +166,7 @@ public final class Node implements AutoCloseable {
 
   private static void checkPlace(Whereabouts whereabouts, MeshNode core) {
     Reporter self = core.status().self();
-    whereabouts.checkKey(self, core.directory().roster().seats());
+    whereabouts.checkKey(self, core.directory().roster().listed());
     whereabouts.doubt(self).ifPresent(doubt -> LOG.warn("{}", doubt));
   }
 

@@ -3,11 +3,14 @@ package repmesh.cli.enrol;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -16,6 +19,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
+import repmesh.core.log.Allowance;
 import repmesh.core.roster.Charter;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
@@ -27,6 +31,7 @@ import repmesh.node.config.ConfigException;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
+import tools.jackson.databind.JsonNode;
 
 /** {@code repmesh roster}: who has a seat. Every change makes a new version, with no signatures. */
 @Command(name = "roster", description = "Make, change, sign and publish the list of seats.")
@@ -47,9 +52,9 @@ public final class RosterCommand {
     private String name;
   }
 
-  /** The seats to retire. */
+  /** The seats that a change is about. */
   @Command
-  static final class Leavers {
+  static final class Chosen {
     @Option(names = "--name", paramLabel = "NAME", description = "A seat. Repeat for each.")
     private List<String> names = new ArrayList<>();
 
@@ -61,7 +66,7 @@ public final class RosterCommand {
         return names;
       }
       List<String> there =
-          roster.seats().stream()
+          roster.listed().stream()
               .filter(seat -> seat.site().equals(site))
               .map(Reporter::name)
               .toList();
@@ -70,6 +75,33 @@ public final class RosterCommand {
             "no seat is at a site named %s; `repmesh roster show` lists them".formatted(site));
       }
       return there;
+    }
+  }
+
+  /** When seats begin to count. */
+  @Command
+  static final class Start {
+    @Option(
+        names = "--counts-from",
+        paramLabel = "TIME",
+        description = "When it begins to count, such as 2027-03-01T09:00:00Z.")
+    private @Nullable Instant from;
+
+    @Option(
+        names = "--counts-after",
+        paramLabel = "SECONDS",
+        description = "Or this long from now.")
+    private int afterSeconds;
+
+    long millis() {
+      return from != null
+          ? from.toEpochMilli()
+          : System.currentTimeMillis() + afterSeconds * 1_000L;
+    }
+
+    /** A whole hour, so that seats added one by one join together. */
+    static long defaultMillis() {
+      return Instant.now().truncatedTo(ChronoUnit.HOURS).plus(2, ChronoUnit.HOURS).toEpochMilli();
     }
   }
 
@@ -144,20 +176,47 @@ public final class RosterCommand {
     write(target, RosterFile.read(target.file).signedBy(KeyFile.read(keyFile)));
   }
 
-  @Command(description = "Add a seat.")
+  @Command(
+      description =
+          "Add a seat. By default it counts from the whole hour that is 1 to 2 hours away.")
   void add(
       @Mixin Target target,
       @Mixin Named seat,
       @Option(names = "--site", required = true, paramLabel = "SITE", description = "Its site.")
           String site,
       @Mixin Place place,
-      @Mixin Id id) {
+      @Mixin Id id,
+      @ArgGroup @Nullable Start start) {
     var applicant = new Applicant(id.key, seat.name, site, place.checked());
-    change(target, roster -> roster.add(applicant, System.currentTimeMillis()));
+    change(
+        target,
+        roster -> roster.add(applicant, start == null ? Start.defaultMillis() : start.millis()));
+  }
+
+  @Command(
+      description = "Change when seats begin to count. By default, all those that are waiting.")
+  void schedule(
+      @Mixin Target target,
+      @ArgGroup(multiplicity = "1") Start start,
+      @ArgGroup @Nullable Chosen chosen) {
+    change(
+        target,
+        roster -> {
+          List<Reporter> moved =
+              chosen == null
+                  ? roster.at(System.currentTimeMillis()).listed().stream()
+                      .filter(Reporter::waiting)
+                      .toList()
+                  : chosen.in(roster).stream().map(roster::seatNamed).toList();
+          if (moved.isEmpty()) {
+            throw new ConfigException("no seat is waiting; choose seats with --name or --site");
+          }
+          return roster.schedule(moved, start.millis());
+        });
   }
 
   @Command(description = "Retire seats that are gone for good.")
-  void retire(@Mixin Target target, @ArgGroup(multiplicity = "1") Leavers leavers) {
+  void retire(@Mixin Target target, @ArgGroup(multiplicity = "1") Chosen leavers) {
     change(
         target,
         roster -> {
@@ -186,21 +245,47 @@ public final class RosterCommand {
   }
 
   @Command(description = "Hand a signed roster to a running node, which spreads it.")
-  void publish(@Mixin Target target, @Mixin RunningNode node)
+  void publish(
+      @Mixin Target target,
+      @Mixin RunningNode node,
+      @Option(
+              names = "--again",
+              description = "The mesh has it already, and this node has missed it.")
+          boolean again)
       throws IOException, InterruptedException {
     SignedRoster signed = RosterFile.read(target.file);
     signed.check(Ed25519.verifier());
+    if (!again && node.getJson("/v1/status").required("state").asString().equals("fresh")) {
+      checkNotOverdue(signed.roster(), RosterFile.parse(node.get("/v1/roster")).roster());
+    }
     node.post("/v1/roster", RosterFile.format(signed));
     long version = signed.roster().version();
+    List<String> warnings =
+        node.getJson("/v1/status")
+            .required("warnings")
+            .valueStream()
+            .map(JsonNode::asString)
+            .toList();
     target.result.print(
-        "Version %d is in force at that node, and spreading.".formatted(version),
-        Map.of("version", version));
+        "Version %d is in force at that node, and spreading.".formatted(version)
+            + warnings.stream().map("%nWARNING: %s"::formatted).collect(Collectors.joining()),
+        Map.of("version", version, "warnings", warnings));
   }
 
   @Command(description = "Write the roster that is in force at a running node.")
   void fetch(@Mixin Target target, @Mixin RunningNode node)
       throws IOException, InterruptedException {
     write(target, RosterFile.parse(node.get("/v1/roster")));
+  }
+
+  /** Readers hold authors to a smaller allowance soon after seats join, known to them or not. */
+  private static void checkNotOverdue(Roster next, Roster current) {
+    long nowMillis = System.currentTimeMillis();
+    long overdueMillis = nowMillis - Allowance.MOST_BACKDATED_MILLIS;
+    if (next.seatsMadeBy(overdueMillis) > current.seatsMadeBy(overdueMillis)) {
+      throw new ConfigException(
+          "its new seats were to count from a time that is well past; give them another with `repmesh roster schedule`, or use --again if the mesh has this roster already");
+    }
   }
 
   private static void change(Target target, UnaryOperator<Roster> change) {
@@ -210,7 +295,7 @@ public final class RosterCommand {
   /** The core takes any addresses, but no mesh works with these. */
   private static SignedRoster unsigned(Roster roster) {
     var names = new HashMap<String, String>();
-    for (Reporter seat : roster.seats()) {
+    for (Reporter seat : roster.listed()) {
       String other = names.put(seat.address(), seat.name());
       if (other != null) {
         throw new ConfigException(

@@ -1,6 +1,9 @@
 package repmesh.cli.enrol;
 
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -19,17 +22,18 @@ final class RosterReport {
   private final @Nullable String problem;
 
   RosterReport(SignedRoster signed) {
-    this.roster = signed.roster();
+    this.roster = signed.roster().at(System.currentTimeMillis());
     this.problem = problem(signed);
   }
 
   String summary() {
-    return "%s, version %d, %d seats%s: %s"
+    return "%s, version %d, %d seats%s%s: %s"
         .formatted(
             roster.charter().name(),
             roster.version(),
             roster.seatCount(),
             roster.isOneSeatAQuorum() ? ", so any one of them can block anything" : "",
+            waiting(),
             problem == null ? "signed, and ready to publish" : problem);
   }
 
@@ -37,8 +41,7 @@ final class RosterReport {
     String row =
         column(Reporter::name) + column(Reporter::site) + column(Reporter::address) + "%s%s%n";
     return roster.rows().stream()
-        .map(r ->
-            row.formatted(r.name(), r.site(), r.address(), r.key(), r.retired() ? "  retired" : ""))
+        .map(r -> row.formatted(r.name(), r.site(), r.address(), r.key(), remark(r)))
         .collect(Collectors.joining());
   }
 
@@ -47,6 +50,7 @@ final class RosterReport {
     fields.put("mesh", roster.charter().name());
     fields.put("version", roster.version());
     fields.put("seat_count", roster.seatCount());
+    fields.put("waiting_count", roster.listed().size() - roster.seatCount());
     fields.put("signed", problem == null);
     if (problem != null) {
       fields.put("problem", problem);
@@ -56,14 +60,33 @@ final class RosterReport {
 
   Map<String, Object> fieldsWithSeats() {
     Map<String, Object> fields = fields();
-    fields.put("seats", roster.seats().stream().map(Seat::new).toList());
+    fields.put("seats", roster.listed().stream().map(Seat::new).toList());
     return fields;
   }
 
-  record Seat(String name, String site, String address, String id) {
+  record Seat(String name, String site, String address, String id, boolean waiting) {
     Seat(Reporter row) {
-      this(row.name(), row.site(), row.address(), row.key().toString());
+      this(row.name(), row.site(), row.address(), row.key().toString(), row.waiting());
     }
+  }
+
+  private String waiting() {
+    List<Reporter> waiting = roster.listed().stream().filter(Reporter::waiting).toList();
+    return waiting.stream()
+        .max(Comparator.comparingLong(Reporter::countsFromMillis))
+        .map(last -> ", and %d more by %s".formatted(waiting.size(), start(last)))
+        .orElse("");
+  }
+
+  private static String remark(Reporter row) {
+    if (row.retired()) {
+      return "  retired";
+    }
+    return row.waiting() ? "  counts from " + start(row) : "";
+  }
+
+  private static Instant start(Reporter seat) {
+    return Instant.ofEpochSecond(seat.countsFromMillis() / 1_000);
   }
 
   private String column(Function<Reporter, String> cell) {

@@ -16,6 +16,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Growth;
 import repmesh.lab.cluster.Hosts;
 import repmesh.lab.cluster.Layout;
 import repmesh.lab.cluster.Member;
@@ -97,6 +98,30 @@ public final class ClusterCommand {
     require("add", count >= 1, "--count must be 1 or more.");
     Cluster cluster = Cluster.open(target.dir);
     show(target, cluster, cluster.addGuests(sponsor, count));
+  }
+
+  @Command(
+      description = "Publish a roster with more seats, start them, and return when all are fresh.")
+  void grow(
+      @Mixin Target target,
+      @Option(
+              names = "--seats",
+              required = true,
+              paramLabel = "K",
+              description = "How many to add.")
+          int seats,
+      @Option(
+              names = "--counts-after",
+              paramLabel = "SECONDS",
+              description = "When they begin to count. Default: once they have all caught up.")
+          @Nullable Integer seconds) {
+    require("grow", seats >= 1, "--seats must be 1 or more.");
+    require("grow", seconds == null || seconds >= 0, "--counts-after must be 0 or more.");
+    Cluster cluster = Cluster.open(target.dir);
+    show(
+        target,
+        cluster,
+        new Growth(cluster).addSeats(seats, seconds == null ? null : Duration.ofSeconds(seconds)));
   }
 
   @Command(description = "Stop the nodes on this machine and heal all cuts. The files stay.")

@@ -2,6 +2,7 @@ package repmesh.cli.operate;
 
 import java.nio.file.Path;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -52,11 +53,18 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "How long a verdict counts in that mesh. Default: ${DEFAULT-VALUE}.")
   private int lifeSeconds;
 
+  @Option(
+      names = "--as-of",
+      paramLabel = "TIME",
+      description = "Count the seats that counted then, for a proof from before the mesh grew.")
+  private Instant asOf = Instant.now();
+
   @Mixin private Result result;
 
   @Override
   public Integer call() {
-    Roster roster = TextFile.read("roster", rosterFile, VerifyCommand::checkedRoster);
+    Roster roster =
+        TextFile.read("roster", rosterFile, VerifyCommand::checkedRoster).at(asOf.toEpochMilli());
     var check = new ProofCheck(roster, Ed25519.verifier(), lifeSeconds * 1_000L);
     TextFile.read("proof", file, text -> show(ProofFile.parse(text), check, roster));
     return 0;

@@ -145,7 +145,7 @@ final class Recovery {
       return false;
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
-    return others == seats.size() - (self.reporter().isGuest() ? 0 : 1)
+    return others == seats.size() - (self.reporter().isSeated() ? 1 : 0)
         || now - enoughAtMillis >= (diskIsBehind() ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
   }
 

@@ -152,7 +152,6 @@ public final class Gossip {
   }
 
   public void directoryChanged() {
-    retirements.directoryChanged();
     sources.reconsider();
     pulls.directoryChanged();
     lateness.resize(self.roster().seatCount());

@@ -18,6 +18,7 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Wire;
@@ -114,9 +115,16 @@ public final class Registry {
     next.roster().checkSucceeds(roster.roster());
     next.check(self.verifier());
     roster = next;
-    self.know(self.directory().with(next.roster()));
-    listener.directoryChanged();
+    goBy(next.roster().at(self.nowMillis()));
     changed(new Papers(next, List.of(), List.of()));
+  }
+
+  /** Lets waiting seats count once their time has come. */
+  public void tick() {
+    Roster inForce = self.roster().at(self.nowMillis());
+    if (!inForce.equals(self.roster())) {
+      goBy(inForce);
+    }
   }
 
   /** Throws {@link RefusedException} if this node may not sponsor the guest. */
@@ -231,6 +239,11 @@ public final class Registry {
       }
     }
     return List.copyOf(unknown.values());
+  }
+
+  private void goBy(Roster inForce) {
+    self.know(self.directory().with(inForce));
+    listener.directoryChanged();
   }
 
   private void admit(List<Invitation> invitations) {

@@ -23,6 +23,9 @@ public record Allowance(double pageMillis, double itemMillis, long burstMillis) 
   /** Time for a new roster to reach every author, before readers hold them to its smaller share. */
   private static final long ROSTER_GRACE_MILLIS = 3_600_000;
 
+  /** How far in the past a new seat's time may be when it is published, to leave enough of that. */
+  public static final long MOST_BACKDATED_MILLIS = ROSTER_GRACE_MILLIS / 6;
+
   /** What an author keeps to. It is never more than any reader admits. */
   public static Allowance toWrite(Roster roster, int reporter) {
     return shareOf(roster.seatsMadeBy(Long.MAX_VALUE), reporter);

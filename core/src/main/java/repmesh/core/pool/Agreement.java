@@ -67,6 +67,7 @@ final class Agreement {
   private final Tally tally;
   private final Outbox outbox;
   private final Doubts doubts;
+  private final RosterChange rosterChange;
   private final RandomGenerator random;
 
   /** One stance of a case. {@code plausible} is the latest called quorum that reaches the floor. */
@@ -84,6 +85,7 @@ final class Agreement {
       Tally tally,
       Outbox outbox,
       Doubts doubts,
+      RosterChange rosterChange,
       RandomGenerator random) {
     this.rules = rules;
     this.ownSeat = ownSeat;
@@ -91,6 +93,7 @@ final class Agreement {
     this.tally = tally;
     this.outbox = outbox;
     this.doubts = doubts;
+    this.rosterChange = rosterChange;
     this.random = random;
   }
 
@@ -211,6 +214,9 @@ final class Agreement {
         !open.leads(side.stance)
             && (long) dossier.bound(side.stance) * Weights.FULL >= scales.seats().floor();
     long missed = Math.max(side.plausible, mayTurn ? called : NEVER);
+    if (rosterChange.isUnderWay(nowMillis) && !open.leads(side.stance)) {
+      missed = Math.max(missed, open.claimedMillis(side.stance));
+    }
     if (mattersFrom(side.stance, missed, side.held, rival, nowMillis) <= nowMillis) {
       return graceMillis() / 2;
     }

@@ -2,6 +2,7 @@ package repmesh.core.pool;
 
 import static repmesh.core.evidence.Stance.NEVER;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 
@@ -56,6 +57,13 @@ final class Case {
   /** Until the dossier's bound is this high, the case is not likely to be sated. */
   int satingBound;
 
+  /** Since when the same stance has led. */
+  long ledSinceMillis = NEVER;
+
+  /** Whether the leading quorum may be one that a {@link RosterChange} keeps from spreading. */
+  boolean mayBeWithdrawn;
+
+  private @Nullable Stance lastLeader;
   private long attackMillis = NEVER;
   private long clearMillis = NEVER;
   private long claimedAttackMillis = NEVER;
@@ -108,6 +116,19 @@ final class Case {
 
   boolean leads(Stance stance) {
     return stance.wins(quorumMillis(stance), quorumMillis(stance.rival()));
+  }
+
+  /** Only while there is a quorum. */
+  Stance leader() {
+    return leads(Stance.ATTACK) ? Stance.ATTACK : Stance.CLEAR;
+  }
+
+  /** Tells whether a stance has taken the lead since the last call. */
+  boolean noteLeader(long nowMillis) {
+    Stance before = lastLeader;
+    lastLeader = hasQuorum() ? leader() : null;
+    ledSinceMillis = lastLeader == before ? ledSinceMillis : nowMillis;
+    return lastLeader != before && lastLeader != null;
   }
 
   boolean hasQuorum() {

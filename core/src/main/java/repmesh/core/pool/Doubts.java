@@ -1,10 +1,10 @@
 package repmesh.core.pool;
 
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.TreeMap;
 import repmesh.core.evidence.Cabinet;
 import repmesh.core.evidence.Dossier;
 import repmesh.core.evidence.Mark;
@@ -29,11 +29,16 @@ public final class Doubts {
 
   private final Docket docket;
   private final Cabinet cabinet;
+  private final Scales scales;
   private final Adoption adoption;
+  private final RosterChange rosterChange;
   private final Readings readings;
   private final SequencedSet<Prefix> waiting = new LinkedHashSet<>();
 
-  Doubts(Docket docket, Cabinet cabinet, Scales scales, Adoption adoption) {
+  Doubts(
+      Docket docket, Cabinet cabinet, Scales scales, Adoption adoption, RosterChange rosterChange) {
+    this.rosterChange = rosterChange;
+    this.scales = scales;
     this.adoption = adoption;
     this.docket = docket;
     this.cabinet = cabinet;
@@ -50,39 +55,59 @@ public final class Doubts {
     waiting.remove(prefix);
   }
 
-  public boolean isEmpty() {
-    return waiting.isEmpty();
+  public boolean isEmpty(long nowMillis) {
+    return waiting.isEmpty() && !rosterChange.hasQuestions(nowMillis);
   }
 
   /** What this node holds on some of them. */
-  public byte[] takeQuestion() {
-    var rows = new ArrayList<Row>();
+  public byte[] takeQuestion(long nowMillis) {
+    var rows = new TreeMap<Prefix, Row>(Docket.ORDER);
+    // Liars can raise the other doubts, so they must not take all the room.
+    while (rosterChange.hasQuestions(nowMillis)
+        && rows.size() < (waiting.isEmpty() ? ROWS_PER_QUESTION : ROWS_PER_QUESTION / 2)) {
+      Case open = rosterChange.takeQuestion(nowMillis);
+      rows.put(open.prefix, Row.of(open));
+    }
     while (!waiting.isEmpty() && rows.size() < ROWS_PER_QUESTION) {
-      Prefix prefix = waiting.removeFirst();
-      Case open = docket.find(prefix);
+      Case open = docket.find(waiting.removeFirst());
       if (open != null) {
-        rows.add(Row.of(open));
+        rows.put(open.prefix, Row.of(open));
       }
     }
-    return Snapshot.write(rows);
+    return Snapshot.write(List.copyOf(rows.values()));
   }
 
   /** What this node holds on the prefixes of a peer's question, which may be anything. */
   public byte[] answer(int peer, byte[] question, long nowMillis) {
     List<Row> theirs = Snapshot.read(question, ROWS_PER_QUESTION);
     theirs.forEach(row -> hearClaims(peer, row, nowMillis));
-    return Snapshot.write(
-        theirs.stream()
-            .map(row -> docket.find(row.prefix()))
-            .filter(Objects::nonNull)
-            .filter(Case::hasQuorum)
-            .map(Row::of)
-            .toList());
+    return Snapshot.write(theirs.stream().flatMap(row -> answer(row, nowMillis).stream()).toList());
   }
 
   /** Up to {@code liarsAtMost} of the answers may be anything. */
   public void adopt(List<byte[]> answers, int liarsAtMost) {
     adoption.adopt(answers, liarsAtMost);
+  }
+
+  /** No more answers to the last question are awaited. */
+  public void conclude(List<byte[]> answers, int sampleSize, int liarsAtMost) {
+    rosterChange.conclude(
+        answers.stream().map(answer -> Snapshot.read(answer, ROWS_PER_QUESTION)).toList(),
+        sampleSize,
+        liarsAtMost);
+  }
+
+  /** That it lacks a quorum means nothing from a node that was not there to find it. */
+  private Optional<Row> answer(Row question, long nowMillis) {
+    Case held = docket.find(question.prefix());
+    Row own = Row.of(held == null ? new Case(question.prefix()) : held);
+    Stance leader = question.leader();
+    boolean hasSomethingToSay =
+        !RosterChange.denies(own, question)
+            || own.quorumMillis(Stance.ATTACK) > question.attackMillis()
+            || own.quorumMillis(Stance.CLEAR) > question.clearMillis()
+            || scales.hasFollowedSince(question.quorumMillis(leader), nowMillis);
+    return hasSomethingToSay ? Optional.of(own) : Optional.empty();
   }
 
   /** A quorum that would turn the outcome is judged like a call, if its evidence is at hand. */

@@ -25,6 +25,7 @@ final class Intake {
   private final Judge judge;
   private final Rounds rounds;
   private final Reprieve reprieve;
+  private final RosterChange rosterChange;
   private final Readings readings;
 
   Intake(
@@ -33,7 +34,9 @@ final class Intake {
       Docket docket,
       Judge judge,
       Rounds rounds,
-      Reprieve reprieve) {
+      Reprieve reprieve,
+      RosterChange rosterChange) {
+    this.rosterChange = rosterChange;
     this.reprieve = reprieve;
     this.scales = scales;
     this.cabinet = cabinet;
@@ -79,6 +82,9 @@ final class Intake {
         && (notice.second() ? isAnswered(seat, notice) : isEcho(notice, nowMillis))) {
       return;
     }
+    if (rosterChange.isUnderWay(nowMillis) && scales.seats().has(seat)) {
+      claim(seat, notice, nowMillis);
+    }
     long mark = Mark.notice(seat, notice);
     Dossier dossier = cabinet.admit(prefix, mark, nowMillis);
     if (dossier == null || !cabinet.add(dossier, mark, nowMillis)) {
@@ -92,6 +98,19 @@ final class Intake {
     if (open != null) {
       open.noticedMillis = nowMillis;
       open.seconded |= notice.second();
+      docket.hasten(open, nowMillis);
+    }
+  }
+
+  /** By the new roster the prefix may be far too cold for a case, whatever it was by the old. */
+  private void claim(int seat, Notice notice, long nowMillis) {
+    Stance stance = Stance.of(notice.attack());
+    Case known = docket.find(notice.prefix());
+    if ((known == null
+            || (!known.leads(stance) && known.claimedMillis(stance) < notice.quorumMillis()))
+        && readings.grant(seat, nowMillis)) {
+      Case open = docket.open(notice.prefix());
+      open.claim(stance, notice.quorumMillis());
       docket.hasten(open, nowMillis);
     }
   }

@@ -46,14 +46,22 @@ final class Judge {
   private final Scales scales;
   private final Tally tally;
   private final Agreement agreement;
+  private final RosterChange rosterChange;
   private final Satiety satiety;
   private final Docket docket;
 
-  Judge(Rules rules, Scales scales, Tally tally, Agreement agreement, Docket docket) {
+  Judge(
+      Rules rules,
+      Scales scales,
+      Tally tally,
+      Agreement agreement,
+      RosterChange rosterChange,
+      Docket docket) {
     this.rules = rules;
     this.scales = scales;
     this.tally = tally;
     this.agreement = agreement;
+    this.rosterChange = rosterChange;
     this.satiety = new Satiety(rules, scales, tally);
     this.docket = docket;
   }
@@ -90,6 +98,7 @@ final class Judge {
     open.expire(nowMillis - rules.lifeMillis() - rules.holdMillis());
     long agreementMillis = agreement.review(open, dossier, nowMillis);
     open.expire(nowMillis - rules.lifeMillis() - rules.holdMillis());
+    rosterChange.review(open, dossier, nowMillis);
     rule(open, dossier, nowMillis);
     dossier.settled = open.leads(ATTACK) && open.liftMillis == NOT_DUE;
     dossier.renewed = false;

@@ -5,6 +5,7 @@ import static repmesh.core.evidence.Stance.CLEAR;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,6 +26,8 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Evidence;
 import repmesh.core.trust.Weights;
@@ -59,6 +62,7 @@ public final class Pool implements Evidence, Demand {
   private final Adoption adoption;
   private final Blocklist blocklist;
   private final Doubts doubts;
+  private final RosterChange rosterChange;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -88,19 +92,30 @@ public final class Pool implements Evidence, Demand {
     states = new States(cabinet, docket, listener);
     restored = new Restored(rules, docket);
     adoption = new Adoption(docket, states, restored);
-    doubts = new Doubts(docket, cabinet, scales, adoption);
-    var agreement = new Agreement(rules, ownSeat, scales, tally, outbox, doubts, random);
-    judge = new Judge(rules, scales, tally, agreement, docket);
+    rosterChange = new RosterChange(docket, scales, tally);
+    doubts = new Doubts(docket, cabinet, scales, adoption, rosterChange);
+    var agreement =
+        new Agreement(rules, ownSeat, scales, tally, outbox, doubts, rosterChange, random);
+    judge = new Judge(rules, scales, tally, agreement, rosterChange, docket);
     var reprieve = new Reprieve(rules, cabinet, scales, judge, scratch.memoryBytes());
     rounds = new Rounds(cabinet, docket, scales, judge, states, reprieve);
     blocklist = new Blocklist(docket, states, judge);
-    intake = new Intake(scales, cabinet, docket, judge, rounds, reprieve);
+    intake = new Intake(scales, cabinet, docket, judge, rounds, reprieve, rosterChange);
     trays = new Trays(cabinet, intake, scratch.memoryBytes());
   }
 
-  /** The roster changed. */
-  public void admit(Roster roster) {
+  /** Takes the roster in force, which may be the same as before. */
+  public void admit(Roster roster, long nowMillis) {
+    Seats before = scales.seats();
     scales.admit(roster);
+    OptionalLong joinedMillis =
+        roster.seats().stream()
+            .filter(seat -> !before.has(seat.seat()))
+            .mapToLong(Reporter::countsFromMillis)
+            .min();
+    if (joinedMillis.isPresent() || before.count() != roster.seatCount()) {
+      rosterChange.begin(Math.min(nowMillis, joinedMillis.orElse(nowMillis)), nowMillis);
+    }
     rounds.barFell();
   }
 

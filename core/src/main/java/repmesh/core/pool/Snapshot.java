@@ -39,6 +39,10 @@ final class Snapshot {
       return stance == Stance.ATTACK ? attackMillis : clearMillis;
     }
 
+    Stance leader() {
+      return Stance.ATTACK.wins(attackMillis, clearMillis) ? Stance.ATTACK : Stance.CLEAR;
+    }
+
     boolean isLifted() {
       return sinceMillis == NEVER && Stance.CLEAR.wins(clearMillis, attackMillis);
     }

@@ -7,17 +7,16 @@ import repmesh.core.log.Entry;
  * The weights that one tally uses.
  *
  * @param bySeat the weights of the seats whose verdicts are looked up
- * @param granted what every tally starts from, for verdicts that are assumed and a bar that has
- *     risen
+ * @param granted what every tally starts from, for verdicts that are assumed
  */
 public record Scale(int[] bySeat, long granted) {
   /**
    * Grants each forker a certain verdict. Any node may have counted one from a branch that this
    * node will never see, and a liar could have given it to everyone anyway.
    */
-  static Scale granting(int[] weights, BitSet forkers, long headStart) {
+  static Scale granting(int[] weights, BitSet forkers) {
     int[] bySeat = weights.clone();
-    long granted = headStart;
+    long granted = 0;
     for (int seat : forkers.get(0, bySeat.length).stream().toArray()) {
       granted += (long) bySeat[seat] * Entry.CERTAIN;
       bySeat[seat] = 0;

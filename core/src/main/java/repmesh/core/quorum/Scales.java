@@ -8,7 +8,10 @@ import repmesh.core.log.Entry;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
-/** The seats and their weights: as they are, and the most they have been of late. */
+/**
+ * The seats and their weights: as they are, and the most they have been of late. Either way only
+ * the seats of the roster in force have any, since the bars are of that roster.
+ */
 public final class Scales {
   /** How finely the past is kept. */
   private static final long PERIOD_MILLIS = 15_000;
@@ -20,20 +23,17 @@ public final class Scales {
   private Weights weights = new Weights(new int[0]);
   private Scale current = new Scale(new int[0], 0);
   private long rise;
+  private long followedSinceMillis = Long.MAX_VALUE;
   private boolean wasCurrent;
   private final Progress progress = new Progress();
 
-  /**
-   * The highest weight of each seat, and the lowest floor, from the start of a period until now.
-   */
+  /** The highest weight of each seat, from the start of a period until now. */
   private static final class Period {
     final long startMillis;
     int[] highest;
-    long lowestFloor;
     @Nullable Scale scale;
 
-    Period(long startMillis, int[] highest, long lowestFloor) {
-      this.lowestFloor = lowestFloor;
+    Period(long startMillis, int[] highest) {
       this.startMillis = startMillis;
       this.highest = highest;
     }
@@ -89,6 +89,7 @@ public final class Scales {
   public void caughtUp(long nowMillis) {
     rise += isCurrent(nowMillis) ? 0 : 1;
     if (progress.hasBeenAway(nowMillis)) {
+      followedSinceMillis = nowMillis;
       periods.clear();
       startPeriod(nowMillis);
       // Others may hold a quorum that a forker helped to make while this node was away.
@@ -108,6 +109,11 @@ public final class Scales {
   /** Whether a quorum on the current weights would be one on other nodes' weights too. */
   public boolean isCurrent(long nowMillis) {
     return progress.isCurrent(nowMillis);
+  }
+
+  /** Whether this node would itself have found any quorum of that time. */
+  public boolean hasFollowedSince(long millis, long nowMillis) {
+    return followedSinceMillis <= millis && isCurrent(nowMillis);
   }
 
   public boolean hasBeenAway(long nowMillis) {
@@ -139,7 +145,7 @@ public final class Scales {
       return current;
     }
     if (found.scale == null) {
-      found.scale = Scale.granting(found.highest, forkers, seats.floor() - found.lowestFloor);
+      found.scale = Scale.granting(found.highest, forkers);
     }
     return found.scale;
   }
@@ -151,7 +157,7 @@ public final class Scales {
 
   private void startPeriod(long nowMillis) {
     if (periods.isEmpty() || Math.abs(nowMillis - periods.getLast().startMillis) >= PERIOD_MILLIS) {
-      periods.addLast(new Period(nowMillis, current.bySeat().clone(), seats.floor()));
+      periods.addLast(new Period(nowMillis, current.bySeat().clone()));
     }
     while (periods.size() > rules.memoryMillis() / PERIOD_MILLIS + 2) {
       periods.removeFirst();
@@ -168,9 +174,8 @@ public final class Scales {
     for (Period period : periods) {
       period.highest = Arrays.copyOf(period.highest, bySeat.length);
       for (int seat = 0; seat < bySeat.length; seat++) {
-        period.highest[seat] = Math.max(period.highest[seat], bySeat[seat]);
+        period.highest[seat] = seats.has(seat) ? Math.max(period.highest[seat], bySeat[seat]) : 0;
       }
-      period.lowestFloor = Math.min(period.lowestFloor, seats.floor());
       period.scale = null;
     }
   }

@@ -49,7 +49,7 @@ public final class Seats {
     return liarsAtMost;
   }
 
-  /** False for a guest and for a retired seat. */
+  /** False for a guest, and for a seat that waits or is retired. */
   public boolean has(int seat) {
     return seat < siteBySeat.length && siteBySeat[seat] != NO_SITE;
   }

@@ -46,6 +46,15 @@ public final class Cells {
         cellOfRow[row] = cell;
       }
     }
+    for (Reporter seat : roster.listed()) {
+      if (seat.waiting()) {
+        IntList near = sites.get(seat.site());
+        cellOfRow[seat.number()] =
+            near == null
+                ? seat.number() % cells.size()
+                : cellOfRow[near.getInt(seat.number() % near.size())];
+      }
+    }
   }
 
   public int count() {
@@ -56,7 +65,7 @@ public final class Cells {
     return cells.get(cell);
   }
 
-  /** The cell of a seat, or of a guest's sponsor. */
+  /** The cell of a seat, or the one through which a guest or a waiting seat follows the logs. */
   public int cellOf(Reporter reporter) {
     return cellOfRow[reporter.sponsor()];
   }

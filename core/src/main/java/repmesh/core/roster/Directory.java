@@ -68,7 +68,7 @@ public final class Directory {
     Roster.checkText("a guest's name", name);
     Reporter host = find(sponsor.key());
     if (host == null || !host.isSeated()) {
-      throw new RefusedException("only a seat can sponsor a guest");
+      throw new RefusedException("only a seat that counts can sponsor a guest");
     }
     int first = Reporter.FIRST_GUEST + host.number() * Reporter.GUESTS_PER_SEAT;
     for (int number = first; number < first + Reporter.GUESTS_PER_SEAT; number++) {

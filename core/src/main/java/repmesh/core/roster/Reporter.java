@@ -10,8 +10,9 @@ import repmesh.core.bytes.ByteWriter;
  * @param seat names whose record this is in pool and credibility. It is the number of the seat's
  *     first key, so it outlives a change of key. A guest's is its own number.
  * @param address where it listens to peers, as {@code host:port}
- * @param enrolledMillis when the seat was made; 0 for a founding seat and for a guest
+ * @param countsFromMillis when the seat begins to count; 0 for a founding seat and for a guest
  * @param retired whether this key is out of use, through retirement or rotation
+ * @param waiting whether the seat's time has yet to come. Only {@link Roster#at} sets this.
  */
 public record Reporter(
     int number,
@@ -20,8 +21,9 @@ public record Reporter(
     String name,
     String site,
     String address,
-    long enrolledMillis,
-    boolean retired) {
+    long countsFromMillis,
+    boolean retired,
+    boolean waiting) {
   /** Rows of the roster are numbered below this, guests from here up. */
   public static final int FIRST_GUEST = 1 << 16;
 
@@ -29,6 +31,19 @@ public record Reporter(
 
   /** Every reporter's number is below this. */
   public static final int LIMIT = FIRST_GUEST * (1 + GUESTS_PER_SEAT);
+
+  /** A row as it is signed, or a guest. */
+  public Reporter(
+      int number,
+      int seat,
+      Key key,
+      String name,
+      String site,
+      String address,
+      long countsFromMillis,
+      boolean retired) {
+    this(number, seat, key, name, site, address, countsFromMillis, retired, false);
+  }
 
   public static boolean isGuest(int number) {
     return number >= FIRST_GUEST;
@@ -38,13 +53,13 @@ public record Reporter(
     return isGuest(number);
   }
 
-  /** Whether this is the current key of a seat. */
+  /** Whether this is the current key of a seat that counts. */
   public boolean isSeated() {
-    return !isGuest() && !retired;
+    return !isGuest() && !retired && !waiting;
   }
 
   public boolean isFounder() {
-    return !isGuest() && enrolledMillis == 0;
+    return !isGuest() && countsFromMillis == 0;
   }
 
   /** The row that answers for this reporter: a guest's sponsor, or else its own. */
@@ -57,11 +72,20 @@ public record Reporter(
   }
 
   Reporter retire() {
-    return new Reporter(number, seat, key, name, site, address, enrolledMillis, true);
+    return new Reporter(number, seat, key, name, site, address, countsFromMillis, true);
   }
 
   Reporter movedTo(String newAddress) {
-    return new Reporter(number, seat, key, name, site, newAddress, enrolledMillis, retired);
+    return new Reporter(number, seat, key, name, site, newAddress, countsFromMillis, retired);
+  }
+
+  Reporter countingFrom(long millis) {
+    return new Reporter(number, seat, key, name, site, address, millis, retired);
+  }
+
+  Reporter at(long millis) {
+    boolean waits = !retired && countsFromMillis > millis;
+    return new Reporter(number, seat, key, name, site, address, countsFromMillis, retired, waits);
   }
 
   static Reporter read(ByteReader in) {
@@ -83,7 +107,7 @@ public record Reporter(
     out.text(name);
     out.text(site);
     out.text(address);
-    out.number(enrolledMillis);
+    out.number(countsFromMillis);
     out.flag(retired);
   }
 }

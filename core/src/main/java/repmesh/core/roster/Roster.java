@@ -2,6 +2,7 @@ package repmesh.core.roster;
 
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
@@ -12,6 +13,10 @@ import repmesh.core.bytes.Hash;
 /**
  * The seats of a mesh, at one version. Rows are only ever appended or retired, so a row's number
  * names the same key for good.
+ *
+ * <p>A new seat counts from a time that its row states. As it is signed, a roster has all its
+ * seats. A node goes by the roster {@link #at} the present, in which a waiting seat is in no count,
+ * sum or majority.
  */
 public final class Roster {
   public static final int MIN_SEATS = 3;
@@ -19,10 +24,15 @@ public final class Roster {
   private final Charter charter;
   private final long version;
   private final List<Reporter> rows;
+  private final List<Reporter> listed;
   private final List<Reporter> seats;
   private final Hash meshId;
-  private final int founders;
-  private final long[] enrolments;
+
+  /** When each seat began to count, retired ones too, in order. */
+  private final long[] madeMillis;
+
+  /** The same for the seats that are {@link #listed}. */
+  private final long[] countsFromMillis;
 
   /** A node that asks for a seat. */
   public record Applicant(Key key, String name, String site, String address) {}
@@ -36,16 +46,17 @@ public final class Roster {
     this.charter = charter;
     this.version = version;
     this.rows = List.copyOf(rows);
-    this.seats = rows.stream().filter(Reporter::isSeated).toList();
+    this.listed = rows.stream().filter(row -> !row.retired()).toList();
+    this.seats = listed.stream().filter(Reporter::isSeated).toList();
     this.meshId = charter.meshId();
-    this.enrolments =
+    this.madeMillis =
         rows.stream()
             .filter(row -> row.seat() == row.number())
-            .mapToLong(Reporter::enrolledMillis)
-            .filter(millis -> millis > 0)
+            .mapToLong(Reporter::countsFromMillis)
+            .sorted()
             .toArray();
-    this.founders =
-        (int) rows.stream().filter(row -> row.seat() == row.number() && row.isFounder()).count();
+    this.countsFromMillis =
+        listed.stream().mapToLong(Reporter::countsFromMillis).sorted().toArray();
     if (check) {
       checkRows();
     }
@@ -58,9 +69,9 @@ public final class Roster {
   }
 
   /** The next version, with one more seat. */
-  public Roster add(Applicant applicant, long nowMillis) {
+  public Roster add(Applicant applicant, long countsFromMillis) {
     var next = new ArrayList<>(rows);
-    next.add(newSeat(rows.size(), applicant, nowMillis));
+    next.add(newSeat(rows.size(), applicant, countsFromMillis));
     return new Roster(charter, version + 1, next);
   }
 
@@ -81,7 +92,7 @@ public final class Roster {
             name,
             old.site(),
             old.address(),
-            old.enrolledMillis(),
+            old.countsFromMillis(),
             false));
     return new Roster(charter, version + 1, next);
   }
@@ -92,6 +103,28 @@ public final class Roster {
     var next = new ArrayList<>(rows);
     next.set(old.number(), old.movedTo(address));
     return new Roster(charter, version + 1, next);
+  }
+
+  /** The next version, in which these seats count from another time. */
+  public Roster schedule(Collection<Reporter> moved, long countsFromMillis) {
+    var numbers = new BitSet();
+    moved.forEach(seat -> numbers.set(seat.seat()));
+    List<Reporter> next =
+        rows.stream()
+            .map(row -> numbers.get(row.seat()) ? row.countingFrom(countsFromMillis) : row)
+            .toList();
+    return new Roster(charter, version + 1, next);
+  }
+
+  /**
+   * The roster in force at that time, which is this very object if nothing differs. However far
+   * back a wrong clock goes, the first {@link #MIN_SEATS} count.
+   */
+  public Roster at(long millis) {
+    long time = Math.max(millis, countsFromMillis[MIN_SEATS - 1]);
+    return countUpTo(countsFromMillis, time) == seats.size()
+        ? this
+        : new Roster(charter, version, rows.stream().map(row -> row.at(time)).toList());
   }
 
   public Charter charter() {
@@ -111,9 +144,22 @@ public final class Roster {
     return rows;
   }
 
-  /** The current key of each seat. */
+  /** The current key of each seat, whether it counts or waits. */
+  public List<Reporter> listed() {
+    return listed;
+  }
+
+  /** The current key of each seat that counts. */
   public List<Reporter> seats() {
     return seats;
+  }
+
+  /** Throws {@link RefusedException} if none is {@link #listed} under that name. */
+  public Reporter seatNamed(String name) {
+    return listed.stream()
+        .filter(seat -> seat.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new RefusedException("the roster has no seat named " + name));
   }
 
   /** Whether the mesh is so small that any one seat can block anything. */
@@ -131,13 +177,9 @@ public final class Roster {
         .anyMatch(row -> row.seat() == reporter.seat() && row.number() > reporter.number());
   }
 
-  /** How many seats had been made by that time, retired ones too. No later roster lowers it. */
+  /** How many seats had begun to count by that time, retired ones too. */
   public int seatsMadeBy(long millis) {
-    int made = founders;
-    for (long enrolled : enrolments) {
-      made += enrolled <= millis ? 1 : 0;
-    }
-    return made;
+    return countUpTo(madeMillis, millis);
   }
 
   /** The most liars there can be: the largest number under 20% of the seats. */
@@ -165,7 +207,6 @@ public final class Roster {
       Reporter is = rows.get(was.number());
       if (!is.key().equals(was.key())
           || is.seat() != was.seat()
-          || is.enrolledMillis() != was.enrolledMillis()
           || (was.retired() && !is.retired())) {
         throw new RefusedException(
             "the roster rewrites row %d (%s); append a row instead"
@@ -192,16 +233,17 @@ public final class Roster {
     }
   }
 
-  private static Reporter newSeat(int number, Applicant who, long enrolledMillis) {
+  private static Reporter newSeat(int number, Applicant who, long countsFromMillis) {
     return new Reporter(
-        number, number, who.key(), who.name(), who.site(), who.address(), enrolledMillis, false);
+        number, number, who.key(), who.name(), who.site(), who.address(), countsFromMillis, false);
   }
 
-  private Reporter seatNamed(String name) {
-    return seats.stream()
-        .filter(seat -> seat.name().equals(name))
-        .findFirst()
-        .orElseThrow(() -> new RefusedException("the roster has no seat named " + name));
+  private static int countUpTo(long[] sorted, long limit) {
+    int count = sorted.length;
+    while (count > 0 && sorted[count - 1] > limit) {
+      count--;
+    }
+    return count;
   }
 
   private List<Reporter> without(Reporter seat) {
@@ -226,14 +268,14 @@ public final class Roster {
           row.seat() >= 0 && row.seat() <= number && rows.get(row.seat()).seat() == row.seat(),
           "a row's seat is the number of that seat's first row");
       RefusedException.unless(
-          row.enrolledMillis() >= 0
-              && row.enrolledMillis() == rows.get(row.seat()).enrolledMillis(),
-          "a new key keeps its seat's date of enrolment");
+          row.countsFromMillis() >= 0
+              && row.countsFromMillis() == rows.get(row.seat()).countsFromMillis(),
+          "a new key keeps its seat's date");
       RefusedException.unless(keys.add(row.key()), "the key of " + row.name() + " is listed twice");
     }
     var names = new TreeSet<String>();
     var taken = new BitSet();
-    for (Reporter seat : seats) {
+    for (Reporter seat : listed) {
       RefusedException.unless(names.add(seat.name()), "two seats are named " + seat.name());
       RefusedException.unless(!taken.get(seat.seat()), seat.name() + " has two keys in use");
       taken.set(seat.seat());

@@ -3,8 +3,10 @@ package repmesh.core.sync;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.pool.Doubts;
+import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.Compare;
 
 /**
@@ -19,7 +21,9 @@ public final class Canvass {
   private final Doubts doubts;
   private final Int2ObjectMap<byte[]> answers = new Int2ObjectLinkedOpenHashMap<>();
   private Sample sample = Sample.NOBODY;
+  private @Nullable Roster sampled;
   private int adopted;
+  private boolean isConcluded;
   private long askAtMillis;
 
   public Canvass(Self self, Probes probes, Doubts doubts) {
@@ -40,16 +44,31 @@ public final class Canvass {
   }
 
   public void tick() {
+    // A sample of the old roster may hold too many liars.
+    if (!self.roster().equals(sampled)) {
+      sampled = self.roster();
+      sample = Sample.NOBODY;
+      answers.clear();
+      isConcluded = false;
+    }
     if (answers.size() > Math.max(adopted, sample.liarsAtMost())) {
       adopted = answers.size();
       doubts.adopt(List.copyOf(answers.values()), sample.liarsAtMost());
     }
-    if (!doubts.isEmpty() && self.uptimeMillis() >= askAtMillis) {
+    if (self.uptimeMillis() < askAtMillis) {
+      return;
+    }
+    if (!isConcluded) {
+      isConcluded = true;
+      doubts.conclude(List.copyOf(answers.values()), sample.seats().size(), sample.liarsAtMost());
+    }
+    if (!doubts.isEmpty(self.nowMillis())) {
       askAtMillis = self.uptimeMillis() + GAP_MILLIS;
       sample = probes.sample();
       answers.clear();
       adopted = 0;
-      var question = new Compare(doubts.takeQuestion(), true);
+      isConcluded = false;
+      var question = new Compare(doubts.takeQuestion(self.nowMillis()), true);
       sample.seats().forEach((int peer) -> self.send(peer, question));
     }
   }

@@ -283,9 +283,12 @@ public final class CatchUp {
     return targets.isEmpty();
   }
 
-  /** No decision rests on a guest, and one with a lying sponsor may never be had. */
+  /** No decision rests on a guest or a waiting seat, and any number of their logs may be bad. */
   private long lacks(int log, long number) {
-    return !Reporter.isGuest(log) && gossip.logs().counts(log) && !isGivenUp(log)
+    return !Reporter.isGuest(log)
+            && gossip.logs().counts(log)
+            && !self.directory().get(log).waiting()
+            && !isGivenUp(log)
         ? Math.max(0, number - gossip.logs().reached(log))
         : 0;
   }

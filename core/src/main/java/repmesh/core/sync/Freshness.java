@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
+import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message;
 
 /**
@@ -64,7 +65,7 @@ public final class Freshness {
   private long decidedMillis = Long.MIN_VALUE / 2;
 
   private int nextSlice = CatchUp.FIRST_SLICE;
-  private int retiredKeys;
+  private Roster roster;
   private long recheckAtMillis = Long.MAX_VALUE;
 
   /** Until when a starting node was known to be within reach of the mesh. */
@@ -83,6 +84,7 @@ public final class Freshness {
     this.onChange = onChange;
     this.alignment = new Alignment(self, probes, learner);
     this.silentSeats = new SilentSeats(self, gossip, probes);
+    this.roster = self.roster();
     this.startedMillis = self.uptimeMillis();
     this.starvation = new Starvation(startedMillis);
     levelling.rest(startedMillis);
@@ -148,10 +150,11 @@ public final class Freshness {
     if (fresh) {
       alignment.tick();
     }
-    int retired = self.roster().rows().size() - self.roster().seatCount();
-    if (retired != retiredKeys) {
-      // The last pages of a retired key come only by catching up, once others have them.
-      retiredKeys = retired;
+    if (!roster.equals(self.roster())) {
+      // A sample of the old roster may hold too many liars. And the last pages of a retired key
+      // come only by catching up, once others have them.
+      roster = self.roster();
+      alignment.postpone();
       recheckAtMillis = now + SPREAD_MILLIS;
       nextSlice = CatchUp.FIRST_SLICE;
       catchUp = null;

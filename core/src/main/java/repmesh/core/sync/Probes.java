@@ -2,13 +2,14 @@ package repmesh.core.sync;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
+import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Probe;
 
@@ -37,10 +38,20 @@ public final class Probes {
 
   private final Self self;
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectLinkedOpenHashMap<>();
+
+  /**
+   * A sample of the seats that wait as well as those that count, if any wait. A clock that is set
+   * back makes seats wait that joined long ago, and the few that are left may be mostly liars.
+   */
+  private final Int2ObjectMap<Contact> listedContacts = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** Those of both samples. */
+  private final Int2ObjectMap<Contact> allContacts = new Int2ObjectLinkedOpenHashMap<>();
+
   private final Every redraw = new Every(5_000);
   private final Every readTheTime = new Every(250);
   private Sample sample = Sample.NOBODY;
-  private long rosterVersion;
+  private @Nullable Roster sampled;
   private long inReachMillis;
   private boolean warnedOfClock;
   private @Nullable Step step;
@@ -72,7 +83,7 @@ public final class Probes {
   }
 
   public void echo(int peer, Echo echo) {
-    Contact contact = contacts.get(peer);
+    Contact contact = allContacts.get(peer);
     if (contact == null || !contact.askedAtByNonce.containsKey(echo.nonce())) {
       return;
     }
@@ -87,7 +98,7 @@ public final class Probes {
   }
 
   public void linkUp(int peer) {
-    Contact contact = contacts.get(peer);
+    Contact contact = allContacts.get(peer);
     if (contact != null) {
       contact.dueMillis = 0;
     }
@@ -95,7 +106,7 @@ public final class Probes {
 
   /** A machine that comes back may have had its clock put right. */
   public void linkDown(int peer) {
-    Contact contact = contacts.get(peer);
+    Contact contact = allContacts.get(peer);
     if (contact != null) {
       contact.readAtMillis = Long.MIN_VALUE / 2;
     }
@@ -105,11 +116,10 @@ public final class Probes {
     long now = self.uptimeMillis();
     // A sample can be mostly dead by bad luck when the mesh is not.
     boolean unlucky = redraw.isDue(now) && now - majorityAnsweredMillis() > READING_LIFE_MILLIS;
-    if (unlucky || rosterVersion != self.roster().version()) {
-      rosterVersion = self.roster().version();
+    if (unlucky || !self.roster().equals(sampled)) {
       draw();
     }
-    for (var entry : contacts.int2ObjectEntrySet()) {
+    for (var entry : allContacts.int2ObjectEntrySet()) {
       if (now >= entry.getValue().dueMillis) {
         ask(entry.getIntKey(), entry.getValue(), now);
       }
@@ -149,7 +159,9 @@ public final class Probes {
   long majorityAnsweredMillis() {
     long[] answered =
         LongStream.concat(
-                self.reporter().isGuest() ? LongStream.empty() : LongStream.of(self.uptimeMillis()),
+                self.reporter().isSeated()
+                    ? LongStream.of(self.uptimeMillis())
+                    : LongStream.empty(),
                 contacts.values().stream().mapToLong(contact -> contact.answeredMillis))
             .sorted()
             .toArray();
@@ -157,6 +169,9 @@ public final class Probes {
   }
 
   Sample sample() {
+    if (!self.roster().equals(sampled)) {
+      draw();
+    }
     return sample;
   }
 
@@ -165,11 +180,24 @@ public final class Probes {
   }
 
   private void draw() {
-    var before = new Int2ObjectOpenHashMap<>(contacts);
-    contacts.clear();
+    sampled = self.roster();
     sample = Sample.draw(self, Sample.USUAL_SIZE);
-    for (int seat : sample.seats()) {
-      contacts.put(seat, before.computeIfAbsent(seat, _ -> new Contact()));
+    boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
+    fill(contacts, sample);
+    fill(
+        listedContacts,
+        anyWait
+            ? Sample.draw(self, self.roster().at(Long.MAX_VALUE), Sample.USUAL_SIZE)
+            : Sample.NOBODY);
+    allContacts
+        .keySet()
+        .removeIf((int seat) -> !contacts.containsKey(seat) && !listedContacts.containsKey(seat));
+  }
+
+  private void fill(Int2ObjectMap<Contact> chosen, Sample drawn) {
+    chosen.clear();
+    for (int seat : drawn.seats()) {
+      chosen.put(seat, allContacts.computeIfAbsent(seat, _ -> new Contact()));
     }
   }
 
@@ -186,25 +214,13 @@ public final class Probes {
 
   private void setTheTime(long now) {
     long own = self.wallTimeAtStart();
-    long oldest =
-        Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
-    long[] readings =
-        LongStream.concat(
-                LongStream.of(own),
-                contacts.values().stream()
-                    .filter(contact -> contact.readAtMillis >= oldest)
-                    .mapToLong(contact -> contact.timeAtStart))
-            .sorted()
-            .toArray();
-    long median = readings[(readings.length - 1) / 2];
-    boolean evenlySplit = readings[readings.length / 2] - median > AGREEMENT_MILLIS;
-    if (readings.length * 2 <= contacts.size() + 1
-        || (evenlySplit && readings.length <= contacts.size())) {
+    OptionalLong reading =
+        listedContacts.isEmpty() ? OptionalLong.empty() : median(listedContacts, own, now);
+    reading = reading.isPresent() ? reading : median(contacts, own, now);
+    if (reading.isEmpty() || !isBorneOut(reading.getAsLong(), now)) {
       return;
     }
-    if (!isBorneOut(median, now)) {
-      return;
-    }
+    long median = reading.getAsLong();
     step = null;
     self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
     boolean wrong = Math.abs(own - median) > 2 * AGREEMENT_MILLIS;
@@ -214,6 +230,26 @@ public final class Probes {
               .formatted(own - median));
     }
     warnedOfClock = wrong;
+  }
+
+  /** Of this node's clock and a sample's, if most of the sample have been read. */
+  private OptionalLong median(Int2ObjectMap<Contact> asked, long own, long now) {
+    long oldest =
+        Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
+    long[] readings =
+        LongStream.concat(
+                LongStream.of(own),
+                asked.values().stream()
+                    .filter(contact -> contact.readAtMillis >= oldest)
+                    .mapToLong(contact -> contact.timeAtStart))
+            .sorted()
+            .toArray();
+    long median = readings[(readings.length - 1) / 2];
+    boolean evenlySplit = readings[readings.length / 2] - median > AGREEMENT_MILLIS;
+    return readings.length * 2 <= asked.size() + 1
+            || (evenlySplit && readings.length <= asked.size())
+        ? OptionalLong.empty()
+        : OptionalLong.of(median);
   }
 
   /**
@@ -226,7 +262,7 @@ public final class Probes {
       return true;
     }
     step = new Step(timeAtStart, now);
-    contacts.values().forEach(contact -> contact.dueMillis = 0);
+    allContacts.values().forEach(contact -> contact.dueMillis = 0);
     return false;
   }
 

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 
 /**
  * Seats other than this node's, drawn in private, so that liars cannot arrange to be most of it.
@@ -19,9 +20,13 @@ record Sample(IntList seats, int liarsAtMost) {
   private static final double ODDS = 1e-9;
 
   static Sample draw(Self self, int size) {
+    return draw(self, self.roster(), size);
+  }
+
+  static Sample draw(Self self, Roster roster, int size) {
     var others =
         new ArrayList<>(
-            self.roster().seats().stream()
+            roster.seats().stream()
                 .map(Reporter::number)
                 .filter(seat -> seat != self.number())
                 .toList());
@@ -29,7 +34,7 @@ record Sample(IntList seats, int liarsAtMost) {
     int drawn = Math.min(size, others.size());
     return new Sample(
         new IntArrayList(others.subList(0, drawn)),
-        liarsAmong(drawn, others.size(), self.roster().liarsAtMost()));
+        liarsAmong(drawn, others.size(), roster.liarsAtMost()));
   }
 
   /** The number of liars that a draw exceeds with odds below one in a billion. */

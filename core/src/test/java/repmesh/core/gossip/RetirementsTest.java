@@ -82,15 +82,6 @@ class RetirementsTest {
   }
 
   @Test
-  void theLastPageOfASeatThatLeavesIsTakenThoughOnlyOnePeerHasIt() {
-    admit(node.self.roster().retire("s" + LEAVER));
-    node.uptimeMillis += 3_000;
-    node.takes(PEER, EmptyPages.grow(LEAVER, List.of(), 1, Follower.START_MILLIS - 100));
-
-    assertThat(node.gossip.logs().reached(LEAVER)).isOne();
-  }
-
-  @Test
   void aPageStampedAfterItsSeatLeftIsRefused() {
     admit(node.self.roster().retire("s" + LEAVER));
     node.uptimeMillis += 3_000;
@@ -100,9 +91,8 @@ class RetirementsTest {
   }
 
   @Test
-  void aBackdatedPageIsRefusedTenSecondsAfterItsSeatLeftAlsoUnderALaterRoster() {
+  void aBackdatedPageIsRefusedOnceItsSeatHasLeftAlsoUnderALaterRoster() {
     admit(node.self.roster().retire("s" + LEAVER));
-    node.uptimeMillis += 10_000;
     rotateTo(NEW_KEY + 1);
     node.takes(PEER, EmptyPages.grow(LEAVER, List.of(), 1, Follower.START_MILLIS - 100));
 

@@ -94,7 +94,11 @@ public final class MemoryDisk implements Disk {
 
     @Override
     public long firstMissing(int reporter, long from) {
-      return of(reporter).containsKey(from) ? firstMissing(reporter, from + 1) : from;
+      long number = from;
+      while (of(reporter).containsKey(number)) {
+        number++;
+      }
+      return number;
     }
   }
 }

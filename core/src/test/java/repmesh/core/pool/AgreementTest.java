@@ -105,7 +105,8 @@ class AgreementTest {
   }
 
   @Test
-  void nodesThatWereBehindAtAChangeOfRosterStillJudgeByTheOldOne() {
+  void aBlockThatOneNodeMadeJustBeforeTheMeshGrewIsWithdrawn() {
+    mesh.canvasses = true;
     List<TestNode> others = mesh.nodes.subList(1, HONEST);
     others.forEach(node -> node.cutOff = true);
     mesh.pass(10_000);
@@ -114,22 +115,40 @@ class AgreementTest {
     assertThat(mesh.blocking()).isOne();
     for (TestNode node : mesh.nodes) {
       node.cutOff = false;
-      node.pool.admit(TestNode.roster(110));
+      node.pool.admit(TestNode.roster(110), node.nowMillis);
       node.pool.open(node.nowMillis);
     }
     mesh.pass(7_000);
-    assertThat(mesh.blocking()).isEqualTo(HONEST);
+    assertThat(mesh.blocking()).isZero();
   }
 
   @Test
-  void aCallIsJudgedByTheRosterOfItsTime() {
+  void aBlockThatOneNodeMadeWithTheVotesOfRetiredSeatsIsWithdrawn() {
+    mesh.canvasses = true;
     Roster next = TestNode.roster(100).retire("seat-99").retire("seat-98");
-    mesh.nodes.stream().skip(1).forEach(node -> node.pool.admit(next));
+    mesh.nodes.stream().skip(1).forEach(node -> node.pool.admit(next, mesh.nowMillis));
     mesh.tell(ATTACK, 0, 19);
     mesh.tell(ATTACK, 98, 100);
     mesh.pass(400);
     assertThat(mesh.blocking()).isOne();
-    mesh.nodes.getFirst().pool.admit(next);
+    mesh.nodes.getFirst().pool.admit(next, mesh.nowMillis);
+    mesh.pass(7_000);
+    assertThat(mesh.blocking()).isZero();
+    assertThat(mesh.nodes.getLast().history()).doesNotContain(State.BLOCK);
+  }
+
+  @Test
+  void aLiftThatOneNodeMadeWithTheClearsOfRetiredSeatsIsWithdrawn() {
+    mesh.canvasses = true;
+    mesh.tell(ATTACK, 0, 30);
+    mesh.pass(5_000);
+    Roster next = TestNode.roster(100).retire("seat-99").retire("seat-98");
+    mesh.nodes.stream().skip(1).forEach(node -> node.pool.admit(next, mesh.nowMillis));
+    mesh.tell(CLEAR, 81, 100);
+    mesh.tell(CLEAR, 40, 42);
+    mesh.pass(4_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST - 1);
+    mesh.nodes.getFirst().pool.admit(next, mesh.nowMillis);
     mesh.pass(7_000);
     assertThat(mesh.blocking()).isEqualTo(HONEST);
   }

@@ -1,6 +1,7 @@
 package repmesh.core.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 import static repmesh.core.log.Kind.ATTACK;
 import static repmesh.core.pool.TestNode.PREFIX;
 import static repmesh.core.pool.TestNode.START_MILLIS;
@@ -97,7 +98,7 @@ class DoubtsTest {
     TestNode node = TestNode.open(Rules.DEFAULT, SEATS);
     node.tell(ATTACK, 0, LIARS);
     byte[] lie = Snapshot.write(List.of(new Row(PREFIX, START_MILLIS, Stance.NEVER, 0)));
-    assertThat(node.pool.doubts().answer(0, lie, node.nowMillis)).isEmpty();
+    assertAttestsNothing(node.pool.doubts().answer(0, lie, node.nowMillis));
     node.pool.doubts().adopt(Collections.nCopies(LIARS, lie), LIARS);
     node.pass(10_000);
     assertThat(node.history()).doesNotContain(State.BLOCK);
@@ -107,7 +108,11 @@ class DoubtsTest {
   @Property(tries = 200)
   void anyBytesAreAQuestionThatCanBeAnswered(@ForAll byte[] question) {
     TestNode node = TestNode.open(Rules.DEFAULT, 5);
-    assertThat(node.pool.doubts().answer(0, question, START_MILLIS)).isEmpty();
+    assertAttestsNothing(node.pool.doubts().answer(0, question, START_MILLIS));
+  }
+
+  private static void assertAttestsNothing(byte[] answer) {
+    Snapshot.merge(List.of(answer), 0, attested -> fail("it attests " + attested));
   }
 
   private static TestMesh mesh() {

@@ -70,7 +70,7 @@ class PoolTest {
 
   @Test
   void guestsAndRetiredSeatsWeighNothingButTheirVerdictsAreEvidence() {
-    node.pool.admit(TestNode.roster(100).retire("seat-0"));
+    node.pool.admit(TestNode.roster(100).retire("seat-0"), node.nowMillis);
     node.tell(ATTACK, 0, 1);
     node.tell(ATTACK, Reporter.FIRST_GUEST, Reporter.FIRST_GUEST + 50);
     assertThat(node.decide()).isEqualTo(new Decision(PREFIX, NONE, 0, 0, 0));
@@ -317,7 +317,7 @@ class PoolTest {
   void aRosterThatShrinksLowersTheBar() {
     TestNode small = TestNode.open(Rules.DEFAULT, 11);
     small.tell(ATTACK, 0, 2);
-    small.pool.admit(TestNode.roster(11).retire("seat-5").retire("seat-6"));
+    small.pool.admit(TestNode.roster(11).retire("seat-5").retire("seat-6"), small.nowMillis);
     small.pass(2_000);
     assertThat(small.heard()).isEqualTo(BLOCK);
   }

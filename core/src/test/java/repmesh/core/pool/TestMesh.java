@@ -123,15 +123,16 @@ final class TestMesh {
       return;
     }
     Doubts doubts = node.pool.doubts();
-    if (canvasses && !doubts.isEmpty()) {
+    if (canvasses && !doubts.isEmpty(nowMillis)) {
       questions++;
-      byte[] question = doubts.takeQuestion();
+      byte[] question = doubts.takeQuestion(nowMillis);
       List<byte[]> answers =
           nodes.stream()
               .filter(peer -> !peer.equals(node))
               .map(peer -> peer.pool.doubts().answer(seat, question, nowMillis))
               .toList();
       doubts.adopt(answers, liarsAtMost);
+      doubts.conclude(answers, answers.size(), liarsAtMost);
     }
     if (seat != mute && node.pool.hasNotices()) {
       List<Notice> notices = node.pool.takeNotices(News.MAX_ITEMS);

@@ -103,9 +103,9 @@ class RosterTest {
     return new Roster(CHARTER, 9, rows);
   }
 
-  private static Roster appended(Roster to, int seat, long enrolledMillis) {
+  private static Roster appended(Roster to, int seat, long countsFromMillis) {
     var rows = new ArrayList<>(to.rows());
-    rows.add(new Reporter(rows.size(), seat, key(99), "new", "x", "x", enrolledMillis, false));
+    rows.add(new Reporter(rows.size(), seat, key(99), "new", "x", "x", countsFromMillis, false));
     return later(rows);
   }
 }

@@ -183,6 +183,14 @@ public final class Api {
   }
 
   /** Has this node sponsor a guest, and returns the text of the invitation. */
+  String roster() {
+    return ok(get("/v1/roster")).toString();
+  }
+
+  void publish(String roster) {
+    ok(post("/v1/roster", roster, null));
+  }
+
   String invite(String guestId, String guestName) {
     String body = JSON.createObjectNode().put("key", guestId).put("name", guestName).toString();
     return ok(post("/v1/guests", body, null)).toString();

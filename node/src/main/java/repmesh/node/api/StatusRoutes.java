@@ -8,6 +8,7 @@ import repmesh.core.Status;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.sync.Condition;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import repmesh.node.http.Answer;
@@ -15,6 +16,8 @@ import repmesh.node.http.Budget;
 import repmesh.node.http.Json;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Route;
+import repmesh.node.monitor.BlockOutlook;
+import repmesh.node.monitor.Roll;
 import tools.jackson.core.JsonGenerator;
 
 /** How the node is, and what it thinks of each reporter. These answer in every condition. */
@@ -26,7 +29,7 @@ final class StatusRoutes {
   private final EnforcerRoutes enforcers;
   private final Budget answers;
 
-  private record Glance(Status status, Directory directory) {}
+  private record Glance(Status status, Directory directory, List<Roll.Seat> listed) {}
 
   private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
 
@@ -42,16 +45,20 @@ final class StatusRoutes {
         Route.get(
             "/v1/status",
             _ ->
-                core.ask(node -> new Glance(node.status(), node.directory()))
-                    .thenApply(at -> Answer.object(out -> write(at.status, at.directory, out)))),
+                core.ask(node -> new Glance(node.status(), node.directory(), Roll.listed(node)))
+                    .thenApply(at -> Answer.object(out -> write(at, out)))),
         Route.get("/v1/reporters", _ -> core.ask(StatusRoutes::standings).thenApply(this::list)));
   }
 
-  private void write(Status status, Directory directory, JsonGenerator out) {
+  private void write(Glance at, JsonGenerator out) {
+    Status status = at.status;
+    Directory directory = at.directory;
     writeIdentity(status.self(), out);
     out.writeNumberProperty("threshold", threshold);
     out.writeStringProperty("state", Json.word(status.condition()));
     out.writeNumberProperty("seats", directory.roster().seatCount());
+    out.writeNumberProperty(
+        "waiting_seats", directory.roster().listed().size() - directory.roster().seatCount());
     out.writeNumberProperty("roster_version", directory.roster().version());
     out.writeBooleanProperty("writable", status.writable());
     out.writeStringProperty("disk_failure", status.diskFailure());
@@ -63,6 +70,9 @@ final class StatusRoutes {
     out.writeArrayPropertyStart("warnings");
     enforcers.warnings().forEach(out::writeString);
     warnings(status, directory.roster()).forEach(out::writeString);
+    if (status.condition() != Condition.SYNCING) {
+      BlockOutlook.warning(at.listed, threshold).ifPresent(out::writeString);
+    }
     out.writeEndArray();
   }
 

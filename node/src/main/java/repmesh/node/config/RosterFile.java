@@ -89,7 +89,7 @@ public final class RosterFile {
         in.text("name"),
         in.text("site"),
         in.text("address"),
-        in.whole("enrolled_millis", 0, ByteReader.MAX_NUMBER),
+        in.whole("counts_from_millis", 0, ByteReader.MAX_NUMBER),
         in.flag("retired"));
   }
 
@@ -102,7 +102,7 @@ public final class RosterFile {
         .put("address", row.address())
         .put("key", row.key().toString())
         .put("seat", row.seat())
-        .put("enrolled_millis", row.enrolledMillis())
+        .put("counts_from_millis", row.countsFromMillis())
         .put("retired", row.retired());
   }
 

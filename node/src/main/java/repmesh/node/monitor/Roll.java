@@ -24,14 +24,19 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
     }
   }
 
+  /** The seats that count and those that wait. On the core's thread. */
+  public static List<Seat> listed(MeshNode node) {
+    return node.standings().stream()
+        .filter(standing -> !standing.reporter().isGuest())
+        .map(standing -> new Seat(standing, node.silenceMillis(standing.reporter().number())))
+        .toList();
+  }
+
   /** On the core's thread. */
   public static Roll call(MeshNode node) {
     return new Roll(
         node.directory().roster().charter().name(),
-        node.standings().stream()
-            .filter(standing -> standing.reporter().isSeated())
-            .map(standing -> new Seat(standing, node.silenceMillis(standing.reporter().number())))
-            .toList(),
+        listed(node).stream().filter(seat -> seat.standing.reporter().isSeated()).toList(),
         node.status().counts().getOrDefault("news_items", 0L));
   }
 }

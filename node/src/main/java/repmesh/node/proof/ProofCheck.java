@@ -43,7 +43,7 @@ public final class ProofCheck {
    *
    * @param accusers the seats whose sealed accusations were alive at one moment
    * @param support theirs, at full credibility
-   * @param uncounted verdicts with no page, or from a key that is retired
+   * @param uncounted verdicts with no page, or from a key that is retired or does not count yet
    * @param claimsBlock whether its maker says that the mesh blocks the prefix
    */
   public record Shown(
@@ -104,7 +104,7 @@ public final class ProofCheck {
           "it gives %s another name or site than the roster does".formatted(reporter.name()));
       Statement said = verdict.has("page") ? sealed(verdict, reporter, prefix) : null;
       // A retired key may have been stolen, and a thief can give a page any stamp.
-      if (said == null || reporter.retired()) {
+      if (said == null || !reporter.isSeated()) {
         uncounted++;
       } else if (said.attack()) {
         unless(accusers.add(reporter.seat()), "it counts %s twice".formatted(reporter.name()));

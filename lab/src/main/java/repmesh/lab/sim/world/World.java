@@ -145,9 +145,14 @@ public final class World {
 
   /** Signs a roster with one more seat, and returns that seat's machine. */
   public Machine addSeat(int site) {
+    return addSeat(site, 0);
+  }
+
+  /** The same, for a seat that waits so long before it counts. */
+  public Machine addSeat(int site, long countsAfterMillis) {
     Signer signer = keys.create(this::signed);
     int number = roster.roster().rows().size();
-    sign(roster.roster().add(applicant(signer, number, site), wallMillis()));
+    sign(roster.roster().add(applicant(signer, number, site), wallMillis() + countsAfterMillis));
     return build(number, site, signer, null);
   }
 

@@ -1,0 +1,51 @@
+# One roster, one sum
+
+## The problem, and how we knew
+
+Outside tests broke promise 3 by doing what the runbook says. A liar of 6 voted and sent a call, the operator retired it, and
+all five honest nodes blocked its victim at a support of 0. And a mesh of 5 that was given 25 more seats could never block
+again: with all 30 accusing a prefix, support was 18.7%.
+
+Both came from a tally whose two sides were of different rosters.
+
+- To settle a block that one node had made just before a change, the others judged its call by each seat's highest weight of
+  the last half minute, and by the lowest floor. So a retired liar kept its weight, against a floor that its leaving had lowered.
+- A new seat was below the line at once, and had to earn its way above it through quorums, which the new count had put out of reach.
+
+We had two tests that *demanded* the first behaviour. We had been thinking of promise 2 only.
+
+## When a new seat counts
+
+| option | what happens when 5 seats become 30 |
+|---|---|
+| At once, at full weight | The five running nodes are a minority until eleven more start: nothing is acknowledged or blocked. The new nodes need 6 peers to attest a block, and only 5 hold it, so they never get the old blocks |
+| At a stated time in the tally, but at once in every majority | The same outage, for as long as the new sites take to build |
+| **At a stated time, in everything** | Nothing changes until then. The new nodes catch up under the roster of five, and hold every block when they join |
+
+We chose the last. `Roster.at(time)` is the whole mechanism: the stated time arrives at each node as a roster change like any other,
+and no other rule knows of waiting seats, which to them look like guests. `cluster grow` publishes twice by default, to give the
+seats their time only once they are up.
+
+It made the clock part of the roster. A node whose clock is set back a year would see five founders, ask only them for the time, and believe three
+captured ones. So while any seat waits, a node also asks a sample of all the listed seats, and prefers their median.
+
+## A quorum that only some nodes found
+
+| option | result |
+|---|---|
+| Judge calls by the old roster for a while (the first design) | The bug. Keeping the old floor together with the old weights mends that instance, but a key that is captured today could still vote in a roster of five |
+| Leave it | With a verdict every 5 ms as 6 seats became 40, 9 prefixes stayed split, at 33 to 39 of the 40 nodes (simulated) |
+| Catch up in full after each change | 128 snapshots of 400,000 blocks, over 1 GB at each node (arithmetic) |
+| **Spread it through the sample, or else withdraw it** | No prefix is split 10 s later (simulated, `RosterInForceTest`) |
+
+A holder withdraws only on denials, never on silence, and only a node that was following the mesh at the quorum's time may deny it.
+Without that, new seats that started late would have outvoted the old ones, and lifted real blocks.
+
+With this, a retired seat's last pages serve no purpose, and the ten seconds in which they were still taken are gone.
+
+## Wrong guesses
+
+- We expected that asking the sample about any call would be enough. It was not where the evidence is on the disk: by the new roster
+  the prefix is cold, so its call was forgotten before the question was due. The call is now kept with the case.
+- We nearly let any seat's time be in the past. Readers hold authors to a smaller allowance an hour after that time, so a roster that took
+  two hours to sign would have made honest pages invalid. That was so in the first design too. `roster publish` now refuses it.
