@@ -23,8 +23,9 @@ We had two tests that *demanded* the first behaviour. We had been thinking of pr
 | **At a stated time, in everything** | Nothing changes until then. The new nodes catch up under the roster of five, and hold every block when they join |
 
 We chose the last. `Roster.at(time)` is the whole mechanism: the stated time arrives at each node as a roster change like any other,
-and no other rule knows of waiting seats, which to them look like guests. `cluster grow` publishes twice by default, to give the
-seats their time only once they are up.
+and no other rule knows of waiting seats, which to them look like guests. `cluster grow` publishes twice, to give the
+seats their time only once they are up. When it did not, and 25 seats counted before they had started, all 25 lacked a block that the
+five founders held (real processes). Nothing safe can mend that afterwards: five of thirty may all be liars.
 
 It made the clock part of the roster. A node whose clock is set back a year would see five founders, ask only them for the time, and believe three
 captured ones. So while any seat waits, a node also asks a sample of all the listed seats, and prefers their median.

@@ -113,15 +113,13 @@ public final class ClusterCommand {
       @Option(
               names = "--counts-after",
               paramLabel = "SECONDS",
-              description = "When they begin to count. Default: once they have all caught up.")
-          @Nullable Integer seconds) {
+              description =
+                  "When they begin to count, but not before all have caught up. Default: 0.")
+          int seconds) {
     require("grow", seats >= 1, "--seats must be 1 or more.");
-    require("grow", seconds == null || seconds >= 0, "--counts-after must be 0 or more.");
+    require("grow", seconds >= 0, "--counts-after must be 0 or more.");
     Cluster cluster = Cluster.open(target.dir);
-    show(
-        target,
-        cluster,
-        new Growth(cluster).addSeats(seats, seconds == null ? null : Duration.ofSeconds(seconds)));
+    show(target, cluster, new Growth(cluster).addSeats(seats, Duration.ofSeconds(seconds)));
   }
 
   @Command(description = "Stop the nodes on this machine and heal all cuts. The files stay.")

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -28,15 +27,16 @@ public final class Growth {
   }
 
   /**
-   * Returns once the new seats are fresh.
-   *
-   * @param countsAfter if null, they count as soon as all have caught up, and by the time of return
+   * Returns once the new seats are fresh, and count if their time is at hand. They count after
+   * {@code countsAfter}, or once all have caught up if that is later: those that caught up under
+   * the new roster might find too few holders of the older blocks.
    */
-  public List<Member> addSeats(int count, @Nullable Duration countsAfter) {
+  public List<Member> addSeats(int count, Duration countsAfter) {
+    long wantedMillis = millisAfter(countsAfter);
     Api node = freshNode();
     List<Member> added = prepare(count);
     Roster roster = RosterFile.parse(node.roster()).roster();
-    long countsFromMillis = millisAfter(countsAfter == null ? UNTIL_FURTHER_NOTICE : countsAfter);
+    long countsFromMillis = wantedMillis + UNTIL_FURTHER_NOTICE.toMillis();
     for (Member seat : added) {
       roster =
           roster.add(
@@ -48,9 +48,10 @@ public final class Growth {
     List<String> names = added.stream().map(Member::name).toList();
     cluster.start(names);
     cluster.awaitFresh(names);
-    if (countsAfter == null) {
-      List<Reporter> waiting = names.stream().map(roster::seatNamed).toList();
-      publish(roster.schedule(waiting, millisAfter(NOTICE)), node);
+    long soonestMillis = millisAfter(NOTICE);
+    List<Reporter> waiting = names.stream().map(roster::seatNamed).toList();
+    publish(roster.schedule(waiting, Math.max(wantedMillis, soonestMillis)), node);
+    if (wantedMillis <= soonestMillis) {
       awaitCounted(names);
     }
     cluster.awaitFresh(running());
