@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
@@ -11,7 +12,7 @@ import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
 import tools.jackson.databind.JsonNode;
 
-/** A mesh of six seats, so that two are a quorum. One node enforces, and reports nothing itself. */
+/** A mesh of six seats, so that two are a quorum. One node enforces. */
 final class Edge implements AutoCloseable {
   private static final String NAME = "sensor-5";
   private static final List<String> ITSELF = List.of(NAME);
@@ -58,6 +59,18 @@ final class Edge implements AutoCloseable {
     for (int seat = 0; seat < seats; seat++) {
       sensor(seat).attack(List.of(prefixes), 0.9);
     }
+  }
+
+  /** The node's own sensor is certain. */
+  void sense(String... prefixes) {
+    node().attack(List.of(prefixes), 1);
+  }
+
+  Run listBlocks(String... options) {
+    var words =
+        new ArrayList<Object>(List.of("blocks", "--cluster", cluster.dir(), "--node", NAME));
+    words.addAll(List.of(options));
+    return Run.repmesh(words.toArray());
   }
 
   void lift(String... prefixes) {

@@ -3,6 +3,7 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -41,6 +42,33 @@ class NftablesIT {
       outside.awaitPassing(ATTACKER_V6);
       outside.awaitPassing(NEIGHBOUR);
       outside.assertNeverDropped(PARTNER);
+    }
+  }
+
+  @Test
+  void aLiftAlsoFreesWhatTheNodesOwnSensorAccusedAndLocalBlocksAreListed() throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, PARTNER);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.sense("198.51.100.0/24", "2001:db8:1::/48", "203.0.113.0/24");
+      edge.block("203.0.113.0/24");
+      List.of(ATTACKER, ATTACKER_V6, PARTNER).forEach(outside::awaitDropped);
+
+      edge.lift("203.0.113.0/24", "2001:db8:1::/48");
+      outside.awaitPassing(PARTNER);
+      outside.awaitPassing(ATTACKER_V6);
+      assertThat(edge.node().blocks()).isEmpty();
+      for (String howMany : List.of("--all", "--limit=5")) {
+        assertThat(edge.listBlocks(howMany).succeeds().out())
+            .contains("0 pooled blocks", "198.51.100.0/24", "1 local block.");
+      }
+
+      edge.kill();
+      edge.start();
+      assertThat(Namespace.shell("nft list table inet repmesh"))
+          .contains("198.51.100.0 ")
+          .doesNotContain("203.0.113.0", "2001:db8:1::");
+      edge.sense("203.0.113.0/24");
+      outside.awaitDropped(PARTNER);
     }
   }
 

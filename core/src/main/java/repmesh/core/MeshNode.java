@@ -82,6 +82,7 @@ public final class MeshNode implements Inbox {
   private final Witness witness;
   private final Teller teller;
   private final Author author;
+  private final OwnVerdicts ownVerdicts;
   private final Repair repair;
   private final Inquiries inquiries;
   private final Every tick = new Every(50);
@@ -117,6 +118,7 @@ public final class MeshNode implements Inbox {
     this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
     judgement.pool().onWanted(teller::wanted);
     this.author = new Author(self, vault, fetcher, teller, freshness, probes);
+    this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
     this.inquiries =
         new Inquiries(
@@ -180,11 +182,7 @@ public final class MeshNode implements Inbox {
     if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
       throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
     }
-    if (author.post(List.copyOf(entries), idempotencyKey, done)) {
-      entries.stream()
-          .filter(entry -> entry.kind().isVerdict())
-          .forEach(verdict -> judgement.pool().sense(verdict, self.nowMillis()));
-    }
+    ownVerdicts.post(List.copyOf(entries), idempotencyKey, self.nowMillis(), done);
   }
 
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
@@ -231,6 +229,11 @@ public final class MeshNode implements Inbox {
   /** Not to be shown to anyone while syncing. */
   public List<Block> blocks() {
     return judgement.pool().blocks(self.nowMillis());
+  }
+
+  /** What only this node blocks, on the word of its own sensor. */
+  public List<Block> localBlocks() {
+    return judgement.pool().local().blocks(self.nowMillis());
   }
 
   /** Those of {@code count} of the {@link Pool#SLICES}, for a walk in short steps. */

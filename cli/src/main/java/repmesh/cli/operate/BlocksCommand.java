@@ -23,10 +23,13 @@ import repmesh.core.log.Prefix;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** {@code repmesh blocks}: what the mesh blocks, as one node sees it. */
+/**
+ * {@code repmesh blocks}: what the mesh blocks as one node sees it, and what that node blocks
+ * alone.
+ */
 @Command(
     name = "blocks",
-    description = "List the pooled blocks, newest first.",
+    description = "List the pooled blocks and the node's local ones, newest first.",
     footerHeading = "%nExamples:%n",
     footer = {
       "  repmesh blocks",
@@ -66,8 +69,10 @@ public final class BlocksCommand implements Callable<Integer> {
     JsonNode answer =
         most <= MOST_NEWEST
             ? node.getJson(
-                "/v1/blocks/newest?limit=" + most + (network == null ? "" : "&within=" + network))
-            : newest(node.getJson("/v1/blocks"), network, most);
+                "/v1/blocks/newest?local=true&limit="
+                    + most
+                    + (network == null ? "" : "&within=" + network))
+            : newest(node.getJson("/v1/blocks?local=true"), network, most);
     result.print(result.isJson() ? "" : text(answer), answer);
     return 0;
   }
@@ -82,18 +87,24 @@ public final class BlocksCommand implements Callable<Integer> {
   }
 
   private static JsonNode newest(JsonNode answer, @Nullable Prefix network, int most) {
+    keepNewest((ObjectNode) answer, "blocks", "total", network, most);
+    keepNewest((ObjectNode) answer, "local", "local_total", network, most);
+    return answer;
+  }
+
+  private static void keepNewest(
+      ObjectNode answer, String list, String total, @Nullable Prefix network, int most) {
     List<JsonNode> blocks =
         answer
-            .required("blocks")
+            .required(list)
             .valueStream()
             .filter(block -> network == null || overlaps(network, block))
             .map(block -> Map.entry(Instant.parse(block.required("since").asString()), block))
             .sorted(Map.Entry.comparingByKey(Comparator.reverseOrder()))
             .map(Map.Entry::getValue)
             .toList();
-    ObjectNode picked = ((ObjectNode) answer).put("total", blocks.size());
-    picked.putArray("blocks").addAll(blocks.subList(0, Math.min(most, blocks.size())));
-    return picked;
+    answer.put(total, blocks.size());
+    answer.putArray(list).addAll(blocks.subList(0, Math.min(most, blocks.size())));
   }
 
   private static boolean overlaps(Prefix network, JsonNode block) {
@@ -105,7 +116,19 @@ public final class BlocksCommand implements Callable<Integer> {
     if (answer.required("stale").asBoolean()) {
       lines.add(Show.STALE);
     }
-    JsonNode blocks = answer.required("blocks");
+    long localTotal = answer.required("local_total").asLong();
+    long total = answer.required("total").asLong();
+    String pooled = localTotal == 0 ? "block" : "pooled block";
+    lines.add(list(answer.required("blocks"), total, pooled));
+    if (localTotal > 0) {
+      lines.add("").add("Blocked at this node alone, on the word of its own sensor:");
+      lines.add(list(answer.required("local"), localTotal, "local block"));
+    }
+    return lines.toString();
+  }
+
+  private static String list(JsonNode blocks, long total, String noun) {
+    var lines = new StringJoiner(System.lineSeparator());
     Instant now = Instant.now();
     var table = new Table("PREFIX", "SINCE", "UNTIL", "");
     for (JsonNode block : blocks) {
@@ -119,8 +142,7 @@ public final class BlocksCommand implements Callable<Integer> {
     if (!blocks.isEmpty()) {
       lines.add(table.toString());
     }
-    long total = answer.required("total").asLong();
-    String count = Show.count(total, "block", "blocks");
+    String count = Show.count(total, noun, noun + "s");
     return lines
         .add(
             total > blocks.size()

@@ -2,6 +2,7 @@ package repmesh.core.custody;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -94,9 +95,14 @@ public final class Author {
     return recovery == null && self.disk().failure() == null;
   }
 
-  /** Returns false if the entries count for nothing: they are too many, or were seen before. */
-  public boolean post(List<Entry> entries, @Nullable String key, Consumer<Outcome> done) {
-    var post = new Post(entries, key, self.uptimeMillis(), done);
+  /**
+   * Returns false if the entries count for nothing: they are too many, or were seen before.
+   *
+   * @param ifLogged hears the stamp of their page if they turn out, now or later, to be a retry
+   */
+  public boolean post(
+      List<Entry> entries, @Nullable String key, Consumer<Outcome> done, LongConsumer ifLogged) {
+    var post = new Post(entries, key, self.uptimeMillis(), done, ifLogged);
     String failure = self.disk().failure();
     Allowance allowance = allowance();
     int over =
@@ -303,7 +309,7 @@ public final class Author {
     if (body.entries()
         .subList(request.offset(), request.offset() + request.count())
         .equals(post.entries())) {
-      post.placeAt(page.header().firstSeq() + request.offset());
+      post.foundIn(page.header(), request.offset());
       acknowledgements.await(page, List.of(post));
     } else {
       post.answer(new Outcome.KeyReused());

@@ -2,8 +2,10 @@ package repmesh.core.custody;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
 import repmesh.core.log.RequestKey;
 
 /** A client's request to log entries, until it has its one answer. */
@@ -14,14 +16,21 @@ final class Post {
   private final List<Entry> entries;
   private final @Nullable RequestKey key;
   private final long deadlineMillis;
+  private final LongConsumer ifLogged;
   private @Nullable Consumer<Outcome> done;
   private long firstSeq;
 
-  Post(List<Entry> entries, @Nullable String key, long uptimeMillis, Consumer<Outcome> done) {
+  Post(
+      List<Entry> entries,
+      @Nullable String key,
+      long uptimeMillis,
+      Consumer<Outcome> done,
+      LongConsumer ifLogged) {
     this.entries = entries;
     this.key = key == null ? null : RequestKey.of(key);
     this.deadlineMillis = uptimeMillis + TIMEOUT_MILLIS;
     this.done = done;
+    this.ifLogged = ifLogged;
   }
 
   List<Entry> entries() {
@@ -38,6 +47,12 @@ final class Post {
 
   void placeAt(long seq) {
     firstSeq = seq;
+  }
+
+  /** An earlier try has put the entries in that page. */
+  void foundIn(Header page, int offset) {
+    placeAt(page.firstSeq() + offset);
+    ifLogged.accept(page.stampMillis());
   }
 
   void acknowledge() {

@@ -2,5 +2,5 @@ package repmesh.core.pool;
 
 import repmesh.core.log.Prefix;
 
-/** A pooled block, and when it ends unless it is supported again. */
+/** A block, pooled or local, and when it ends unless it is supported again. */
 public record Block(Prefix prefix, long sinceMillis, long untilMillis) {}

@@ -22,6 +22,7 @@ final class Intake {
   private final Scales scales;
   private final Cabinet cabinet;
   private final Docket docket;
+  private final States states;
   private final Judge judge;
   private final Rounds rounds;
   private final Reprieve reprieve;
@@ -32,6 +33,7 @@ final class Intake {
       Scales scales,
       Cabinet cabinet,
       Docket docket,
+      States states,
       Judge judge,
       Rounds rounds,
       Reprieve reprieve,
@@ -41,6 +43,7 @@ final class Intake {
     this.scales = scales;
     this.cabinet = cabinet;
     this.docket = docket;
+    this.states = states;
     this.judge = judge;
     this.rounds = rounds;
     this.readings = new Readings(scales);
@@ -129,9 +132,14 @@ final class Intake {
     boolean mayCross = scales.rise() >= open.dueRise;
     if (mayCross && Mark.stance(mark) == ATTACK) {
       rounds.reviewSoon(open, nowMillis);
-    } else if (mayCross || !dossier.notices(Mark.stance(mark)).isEmpty()) {
+    } else if (mayCross || !dossier.notices(Mark.stance(mark)).isEmpty() || mayEndLocal(open)) {
       docket.hasten(open, nowMillis + BATCH_MILLIS);
     }
+  }
+
+  /** The shortfall leaves out clears that lead already, but a newer quorum of them matters here. */
+  private boolean mayEndLocal(Case open) {
+    return open.leads(Stance.CLEAR) && states.isSighted(open.prefix);
   }
 
   /** While the node is behind, one review at the end serves for all the verdicts that it missed. */

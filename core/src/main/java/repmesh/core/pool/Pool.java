@@ -19,7 +19,6 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Tally;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
-import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -55,6 +54,7 @@ public final class Pool implements Evidence, Demand {
   private final Tally tally;
   private final Judge judge;
   private final States states;
+  private final LocalDecisions local;
   private final Rounds rounds;
   private final Intake intake;
   private final Trays trays;
@@ -90,6 +90,7 @@ public final class Pool implements Evidence, Demand {
     tally = new Tally(rules, scales);
     cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
     states = new States(cabinet, docket, listener);
+    local = new LocalDecisions(rules.lifeMillis(), states);
     restored = new Restored(rules, docket);
     adoption = new Adoption(docket, states, restored);
     rosterChange = new RosterChange(docket, scales, tally);
@@ -100,7 +101,7 @@ public final class Pool implements Evidence, Demand {
     var reprieve = new Reprieve(rules, cabinet, scales, judge, scratch.memoryBytes());
     rounds = new Rounds(cabinet, docket, scales, judge, states, reprieve);
     blocklist = new Blocklist(docket, states, judge);
-    intake = new Intake(scales, cabinet, docket, judge, rounds, reprieve, rosterChange);
+    intake = new Intake(scales, cabinet, docket, states, judge, rounds, reprieve, rosterChange);
     trays = new Trays(cabinet, intake, scratch.memoryBytes());
   }
 
@@ -151,11 +152,8 @@ public final class Pool implements Evidence, Demand {
     cabinet.trim(nowMillis);
   }
 
-  /** A verdict of this node's own sensor, as soon as it is posted. */
-  public void sense(Entry verdict, long nowMillis) {
-    if (verdict.kind() == Kind.ATTACK) {
-      states.sight(verdict.prefix(), verdict.confidence(), nowMillis + rules.lifeMillis());
-    }
+  public LocalDecisions local() {
+    return local;
   }
 
   /** A fork was proved, just before the seat's weight drops. No more of its news will come. */
@@ -181,6 +179,7 @@ public final class Pool implements Evidence, Demand {
    */
   public void lag() {
     scales.turnedStale();
+    states.useLog();
   }
 
   /** Whether the node has missed so much that it must catch up before it finds any quorum. */
@@ -206,6 +205,7 @@ public final class Pool implements Evidence, Demand {
     if (!states.isOpen()) {
       states.open();
     }
+    states.useLog();
   }
 
   /** Called every 50 ms or so. */
@@ -394,14 +394,13 @@ public final class Pool implements Evidence, Demand {
       int seat, long stampMillis, News.Item item, boolean isReplay, long nowMillis) {
     Stance stance = Stance.of(item.kind() == Kind.ATTACK);
     long mark = Mark.verdict(stance, seat, item.confidence(), stampMillis);
+    if (seat == ownSeat) {
+      local.logged(item, stampMillis, nowMillis);
+    }
     if (isReplay) {
       trays.add(item.prefix(), mark, nowMillis);
     } else {
       intake.verdict(item.prefix(), mark, nowMillis);
-    }
-    long diesMillis = stampMillis + rules.lifeMillis();
-    if (stance == ATTACK && seat == ownSeat && diesMillis > nowMillis) {
-      states.sight(item.prefix(), item.confidence(), diesMillis);
     }
   }
 

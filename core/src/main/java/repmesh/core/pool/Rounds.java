@@ -168,9 +168,11 @@ final class Rounds {
     long work = REVIEW_WORK + dossier.size() + readWork;
     boolean wasBlocked = open.isBlocked();
     judge.review(open, dossier, nowMillis);
-    if (open.isBlocked() != wasBlocked) {
-      states.blockFlipped(open);
-    } else if (readWork > 0 && dossier.settled && open.dueMillis > nowMillis + BUSY_MILLIS) {
+    states.reviewed(open, wasBlocked);
+    if (open.isBlocked() == wasBlocked
+        && readWork > 0
+        && dossier.settled
+        && open.dueMillis > nowMillis + BUSY_MILLIS) {
       cabinet.shelve(open.prefix, dossier);
     }
     return work;

@@ -1,51 +1,124 @@
 package repmesh.core.pool;
 
+import static repmesh.core.evidence.Stance.NEVER;
+
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 
-/** The prefixes that this node's own sensor has accused with some confidence, oldest first. */
+/**
+ * The prefixes that this node's own sensor has accused with some confidence, oldest first. An
+ * accusation stands until it expires, or until there is a newer quorum of clears.
+ */
 final class Sightings {
   /** Verdicts count here even if they cannot be logged, so the allowance does not bound them. */
   private static final int CAPACITY = 1_000_000;
 
   private final int leastConfidence;
-  private final SequencedMap<Prefix, Long> untilMillis = new LinkedHashMap<>();
+  private final SequencedMap<Prefix, Accusation> accusations = new LinkedHashMap<>();
+  private boolean usesLog;
+
+  private static final class Accusation {
+    long postedMillis = NEVER;
+    long loggedMillis = NEVER;
+    long clearedMillis = NEVER;
+    long diesMillis;
+  }
 
   Sightings(int leastConfidence) {
     this.leastConfidence = leastConfidence;
   }
 
-  void add(Prefix prefix, int confidence, long diesMillis) {
-    if (confidence >= leastConfidence && diesMillis > untilMillis.getOrDefault(prefix, 0L)) {
-      untilMillis.putLast(prefix, diesMillis);
+  /** A verdict that the sensor has posted since the node started. */
+  void posted(Prefix prefix, int confidence, long postedMillis, long diesMillis) {
+    if (confidence >= leastConfidence) {
+      Accusation held = keep(prefix, diesMillis);
+      held.postedMillis = Math.max(held.postedMillis, postedMillis);
     }
   }
 
-  boolean has(Prefix prefix) {
-    return untilMillis.containsKey(prefix);
+  /** What was posted then has turned out to be in the log already, which knows its real age. */
+  void retract(Prefix prefix, long postedMillis) {
+    Accusation held = accusations.get(prefix);
+    if (held != null && held.postedMillis == postedMillis) {
+      held.postedMillis = NEVER;
+    }
+  }
+
+  /** A verdict from this node's own log. */
+  void logged(Prefix prefix, int confidence, long stampMillis, long diesMillis) {
+    if (confidence >= leastConfidence) {
+      Accusation held = keep(prefix, diesMillis);
+      held.loggedMillis = Math.max(held.loggedMillis, stampMillis);
+    }
+  }
+
+  /** From now on, verdicts that are known only from the log count too. */
+  void useLog() {
+    usesLog = true;
+  }
+
+  /** Notes the time of the prefix's latest quorum of clears. */
+  void cleared(Prefix prefix, long quorumMillis) {
+    Accusation held = accusations.get(prefix);
+    if (held != null) {
+      held.clearedMillis = quorumMillis;
+    }
+  }
+
+  /** Whether there is an accusation, standing or not. */
+  boolean knows(Prefix prefix) {
+    return accusations.containsKey(prefix);
+  }
+
+  /** As between quorums, a tie goes to the accusation. */
+  boolean stands(Prefix prefix) {
+    Accusation held = accusations.get(prefix);
+    return held != null && madeMillis(held) != NEVER && madeMillis(held) >= held.clearedMillis;
+  }
+
+  /** The standing accusation, from its latest verdict until that expires. */
+  @Nullable Block block(Prefix prefix) {
+    Accusation held = accusations.get(prefix);
+    return held != null && stands(prefix)
+        ? new Block(prefix, madeMillis(held), held.diesMillis)
+        : null;
   }
 
   Set<Prefix> prefixes() {
-    return untilMillis.keySet();
+    return accusations.keySet();
   }
 
   /** The oldest sighting, if it is time for it to go. */
   @Nullable Prefix overdue(long nowMillis) {
-    var oldest = untilMillis.firstEntry();
+    var oldest = accusations.firstEntry();
     return oldest != null && isOver(oldest.getValue(), nowMillis) ? oldest.getKey() : null;
   }
 
   void expire(Prefix prefix, long nowMillis) {
-    Long diesMillis = untilMillis.get(prefix);
-    if (diesMillis != null && isOver(diesMillis, nowMillis)) {
-      untilMillis.remove(prefix);
+    Accusation held = accusations.get(prefix);
+    if (held != null && isOver(held, nowMillis)) {
+      accusations.remove(prefix);
     }
   }
 
-  private boolean isOver(long diesMillis, long nowMillis) {
-    return diesMillis <= nowMillis || untilMillis.size() > CAPACITY;
+  /** A cut can keep a verdict out of the log for minutes, so its stamp is only the second best. */
+  private long madeMillis(Accusation held) {
+    return held.postedMillis == NEVER && usesLog ? held.loggedMillis : held.postedMillis;
+  }
+
+  private Accusation keep(Prefix prefix, long diesMillis) {
+    Accusation held = accusations.computeIfAbsent(prefix, _ -> new Accusation());
+    if (diesMillis > held.diesMillis) {
+      held.diesMillis = diesMillis;
+      accusations.putLast(prefix, held);
+    }
+    return held;
+  }
+
+  private boolean isOver(Accusation held, long nowMillis) {
+    return held.diesMillis <= nowMillis || accusations.size() > CAPACITY;
   }
 }

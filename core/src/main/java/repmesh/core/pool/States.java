@@ -8,6 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import repmesh.core.evidence.Cabinet;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 
 /** Ranks what is known of a prefix into its state, and tells the listener of each change. */
@@ -21,6 +22,7 @@ final class States {
   private final Sightings likely = new Sightings(80);
   private Allowlist allowlist = new Allowlist(List.of());
   private boolean open;
+  private boolean usesLog;
 
   States(Cabinet cabinet, Docket docket, Pool.Listener listener) {
     this.cabinet = cabinet;
@@ -32,17 +34,14 @@ final class States {
     return of(prefix, isBlocked(prefix));
   }
 
-  /** Makes a change that concerns one prefix. */
-  private void change(Prefix prefix, Runnable change) {
-    State before = of(prefix);
-    change.run();
-    announce(prefix, before, of(prefix));
-  }
-
-  /** A case was just blocked, or just freed. */
-  void blockFlipped(Case ruled) {
+  /** A case was just reviewed, so it may have been blocked, freed or cleared. */
+  void reviewed(Case ruled, boolean wasBlocked) {
     Prefix prefix = ruled.prefix;
-    announce(prefix, of(prefix, !ruled.isBlocked()), of(prefix, ruled.isBlocked()));
+    if (ruled.isBlocked() != wasBlocked || isSighted(prefix)) {
+      State before = of(prefix, wasBlocked);
+      noteClears(prefix);
+      announce(prefix, before, of(prefix, ruled.isBlocked()));
+    }
   }
 
   /** A watch has just begun, or just ended. */
@@ -51,22 +50,51 @@ final class States {
     announce(prefix, of(prefix, blocked, !watched), of(prefix, blocked, watched));
   }
 
-  void sight(Prefix prefix, int confidence, long diesMillis) {
-    change(
-        prefix,
-        () -> {
-          certain.add(prefix, confidence, diesMillis);
-          likely.add(prefix, confidence, diesMillis);
-        });
+  void posted(Prefix prefix, int confidence, long postedMillis, long diesMillis) {
+    changeSightings(prefix, each -> each.posted(prefix, confidence, postedMillis, diesMillis));
+  }
+
+  void retract(Prefix prefix, long postedMillis) {
+    changeSightings(prefix, each -> each.retract(prefix, postedMillis));
+  }
+
+  void logged(Prefix prefix, int confidence, long stampMillis, long diesMillis) {
+    changeSightings(prefix, each -> each.logged(prefix, confidence, stampMillis, diesMillis));
+  }
+
+  /**
+   * The node has caught up, or has given up waiting to. Until then it replays its old verdicts
+   * without the clears that may have ended them, and its enforcers keep what they had.
+   */
+  void useLog() {
+    if (!usesLog) {
+      usesLog = true;
+      var before = new LinkedHashMap<Prefix, State>();
+      likely.prefixes().forEach(prefix -> before.put(prefix, of(prefix)));
+      before.keySet().forEach(this::noteClears);
+      certain.useLog();
+      likely.useLog();
+      before.forEach((prefix, state) -> announce(prefix, state, of(prefix)));
+    }
+  }
+
+  boolean isSighted(Prefix prefix) {
+    return likely.knows(prefix) || certain.knows(prefix);
+  }
+
+  /** Visits the prefixes whose state is local. */
+  void forEachLocal(Consumer<Block> visitor) {
+    for (Prefix prefix : likely.prefixes()) {
+      Block block =
+          (cabinet.isWatched(prefix) && likely.stands(prefix) ? likely : certain).block(prefix);
+      if (block != null && of(prefix) == State.LOCAL) {
+        visitor.accept(block);
+      }
+    }
   }
 
   void expireSighting(Prefix prefix, long nowMillis) {
-    change(
-        prefix,
-        () -> {
-          certain.expire(prefix, nowMillis);
-          likely.expire(prefix, nowMillis);
-        });
+    changeSightings(prefix, each -> each.expire(prefix, nowMillis));
   }
 
   void tick(long nowMillis) {
@@ -105,6 +133,22 @@ final class States {
     return allowlist;
   }
 
+  private void changeSightings(Prefix prefix, Consumer<Sightings> change) {
+    State before = of(prefix);
+    change.accept(certain);
+    change.accept(likely);
+    noteClears(prefix);
+    announce(prefix, before, of(prefix));
+  }
+
+  /** The sightings keep a copy, since a case's times also change where nothing is announced. */
+  private void noteClears(Prefix prefix) {
+    Case found = docket.find(prefix);
+    long quorumMillis = found == null ? Stance.NEVER : found.quorumMillis(Stance.CLEAR);
+    certain.cleared(prefix, quorumMillis);
+    likely.cleared(prefix, quorumMillis);
+  }
+
   private void reveal(Prefix prefix, boolean blocked) {
     announce(prefix, of(prefix, false, false), of(prefix, blocked, !blocked));
   }
@@ -126,7 +170,7 @@ final class States {
       return State.BLOCK;
     }
     boolean watched = open && hasWatch;
-    if (certain.has(prefix) || (watched && likely.has(prefix))) {
+    if (certain.stands(prefix) || (watched && likely.stands(prefix))) {
       return State.LOCAL;
     }
     return watched ? State.WATCH : State.NONE;

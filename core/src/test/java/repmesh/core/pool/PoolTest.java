@@ -103,12 +103,16 @@ class PoolTest {
 
   @Test
   void theOwnSensorDecidesAloneWhenCertainAndWithAWatchWhenLikely() {
-    node.pool.sense(new Entry(ATTACK, PREFIX, Category.SCAN, 94), node.nowMillis);
+    node.pool
+        .local()
+        .sense(new Entry(ATTACK, PREFIX, Category.SCAN, 94), node.nowMillis, node.nowMillis);
     assertThat(node.heard()).isEqualTo(NONE);
     node.tell(ATTACK, 0, 3);
     assertThat(node.heard()).isEqualTo(LOCAL);
     node.pass(LIFE + 100);
-    node.pool.sense(new Entry(ATTACK, PREFIX, Category.SCAN, 95), node.nowMillis);
+    node.pool
+        .local()
+        .sense(new Entry(ATTACK, PREFIX, Category.SCAN, 95), node.nowMillis, node.nowMillis);
     assertThat(node.heard()).isEqualTo(LOCAL);
     node.pass(LIFE);
     assertThat(node.heard()).isEqualTo(NONE);
@@ -119,6 +123,8 @@ class PoolTest {
     var starting = new TestNode(Rules.DEFAULT, TestNode.roster(100), 0, 1);
     starting.tell(ATTACK, 0, 30);
     starting.pass(5_000);
+    assertThat(starting.decide().state()).isEqualTo(NONE);
+    starting.pool.lag();
     assertThat(starting.decide().state()).isEqualTo(LOCAL);
     assertThat(starting.blocks()).isEmpty();
     assertThat(starting.pool.hasNotices()).isFalse();

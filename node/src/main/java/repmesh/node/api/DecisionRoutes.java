@@ -59,7 +59,7 @@ final class DecisionRoutes {
   List<Route> routes() {
     return List.of(
         Route.get("/v1/prefixes/{prefix}", this::prefix),
-        Route.get("/v1/blocks", _ -> blocks()),
+        Route.get("/v1/blocks", this::blocks),
         Route.get("/v1/blocks/newest", this::newestBlocks),
         Route.get("/v1/events", this::events));
   }
@@ -70,35 +70,48 @@ final class DecisionRoutes {
         .thenApply(decision -> Answer.object(out -> write(decision.value, decision.stale, out)));
   }
 
-  private CompletableFuture<Answer> blocks() {
+  private CompletableFuture<Answer> blocks(Request request) {
+    boolean withLocal = request.flag("local");
     return wholePool
-        .pass(1, () -> decided(MeshNode::blocks))
-        .thenApply(blocks ->
+        .pass(1, () -> decided(node -> lists(node.blocks(), withLocal ? node.localBlocks() : null)))
+        .thenApply(lists ->
             Listing.answer(
-                answers,
-                out -> out.writeBooleanProperty("stale", blocks.stale),
-                "blocks",
-                blocks.value,
-                DecisionRoutes::write));
+                answers, out -> out.writeBooleanProperty("stale", lists.stale), lists.value));
   }
 
   private CompletableFuture<Answer> newestBlocks(Request request) {
     int limit = (int) Math.min(request.positiveNumber("limit", USUAL_NEWEST), MOST_NEWEST);
     String within = request.parameter("within");
-    var newest =
-        new NewestBlocks(
-            limit, within == null ? null : Fields.parse("within", within, Prefix::parseAnyLength));
+    Prefix network = within == null ? null : Fields.parse("within", within, Prefix::parseAnyLength);
+    var pooled = new NewestBlocks(limit, network);
+    NewestBlocks local = request.flag("local") ? new NewestBlocks(limit, network) : null;
     return slicedPool
-        .pass(1, () -> walk(0, newest))
+        .pass(1, () -> walk(0, pooled).thenCompose(_ -> addLocal(local)))
         .thenApply(_ ->
             Listing.answer(
                 answers,
-                out ->
-                    out.writeBooleanProperty("stale", newest.isStale())
-                        .writeNumberProperty("total", newest.total()),
-                "blocks",
-                newest.newestFirst(),
-                DecisionRoutes::write));
+                out -> {
+                  out.writeBooleanProperty("stale", pooled.isStale());
+                  out.writeNumberProperty("total", pooled.total());
+                  if (local != null) {
+                    out.writeNumberProperty("local_total", local.total());
+                  }
+                },
+                lists(pooled.newestFirst(), local == null ? null : local.newestFirst())));
+  }
+
+  private CompletableFuture<Void> addLocal(@Nullable NewestBlocks newest) {
+    return newest == null
+        ? CompletableFuture.completedFuture(null)
+        : decided(MeshNode::localBlocks).thenAccept(all -> newest.add(all.value, all.stale));
+  }
+
+  /** Local blocks are kept apart, since clients compare the pooled ones between nodes. */
+  private static List<Listing.Part<Block>> lists(List<Block> pooled, @Nullable List<Block> local) {
+    var first = new Listing.Part<Block>("blocks", pooled, DecisionRoutes::write);
+    return local == null
+        ? List.of(first)
+        : List.of(first, new Listing.Part<>("local", local, DecisionRoutes::write));
   }
 
   /** The core sees to its peers between the steps. */

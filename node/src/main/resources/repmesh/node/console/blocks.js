@@ -1,4 +1,4 @@
-// The newest blocks. The page never holds more than a screenful or two, however many the node has.
+// The newest blocks, pooled and local. The page never holds more than a screenful or two, however many the node has.
 
 import { follow, get, repeat } from "./api.js";
 import { $, clock, count, el, pill, refill, when, whyLink } from "./dom.js";
@@ -54,13 +54,15 @@ function narrow() {
 /** The stream opens first, so that no change falls between the list and the events. */
 async function listen(signal, onChange) {
   const network = within;
-  const batches = await follow("v1/events?states=block", signal);
-  const query = new URLSearchParams({ limit: ROWS, ...(network && { within: network }) });
+  const batches = await follow("v1/events?states=block,local", signal);
+  const query = new URLSearchParams({ limit: ROWS, local: true, ...(network && { within: network }) });
   const list = await get(`v1/blocks/newest?${query}`, LIST_PATIENCE_MS);
   if (signal.aborted) return;
-  rows = new Map(list.blocks.reverse().map((block) => [block.prefix, { since: block.since }]));
+  const blocks = [...list.blocks, ...list.local.map((block) => ({ ...block, local: true }))].reverse();
+  blocks.sort((a, b) => Date.parse(a.since) - Date.parse(b.since));
+  rows = new Map(blocks.slice(-ROWS).map(({ prefix, since, local }) => [prefix, { since, local }]));
   notice = network ? `Nothing in ${network} is blocked.` : "Nothing is blocked.";
-  if (network) $("block-count").textContent = `${count(list.total)} in ${network} at ${clock(Date.now())}`;
+  if (network) $("block-count").textContent = `${count(list.total + list.local_total)} in ${network} at ${clock(Date.now())}`;
   drawSoon();
   const wanted = overlapping(network);
   for await (const events of batches) {
@@ -72,11 +74,12 @@ async function listen(signal, onChange) {
 
 function apply({ prefix, state }) {
   const row = rows.get(prefix);
-  if (state !== "block") {
+  const local = state === "local";
+  if (state !== "block" && !local) {
     if (row) row.endedAs = state === "allowed" ? "allowed" : "lifted";
-  } else if (!row || row.endedAs) {
+  } else if (!row || row.endedAs || Boolean(row.local) !== local) {
     rows.delete(prefix);
-    rows.set(prefix, { since: Date.now() });
+    rows.set(prefix, { since: Date.now(), local });
     if (rows.size > ROWS) rows.delete(rows.keys().next().value);
   }
 }
@@ -101,8 +104,9 @@ function drawSoon() {
   }, DRAW_MS);
 }
 
-function line([prefix, { since, endedAs }]) {
-  const link = whyLink(prefix, el("span.mono", prefix), endedAs && pill("none", endedAs), el("time", when(since)));
+function line([prefix, { since, local, endedAs }]) {
+  const mark = endedAs ? pill("none", endedAs) : local && pill("local", "only here");
+  const link = whyLink(prefix, el("span.mono", prefix), mark, el("time", when(since)));
   return el(endedAs ? "li.ended" : "li", link);
 }
 

@@ -86,6 +86,19 @@ final class ConsoleTest {
   }
 
   @Test
+  void aLocalBlockIsListedAsSuchUntilAQuorumClearsIt() {
+    String verdict = "[{'prefix':'%s','stance':'attack','category':'scan','confidence':1}]";
+    mesh.client(5).post("/v1/verdicts", verdict.formatted("198.18.1.0/24"));
+    signIn(mesh, 5);
+    browser.see("#block-list", "198.18.1.0/24 only here");
+    mesh.client(5).post("/v1/verdicts", verdict.formatted("198.18.2.0/24"));
+    browser.see("#block-list", "198.18.2.0/24 only here");
+
+    mesh.say("clear", List.of("198.18.1.0/24"), 2, 3);
+    browser.see("#block-list .ended", "198.18.1.0/24 lifted");
+  }
+
+  @Test
   void aSearchFindsTheBlockOverAnAddressAndExplainsAMistake() {
     mesh.say("attack", List.of("2001:db8:7::/48"), 0, 1);
     signIn(mesh, 5);
