@@ -37,7 +37,9 @@ final class NetworkOptions {
       names = "--honeypot",
       split = ",",
       paramLabel = "CIDR",
-      description = "Addresses that nobody honest connects to. A connection confirms an attack.")
+      description =
+          "Addresses that nobody honest connects to. A connection confirms an attack, so packets"
+              + " with these sources must not get in from outside.")
   private List<String> honeypots = new ArrayList<>();
 
   @Option(

@@ -25,6 +25,10 @@ public final class Allowlist {
     return before != null && before.contains(prefix);
   }
 
+  public boolean coversAll(Allowlist other) {
+    return other.networks.stream().allMatch(this::covers);
+  }
+
   /** The fewest prefixes that make up what is not allowed of {@code blocked}, in order. */
   public List<Prefix> subtractFrom(Prefix blocked) {
     if (covers(blocked)) {

@@ -9,17 +9,22 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
+import repmesh.core.pool.Allowlist;
 import repmesh.sensor.detect.Finding.Strength;
 import repmesh.sensor.detect.Finding.Subject;
 import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
+import repmesh.sensor.read.HalfSession;
 import repmesh.sensor.read.Sighting;
 
 /** Sightings in, entries out. For one thread. */
 public final class Detectors {
   /** A record older than this is no news. */
   public static final long WINDOW_MILLIS = Tries.WINDOW_MILLIS;
+
+  /** The most that forged packets can get. From 0.8 a node blocks a watched prefix by itself. */
+  public static final int MOST_FORGEABLE_CONFIDENCE = 75;
 
   /** What makes a node block by itself. */
   private static final int HONEYPOT_CONFIDENCE = 95;
@@ -32,11 +37,15 @@ public final class Detectors {
   private final Told told = new Told();
   private final SecondLook secondLook = new SecondLook();
   private final Vouching vouching;
+  private final HoneypotSessions honeypotSessions;
+  private final boolean knowsHome;
   private final Map<Subject, Finding> found = new LinkedHashMap<>();
 
   public Detectors(Networks networks) {
     this.networks = networks;
     vouching = new Vouching(networks.partners());
+    honeypotSessions = new HoneypotSessions(networks.honeypots());
+    knowsHome = !new Allowlist(Networks.PRIVATE).coversAll(networks.home());
   }
 
   public SecondLook secondLook() {
@@ -50,6 +59,12 @@ public final class Detectors {
   public void see(Sighting sighting) {
     switch (sighting) {
       case Flow flow -> weigh(flow);
+      case HalfSession half -> {
+        Flow whole = honeypotSessions.join(half);
+        if (whole != null) {
+          weigh(whole);
+        }
+      }
       case Alert alert -> weigh(alert);
     }
   }
@@ -80,19 +95,26 @@ public final class Detectors {
    * What the mesh's suspicions have made due: traces of watched prefixes, and word for partners.
    */
   public List<Entry> answerTheMesh(long nowMillis) {
-    return Stream.concat(
-            secondLook.release(nowMillis).stream(), vouching.release(nowMillis).stream())
+    var entries = new ArrayList<Entry>();
+    // Said again even if it was just said for a watch: only a word newer than a block can lift it.
+    for (Finding benign : vouching.releaseForBlocks(nowMillis)) {
+      told.tell(benign);
+      entries.add(benign.entry());
+    }
+    Stream.concat(secondLook.release(nowMillis).stream(), vouching.release(nowMillis).stream())
         .filter(told::tell)
-        .map(Finding::entry)
-        .toList();
+        .forEach(finding -> entries.add(finding.entry()));
+    return entries;
   }
 
   private void weigh(Alert alert) {
     Prefix suspect = networks.around(alert.attacker());
     if (suspect != null) {
-      note(
-          Finding.attack(
-              suspect, alert.category(), alert.confidence(), Strength.ALARM, alert.atMillis()));
+      int confidence =
+          alert.victim() == null || isOurs(alert.victim())
+              ? alert.confidence()
+              : Math.min(alert.confidence(), MOST_FORGEABLE_CONFIDENCE);
+      note(Finding.attack(suspect, alert.category(), confidence, Strength.ALARM, alert.atMillis()));
     }
   }
 
@@ -112,8 +134,8 @@ public final class Detectors {
       note(new Finding(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
     }
     if (isGuess) {
-      note(
-          (flow.fate() == Fate.COMPLETED ? completedGuesses : claimedGuesses).weigh(suspect, flow));
+      boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
+      note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow));
     }
     if (!isSession) {
       note(floods.weigh(suspect, flow));
@@ -121,6 +143,14 @@ public final class Detectors {
     if (flow.fate() == Fate.REFUSED || flow.fate() == Fate.ABORTED) {
       note(scans.weigh(suspect, flow));
     }
+  }
+
+  /**
+   * Only our own hosts' answers prove anything: between two strangers, both directions may be
+   * forged. With no home named, the log is taken to hold no such traffic.
+   */
+  private boolean isOurs(Prefix address) {
+    return !knowsHome || networks.home().covers(address) || networks.honeypots().covers(address);
   }
 
   private void note(@Nullable Finding finding) {

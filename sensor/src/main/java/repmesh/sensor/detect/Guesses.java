@@ -35,7 +35,7 @@ final class Guesses {
 
   /** Sessions of which only the source's half is known, and could be forged. */
   static Guesses claimed() {
-    return new Guesses(75, Strength.SPOOFABLE_TRACE);
+    return new Guesses(Detectors.MOST_FORGEABLE_CONFIDENCE, Strength.SPOOFABLE_TRACE);
   }
 
   static boolean looksLikeOne(Flow flow) {

@@ -1,44 +1,83 @@
 package repmesh.sensor.detect;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
 import repmesh.sensor.detect.Finding.Strength;
 
-/** Confirms as benign the partners that the mesh suspects. Thread-safe. */
+/**
+ * Confirms as benign the partners that the mesh suspects. Thread-safe.
+ *
+ * <p>Liars can put every address of a partner on watch, but cannot make a block. So blocks, which
+ * do the harm, have a queue and a budget that watches never touch.
+ */
 public final class Vouching {
-  private static final int ROOM = 10_000;
-
   private final Allowlist partners;
-  private final LinkedHashSet<Prefix> due = new LinkedHashSet<>();
+  private final QueueByLength watches = new QueueByLength(new Budget(10, 200), 1_000);
+  private final QueueByLength blocks = new QueueByLength(new Budget(50, 1_000), 10_000);
 
-  /** Liars can accuse every address of a partner, so this is apart from the second look's. */
-  private final Budget budget = new Budget(10, 200);
+  /** Prefix lengths take turns, so that a partner's many addresses do not hold up its networks. */
+  private static final class QueueByLength {
+    private final SequencedMap<Integer, SequencedSet<Prefix>> due = new LinkedHashMap<>();
+    private final Budget budget;
+    private final int roomPerLength;
+
+    QueueByLength(Budget budget, int roomPerLength) {
+      this.budget = budget;
+      this.roomPerLength = roomPerLength;
+    }
+
+    synchronized void add(Prefix prefix) {
+      SequencedSet<Prefix> alike = due.computeIfAbsent(prefix.length(), _ -> new LinkedHashSet<>());
+      if (alike.size() < roomPerLength) {
+        alike.add(prefix);
+      }
+    }
+
+    synchronized List<Finding> release(long nowMillis) {
+      var released = new ArrayList<Finding>();
+      while (!due.isEmpty() && budget.take(nowMillis)) {
+        var turn = due.pollFirstEntry();
+        Entry benign = Entry.confirmation(turn.getValue().removeFirst(), false);
+        released.add(new Finding(benign, Strength.ALARM, nowMillis));
+        if (!turn.getValue().isEmpty()) {
+          due.put(turn.getKey(), turn.getValue());
+        }
+      }
+      return released;
+    }
+  }
 
   Vouching(Allowlist partners) {
     this.partners = partners;
   }
 
-  /** The node says that the prefix is watched or blocked. */
+  /** The node says that the prefix is watched. */
   public void accused(Prefix prefix) {
     if (partners.covers(prefix)) {
-      synchronized (this) {
-        if (due.size() < ROOM) {
-          due.add(prefix);
-        }
-      }
+      watches.add(prefix);
     }
   }
 
-  synchronized List<Finding> release(long nowMillis) {
-    var released = new ArrayList<Finding>();
-    while (!due.isEmpty() && budget.take(nowMillis)) {
-      released.add(
-          new Finding(Entry.confirmation(due.removeFirst(), false), Strength.ALARM, nowMillis));
+  /** The node says that the prefix is blocked. */
+  public void blocked(Prefix prefix) {
+    if (partners.covers(prefix)) {
+      blocks.add(prefix);
     }
-    return released;
+  }
+
+  /** What is due for watches. */
+  List<Finding> release(long nowMillis) {
+    return watches.release(nowMillis);
+  }
+
+  List<Finding> releaseForBlocks(long nowMillis) {
+    return blocks.release(nowMillis);
   }
 }

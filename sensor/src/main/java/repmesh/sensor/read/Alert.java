@@ -1,14 +1,17 @@
 package repmesh.sensor.read;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
 
 /**
  * An IDS's own finding, against {@code attacker}.
  *
+ * @param victim the other end, if the record names it
  * @param confidence in hundredths
  */
-public record Alert(long atMillis, Prefix attacker, Category category, int confidence)
+public record Alert(
+    long atMillis, Prefix attacker, @Nullable Prefix victim, Category category, int confidence)
     implements Sighting {
 
   /** For an alert of no known kind. Every sensor of a mesh together could not block on it. */

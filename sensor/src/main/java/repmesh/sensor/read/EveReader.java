@@ -88,8 +88,12 @@ final class EveReader implements LogReader {
     Category category = Categories.of(ruleClass, name);
     Prefix attacker = attacker(row, category, name);
     if (attacker != null) {
-      int confidence = gravity(row, category) * proofPercent(row) / 100;
-      out.accept(new Alert(atMillis, attacker, category, confidence));
+      Prefix destination = row.find("dest_ip") == null ? null : row.address("dest_ip");
+      boolean isFromVictim = attacker.equals(destination);
+      Prefix victim = isFromVictim ? row.address("src_ip") : destination;
+      String victimsWay = isFromVictim == isAnswer(row) ? "toclient" : "toserver";
+      int confidence = gravity(row, category) * proofPercent(row, victimsWay) / 100;
+      out.accept(new Alert(atMillis, attacker, victim, category, confidence));
     }
   }
 
@@ -133,22 +137,26 @@ final class EveReader implements LogReader {
     return severity == 2 ? 75 : 60;
   }
 
-  /** One forged packet can raise an alert, unless the rule saw a conversation. */
-  private static int proofPercent(Row row) {
+  /**
+   * One forged packet can raise an alert, unless the victim took part in a conversation. Whatever
+   * came from the accused may be forged too, a request that Suricata has parsed included.
+   */
+  private static int proofPercent(Row row, String victimsWay) {
     if (!isTcp(row)) {
       return 70;
     }
-    boolean spokeAProtocol = !row.textOr("app_proto", "failed").equals("failed");
-    if (row.find("flow.pkts_toclient") == null) {
-      return spokeAProtocol ? 100 : 80;
+    String packetsField = "flow.pkts_" + victimsWay;
+    if (row.find(packetsField) == null) {
+      return 80;
     }
-    long answers = row.count("flow.pkts_toclient");
-    // Each forged SYN is answered too, but with no data.
-    boolean answersAreBare =
-        row.find("flow.bytes_toclient") != null
-            && row.count("flow.bytes_toclient") <= answers * MAX_BARE_FRAME_BYTES;
-    boolean wentBothWays = answers > 1 && row.count("flow.pkts_toserver") > 1;
-    return wentBothWays && (spokeAProtocol || !answersAreBare) ? 100 : 70;
+    long packets = row.count(packetsField);
+    // Each forged packet is answered too, but with no data.
+    boolean sentData = row.count("flow.bytes_" + victimsWay) > packets * MAX_BARE_FRAME_BYTES;
+    boolean spokeAProtocol = !row.textOr("app_proto", "failed").equals("failed");
+    if (packets < 2 || (!sentData && !spokeAProtocol)) {
+      return 70;
+    }
+    return sentData && spokeAProtocol ? 100 : 80;
   }
 
   private static boolean isTcp(Row row) {

@@ -12,7 +12,10 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
-/** nfdump's records. Each is one direction of a flow, and does not say which. */
+/**
+ * nfdump's records. Each is one direction of a flow, and does not say which. So no flow from here
+ * is completed.
+ */
 final class NfdumpReader implements LogReader {
   private static final int MAX_SYNS = 3;
   private static final int MAX_SYN_BYTES = 80;
@@ -57,12 +60,12 @@ final class NfdumpReader implements LogReader {
       fate = bySize(sourcePort, port, packets, bytes, durationMillis);
     } else {
       int flags = Packets.flags(letters);
-      if (sourcePort < port && has(flags, SYN | ACK) && (flags & (PSH | FIN)) != 0) {
-        // The server's half proves the handshake. What the client sent is in the other half.
+      // A handshake and whatever follows it are never one packet.
+      if (has(flags, SYN | ACK) && packets > 1) {
+        boolean wentOn = (flags & (PSH | FIN)) != 0;
         out.accept(
-            new Flow(
-                endMillis, destination, source, sourcePort, Fate.COMPLETED, 0, 0, durationMillis));
-        return;
+            new HalfSession(
+                endMillis, durationMillis, source, sourcePort, destination, port, wentOn));
       }
       fate = byFlags(flags, sourcePort > port);
     }

@@ -44,7 +44,7 @@ final class Packets {
     if ((fromDestination & SYN) == 0) {
       return Fate.REFUSED;
     }
-    if ((fromDestination & (PSH | FIN)) != 0) {
+    if ((fromDestination & (PSH | FIN)) != 0 && (fromSource & ACK) != 0) {
       return Fate.COMPLETED;
     }
     if ((fromSource & (RST | PSH)) == RST) {

@@ -2,6 +2,7 @@ package repmesh.sensor.read;
 
 import java.time.ZoneOffset;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
@@ -15,11 +16,21 @@ final class ZeekReader implements LogReader {
       new JsonFields(
           """
           ts id.orig_h id.orig_p id.resp_h id.resp_p proto duration conn_state history
-          orig_bytes orig_ip_bytes orig_pkts resp_bytes resp_pkts note src
+          orig_bytes orig_ip_bytes orig_pkts resp_pkts note src dst
           """);
 
   /** Zeek's test tool hides times so. Such a record is as old as can be. */
   private static final String MASKED_TIME = "XXXXXXXXXX.XXXXXX";
+
+  /**
+   * The notices that rest on what the server said. Zeek also parses requests that the server never
+   * accepted, so forged packets could raise the others.
+   */
+  private static final Set<String> NEED_AN_ANSWER =
+      Set.of(
+          "SSH::Password_Guessing",
+          "FTP::Bruteforcing",
+          "Heartbleed::SSL_Heartbeat_Attack_Success");
 
   private final Times times = new Times(ZoneOffset.UTC);
   private @Nullable Columns columns;
@@ -95,7 +106,7 @@ final class ZeekReader implements LogReader {
         if (!history.contains("S")) {
           yield null; // Zeek came in late, and has guessed who began it.
         }
-        if (state.equals("SF") || row.count("resp_bytes") > 0) {
+        if (responderWentOn(row, state)) {
           yield Fate.COMPLETED;
         }
         if (state.equals("RSTO") && row.count("orig_bytes") == 0) {
@@ -107,6 +118,17 @@ final class ZeekReader implements LogReader {
     };
   }
 
+  /**
+   * Whether it accepted, and then sent data or a FIN. Zeek works out {@code resp_bytes} from
+   * sequence numbers, which a forged acknowledgement moves, so that shows nothing.
+   */
+  private static boolean responderWentOn(Row row, String state) {
+    String history = row.find("history");
+    return history == null
+        ? state.equals("SF")
+        : history.contains("h") && (history.contains("d") || history.contains("f"));
+  }
+
   private static void notice(Row row, long atMillis, Consumer<Sighting> out) {
     String note = row.text("note");
     String field = row.find("src") != null ? "src" : "id.orig_h";
@@ -114,13 +136,15 @@ final class ZeekReader implements LogReader {
     if (row.find(field) == null || note.endsWith("Victim")) {
       return;
     }
+    String victimField = row.find("dst") != null ? "dst" : "id.resp_h";
+    Prefix victim = row.find(victimField) == null ? null : row.address(victimField);
     Category category = Categories.of("", note);
     int confidence =
         switch (category) {
-          case BRUTEFORCE, EXPLOIT, C2, SPAM -> 90;
+          case BRUTEFORCE, EXPLOIT, C2, SPAM -> NEED_AN_ANSWER.contains(note) ? 90 : 75;
           case SCAN, DDOS -> 70;
           case OTHER -> Alert.VAGUE;
         };
-    out.accept(new Alert(atMillis, row.address(field), category, confidence));
+    out.accept(new Alert(atMillis, row.address(field), victim, category, confidence));
   }
 }

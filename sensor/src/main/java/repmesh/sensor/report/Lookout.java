@@ -115,11 +115,12 @@ public final class Lookout implements AutoCloseable {
 
   private void hear(String event) {
     String state = NodeApi.field(event, "state");
-    boolean isWatched = state.equals("watch");
-    if (isWatched || state.equals("block")) {
+    if (state.equals("block")) {
+      vouching.blocked(Prefix.parse(NodeApi.field(event, "prefix")));
+    } else if (state.equals("watch")) {
       Prefix prefix = Prefix.parse(NodeApi.field(event, "prefix"));
       vouching.accused(prefix);
-      if (isWatched && secondLook != null) {
+      if (secondLook != null) {
         secondLook.watched(prefix);
       }
     }

@@ -150,6 +150,30 @@ class DetectorsTest {
   }
 
   @Test
+  void watchesOfAPartnersAddressesDoNotHoldUpTheWordForItsNetwork() {
+    detectors = withWidePartner();
+    IntStream.range(0, 20_000).forEach(i -> detectors.vouching().accused(inWidePartner(i, 32)));
+    detectors.answerTheMesh(NOW);
+    Prefix smeared = inWidePartner(60_000, 24);
+    detectors.vouching().accused(smeared);
+    assertThat(detectors.answerTheMesh(NOW + 1_000)).contains(Entry.confirmation(smeared, false));
+  }
+
+  @Test
+  void aBlockedPartnerIsConfirmedAtOnceAndAfreshWhateverIsOnWatch() {
+    detectors = withWidePartner();
+    IntStream.range(0, 20_000).forEach(i -> detectors.vouching().accused(inWidePartner(i, 32)));
+    Entry first = Entry.confirmation(inWidePartner(0, 32), false);
+    Entry last = Entry.confirmation(inWidePartner(19_999, 32), false);
+    assertThat(detectors.answerTheMesh(NOW)).contains(first).doesNotContain(last);
+
+    detectors.vouching().blocked(first.prefix());
+    detectors.vouching().blocked(last.prefix());
+    detectors.vouching().blocked(SUSPECT);
+    assertThat(detectors.answerTheMesh(NOW)).containsExactly(first, last);
+  }
+
+  @Test
   void aWatchBringsOutATraceOnceAndAtItsOwnConfidence() {
     assertThat(see(13, _ -> login(SOURCE, Fate.COMPLETED))).isEmpty();
     assertThat(detectors.answerTheMesh(NOW)).isEmpty();
@@ -213,6 +237,16 @@ class DetectorsTest {
             new Allowlist(List.of(HONEYPOT)),
             24,
             48));
+  }
+
+  private static Detectors withWidePartner() {
+    var none = new Allowlist(List.of());
+    return new Detectors(
+        new Networks(none, new Allowlist(List.of(inWidePartner(0, 16))), none, 24, 48));
+  }
+
+  private static Prefix inWidePartner(int address, int length) {
+    return Prefix.v4((100 << 24) + address, 32).widenedTo(length);
   }
 
   private static Prefix forged(int number) {

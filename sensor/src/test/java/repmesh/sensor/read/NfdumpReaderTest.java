@@ -86,11 +86,11 @@ class NfdumpReaderTest {
   }
 
   @Test
-  void dataFromTheServerProvesThatItsClientConnected() {
-    assertThat(Read.of(Format.NFDUMP, PINNED.formatted(22, 40000, "...AP.SF")).flows())
+  void whatLooksLikeAServersDataIsOnlyHalfASession() {
+    assertThat(Read.of(Format.NFDUMP, PINNED.formatted(22, 40000, "...AP.SF")).sightings())
         .containsExactly(
-            new Flow(
-                1_700_000_001_000L, Read.SERVER, Read.OUTSIDER, 22, Fate.COMPLETED, 0, 0, 1_000));
+            new HalfSession(
+                1_700_000_001_000L, 1_000, Read.OUTSIDER, 22, Read.SERVER, 40000, true));
   }
 
   @Test

@@ -34,7 +34,7 @@ record Read(List<Sighting> sightings, List<String> faults) {
 
   List<Flow> flows() {
     assertThat(faults).isEmpty();
-    return sightings.stream().map(Flow.class::cast).toList();
+    return sightings.stream().filter(Flow.class::isInstance).map(Flow.class::cast).toList();
   }
 
   List<Alert> alerts() {

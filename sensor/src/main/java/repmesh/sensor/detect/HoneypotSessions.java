@@ -1,0 +1,83 @@
+package repmesh.sensor.detect;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Allowlist;
+import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Flow.Fate;
+import repmesh.sensor.read.HalfSession;
+
+/**
+ * Joins the two directions of a connection to a honeypot, for logs that have a record for each. The
+ * honeypot's half is the proof: forged packets get a SYN-ACK or a reset from it, but never data.
+ */
+final class HoneypotSessions {
+  /** For each direction, so that forged visits cannot push out what the honeypot really sent. */
+  static final int ROOM = 50_000;
+
+  /** The two directions may pass different routers, each with its own clock. */
+  private static final long CLOCK_SLACK_MILLIS = 5_000;
+
+  private record Ends(Prefix visitor, int visitorPort, Prefix honeypot, int port)
+      implements Comparable<Ends> {
+    private static final Comparator<Ends> ORDER =
+        Comparator.comparing(Ends::visitor)
+            .thenComparingInt(Ends::visitorPort)
+            .thenComparing(Ends::honeypot)
+            .thenComparingInt(Ends::port);
+
+    /** An order keeps a hash table quick when an attacker picks addresses that collide. */
+    @Override
+    public int compareTo(Ends other) {
+      return ORDER.compare(this, other);
+    }
+  }
+
+  private final Allowlist honeypots;
+  private final SequencedMap<Ends, HalfSession> visits = new LinkedHashMap<>();
+  private final SequencedMap<Ends, HalfSession> answers = new LinkedHashMap<>();
+
+  HoneypotSessions(Allowlist honeypots) {
+    this.honeypots = honeypots;
+  }
+
+  /**
+   * The whole connection, if this half completes one. The server is the side with the lower port.
+   */
+  @Nullable Flow join(HalfSession half) {
+    if (half.sourcePort() > half.port() && honeypots.covers(half.destination())) {
+      var ends = new Ends(half.source(), half.sourcePort(), half.destination(), half.port());
+      return join(ends, half, visits, answers);
+    }
+    if (half.sourcePort() < half.port() && half.wentOn() && honeypots.covers(half.source())) {
+      var ends = new Ends(half.destination(), half.port(), half.source(), half.sourcePort());
+      return join(ends, half, answers, visits);
+    }
+    return null;
+  }
+
+  private static @Nullable Flow join(
+      Ends ends,
+      HalfSession half,
+      SequencedMap<Ends, HalfSession> sameWay,
+      SequencedMap<Ends, HalfSession> otherWay) {
+    HalfSession other = otherWay.remove(ends);
+    if (other != null && beginsBeforeEndOf(half, other) && beginsBeforeEndOf(other, half)) {
+      // With no size it is not counted as a guess a second time.
+      return new Flow(
+          half.atMillis(), ends.visitor, ends.honeypot, ends.port, Fate.COMPLETED, 0, 0, 0);
+    }
+    sameWay.putLast(ends, half);
+    if (sameWay.size() > ROOM) {
+      sameWay.pollFirstEntry();
+    }
+    return null;
+  }
+
+  private static boolean beginsBeforeEndOf(HalfSession one, HalfSession other) {
+    return one.atMillis() - one.durationMillis() - CLOCK_SLACK_MILLIS <= other.atMillis();
+  }
+}

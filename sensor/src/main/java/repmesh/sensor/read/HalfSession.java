@@ -1,0 +1,19 @@
+package repmesh.sensor.read;
+
+import repmesh.core.log.Prefix;
+
+/**
+ * One direction of a TCP connection whose sender took part in a handshake, by its own flags. Alone
+ * it proves nothing, since anyone can set them.
+ *
+ * @param wentOn whether the sender also sent data or closed in good order
+ */
+public record HalfSession(
+    long atMillis,
+    long durationMillis,
+    Prefix source,
+    int sourcePort,
+    Prefix destination,
+    int port,
+    boolean wentOn)
+    implements Sighting {}
