@@ -117,6 +117,9 @@ final class SenseCommand implements Callable<Integer> {
     var api = new NodeApi(endpoint.url(), endpoint.token(), node.client().http());
     var tidied = new CompletableFuture<Void>();
     try (var outbox = new Outbox(api, stateFile(api), this::note)) {
+      if (follow) {
+        outbox.keepUp();
+      }
       Feed feed = feed(outbox);
       greet();
       var sensor = new Sensor(format, known, outbox, this::note);

@@ -10,7 +10,6 @@ import repmesh.core.log.Entry;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.detect.SecondLook;
-import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.follow.Feed;
 import repmesh.sensor.follow.Lines;
 import repmesh.sensor.read.Format;
@@ -76,7 +75,9 @@ public final class Sensor {
         Lines lines = input.poll(TICK);
         if (lines != null) {
           long sinceMillis = oldestMillis.applyAsLong(System.currentTimeMillis());
-          report(intake.read(lines, sinceMillis), lines.after());
+          List<Entry> entries = intake.read(lines, sinceMillis);
+          count(entries);
+          outlet.add(entries, lines.after());
         }
         tick();
       }
@@ -105,17 +106,18 @@ public final class Sensor {
     long nowMillis = System.currentTimeMillis();
     if (outlet.hasRoom()) {
       long before = verdicts;
-      report(detectors.answerTheMesh(nowMillis), null);
+      List<Entry> answers = detectors.answerTheMesh(nowMillis);
+      count(answers);
+      outlet.addAnswers(answers);
       secondLooks += verdicts - before;
     }
     outlet.tick(nowMillis);
   }
 
-  private void report(List<Entry> entries, @Nullable Bookmark after) {
+  private void count(List<Entry> entries) {
     long more = entries.stream().filter(entry -> entry.kind().isVerdict()).count();
     verdicts += more;
     confirmations += entries.size() - more;
-    outlet.add(entries, after);
   }
 
   private Figures figures() {

@@ -16,16 +16,27 @@ final class Delivery {
   record Answer(int status, String detail, long retryAfterMillis) {}
 
   final Batch batch;
+
+  /** Whether forged packets could have caused it. */
+  final boolean isForgeable;
+
+  private boolean isOverAllowance;
   private @Nullable CompletableFuture<Answer> sent;
   private long pauseMillis;
   private long dueMillis;
 
-  Delivery(Batch batch) {
+  Delivery(Batch batch, boolean isForgeable) {
     this.batch = batch;
+    this.isForgeable = isForgeable;
   }
 
   boolean isUnderWay() {
     return sent != null;
+  }
+
+  /** Whether the last answer was a 429. */
+  boolean isOverAllowance() {
+    return isOverAllowance;
   }
 
   boolean isRetry() {
@@ -58,6 +69,7 @@ final class Delivery {
     }
     Answer answer = sent.join();
     sent = null;
+    isOverAllowance = answer.status() == 429;
     long backOffMillis = Math.clamp(2 * pauseMillis, FIRST_PAUSE_MILLIS, LONGEST_PAUSE_MILLIS);
     pauseMillis = Math.max(backOffMillis, answer.retryAfterMillis());
     dueMillis = nowMillis + pauseMillis;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
+import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.report.Delivery.Answer;
 import repmesh.sensor.report.StateFile.State;
@@ -19,6 +20,9 @@ import repmesh.sensor.report.StateFile.State;
  * crash a line is either read again and was never posted, or its batch is retried under its key. No
  * batch waits for another: a node that is cut off acknowledges nothing, yet must hear of every
  * attack to make its local decisions.
+ *
+ * <p>Forged packets can cause any number of weak verdicts. So those go in batches of their own,
+ * which give way to all others.
  */
 public final class Outbox implements Outlet {
   /** A verdict is stamped when it is logged, so a late one would pass for news. */
@@ -38,8 +42,10 @@ public final class Outbox implements Outlet {
   private final @Nullable StateFile stateFile;
   private final Consumer<String> notes;
   private final List<Entry> unbatched = new ArrayList<>();
+  private final List<Entry> unbatchedForgeable = new ArrayList<>();
   private final List<Delivery> deliveries = new ArrayList<>();
   private @Nullable Bookmark bookmark;
+  private boolean keepsUp;
   private boolean isUnsaved;
   private long savedMillis;
   private long dropped;
@@ -53,8 +59,16 @@ public final class Outbox implements Outlet {
     if (stateFile != null) {
       State saved = stateFile.read();
       bookmark = saved.bookmark();
-      saved.batches().forEach(batch -> deliveries.add(new Delivery(batch)));
+      saved.batches().forEach(batch -> deliveries.add(new Delivery(batch, false)));
     }
+  }
+
+  /**
+   * For a live log, which must not wait behind forged packets: when there are too many weak
+   * verdicts, the oldest are given up.
+   */
+  public void keepUp() {
+    keepsUp = true;
   }
 
   @Override
@@ -64,11 +78,20 @@ public final class Outbox implements Outlet {
 
   @Override
   public void add(List<Entry> entries, @Nullable Bookmark after) {
-    unbatched.addAll(entries);
+    for (Entry entry : entries) {
+      boolean isForgeable =
+          entry.kind().isVerdict() && entry.confidence() <= Detectors.MOST_FORGEABLE_CONFIDENCE;
+      (isForgeable ? unbatchedForgeable : unbatched).add(entry);
+    }
     if (after != null) {
       bookmark = after;
       isUnsaved = true;
     }
+  }
+
+  @Override
+  public void addAnswers(List<Entry> entries) {
+    unbatched.addAll(entries);
   }
 
   @Override
@@ -79,8 +102,8 @@ public final class Outbox implements Outlet {
         isUnsaved = true;
       }
     }
-    boolean isUrgent = !unbatched.isEmpty() && deliveries.size() <= FEW_BATCHES;
-    if ((isUnsaved || !unbatched.isEmpty())
+    boolean isUrgent = !isAllBatched() && deliveries.size() <= FEW_BATCHES;
+    if ((isUnsaved || !isAllBatched())
         && Math.abs(nowMillis - savedMillis) >= (isUrgent ? QUICK_PACE_MILLIS : SLOW_PACE_MILLIS)) {
       save(nowMillis);
     }
@@ -89,12 +112,14 @@ public final class Outbox implements Outlet {
 
   @Override
   public boolean hasRoom() {
-    return waiting() < MAX_ENTRIES;
+    return waiting() - (keepsUp ? forgeable() : 0) < MAX_ENTRIES;
   }
 
   @Override
   public int waiting() {
-    return unbatched.size() + deliveries.stream().mapToInt(next -> next.batch.size()).sum();
+    return unbatched.size()
+        + unbatchedForgeable.size()
+        + deliveries.stream().mapToInt(next -> next.batch.size()).sum();
   }
 
   @Override
@@ -106,16 +131,21 @@ public final class Outbox implements Outlet {
   @Override
   public void close() throws IOException {
     try (stateFile) {
-      if (isUnsaved && unbatched.isEmpty()) {
+      if (isUnsaved && isAllBatched()) {
         save(savedMillis);
       }
     }
   }
 
   private void save(long nowMillis) throws IOException {
-    batch(unbatched.stream().filter(entry -> entry.kind().isVerdict()).toList(), nowMillis);
-    batch(unbatched.stream().filter(entry -> !entry.kind().isVerdict()).toList(), nowMillis);
+    batch(unbatched.stream().filter(entry -> entry.kind().isVerdict()).toList(), false, nowMillis);
+    batch(unbatched.stream().filter(entry -> !entry.kind().isVerdict()).toList(), false, nowMillis);
+    batch(unbatchedForgeable, true, nowMillis);
     unbatched.clear();
+    unbatchedForgeable.clear();
+    if (keepsUp) {
+      dropOldestForgeable();
+    }
     if (stateFile != null) {
       stateFile.write(new State(bookmark, deliveries.stream().map(next -> next.batch).toList()));
     }
@@ -123,18 +153,54 @@ public final class Outbox implements Outlet {
     savedMillis = nowMillis;
   }
 
-  private void batch(List<Entry> entries, long nowMillis) {
+  private void batch(List<Entry> entries, boolean isForgeable, long nowMillis) {
     for (int from = 0; from < entries.size(); from += BATCH_ENTRIES) {
       int to = Math.min(entries.size(), from + BATCH_ENTRIES);
-      deliveries.add(new Delivery(Batch.of(entries.subList(from, to), nowMillis)));
+      deliveries.add(new Delivery(Batch.of(entries.subList(from, to), nowMillis), isForgeable));
+    }
+  }
+
+  private boolean isAllBatched() {
+    return unbatched.isEmpty() && unbatchedForgeable.isEmpty();
+  }
+
+  private int forgeable() {
+    return unbatchedForgeable.size()
+        + deliveries.stream().mapToInt(next -> next.isForgeable ? next.batch.size() : 0).sum();
+  }
+
+  private void dropOldestForgeable() {
+    int excess = forgeable() - MAX_ENTRIES;
+    int gone = 0;
+    for (Iterator<Delivery> each = deliveries.iterator(); gone < excess && each.hasNext(); ) {
+      Delivery next = each.next();
+      if (next.isForgeable && !next.isUnderWay()) {
+        gone += next.batch.size();
+        each.remove();
+      }
+    }
+    if (gone > 0) {
+      drop(gone, "there are more weak verdicts than the node takes");
+    }
+  }
+
+  /** While others wait for the node's allowance, forgeable verdicts must not use it up. */
+  private void send(long nowMillis) {
+    send(false, nowMillis);
+    if (deliveries.stream().noneMatch(next -> !next.isForgeable && next.isOverAllowance())) {
+      send(true, nowMillis);
     }
   }
 
   /** Retries leave half the connections to what the node has not heard yet. */
-  private void send(long nowMillis) {
-    long underWay = deliveries.stream().filter(Delivery::isUnderWay).count();
+  private void send(boolean forgeable, long nowMillis) {
+    long underWay =
+        deliveries.stream()
+            .filter(next -> next.isUnderWay() && (forgeable || !next.isForgeable))
+            .count();
     for (Delivery delivery : deliveries) {
-      if (delivery.isDue(nowMillis)
+      if (delivery.isForgeable == forgeable
+          && delivery.isDue(nowMillis)
           && underWay < (delivery.isRetry() ? MAX_UNDER_WAY / 2 : MAX_UNDER_WAY)) {
         delivery.send(node);
         underWay++;
@@ -148,7 +214,7 @@ public final class Outbox implements Outlet {
       return isSettledBy(answer, delivery.batch);
     }
     if (!delivery.isUnderWay() && nowMillis - delivery.batch.madeMillis() > LIFE_MILLIS) {
-      drop(delivery.batch, "they were not acknowledged within 10 minutes");
+      drop(delivery.batch.size(), "they were not acknowledged within 10 minutes");
       return true;
     }
     return false;
@@ -157,7 +223,7 @@ public final class Outbox implements Outlet {
   private boolean isSettledBy(Answer answer, Batch batch) throws IOException {
     switch (answer.status()) {
       case 200 -> setFailing(false, "the node acknowledges again");
-      case 400, 413, 422 -> drop(batch, answer.detail());
+      case 400, 413, 422 -> drop(batch.size(), answer.detail());
       case 401, 403, 404, 405 ->
           throw new IOException(answer.detail() + " Check the address of the API, and the token.");
       default -> {
@@ -175,8 +241,8 @@ public final class Outbox implements Outlet {
     isFailing = next;
   }
 
-  private void drop(Batch batch, String reason) {
-    dropped += batch.size();
-    notes.accept("gave up on %d entries: %s".formatted(batch.size(), reason));
+  private void drop(int entries, String reason) {
+    dropped += entries;
+    notes.accept("gave up on %d entries: %s".formatted(entries, reason));
   }
 }

@@ -15,6 +15,9 @@ public interface Outlet extends Closeable {
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);
 
+  /** Takes answers to the mesh, which have budgets of their own and so never give way. */
+  void addAnswers(List<Entry> entries);
+
   /** Does what is due, without waiting for the node. */
   void tick(long nowMillis) throws IOException;
 

@@ -26,6 +26,11 @@ public final class Printout implements Outlet {
   }
 
   @Override
+  public void addAnswers(List<Entry> entries) {
+    add(entries, null);
+  }
+
+  @Override
   public void tick(long nowMillis) throws IOException {
     if (out.checkError()) {
       throw new IOException("the output was closed");

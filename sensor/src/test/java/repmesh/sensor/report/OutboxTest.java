@@ -124,6 +124,27 @@ class OutboxTest {
   }
 
   @Test
+  void aFloodOfWeakVerdictsNeitherStopsALiveLogNorTakesTheAllowanceFromOthers() throws IOException {
+    node.answerPostsWith(429);
+    Prefix proven = Prefix.parse("198.51.100.0/24");
+    try (Outbox outbox = open()) {
+      outbox.keepUp();
+      outbox.add(List.of(new Entry(Kind.ATTACK, proven, Category.OTHER, 95)), null);
+      outbox.addAnswers(List.of(new Entry(Kind.ATTACK, proven, Category.BRUTEFORCE, 65)));
+      tickUntil(outbox, () -> node.posts().size() >= 2);
+
+      outbox.add(verdicts(Outbox.MAX_ENTRIES + 3_000), MARK);
+      assertThat(outbox.hasRoom()).isTrue();
+      tickUntil(outbox, () -> node.posts().size() >= 5);
+      assertThat(node.logged()).singleElement().asString().contains("0.95", "0.65");
+
+      node.answerPostsWith(200);
+      tickUntil(outbox, () -> outbox.waiting() == 0);
+      assertThat(outbox.dropped()).isEqualTo(3_000);
+    }
+  }
+
+  @Test
   void aWrongTokenStopsTheSensor() throws IOException {
     node.answerPostsWith(401);
     try (Outbox outbox = open()) {
