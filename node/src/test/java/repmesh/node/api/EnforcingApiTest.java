@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,30 @@ final class EnforcingApiTest {
     assertThat(poll.get("new").findValuesAsString("value")).containsExactly("192.0.2.128/25");
     assertThat(poll.get("deleted").findValuesAsString("value")).containsExactly("192.0.2.0/24");
     assertThat(client.get("/v1/enforcers/crowdsec").body()).isEqualTo("192.0.2.128/25\n");
+  }
+
+  @Test
+  void aQuorumOfClearsTakesALocalDecisionFromBouncersListsAndStreams() throws IOException {
+    for (int seat = 1; seat < 6; seat++) {
+      mesh.start(seat);
+    }
+    IntStream.range(0, 6).forEach(mesh::awaitFresh);
+    try (var events = client.subscribe("/v1/events?states=local")) {
+      client.post("/v1/verdicts", VERDICT);
+      assertThat(events.next().summary()).isEqualTo("192.0.2.0/24 local");
+      Served.await("it is banned", () -> !bounce("/v1/decisions?ip=192.0.2.7").isNull());
+      Served.await("it is listed", () -> !client.get("/v1/enforcers/list").body().isEmpty());
+      assertThat(client.read("/v1/blocks").has("local")).isFalse();
+      JsonNode both = client.read("/v1/blocks?local=true");
+      assertThat(both.get("blocks")).isEmpty();
+      assertThat(both.get("local").findValuesAsString("prefix")).containsExactly("192.0.2.0/24");
+
+      mesh.say("clear", List.of("192.0.2.0/24"), 2, 3);
+      assertThat(events.next().summary()).isEqualTo("192.0.2.0/24 none");
+    }
+    Served.await("it is lifted", () -> bounce("/v1/decisions?ip=192.0.2.7").isNull());
+    Served.await("it is off the list", () -> client.get("/v1/enforcers/list").body().isEmpty());
+    assertThat(client.read("/v1/blocks/newest?local=true").get("local_total").asInt()).isZero();
   }
 
   @Test
