@@ -2,6 +2,7 @@ package repmesh.core;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -13,6 +14,7 @@ import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.LogRead;
 import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
+import repmesh.core.custody.Recovery;
 import repmesh.core.custody.Repair;
 import repmesh.core.custody.Witness;
 import repmesh.core.gossip.Gossip;
@@ -114,7 +116,8 @@ public final class MeshNode implements Inbox {
     this.tutor = new Tutor(self, registry, gossip, judgement);
     this.canvass = new Canvass(self, probes, judgement.pool().doubts());
     this.fetcher = new Fetcher(self, vault);
-    this.witness = new Witness(self, vault, recent, gossip::witnessed, gossip.logs()::counts);
+    this.witness =
+        new Witness(self, vault, recent, fetcher, gossip::witnessed, gossip.logs()::counts);
     this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
     judgement.pool().onWanted(teller::wanted);
     this.author = new Author(self, vault, fetcher, teller, freshness, probes);
@@ -219,6 +222,11 @@ public final class MeshNode implements Inbox {
         registry.forked(),
         self.disk().failure(),
         self.counts());
+  }
+
+  /** The search for the end of this node's own log, for as long as it keeps it from writing. */
+  public Optional<Recovery> recovery() {
+    return author.recovery();
   }
 
   /** Not to be shown to anyone while syncing. */

@@ -1,6 +1,7 @@
 package repmesh.core.custody;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,11 @@ public final class Author {
 
   public boolean isWritable() {
     return recovery == null && self.disk().failure() == null;
+  }
+
+  /** The search for the end of this node's log, while it goes on. */
+  public Optional<Recovery> recovery() {
+    return Optional.ofNullable(recovery);
   }
 
   /**
@@ -230,6 +236,7 @@ public final class Author {
 
   private void settle(Recovery found) {
     recovery = null;
+    holders.noteRecovery();
     incarnation = found.incarnation();
     // What this life has sealed is certain, whatever the answers left out.
     boolean foundAll = found.last().number() >= last.number();
@@ -325,7 +332,7 @@ public final class Author {
 
   /** A recovery need not hear from any stand-in, so with those the mesh must be in reach too. */
   private void sealIfHeld(Drafting current) {
-    if (!current.round().hasMajority()) {
+    if (!current.round().hasMajority() || current.round().awaitsThirdCopy()) {
       return;
     }
     if (current.round().restsOnStandIns() && !probes.isInReachSince(current.sinceMillis())) {
@@ -350,6 +357,7 @@ public final class Author {
             .page()
             .withSignature(SealedHeader.sign(last, self.roster().meshId(), self.signer()).seal());
     vault.put(page);
+    holders.noteSeal();
     keys.sealed(page);
     acknowledgements.await(page, held.posts());
     self.count("pages_sealed");

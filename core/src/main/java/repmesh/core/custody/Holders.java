@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 
 /**
  * Chooses who is sent this node's pages. Each cell's witness always is, so that it is back in use
@@ -24,6 +25,7 @@ final class Holders {
   private final List<Line> lines = new ArrayList<>();
   private final IntSet keepers = new IntLinkedOpenHashSet();
   private @Nullable Cells cells;
+  private @Nullable Roster sealedUnder;
 
   /** One cell's line of stand-ins for this log. */
   final class Line {
@@ -109,6 +111,19 @@ final class Holders {
     if (!self.isLinked(seat)) {
       keepers.remove(seat);
     }
+  }
+
+  /** Has the disk say among which seats the holders of this node's later pages will be. */
+  void noteSeal() {
+    if (!self.roster().equals(sealedUnder)) {
+      sealedUnder = self.roster();
+      SealingRoster.of(sealedUnder).save(self.disk());
+    }
+  }
+
+  /** A recovery may have erased what the disk said. */
+  void noteRecovery() {
+    sealedUnder = null;
   }
 
   /** One line for each cell. */

@@ -15,24 +15,24 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
-import repmesh.core.roster.Cells;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
-import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Tail;
 
 /**
  * Finds the end of this node's own log. A node cannot tell a restart from a rollback, so it asks
- * the mesh after every start, and its own disk is one answer among the others.
+ * the mesh after every start, until a {@link RecoveryQuorum} has answered. Only an operator can say
+ * that the disk is no old copy, and then it needs no more than a majority.
  *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
  *
  * <p>The newest roster may have gone with the disk, and seats added since may be the only holders
  * of the last page. So an answer counts only once this node has the roster of the one who gave it.
  */
-final class Recovery {
+public final class Recovery {
   private static final long ASK_AGAIN_MILLIS = 1_000;
 
   /** Slack beyond the answers that are needed: how long to wait for everyone else. */
@@ -50,9 +50,14 @@ final class Recovery {
   private final Every askForRoster = new Every(200);
 
   private final Map<Hash, Draft> drafts = new LinkedHashMap<>();
+
+  /** Every seal waits for its draft to be on this disk, and gossip never puts one there. */
+  private final long lastDraftOnDisk;
+
   private Claim claim;
   private @Nullable SealedHeader sealed;
-  private long highestOnDisk;
+  private @Nullable SealingRoster sealingRoster;
+  private boolean diskIsAttested;
   private long askAtMillis;
   private long enoughAtMillis = Long.MAX_VALUE;
 
@@ -60,16 +65,8 @@ final class Recovery {
   Recovery(Self self, long known) {
     this.self = self;
     this.claim = claimAbove(known);
-  }
-
-  /**
-   * Where every seat is a witness, more than half of them held each sealed page, and this many
-   * answers include more of those than there can be liars. In a larger mesh they include an honest
-   * witness, or one of the nodes that it has told, unless all of those are out of reach.
-   */
-  static int answersNeeded(Roster roster) {
-    int seats = roster.seatCount();
-    return seats - (seats / 2 + 1) + roster.liarsAtMost() + 1;
+    this.sealingRoster = SealingRoster.load(self.disk());
+    this.lastDraftOnDisk = Witness.lastDraftOn(self.disk(), self.number());
   }
 
   /** The highest incarnation of this node that the answer proves, and at least {@code known}. */
@@ -95,11 +92,10 @@ final class Recovery {
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
-    if (peer == self.number()) {
-      highestOnDisk =
-          Math.max(
-              tail.sealed() == null ? 0 : tail.sealed().header().number(),
-              tail.draft() == null ? 0 : tail.draft().header().number());
+    if (sealingRoster != null && lastDraftOnDisk < last().number()) {
+      // The next start may not hear from whoever showed this page.
+      sealingRoster = null;
+      SealingRoster.erase(self.disk());
     }
     long latest = latestLife(self, tail, claim.incarnation());
     if (latest > claim.incarnation()) {
@@ -137,16 +133,35 @@ final class Recovery {
     if (ahead.length > 0 && askForRoster.isDue(now)) {
       self.send(ahead[self.random().nextInt(ahead.length)], new AskRoster());
     }
-    long others = answering().count() - ahead.length;
-    if (others < answersNeeded(self.roster())
-        || !answered.containsKey(self.number())
-        || mayHaveSealedOutOfReach()) {
+    if (!answered.containsKey(self.number()) || !hasEnoughAnswers()) {
       enoughAtMillis = Long.MAX_VALUE;
       return false;
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
-    return others == seats.size() - (self.reporter().isSeated() ? 1 : 0)
+    return seats.stream().allMatch(seat -> hasAnswered(seat.number()))
         || now - enoughAtMillis >= (diskIsBehind() ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
+  }
+
+  /** Whom this recovery waits for, in words for an operator, or null if for nobody. */
+  public @Nullable String waitsFor() {
+    RecoveryQuorum.Shortfall shortfall = shortfall();
+    return shortfall == null || hasEnoughAnswers() ? null : shortfall.describe();
+  }
+
+  /**
+   * Takes an operator's word that the disk holds all that this key ever wrote, or throws {@link
+   * RefusedException}. The word is not saved, since a copy of the disk would repeat it.
+   */
+  public void attestDisk() {
+    RefusedException.unless(
+        !diskIsBehind(),
+        "this disk has lost pages of the node's log, so it is empty or an old copy;"
+            + " start more seats, or give this seat a new key");
+    RefusedException.unless(
+        mostHaveAnswered(),
+        "half the seats or more have not answered, and no page can be stored without them");
+    diskIsAttested = true;
+    self.warn("an operator has attested that this node's disk is neither new nor an old copy");
   }
 
   long incarnation() {
@@ -182,19 +197,33 @@ final class Recovery {
         .filter(seat -> seat != self.number() && answered.containsKey(seat));
   }
 
-  private boolean diskIsBehind() {
-    return highestOnDisk < last().number();
+  private boolean hasAnswered(int seat) {
+    return answered.containsKey(seat) && answered.get(seat) <= self.roster().version();
   }
 
-  /**
-   * Whether the witnesses that are out of reach could by themselves hold a page that this disk has
-   * lost. One that has a link is on no island, and holds nothing up by not answering.
-   */
-  private boolean mayHaveSealedOutOfReach() {
-    Cells cells = self.directory().cells();
-    return diskIsBehind()
-        && cells.areMostWitnesses(
-            self.reporter(), witness -> !answered.containsKey(witness) && !self.isLinked(witness));
+  private boolean mostHaveAnswered() {
+    return 2 * self.roster().seats().stream().filter(seat -> hasAnswered(seat.number())).count()
+        > self.roster().seatCount();
+  }
+
+  private boolean hasEnoughAnswers() {
+    return mostHaveAnswered() && ((diskIsAttested && !diskIsBehind()) || shortfall() == null);
+  }
+
+  private RecoveryQuorum.@Nullable Shortfall shortfall() {
+    return RecoveryQuorum.shortfall(
+        self.directory(),
+        self.reporter(),
+        sealingRoster == null
+            ? SealingRoster.earliestFor(self.reporter(), self.roster())
+            : sealingRoster,
+        this::hasAnswered,
+        answered::containsKey);
+  }
+
+  /** False proves nothing, so no rule of safety may rest on it. */
+  private boolean diskIsBehind() {
+    return sealingRoster == null && last().number() > 0;
   }
 
   private void ask(int peer) {

@@ -67,6 +67,16 @@ final class Round {
     return receipts.contains(self.number()) && seats * 2 > self.roster().seatCount();
   }
 
+  /**
+   * In a mesh of 3 a majority is two disks, so the third gets its time while it has a link. That
+   * also slows the author down enough for a third that has missed pages to gain on it.
+   */
+  boolean awaitsThirdCopy() {
+    return !judged
+        && seatedHolders().count() < COPIES
+        && asks.stream().allMatch(ask -> self.isLinked(ask.line().witness()));
+  }
+
   /** Whether the majority is one only with stand-ins, who can be found on any island. */
   boolean restsOnStandIns() {
     return !self.directory().cells().areMostWitnesses(self.reporter(), receipts::contains);

@@ -3,11 +3,13 @@ package repmesh.core.custody;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
@@ -45,6 +47,7 @@ public final class Witness {
   private final Self self;
   private final Vault vault;
   private final RecentNews recent;
+  private final Fetcher fetcher;
   private final Consumer<Page> onSealed;
   private final IntPredicate counts;
   private final Intake intake;
@@ -58,6 +61,9 @@ public final class Witness {
     long sinceMillis;
     long untilMillis;
 
+    /** The highest page that this node was found to lack, while it fetches those before it. */
+    long wanted;
+
     void remember(@Nullable Draft draft) {
       hasLargeDraft = draft != null && draft.page().weight() > LARGEST_DRAFT_IN_MEMORY_BYTES;
       smallDraft = hasLargeDraft ? null : draft;
@@ -69,11 +75,17 @@ public final class Witness {
    * false for a log that has forked.
    */
   public Witness(
-      Self self, Vault vault, RecentNews recent, Consumer<Page> onSealed, IntPredicate counts) {
+      Self self,
+      Vault vault,
+      RecentNews recent,
+      Fetcher fetcher,
+      Consumer<Page> onSealed,
+      IntPredicate counts) {
     this.counts = counts;
     this.self = self;
     this.vault = vault;
     this.recent = recent;
+    this.fetcher = fetcher;
     this.onSealed = onSealed;
     this.intake = Intake.ofNewPages(self);
   }
@@ -108,7 +120,7 @@ public final class Witness {
     if (fenced || vault.highest(author) >= number) {
       tellTail(author, draft.incarnation());
     } else if (number > 1 && !vault.has(author, number - 1)) {
-      self.send(author, new Lack(number - 1));
+      askFor(author, number - 1);
     } else {
       noteService(service);
       service.remember(draft);
@@ -132,7 +144,7 @@ public final class Witness {
             : new SealedHeader(page.header(), seal).isGenuine(self.directory(), self.verifier()))) {
       store(page.withSignature(seal));
     } else {
-      self.send(author, new Lack(number));
+      askFor(author, number);
     }
   }
 
@@ -155,6 +167,12 @@ public final class Witness {
     }
   }
 
+  /** The number of the author's last draft on a disk, sealed since or not, or 0. */
+  static long lastDraftOn(Disk disk, int author) {
+    byte[] bytes = disk.load(draftName(author));
+    return bytes == null ? 0 : ByteReader.decode(bytes, Draft::read).header().number();
+  }
+
   /** For how long the author has been leaving its drafts here without a pause. */
   long servedMillis(int author) {
     Service service = services.get(author);
@@ -169,6 +187,50 @@ public final class Witness {
   boolean isBarred(int log) {
     Reporter author = self.directory().get(log);
     return !author.retired() && !(counts.test(log) && counts.test(author.sponsor()));
+  }
+
+  /**
+   * Where a majority is too few copies, the pages that this node missed are on two disks only. It
+   * takes those in order, so that its receipt covers them too, and nothing is acknowledged on top
+   * of a page that two lost disks would take. A whole log that it has lost is left to repair.
+   */
+  private void askFor(int author, long number) {
+    long highest = vault.highest(author);
+    boolean inOrder =
+        self.roster().seatCount() / 2 + 1 < Round.COPIES && author != self.number() && highest > 0;
+    if (!inOrder || number <= highest + 1) {
+      self.send(author, new Lack(number));
+      return;
+    }
+    Service service = service(author);
+    boolean isFetching = service.wanted > 0;
+    service.wanted = Math.max(service.wanted, number);
+    if (!isFetching) {
+      fetcher.pages(
+          author,
+          author,
+          highest + 1,
+          Vault.MAX_RUN_PAGES,
+          pages -> storeInOrder(author, pages),
+          () -> service.wanted = 0);
+    }
+  }
+
+  private void storeInOrder(int author, List<Page> pages) {
+    long wanted = service(author).wanted;
+    service(author).wanted = 0;
+    for (Page page : pages) {
+      store(page);
+      if (!vault.has(author, page.header().number())) {
+        return;
+      }
+    }
+    if (pages.isEmpty()) {
+      // The author has lost or archived them, and waiting would stop its log for good.
+      self.send(author, new Lack(wanted));
+    } else {
+      askFor(author, wanted);
+    }
   }
 
   private void store(Page page) {

@@ -184,7 +184,12 @@ public final class Roster {
 
   /** The most liars there can be: the largest number under 20% of the seats. */
   public int liarsAtMost() {
-    return (seats.size() - 1) / 5;
+    return liarsAmong(seats.size());
+  }
+
+  /** The same for a roster of that many seats. */
+  public static int liarsAmong(int seats) {
+    return (seats - 1) / 5;
   }
 
   /** The highest figure that more than half the seats have reached. */

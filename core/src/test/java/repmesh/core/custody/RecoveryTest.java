@@ -52,9 +52,9 @@ class RecoveryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false, false", "true, true, true", "false, false, true"})
-  void silentWitnessesHoldUpOnlyANodeThatHasLostPagesAndCannotReachThem(
-      boolean isWiped, boolean areLinked, boolean ends) {
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void silentWitnessesHoldUpANodeWhateverItsDiskAndItsLinksLookLike(
+      boolean isWiped, boolean areLinked) {
     var node = new Follower(Seats.roster(100));
     var recovery = new Recovery(node.self, 0);
     Cells cells = node.self.directory().cells();
@@ -72,7 +72,28 @@ class RecoveryTest {
                 new Tail(
                     recovery.incarnation(), 1, null, peer == 0 && isWiped ? null : last, null)));
 
-    assertThat(endsWithinAMinute(recovery, node)).isEqualTo(ends);
+    assertThat(endsWithinAMinute(recovery, node)).isFalse();
+    witnesses.forEach(
+        peer -> recovery.tell(peer, new Tail(recovery.incarnation(), 1, null, last, null)));
+    assertThat(endsWithinAMinute(recovery, node)).isTrue();
+  }
+
+  /** The README gives these numbers. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 3", "4, 3", "5, 4", "6, 5", "7, 6", "8, 6", "9, 7", "10, 7", "11, 9", "16, 12", "20, 14",
+    "100, 70"
+  })
+  void aStartingNodeNeedsThisManySeatsUpWithItself(int seats, int up) {
+    var node = new Follower(Seats.roster(seats));
+    var recovery = new Recovery(node.self, 0);
+    var answer = new Tail(recovery.incarnation(), 1, null, null, null);
+
+    IntStream.range(0, up - 1).forEach(peer -> recovery.tell(peer, answer));
+    assertThat(endsWithinAMinute(recovery, node)).isFalse();
+    assertThat(recovery.waitsFor()).startsWith("too few of the seats have answered");
+    recovery.tell(up - 1, answer);
+    assertThat(endsWithinAMinute(recovery, node)).isTrue();
   }
 
   private static boolean endsWithinAMinute(Recovery recovery, Follower node) {

@@ -17,7 +17,13 @@ class RepairTest {
 
   private final Follower node = new Follower();
   private final Witness witness =
-      new Witness(node.self, node.vault, node.recent, _ -> {}, node.gossip.logs()::counts);
+      new Witness(
+          node.self,
+          node.vault,
+          node.recent,
+          new Fetcher(node.self, node.vault),
+          _ -> {},
+          node.gossip.logs()::counts);
   private final Repair repair =
       new Repair(
           node.self,

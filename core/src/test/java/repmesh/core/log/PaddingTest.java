@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import repmesh.core.bytes.BitWriter;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.Witness;
 import repmesh.core.gossip.Follower;
 import repmesh.core.roster.Seats;
@@ -28,7 +29,13 @@ class PaddingTest {
 
   private final Follower node = new Follower();
   private final Witness witness =
-      new Witness(node.self, node.vault, node.recent, _ -> {}, node.gossip.logs()::counts);
+      new Witness(
+          node.self,
+          node.vault,
+          node.recent,
+          new Fetcher(node.self, node.vault),
+          _ -> {},
+          node.gossip.logs()::counts);
 
   static Stream<Named<byte[]>> paddedNews() {
     return Stream.of(

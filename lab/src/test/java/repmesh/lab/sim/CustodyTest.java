@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Category;
@@ -164,7 +165,7 @@ class CustodyTest {
   }
 
   /** The author, and one of those machines in each other cell until they have most of the seats. */
-  private static List<Machine> withAuthor(Machine author, Stream<Machine> machines) {
+  static List<Machine> withAuthor(Machine author, Stream<Machine> machines) {
     Directory directory = author.node().directory();
     Cells cells = directory.cells();
     var byCell = new LinkedHashMap<Integer, Machine>();
@@ -176,22 +177,29 @@ class CustodyTest {
     return List.copyOf(byCell.values());
   }
 
-  private static World started(int seats) {
-    var world =
-        new World(
-            IntStream.range(0, seats).map(seat -> seat % 4).boxed().toList(),
-            Rules.DEFAULT,
-            Physics.TYPICAL,
-            new SplittableRandom(1),
-            Trace.NONE);
+  static World unstarted(int seats) {
+    return new World(
+        IntStream.range(0, seats).map(seat -> seat % 4).boxed().toList(),
+        Rules.DEFAULT,
+        Physics.TYPICAL,
+        new SplittableRandom(1),
+        Trace.NONE);
+  }
+
+  static World started(int seats) {
+    World world = unstarted(seats);
     world.members().forEach(Machine::start);
     world.timeline().runFor(4_000);
     return world;
   }
 
-  private static Outcome post(World world, Machine author) {
+  static Outcome post(World world, Machine author) {
+    return post(world, author, null);
+  }
+
+  static Outcome post(World world, Machine author, @Nullable String key) {
     var outcomes = new ArrayList<Outcome>();
-    author.call(node -> node.post(VERDICT, null, outcomes::add));
+    author.call(node -> node.post(VERDICT, key, outcomes::add));
     world.timeline().runUntil(() -> !outcomes.isEmpty(), 6_000);
     return outcomes.getFirst();
   }

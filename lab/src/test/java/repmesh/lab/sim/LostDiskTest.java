@@ -1,0 +1,152 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.CustodyTest.post;
+import static repmesh.lab.sim.CustodyTest.started;
+import static repmesh.lab.sim.CustodyTest.withAuthor;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Outcome;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.World;
+
+/**
+ * An author has entry 1 acknowledged by a few seats, loses its disk, and starts where those cannot
+ * be heard. It must take no entry until they can, and the next one must be entry 2.
+ */
+class LostDiskTest {
+  @ParameterizedTest
+  @ValueSource(ints = {20, 40})
+  void aWipedAuthorWaitsForItsIslandAfterAnyNumberOfRestarts(int seats) {
+    World world = started(seats);
+    Machine author = world.machine(0);
+    Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
+
+    author.disk().damage(1);
+    for (int life = 0; life < 3; life++) {
+      startsAndWaits(world, author);
+      author.kill();
+    }
+
+    author.start();
+    goesOnAfter(heal, world, author);
+  }
+
+  @Test
+  void soDoesAnAuthorWhoseDiskIsACopyFromTheMomentOfTheCut() {
+    World world = started(40);
+    Machine author = world.machine(0);
+    Runnable restore = author.disk().backUp();
+    Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
+
+    restore.run();
+    startsAndWaits(world, author);
+
+    goesOnAfter(heal, world, author);
+  }
+
+  @Test
+  void soDoesAWipedAuthorOfWhoseLogNobodyInReachHasHeard() {
+    World world = CustodyTest.unstarted(40);
+    Machine author = world.machine(0);
+    world.members().forEach(Machine::start);
+    world.timeline().runUntil(() -> author.node().status().writable(), 4_000);
+    Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
+
+    author.disk().damage(1);
+    startsAndWaits(world, author);
+
+    goesOnAfter(heal, world, author);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAuthorWaitsForThoseWhoWereAMajorityBeforeTheMeshGrew(boolean isWiped) {
+    World world = started(5);
+    Machine author = world.machine(0);
+    Runnable restore = author.disk().backUp();
+    List<Machine> island = world.members().subList(0, 3);
+    Runnable healFounders = acknowledgeOnAnIsland(world, author, island);
+    List<Machine> added = IntStream.range(0, 25).mapToObj(n -> world.addSeat(n % 4)).toList();
+    Runnable healAll = world.network().cut(island.subList(1, 3), Way.BOTH);
+    healFounders.run();
+    added.forEach(Machine::start);
+    world.machine(4).call(node -> node.enrol(world.roster(), _ -> {}));
+    world.timeline().runFor(10_000);
+
+    if (isWiped) {
+      author.disk().damage(1);
+    } else {
+      restore.run();
+    }
+    startsAndWaits(world, author);
+
+    goesOnAfter(healAll, world, author);
+  }
+
+  @Test
+  void aNodeThatHasWrittenSinceTheMeshGrewNoLongerDependsOnTheFounders() {
+    World world = started(5);
+    Machine author = world.machine(0);
+    IntStream.range(0, 11).mapToObj(n -> world.addSeat(n % 4)).toList().forEach(Machine::start);
+    author.call(node -> node.enrol(world.roster(), _ -> {}));
+    world.timeline().runFor(10_000);
+
+    world.members().subList(0, 5).forEach(Machine::kill);
+    author.start();
+    world.timeline().runFor(5_000);
+
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+  }
+
+  @Test
+  void anAuthorWaitsForTheOneHolderThatIsLeftAfterTheMeshShrank() {
+    World world = started(9);
+    Machine author = world.machine(0);
+    List<Machine> island = world.members().subList(0, 5);
+    Runnable heal = acknowledgeOnAnIsland(world, author, island);
+    for (Machine retired : List.of(island.get(2), island.get(3), island.get(4), world.machine(8))) {
+      retired.kill();
+      world.retire(retired);
+    }
+    world.machine(5).call(node -> node.enrol(world.roster(), _ -> {}));
+
+    author.disk().damage(1);
+    startsAndWaits(world, author);
+
+    goesOnAfter(heal, world, author);
+  }
+
+  private static List<Machine> witnessIsland(World world, Machine author) {
+    return withAuthor(author, world.witnessesOf(author).stream());
+  }
+
+  /** Leaves the author dead, and on the far side of a cut from the rest of the island. */
+  private static Runnable acknowledgeOnAnIsland(World world, Machine author, List<Machine> island) {
+    Runnable healIsland = world.network().cut(island, Way.BOTH);
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    author.kill();
+    world.timeline().runFor(5_000);
+    Runnable heal = world.network().cut(island.subList(1, island.size()), Way.BOTH);
+    healIsland.run();
+    return heal;
+  }
+
+  private static void startsAndWaits(World world, Machine author) {
+    author.start();
+    world.timeline().runFor(12_000);
+    assertThat(post(world, author)).isInstanceOf(Outcome.NotDurable.class);
+    assertThat(author.node().status().writable()).isFalse();
+  }
+
+  private static void goesOnAfter(Runnable heal, World world, Machine author) {
+    heal.run();
+    world.timeline().runFor(10_000);
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(2, 2));
+  }
+}
