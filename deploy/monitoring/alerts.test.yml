@@ -77,7 +77,7 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical, job: repmesh, instance: a}
             exp_annotations:
-              summary: "a takes no verdicts until 70% of the seats answer it. Start or retire dead seats."
+              summary: "a takes no verdicts until enough seats answer it. Start those that repmesh status names, or see repmesh recover --help."
 
   - name: one acknowledgement in ten is slow
     interval: 1m

@@ -36,7 +36,7 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} takes no verdicts until 70% of the seats answer it. Start or retire dead seats."
+          summary: "{{ $labels.instance }} takes no verdicts until enough seats answer it. Start those that repmesh status names, or see repmesh recover --help."
 
       - alert: RepmeshEnforcerDown
         expr: repmesh_enforcer_up == 0

@@ -24,6 +24,7 @@ import repmesh.cli.operate.ArchiveCommand;
 import repmesh.cli.operate.BlocksCommand;
 import repmesh.cli.operate.ConfirmCommand;
 import repmesh.cli.operate.LogCommand;
+import repmesh.cli.operate.RecoverCommand;
 import repmesh.cli.operate.ReportCommand;
 import repmesh.cli.operate.ReportersCommand;
 import repmesh.cli.operate.StatusCommand;
@@ -54,6 +55,7 @@ import tools.jackson.databind.json.JsonMapper;
       KeyCommand.class,
       RosterCommand.class,
       GuestCommand.class,
+      RecoverCommand.class,
       DemoCommand.class,
       ArchiveCommand.class,
       SimulateCommand.class,

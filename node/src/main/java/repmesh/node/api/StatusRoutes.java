@@ -2,9 +2,11 @@ package repmesh.node.api;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import repmesh.core.MeshNode;
 import repmesh.core.Status;
+import repmesh.core.custody.Recovery;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -29,7 +31,16 @@ final class StatusRoutes {
   private final EnforcerRoutes enforcers;
   private final Budget answers;
 
-  private record Glance(Status status, Directory directory, List<Roll.Seat> listed) {}
+  private record Glance(
+      Status status, Directory directory, List<Roll.Seat> listed, Optional<String> waitsFor) {
+    Glance(MeshNode node) {
+      this(
+          node.status(),
+          node.directory(),
+          Roll.listed(node),
+          node.recovery().map(Recovery::waitsFor));
+    }
+  }
 
   private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
 
@@ -44,9 +55,7 @@ final class StatusRoutes {
     return List.of(
         Route.get(
             "/v1/status",
-            _ ->
-                core.ask(node -> new Glance(node.status(), node.directory(), Roll.listed(node)))
-                    .thenApply(at -> Answer.object(out -> write(at, out)))),
+            _ -> core.ask(Glance::new).thenApply(at -> Answer.object(out -> write(at, out)))),
         Route.get("/v1/reporters", _ -> core.ask(StatusRoutes::standings).thenApply(this::list)));
   }
 
@@ -70,6 +79,11 @@ final class StatusRoutes {
     out.writeArrayPropertyStart("warnings");
     enforcers.warnings().forEach(out::writeString);
     warnings(status, directory.roster()).forEach(out::writeString);
+    at.waitsFor
+        .map(
+            "This node takes no verdicts, since %s. Start those, or see `repmesh recover --help`."
+                ::formatted)
+        .ifPresent(out::writeString);
     if (status.condition() != Condition.SYNCING) {
       BlockOutlook.warning(at.listed, threshold).ifPresent(out::writeString);
     }

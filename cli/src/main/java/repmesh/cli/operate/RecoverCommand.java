@@ -1,0 +1,52 @@
+package repmesh.cli.operate;
+
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import repmesh.cli.client.RunningNode;
+import repmesh.cli.print.Result;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** {@code repmesh recover}: an operator's word in place of the answers that a node lacks. */
+@Command(
+    name = "recover",
+    description = {
+      "Let a node write again although too few seats have answered it since its start.",
+      "If its data folder was in fact emptied, or put back from a copy or a snapshot, it may fork"
+          + " its log: acknowledged verdicts are then lost, and the seat weighs nothing until it"
+          + " gets a new key. Otherwise there is no risk. It lasts until the node's next start."
+    },
+    footerHeading = "%nExamples:%n",
+    footer = {"  repmesh recover --disk-is-current"})
+public final class RecoverCommand implements Callable<Integer> {
+  @Option(
+      names = "--disk-is-current",
+      required = true,
+      description = "You know that the data folder is as the node left it when it last wrote.")
+  @SuppressWarnings("unused")
+  private boolean diskIsCurrent;
+
+  @Mixin private RunningNode node;
+  @Mixin private Result result;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    JsonNode status = node.getJson("/v1/status");
+    String request =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("disk_is_current", status.required("id").asString())
+            .toString();
+    JsonNode answer = node.client().parse(node.post("/v1/recovery", request));
+    result.print(
+        status.required("name").asString()
+            + (answer.required("was_waiting").asBoolean()
+                ? " goes by its own disk, and takes verdicts again in a moment."
+                : " was not waiting for answers. Nothing has changed."),
+        answer);
+    return 0;
+  }
+}
