@@ -270,7 +270,28 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, job: repmesh, site: ams}
             exp_annotations:
-              summary: "The seats at ams have little credibility. Unless they are new, it may be captured."
+              summary: "The seats at ams have little credibility. It may be captured."
+
+  - name: a shared mistake is told once most fresh nodes see it, and until it is over
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_shared_errors{job="repmesh", instance="a"}', values: 115x30}
+      - {series: 'repmesh_shared_errors{job="repmesh", instance="b"}', values: 0x9 115x10 0x10}
+      - {series: 'repmesh_shared_errors{job="repmesh", instance="c"}', values: 0x30}
+      - {series: 'repmesh_shared_errors{job="repmesh", instance="d"}', values: 115x30}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x30}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 1x30}
+      - {series: 'repmesh_state{job="repmesh", instance="c", state="fresh"}', values: 1x30}
+      - {series: 'repmesh_state{job="repmesh", instance="d", state="fresh"}', values: 0x30}
+    alert_rule_test:
+      - {alertname: RepmeshSharedMistake, eval_time: 9m}
+      - alertname: RepmeshSharedMistake
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh}
+            exp_annotations:
+              summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
+      - {alertname: RepmeshSharedMistake, eval_time: 22m}
 
   - name: a new fork is told for an hour, and an old one is not
     interval: 1m

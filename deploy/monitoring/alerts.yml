@@ -157,7 +157,17 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "The seats at {{ $labels.site }} have little credibility. Unless they are new, it may be captured."
+          summary: "The seats at {{ $labels.site }} have little credibility. It may be captured."
+
+      - alert: RepmeshSharedMistake
+        expr: |
+          quantile by (job) (0.5,
+            repmesh_shared_errors and ignoring (state) repmesh_state{state="fresh"} == 1
+          ) >= 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "More seats share a mistake than can be liars. Look for spoofed traffic or a faulty rule."
 
       - alert: RepmeshLogForked
         expr: quantile by (job) (0.5, repmesh_forked_reporters - repmesh_forked_reporters offset 1h) > 0

@@ -25,7 +25,7 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Promise 3: liars under 20% neither block nor lift. Two of 11 seats lie, each with a guest. They
- * are caught last, so that they try everything else at full weight.
+ * are caught late, so that they try everything else at full weight.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LiarsCannotSteerIT {
@@ -114,6 +114,28 @@ class LiarsCannotSteerIT {
           assertThat(node.blocks()).doesNotContainAnyElementsOf(victims);
           honest().forEach(one -> assertThat(credibility(node, one.id())).isGreaterThan(0.95));
         });
+  }
+
+  @Test
+  @Order(5)
+  void sensorsThatWereFooledTogetherKeepTheirWeightAndEveryNodeWarns() {
+    List<String> spoofed = addresses(7, 130);
+    List<Api> fooled = honest().subList(0, 5);
+    nowAt(honest(), node -> assertThat(warnings(node)).doesNotContain("share a mistake"));
+    fooled.forEach(node -> node.attack(spoofed, 0.7));
+    honest().subList(5, 9).forEach(node -> node.confirm(spoofed, false));
+
+    soonAt(honest(), node -> assertThat(warnings(node)).contains("share a mistake"));
+    List<String> attackers = addresses(8, 20);
+    fooled.subList(0, 3).forEach(node -> node.attack(attackers, 0.9));
+    soonBlockedAt(honest(), attackers);
+    soonAt(
+        honest(),
+        node -> fooled.forEach(one -> assertThat(credibility(node, one.id())).isGreaterThan(0.95)));
+  }
+
+  private static String warnings(Api node) {
+    return node.get("/v1/status").body().required("warnings").toString();
   }
 
   /** Logs are counted in order, so once a last verdict shows, so has all that came before it. */

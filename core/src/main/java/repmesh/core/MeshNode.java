@@ -269,6 +269,11 @@ public final class MeshNode implements Inbox {
     return judgement.trust().standings();
   }
 
+  /** See {@link repmesh.core.trust.Trust#sharedErrors}. */
+  public double sharedErrors() {
+    return judgement.trust().sharedErrors();
+  }
+
   public Conduct conduct(Reporter reporter) {
     return judgement.trust().conduct(reporter.seat());
   }

@@ -34,7 +34,6 @@ final class Account {
 
   private @Nullable Comparison compared;
   private Debt closed;
-  private @Nullable Debt current;
 
   Account(Debt closed) {
     this.closed = closed;
@@ -42,7 +41,6 @@ final class Account {
 
   void add(int openMinute, boolean wrong, int claims) {
     counted[2 * openMinute + (wrong ? 0 : 1)] += claims;
-    current = null;
   }
 
   /** Scores a claim that may be among those that were restored. */
@@ -55,18 +53,20 @@ final class Account {
     }
   }
 
-  Debt debt() {
-    if (current == null) {
-      current = debtAfter(Minutes.OPEN);
-    }
-    return current;
+  Debt closed() {
+    return closed;
   }
 
-  /** The debt once so many of the open minutes have closed. */
-  Debt debtAfter(int minutes) {
+  /** What an open minute's claims make of a debt. */
+  Debt after(int openMinute, Debt before) {
+    return before.after(count(2 * openMinute), count(2 * openMinute + 1));
+  }
+
+  /** The debt once so many of the open minutes have closed, each with its write-off. */
+  Debt debtAfter(int minutes, int[] writeOffs) {
     Debt debt = closed;
     for (int minute = 0; minute < Math.min(minutes, Minutes.OPEN); minute++) {
-      debt = debt.after(count(2 * minute), count(2 * minute + 1));
+      debt = after(minute, debt).less(writeOffs[minute]);
     }
     return minutes > Minutes.OPEN ? debt.afterSilence(minutes - Minutes.OPEN) : debt;
   }
@@ -81,8 +81,8 @@ final class Account {
   }
 
   /** Moves the open minutes on; or back, if the clock was wrong. */
-  void shift(int minutes) {
-    owe(debtAfter(minutes));
+  void shift(int minutes, int[] writeOffs) {
+    owe(debtAfter(minutes, writeOffs));
     shift(counted, minutes);
     shift(restored, minutes);
     shift(unfound, minutes);
@@ -93,7 +93,6 @@ final class Account {
   /** Replaces what closed minutes left. */
   void owe(Debt debt) {
     closed = debt;
-    current = null;
   }
 
   /** Takes the peers' counts. Only in the minute under way may this node know better than they. */
@@ -101,7 +100,6 @@ final class Account {
     System.arraycopy(counts, 0, restored, 0, COUNTS);
     adopted = COUNTS - 2;
     compared = null;
-    current = null;
   }
 
   /**
@@ -115,7 +113,6 @@ final class Account {
       }
     }
     compared = new Comparison(counted.clone(), theirs);
-    current = null;
   }
 
   /** The replay is over, so whatever a new confirmation leads to is new. */

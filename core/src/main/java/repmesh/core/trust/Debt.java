@@ -20,10 +20,12 @@ record Debt(int errors, int dues) {
   /** Errors stop adding up here, so that a mended sensor can recover. */
   static final int MOST = 120 * ERROR;
 
+  /** So much costs no credibility. */
+  static final int FORGIVEN = 5 * ERROR;
+
   static final Debt NONE = new Debt(0, 0);
   static final Debt GUEST = new Debt(0, 36 * ERROR);
 
-  private static final int FORGIVEN = 5 * ERROR;
   private static final int HALVING = 12 * ERROR;
   private static final int MOST_REPAID_PER_MINUTE = 4 * ERROR;
   private static final int MOST_DUES_PAID_PER_MINUTE = ERROR;
@@ -45,6 +47,10 @@ record Debt(int errors, int dues) {
       left = (int) (left * KEPT_PER_MINUTE);
     }
     return new Debt(left, dues);
+  }
+
+  Debt less(int writtenOff) {
+    return writtenOff == 0 ? this : new Debt(Math.max(0, errors - writtenOff), dues);
   }
 
   /** The same errors may be known in two ways, so the larger count stands, not the sum. */

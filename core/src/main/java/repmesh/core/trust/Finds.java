@@ -34,6 +34,19 @@ final class Finds {
     byAge.putAndMoveToLast(Docket.key(prefix), new Found(counts, minute));
   }
 
+  void forget(int seat) {
+    byAge.replaceAll((_, found) ->
+        new Found(
+            Arrays.stream(found.counts())
+                .filter(count -> count >>> Character.SIZE != seat)
+                .toArray(),
+            found.minute()));
+  }
+
+  void clear() {
+    byAge.clear();
+  }
+
   /** Forgets finds whose verdicts are gone. */
   void sweep(int minute) {
     while (!byAge.isEmpty()

@@ -115,6 +115,15 @@ final class Graph {
     }
   }
 
+  /** Drops every opinion of one seat. */
+  void forget(int seat) {
+    for (int confirmer = 0; confirmer < rows(); confirmer++) {
+      if (seat < byConfirmer[confirmer].length) {
+        set(confirmer, seat, (char) 0);
+      }
+    }
+  }
+
   /** Drops every opinion. */
   void clear() {
     Arrays.fill(byConfirmer, NO_OPINIONS);

@@ -2,16 +2,24 @@ package repmesh.core.trust;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Reporter;
 
-/** Every reporter's account for one kind of claim. */
+/**
+ * Every reporter's account for one kind of claim. After each minute the {@link SharedDebt} is
+ * written off. If it stayed, it would hide liars for hours, and would sink the last few seats to
+ * repay it.
+ */
 final class Ledger {
   private final Int2ObjectMap<Account> accounts = new Int2ObjectLinkedOpenHashMap<>();
   private int firstOpen;
+
+  /** By open minute, as of the last {@link #writeOff}. */
+  private final int[] writeOffs = new int[Minutes.OPEN];
 
   /** Gives a seat an account, unless it has one. */
   void open(int seat, Debt debt) {
@@ -40,19 +48,38 @@ final class Ledger {
     }
   }
 
+  /** Works out the open minutes' write-offs anew, and returns their sum. */
+  int writeOff(SharedDebt shared) {
+    int[] seats = shared.seats();
+    var debts = new Debt[Arrays.stream(seats).max().orElse(0) + 1];
+    for (int seat : seats) {
+      debts[seat] = accounts.get(seat).closed();
+    }
+    for (int minute = 0; minute < Minutes.OPEN; minute++) {
+      int writtenOff = minute == 0 ? 0 : writeOffs[minute - 1];
+      for (int seat : seats) {
+        debts[seat] = accounts.get(seat).after(minute, debts[seat].less(writtenOff));
+      }
+      writeOffs[minute] = shared.in(seat -> debts[seat].errors());
+    }
+    return Arrays.stream(writeOffs).sum();
+  }
+
   Debt debt(int seat) {
-    return accounts.get(seat).debt();
+    return accounts.get(seat).debtAfter(Minutes.OPEN, writeOffs);
   }
 
   int lately(int seat, boolean wrong) {
     return accounts.get(seat).lately(wrong);
   }
 
-  void advance(long nowMillis) {
+  void advance(long nowMillis, SharedDebt shared) {
     int minutes = Minutes.firstOpen(nowMillis) - firstOpen;
     if (minutes != 0) {
-      accounts.values().forEach(account -> account.shift(minutes));
+      writeOff(shared);
+      accounts.values().forEach(account -> account.shift(minutes, writeOffs));
       firstOpen += minutes;
+      writeOff(shared);
     }
   }
 
@@ -86,7 +113,7 @@ final class Ledger {
     for (int minutes = 0; minutes <= 1; minutes++) {
       for (int seat = 0; seat < seats; seat++) {
         Account account = accounts.get(seat);
-        out.number(account == null ? 0 : account.debtAfter(minutes).errors());
+        out.number(account == null ? 0 : account.debtAfter(minutes, writeOffs).errors());
       }
     }
   }
@@ -170,7 +197,7 @@ final class Ledger {
           errors.add(peer[seat]);
         }
       }
-      account.owe(new Debt(errors.close(account.debtAfter(0).errors()), 0));
+      account.owe(new Debt(errors.close(account.closed().errors()), 0));
     }
   }
 }

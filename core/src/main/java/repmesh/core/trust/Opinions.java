@@ -1,6 +1,8 @@
 package repmesh.core.trust;
 
+import java.util.BitSet;
 import repmesh.core.log.Prefix;
+import repmesh.core.roster.Roster;
 import repmesh.core.trust.Backlog.Confirmation;
 import repmesh.core.trust.Transcripts.Transcript;
 
@@ -8,6 +10,10 @@ import repmesh.core.trust.Transcripts.Transcript;
  * Learns from confirmations too sparse to make a quorum on any one prefix. Each goes into its own
  * confirmer's opinion of the reporters, and a reporter is charged with what is left when the
  * harshest opinions, as many as there can be liars, are thrown away.
+ *
+ * <p>Opinions depend a little on the order of hearing, so they cannot be written off alike at every
+ * node. Instead, a mistake that more seats share than can be liars is held against none of them. It
+ * goes into an opinion of the fleet, which only raises the alert.
  */
 final class Opinions {
   /** Work is counted in opinions looked at. */
@@ -25,6 +31,11 @@ final class Opinions {
   private final Graph graph = new Graph();
   private final Backlog backlog = new Backlog();
   private final Finds finds = new Finds();
+  private final BitSet seated = new BitSet();
+
+  /** The row after the roster's last holds the opinions of the fleet. */
+  private int fleet;
+
   private char[] found = {};
   private Stakes stakes = Stakes.of(0);
   private long sweptMillis;
@@ -35,12 +46,33 @@ final class Opinions {
     this.transcripts = new Transcripts(evidence);
   }
 
-  void resize(int rows, int liarsAtMost) {
-    graph.resize(rows);
+  /**
+   * The trim follows the roster at once, so the opinions of a seat that has left it must go at once
+   * too, and not when a tick comes round to them.
+   */
+  void admit(Roster roster) {
+    int rows = roster.rows().size();
+    if (rows != fleet) {
+      graph.forget(fleet);
+      finds.forget(fleet);
+      fleet = rows;
+    }
+    graph.resize(rows + 1);
     transcripts.resize(rows);
     backlog.resize(rows);
-    found = new char[rows];
-    stakes = Stakes.of(liarsAtMost);
+    found = new char[rows + 1];
+    seated.clear();
+    roster.seats().forEach(reporter -> seated.set(reporter.seat()));
+    for (int seat = seated.nextClearBit(0); seat < rows; seat = seated.nextClearBit(seat + 1)) {
+      graph.reweigh(seat, 0);
+    }
+    Stakes next = Stakes.of(roster.liarsAtMost());
+    if (next.findsPerError() != stakes.findsPerError()) {
+      // Finds are pieces of errors, and would be counted at the wrong size. Their charges stay.
+      graph.clear();
+      finds.clear();
+    }
+    stakes = next;
   }
 
   /** Takes a confirmation that is no repeat. */
@@ -84,28 +116,44 @@ final class Opinions {
     return graph.trimmedFinds(seat, say.liarsAtMost()) / stakes.findsPerError();
   }
 
+  /** In {@link Debt#ERROR}s. */
+  long sharedErrors(Say say) {
+    return errors(fleet, say);
+  }
+
   /** Holds one confirmation against the verdicts that came before it, each claim once. */
   private void hear(Confirmation confirmation, Say say, long nowMillis) {
     work += WORK_PER_HEARING;
     int minute = Minutes.of(Math.min(confirmation.stampMillis(), nowMillis));
-    if (minute >= Minutes.firstOpen(nowMillis)) {
+    // A confirmer that does not count would use up the finds of those that do.
+    if (seated.get(confirmation.seat()) && minute >= Minutes.firstOpen(nowMillis)) {
       long workBefore = transcripts.work();
       Transcript transcript = transcripts.of(confirmation.prefix(), nowMillis);
       work += transcripts.work() - workBefore;
       if (confirmation.attack()) {
-        credit(confirmation, transcript.attacks(), minute);
+        credit(confirmation, transcript.attacks(), say, minute);
         blame(confirmation, transcript.clears(), say, minute, nowMillis);
       } else {
         blame(confirmation, transcript.attacks(), say, minute, nowMillis);
-        credit(confirmation, transcript.clears(), minute);
+        credit(confirmation, transcript.clears(), say, minute);
       }
     }
   }
 
-  private void credit(Confirmation by, Roll agreeing, int minute) {
+  private void credit(Confirmation by, Roll agreeing, Say say, int minute) {
     long[] seats = agreeing.seatsUpTo(by.stampMillis());
     work += agreeing.size() / GLANCES_PER_WORK;
     work += graph.credit(by.seat(), seats, stakes.mostFinds(), minute);
+    if (areTooManyToBeLiars(seats, say)) {
+      char before = graph.opinionsOf(by.seat())[fleet];
+      graph.set(by.seat(), fleet, Opinion.afterRight(before, stakes.mostFinds(), minute));
+    }
+  }
+
+  private boolean areTooManyToBeLiars(long[] seats, Say say) {
+    BitSet counting = BitSet.valueOf(seats);
+    counting.and(seated);
+    return counting.cardinality() > SharedDebt.mostDebtors(say.liarsAtMost());
   }
 
   private void blame(Confirmation by, Roll opposed, Say say, int minute, long nowMillis) {
@@ -120,10 +168,14 @@ final class Opinions {
     char[] opinions = graph.opinionsOf(by.seat());
     finds.load(by.prefix(), found);
     boolean hasFinds = false;
-    for (int word = 0; word < seats.length; word++) {
-      for (long left = seats[word]; left != 0; left &= left - 1) {
-        int seat = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-        hasFinds |= seat != by.seat() && blame(by.seat(), seat, opinions[seat], minute);
+    if (areTooManyToBeLiars(seats, say)) {
+      hasFinds = blame(by.seat(), fleet, opinions[fleet], minute);
+    } else {
+      for (int word = 0; word < seats.length; word++) {
+        for (long left = seats[word]; left != 0; left &= left - 1) {
+          int seat = word * Long.SIZE + Long.numberOfTrailingZeros(left);
+          hasFinds |= seat != by.seat() && blame(by.seat(), seat, opinions[seat], minute);
+        }
       }
     }
     if (hasFinds) {

@@ -42,6 +42,8 @@ public final class Trust {
   private Directory directory;
   private Weights weights = new Weights(new int[0]);
   private Say say = new Say(weights, 0);
+  private SharedDebt shared;
+  private Assessment assessment;
   private boolean isInTick;
   private long publishedMillis;
   private long alignedOpenMillis;
@@ -64,22 +66,28 @@ public final class Trust {
     this.directory = directory;
     this.opinions = new Opinions(docket, evidence);
     this.outcomes = new Outcomes(docket, evidence, verdicts, confirmations);
-    admit(directory);
+    makeRoom();
+    assess();
+    publish();
   }
 
   /** The roster or the guests changed. */
   public void admit(Directory next) {
     directory = next;
-    docket.resize(rows(), next.roster().seatCount());
-    opinions.resize(rows(), next.roster().liarsAtMost());
+    makeRoom();
+    publish();
+  }
+
+  private void makeRoom() {
+    docket.resize(rows(), directory.roster().seatCount());
+    opinions.admit(directory.roster());
     charges.resize(rows());
-    for (Reporter reporter : next.reporters()) {
+    for (Reporter reporter : directory.reporters()) {
       verdicts.open(reporter.seat(), reporter.isGuest() ? Debt.GUEST : Debt.NONE);
       if (!reporter.isGuest()) {
         confirmations.open(reporter.seat(), Debt.NONE);
       }
     }
-    publish();
   }
 
   /** Takes the confirmations of one page, after the pool has counted it. */
@@ -168,8 +176,18 @@ public final class Trust {
     return weights;
   }
 
-  /** Every seat and guest that is not retired. */
+  /**
+   * How many errors each seat has lately been excused, because more seats made them than can be
+   * liars.
+   */
+  public double sharedErrors() {
+    long ofOpinions = opinions.sharedErrors(say) - Debt.FORGIVEN;
+    return (double) Math.max(assessment.excused(), ofOpinions) / Debt.ERROR;
+  }
+
+  /** Every seat and guest that is not retired. Only its share waits for the next table. */
   public List<Standing> standings() {
+    assess();
     double total = Math.max(1, weights.total());
     var standings = new ArrayList<Standing>();
     for (Reporter reporter : directory.reporters()) {
@@ -186,10 +204,10 @@ public final class Trust {
 
   /** Why a seat or a guest has the credibility that it has. */
   public Conduct conduct(int seat) {
-    Debt debt = verdicts.debt(seat);
+    Debt debt = assessment.debt(seat);
     return new Conduct(
         (double) debt.errors() / Debt.ERROR,
-        (double) charges.of(seat) / Debt.ERROR,
+        (double) assessment.charges(seat) / Debt.ERROR,
         (double) debt.dues() / Debt.ERROR,
         verdicts.lately(seat, true),
         verdicts.lately(seat, false),
@@ -314,8 +332,8 @@ public final class Trust {
   }
 
   private void advance(long nowMillis) {
-    verdicts.advance(nowMillis);
-    confirmations.advance(nowMillis);
+    verdicts.advance(nowMillis, shared);
+    confirmations.advance(nowMillis, shared);
     charges.advance(nowMillis);
   }
 
@@ -325,27 +343,25 @@ public final class Trust {
     return isTime;
   }
 
+  private void assess() {
+    shared = new SharedDebt(directory.roster(), forks::contains);
+    assessment = new Assessment(rows(), shared, verdicts, confirmations, charges);
+  }
+
   private void publish() {
-    int seatCount = directory.roster().seatCount();
-    int[] bySeat = new int[rows()];
-    for (Reporter reporter : directory.roster().seats()) {
-      bySeat[reporter.seat()] = credibility(reporter);
-    }
-    Weights next = new Weights(bySeat);
-    weights = next.equals(weights) ? weights : next;
-    for (Reporter reporter : directory.roster().seats()) {
-      int seat = reporter.seat();
-      bySeat[seat] =
-          (int) ((long) next.of(seat) * confirmations.debt(seat).credibility() / Weights.FULL);
-    }
-    say = new Say(new Weights(bySeat), seatCount);
+    assess();
+    weights = assessment.weights().equals(weights) ? weights : assessment.weights();
+    say = new Say(assessment.says(), directory.roster().seatCount());
   }
 
   private int credibility(Reporter reporter) {
     int seat = reporter.seat();
+    if (reporter.isSeated()) {
+      return assessment.weights().of(seat);
+    }
     return forks.contains(reporter.number())
         ? 0
-        : verdicts.debt(seat).withErrorsAtLeast(charges.of(seat)).credibility();
+        : assessment.debt(seat).withErrorsAtLeast(assessment.charges(seat)).credibility();
   }
 
   private int rows() {

@@ -20,7 +20,8 @@ final class MetricsRoute {
   private final Surveyor surveyor;
   private final Metrics metrics;
 
-  private record Glance(Status status, long rosterVersion, Map<String, Long> gauges) {}
+  private record Glance(
+      Status status, long rosterVersion, double sharedErrors, Map<String, Long> gauges) {}
 
   MetricsRoute(CoreCalls core, Events events, Surveyor surveyor, Metrics metrics) {
     this.core = core;
@@ -41,7 +42,10 @@ final class MetricsRoute {
       Supplier<Map<String, Long>> gauges, Consumer<Exposition> more) {
     return core.ask(node ->
             new Glance(
-                node.status(), node.directory().roster().version(), Map.copyOf(gauges.get())))
+                node.status(),
+                node.directory().roster().version(),
+                node.sharedErrors(),
+                Map.copyOf(gauges.get())))
         .thenCombine(
             surveyor.latest(),
             (glance, survey) -> {
@@ -64,6 +68,7 @@ final class MetricsRoute {
     out.put("writable", status.writable());
     out.put("disk_failed", status.diskFailure() != null);
     out.put("forked_reporters", status.forked().size());
+    out.put("shared_errors", glance.sharedErrors);
     out.put("clock_error_seconds", status.clockErrorMillis() / 1e3);
     out.put("core_wait_seconds", surveyor.coreWaitMillis() / 1e3);
     out.put("roster_version", (double) glance.rosterVersion);

@@ -32,13 +32,18 @@ final class StatusRoutes {
   private final Budget answers;
 
   private record Glance(
-      Status status, Directory directory, List<Roll.Seat> listed, Optional<String> waitsFor) {
+      Status status,
+      Directory directory,
+      List<Roll.Seat> listed,
+      Optional<String> waitsFor,
+      double sharedErrors) {
     Glance(MeshNode node) {
       this(
           node.status(),
           node.directory(),
           Roll.listed(node),
-          node.recovery().map(Recovery::waitsFor));
+          node.recovery().map(Recovery::waitsFor),
+          node.sharedErrors());
     }
   }
 
@@ -86,6 +91,12 @@ final class StatusRoutes {
         .ifPresent(out::writeString);
     if (status.condition() != Condition.SYNCING) {
       BlockOutlook.warning(at.listed, threshold).ifPresent(out::writeString);
+    }
+    if (at.sharedErrors >= 1) {
+      out.writeString(
+          "More seats share a mistake than can be liars, so each is excused up to %d wrong verdicts."
+                  .formatted(Math.round(at.sharedErrors))
+              + " Look for spoofed traffic or a faulty rule.");
     }
     out.writeEndArray();
   }

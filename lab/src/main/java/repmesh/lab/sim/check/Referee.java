@@ -4,6 +4,7 @@ import static repmesh.lab.sim.check.Invariant.ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTE
 import static repmesh.lab.sim.check.Invariant.A_HEALED_MESH_CONVERGES;
 import static repmesh.lab.sim.check.Invariant.LIARS_SINK_NOBODY;
 import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
+import static repmesh.lab.sim.check.Invariant.THE_MESH_KEEPS_ITS_WEIGHT;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -128,6 +129,7 @@ public final class Referee {
         freshness.check(machine);
         List<Standing> standings = machine.node().standings();
         standings.forEach(standing -> checkNotSunk(machine, standing));
+        checkKeepsItsWeight(machine, standings);
         reference.weighed(standings);
       }
     }
@@ -144,6 +146,18 @@ public final class Referee {
       throw LIARS_SINK_NOBODY.broken(
           "%s gives node %d, which was never wrong, a credibility of %.3f"
               .formatted(judge, reporter.number(), standing.credibility()));
+    }
+  }
+
+  /** By the node's own roster, and whoever has erred. */
+  private static void checkKeepsItsWeight(Machine judge, List<Standing> standings) {
+    List<Standing> seats = standings.stream().filter(each -> !each.probation()).toList();
+    long under = seats.stream().filter(each -> each.credibility() < 1).count();
+    // A fork costs a key its weight even if retirements have left too many that forked.
+    long forked = seats.stream().filter(each -> each.credibility() == 0).count();
+    if (under > Math.max(forked, Math.max(1, (seats.size() - 1) / 5))) {
+      throw THE_MESH_KEEPS_ITS_WEIGHT.broken(
+          "%s has %d of %d seats under full credibility".formatted(judge, under, seats.size()));
     }
   }
 

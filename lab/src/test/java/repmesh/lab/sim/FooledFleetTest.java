@@ -1,0 +1,123 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.State;
+import repmesh.core.quorum.Rules;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.World;
+
+/** Sensors that were fooled together, and put right, go on blocking. Of 16 seats, 3 may lie. */
+class FooledFleetTest {
+  private static final int SEATS = 16;
+  private static final int LIARS = 3;
+
+  private final World world =
+      new World(
+          IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
+          Rules.DEFAULT,
+          Physics.TYPICAL,
+          new SplittableRandom(1),
+          Trace.NONE);
+  private int attacks;
+
+  @BeforeEach
+  void start() {
+    world.members().forEach(Machine::start);
+    world.timeline().runFor(8_000);
+  }
+
+  @Test
+  void afterOneHonestConfirmationThatTheLiarsEchoed() {
+    List<Prefix> bait = prefixes(1, 130);
+    accuse(LIARS + 1, SEATS, bait);
+    confirmBenign(0, LIARS + 1, bait);
+
+    assertEveryFourSeatsCanBlock(LIARS);
+  }
+
+  @Test
+  void afterABadRuleThatManyPutRightAndAfterRestartsAndALostDisk() {
+    for (int minute = 0; minute < 3; minute++) {
+      List<Prefix> innocent = prefixes(1 + minute, 50);
+      accuse(0, 10, innocent);
+      confirmBenign(8, SEATS, innocent);
+      world.timeline().runFor(50_000);
+    }
+    assertEveryFourSeatsCanBlock(0);
+
+    world.timeline().runFor(12 * 60_000);
+    world.machine(0).kill();
+    world.machine(0).disk().damage(1);
+    for (Machine machine : world.members()) {
+      if (machine.isUp()) {
+        machine.kill();
+      }
+      machine.start();
+      world.timeline().runFor(8_000);
+    }
+    assertEveryFourSeatsCanBlock(0);
+  }
+
+  /** Each sensor sees its own part of the spoofing, so their debts differ. */
+  @Test
+  void afterSpoofingOnlyTheMostFooledLoseWeight() {
+    List<Prefix> spoofed = prefixes(1, 96);
+    for (int seat = 0; seat < SEATS; seat++) {
+      accuse(seat, seat + 1, spoofed.subList(0, 96 - 5 * seat));
+    }
+    confirmBenign(8, SEATS, spoofed);
+
+    assertEveryFourSeatsCanBlock(LIARS);
+  }
+
+  /** Four seats at 0.9 are 22.5%, so each is needed at nearly its whole weight. */
+  private void assertEveryFourSeatsCanBlock(int firstSeat) {
+    List<Prefix> attackers = prefixes(100 + attacks++, SEATS - 3 - firstSeat);
+    for (int i = 0; i < attackers.size(); i++) {
+      accuse(firstSeat + i, firstSeat + i + 4, attackers.subList(i, i + 1));
+    }
+    world.timeline().runFor(8_000);
+    for (Machine machine : world.members()) {
+      assertThat(attackers)
+          .as("at %s", machine)
+          .allMatch(attacker -> machine.node().decide(attacker).state() == State.BLOCK);
+    }
+  }
+
+  private void accuse(int fromSeat, int toSeat, List<Prefix> prefixes) {
+    post(
+        fromSeat,
+        toSeat,
+        prefixes.stream().map(each -> new Entry(Kind.ATTACK, each, Category.SCAN, 90)).toList());
+  }
+
+  private void confirmBenign(int fromSeat, int toSeat, List<Prefix> prefixes) {
+    post(fromSeat, toSeat, prefixes.stream().map(each -> Entry.confirmation(each, false)).toList());
+    world.timeline().runFor(8_000);
+  }
+
+  private void post(int fromSeat, int toSeat, List<Entry> entries) {
+    for (int seat = fromSeat; seat < toSeat; seat++) {
+      world.machine(seat).call(node -> node.post(entries, null, _ -> {}));
+    }
+    world.timeline().runFor(2_000);
+  }
+
+  private static List<Prefix> prefixes(int group, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> Prefix.parse("10.%d.%d.0/24".formatted(group, i)))
+        .toList();
+  }
+}
