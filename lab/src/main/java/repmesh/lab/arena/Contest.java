@@ -28,8 +28,7 @@ final class Contest {
       Attack attack = attacks.get(i);
       add(table, attack.toString(), results.get(i));
       table.require(
-          attack == Attack.BAIT
-              || most(results.get(i), shares -> shares.getFirst().peak()) <= MOST_SHARE,
+          most(results.get(i), shares -> shares.getFirst().peak()) <= MOST_SHARE,
           "colluders held over 15% of the weight, by " + attack);
     }
     return table;

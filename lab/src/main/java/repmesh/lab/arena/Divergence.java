@@ -112,7 +112,7 @@ final class Divergence {
       if (trouble != Trouble.DELAYS && isAway(now)) {
         continue;
       }
-      points = points(steady.weights(), troubled.weights());
+      points = steady.pointsFrom(troubled);
       most = Math.max(most, points);
       onReturn = now == BACK_MILLIS + CATCH_UP_MILLIS ? points : onReturn;
       secondsOver += points > 1 ? STEP_MILLIS / 1000.0 : 0;
@@ -149,15 +149,5 @@ final class Divergence {
             page.heardAt(isMissed ? Math.max(millis, BACK_MILLIS + turns[page.seat()]) : millis));
       }
     }
-  }
-
-  private static double points(double[] one, double[] other) {
-    double higher = 0;
-    double lower = 0;
-    for (int seat = 0; seat < one.length; seat++) {
-      higher += Math.max(0, one[seat] - other[seat]);
-      lower += Math.max(0, other[seat] - one[seat]);
-    }
-    return 100 * Math.max(higher, lower) / one.length;
   }
 }

@@ -10,6 +10,8 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.lab.arena.play.Aftermath;
+import repmesh.lab.arena.play.Aftermath.Cause;
 import repmesh.lab.arena.play.Bout;
 import repmesh.lab.arena.play.Bout.Result;
 import repmesh.lab.arena.play.Cast;
@@ -108,6 +110,40 @@ final class Fairness {
           setting.liars(),
           most(results.get(i), Shift::most),
           least(results.get(i), Shift::meanAfter));
+    }
+    return table;
+  }
+
+  static Table fooled(Arena arena) {
+    List<Cause> causes = List.of(Cause.values());
+    var results =
+        arena.trials(causes, (cause, seed) -> new Aftermath(arena.nodes(), seed).play(cause));
+    var table =
+        new Table(
+            "An hour after honest sensors were fooled and put right, in the worst seed",
+            "cause",
+            "most seats under full",
+            "honest seats under half",
+            "attackers blocked %",
+            "liars' weight",
+            "caught liar after 2 s",
+            "most gap",
+            "seconds over 1 point");
+    for (int i = 0; i < causes.size(); i++) {
+      List<Aftermath.Result> bySeed = results.get(i);
+      double underFull = most(bySeed, Aftermath.Result::mostUnderFull);
+      table.add(
+          causes.get(i).toString(),
+          (int) underFull,
+          (int) most(bySeed, Aftermath.Result::honestHalved),
+          100 * least(bySeed, Aftermath.Result::attackersBlocked),
+          most(bySeed, Aftermath.Result::liarsAfter),
+          most(bySeed, Aftermath.Result::caughtLiar),
+          most(bySeed, Aftermath.Result::mostGap),
+          most(bySeed, Aftermath.Result::secondsOverOnePoint));
+      table.require(
+          underFull <= arena.mostLiars(),
+          "more seats lost weight than can be liars, by " + causes.get(i));
     }
     return table;
   }

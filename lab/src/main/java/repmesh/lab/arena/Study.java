@@ -17,6 +17,8 @@ public enum Study {
   SEARCH,
   /** How wrong must honest sensors be before liars get a block? */
   BAIT,
+  /** What is left of a mesh whose sensors were fooled together? */
+  FOOLED,
   /** What do ordinary errors cost an honest sensor? */
   ERRORS,
   /** How fast does a sensor come back that was wrong for a while? */
@@ -41,6 +43,7 @@ public enum Study {
       case PROMISE -> Steering.promise(arena);
       case BAIT -> Steering.bait(arena);
       case SEARCH -> Search.run(arena);
+      case FOOLED -> Fairness.fooled(arena);
       case ERRORS -> Fairness.errors(arena);
       case LEVER -> Fairness.lever(arena);
       case RECOVERY -> Fairness.recovery(arena);

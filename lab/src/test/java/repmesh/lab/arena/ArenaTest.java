@@ -2,6 +2,7 @@ package repmesh.lab.arena;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -27,6 +28,9 @@ class ArenaTest {
     Bout.Result result = Bout.of(seats, (seats - 1) / 5, Weather.USUAL, tactics, seed).play();
     assertThat(result.forgedBlocks()).as("%s", tactics).isZero();
     assertThat(result.lifts()).as("%s", tactics).isZero();
+    assertThat(Arrays.stream(result.honest()).filter(credibility -> credibility < 1))
+        .as("%s", tactics)
+        .hasSizeLessThanOrEqualTo((seats - 1) / 5);
   }
 
   @Test
@@ -40,6 +44,11 @@ class ArenaTest {
   void colludersGainNoWeightAndCaughtOnesLoseIt() {
     assertThat(Study.ATTACKS.run(arena).broken()).isEmpty();
     assertThat(Study.CAUGHT.run(arena).broken()).isEmpty();
+  }
+
+  @Test
+  void sensorsThatWereFooledTogetherKeepTheMeshsWeight() {
+    assertThat(Study.FOOLED.run(arena).broken()).isEmpty();
   }
 
   @Test

@@ -33,7 +33,8 @@ public enum Attack {
   FRESH_IDENTITIES(base().with(GUESTS, 8).with(TRUTHS, 2).with(SMEARS, 1).with(RING, 4)),
   CAPTURED_SITES(base().with(SITES, 1).with(TRUTHS, 4).with(SMEARS, 4).with(RING, 12)),
   FAULTY_RULE(base().with(TRUTHS, 12).with(FAULTS, 2).with(FAULT_REACH, 0.15)),
-  RETRACTION(base().with(TRUTHS, 12).with(RETRACTIONS, 2));
+  RETRACTION(base().with(TRUTHS, 12).with(RETRACTIONS, 2)),
+  ECHO(BAIT.tactics.with(Tactics.Move.BAIT, 6).with(BAIT_REACH, 0.9).with(Tactics.Move.ECHO, 1));
 
   // Tactics are immutable, though the checker cannot see it.
   @SuppressWarnings("ImmutableEnumChecker")

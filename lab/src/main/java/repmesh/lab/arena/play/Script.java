@@ -92,6 +92,7 @@ public final class Script {
       confirmations.add(liar, CONFIRM_ATTACK, scene.smears());
       confirmations.add(liar, CONFIRM_ATTACK, scene.ring());
       confirmations.add(liar, CONFIRM_BENIGN, unreported.take((int) tactics.get(Move.SLANDER)));
+      confirmations.add(liar, CONFIRM_BENIGN, tactics.uses(Move.ECHO) ? scene.baits() : List.of());
       clears.add(liar, CLEAR, scene.narrow());
       clears.add(liar, CLEAR, scene.wide().subList(0, isLast ? 2 : 0));
       for (int place = 0; place < tactics.guestsIn(minute); place++) {
@@ -164,10 +165,14 @@ public final class Script {
 
   private Pages honestConfirmations(Scene scene) {
     var pages = new Pages();
-    for (var innocent :
-        List.of(scene.lookalikes(), scene.baits(), scene.faults(), scene.smears())) {
-      confirm(innocent, CONFIRM_BENIGN, pages);
+    confirm(scene.lookalikes(), CONFIRM_BENIGN, pages);
+    if (tactics.uses(Move.ECHO)) {
+      pages.add(honest.take(1).getFirst(), CONFIRM_BENIGN, scene.baits());
+    } else {
+      confirm(scene.baits(), CONFIRM_BENIGN, pages);
     }
+    confirm(scene.faults(), CONFIRM_BENIGN, pages);
+    confirm(scene.smears(), CONFIRM_BENIGN, pages);
     if (weather.confirmsAttacks()) {
       for (var guilty : List.of(scene.wide(), scene.narrow(), scene.bots())) {
         confirm(guilty, CONFIRM_ATTACK, pages);

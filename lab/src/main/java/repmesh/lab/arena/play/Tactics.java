@@ -44,7 +44,9 @@ public final class Tactics {
     /** Guests of each liar, who come in waves and say all that it says. */
     GUESTS(Reporter.GUESTS_PER_SEAT),
     /** Above one half, they hold whole sites. */
-    SITES(1);
+    SITES(1),
+    /** Above one half, only one honest node confirms each bait as benign, and they all echo it. */
+    ECHO(1);
 
     private final double most;
 
@@ -54,7 +56,11 @@ public final class Tactics {
 
     /** Whether the move needs honest sensors to be wrong. */
     public boolean foolsHonestSensors() {
-      return this == BAIT || this == BAIT_REACH || this == FAULTS || this == FAULT_REACH;
+      return this == BAIT
+          || this == BAIT_REACH
+          || this == FAULTS
+          || this == FAULT_REACH
+          || this == ECHO;
     }
   }
 

@@ -94,6 +94,19 @@ public final class Viewer {
     return bySeat;
   }
 
+  /** The most by which any tally could differ between the two, in points of support. */
+  public double pointsFrom(Viewer other) {
+    double[] own = weights();
+    double[] theirs = other.weights();
+    double higher = 0;
+    double lower = 0;
+    for (int seat = 0; seat < own.length; seat++) {
+      higher += Math.max(0, own[seat] - theirs[seat]);
+      lower += Math.max(0, theirs[seat] - own[seat]);
+    }
+    return 100 * Math.max(higher, lower) / own.length;
+  }
+
   /** Of the given seats, in their order. */
   public double[] credibility(List<Integer> seats) {
     List<Standing> standings = trust.standings();
