@@ -213,6 +213,30 @@ class TrustTest {
   }
 
   @Test
+  void aSeatThatDoesNotCountYetIsScoredButWeighsNothingAndHasNoSay() {
+    long countsFromMillis = node.nowMillis + 60 * Minutes.MILLIS;
+    Roster roster = Observer.roster(20);
+    for (int seat = 20; seat < 30; seat++) {
+      roster = roster.add(Observer.applicant(seat), countsFromMillis);
+    }
+    node.trust.admit(new Directory(roster.at(node.nowMillis)));
+    node.tell(0, ATTACK, 0, 100);
+    node.tellAll(20, 30, CONFIRM_BENIGN, 0, 100);
+    node.tell(20, ATTACK, 100, 100);
+    node.tellAll(12, 16, CONFIRM_BENIGN, 100, 100);
+    node.passSeconds(2);
+    assertThat(node.trust.weights().total()).isEqualTo(20L * Weights.FULL);
+    assertThat(node.standing(21).probation()).isTrue();
+    assertThat(node.standing(21).share()).isZero();
+
+    node.passMinutes(60);
+    node.trust.admit(new Directory(roster.at(node.nowMillis)));
+    assertThat(node.standing(21).probation()).isFalse();
+    assertThat(node.trust.weights().of(21)).isEqualTo(Weights.FULL);
+    assertThat(node.trust.weights().of(20)).isLessThan(Weights.FULL / 10);
+  }
+
+  @Test
   void guestsAreScoredButWeighNothingAndHaveNoSay() {
     int guest = Reporter.FIRST_GUEST;
     var invitation = new Invitation(guest, Observer.applicant(guest).key(), "guest", new byte[0]);
