@@ -35,9 +35,12 @@ import repmesh.core.wire.Message.Tail;
  * recovering  enough answers, a draft found       drafting, with that page
  * idle        entries, news or a heartbeat due    drafting
  * drafting    a majority holds the draft          idle, and the page is sealed
- * drafting    so, but it confirms and we are stale  idle, and the draft is withdrawn
+ * drafting    it confirms, and we are not fresh   drafting, with an empty page in its place
  * any other   shown a later page or claim of ours   recovering
  * </pre>
+ *
+ * <p>A recovered draft cannot be replaced, since an earlier life may have sealed it. If it
+ * confirms, it waits until the node is fresh.
  */
 public final class Author {
   /** The part of the allowance that clients may use. The rest is for notices and heartbeats. */
@@ -68,7 +71,8 @@ public final class Author {
   /** Pages alone never use more than half of the allowance. */
   private long allowedAtMillis;
 
-  private record Drafting(Draft draft, Round round, List<Post> posts, long sinceMillis) {}
+  private record Drafting(
+      Draft draft, Round round, List<Post> posts, boolean confirms, long sinceMillis) {}
 
   public Author(
       Self self,
@@ -115,14 +119,15 @@ public final class Author {
         outbox.entries()
             + entries.size()
             - (int) (CLIENTS_SHARE * allowance.room(paidUntilMillis(), self.nowMillis()));
-    if (post.confirms() && freshness.condition() != Condition.FRESH) {
-      post.answer(new Outcome.NotFresh());
+    if (refuseUnlessFresh(post)) {
+      withdrawConfirmations();
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
     } else if (answerAsRetry(post)) {
       return false;
     } else if (over > 0) {
-      post.answer(
+      refuse(
+          post,
           new Outcome.OverAllowance(
               (long) Math.ceil(over * allowance.itemMillis() / CLIENTS_SHARE)));
       return false;
@@ -148,7 +153,7 @@ public final class Author {
     if (now < due) {
       return due;
     }
-    draftNext();
+    draftNext(outbox);
     return allowedAtMillis;
   }
 
@@ -159,6 +164,7 @@ public final class Author {
             ? "too few nodes have answered for this node to find the end of its log"
             : "too few nodes are within reach to store a page";
     outbox.removeIf(post -> post.expire(now, reason));
+    withdrawConfirmations();
     acknowledgements.tick();
     if (recovery != null) {
       if (recovery.advance() && self.knowsTheTime()) {
@@ -227,7 +233,7 @@ public final class Author {
     long waitMillis = brake.waitMillis(post.entries().size(), allowance(), self.uptimeMillis());
     if (waitMillis > 0) {
       self.count("requests_braked");
-      post.answer(new Outcome.Overloaded(waitMillis));
+      refuse(post, new Outcome.Overloaded(waitMillis));
     } else {
       outbox.add(post);
       telling.posted(post.entries(), self.uptimeMillis());
@@ -255,7 +261,7 @@ public final class Author {
     }
   }
 
-  private void draftNext() {
+  private void draftNext(Outbox waiting) {
     long stamp = Math.max(self.nowMillis(), last.stampMillis());
     Allowance allowance = allowance();
     allowedAtMillis = self.uptimeMillis() + (long) (2 * allowance.pageMillis());
@@ -264,8 +270,9 @@ public final class Author {
       return;
     }
     var batch = new Batch(last.nextSeq(), room);
-    outbox.removeIf(post -> takeInto(batch, post));
+    waiting.removeIf(post -> takeInto(batch, post));
     Body body = batch.body();
+    keys.drafted(body);
     News news =
         telling.tell(body.entries(), stamp, self.uptimeMillis(), Math.min(room, News.MAX_ITEMS));
     byte[] bodyBytes = ByteWriter.encode(body::write);
@@ -287,11 +294,47 @@ public final class Author {
   }
 
   private boolean takeInto(Batch batch, Post post) {
-    if (post.confirms() && freshness.condition() != Condition.FRESH) {
-      post.answer(new Outcome.NotFresh());
-      return true;
+    return refuseUnlessFresh(post)
+        || answerAsRetry(post)
+        || ((post.key() == null || keys.isComplete()) && batch.add(post));
+  }
+
+  private boolean isFresh() {
+    return freshness.condition() == Condition.FRESH;
+  }
+
+  /** Says whether the request confirms, and was therefore refused. */
+  private boolean refuseUnlessFresh(Post post) {
+    boolean refused = post.confirms() && !isFresh();
+    if (refused) {
+      post.answer(new Outcome.NotFresh(earlierTryMayAppear(post.key())));
     }
-    return answerAsRetry(post) || ((post.key() == null || keys.isComplete()) && batch.add(post));
+    return refused;
+  }
+
+  /** A refusal tells the client that nothing was logged, which must hold for all its tries. */
+  private void refuse(Post post, Outcome refusal) {
+    RequestKey key = post.key();
+    post.answer(
+        key != null && (earlierTryMayAppear(key) || outbox.has(key))
+            ? new Outcome.NotDurable("this node has no room for the request now")
+            : refusal);
+  }
+
+  private boolean earlierTryMayAppear(@Nullable RequestKey key) {
+    return key != null && (recovery != null || keys.mayAppear(key));
+  }
+
+  /** Dropping a draft is not enough. Only a later one on the disk keeps it from being recovered. */
+  private void withdrawConfirmations() {
+    if (isFresh()) {
+      return;
+    }
+    outbox.removeIf(this::refuseUnlessFresh);
+    if (drafting != null && drafting.confirms() && !drafting.posts().isEmpty()) {
+      abandonDraft("this node lost touch with the mesh");
+      draftNext(new Outbox());
+    }
   }
 
   /** Deals with a request whose key is in the log already, and says whether it was one. */
@@ -326,8 +369,12 @@ public final class Author {
 
   private void propose(Page page, List<Post> posts) {
     var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
-    drafting =
-        new Drafting(draft, new Round(self, holders, new Hold(draft)), posts, self.uptimeMillis());
+    boolean confirms =
+        posts.isEmpty()
+            ? page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())
+            : posts.stream().anyMatch(Post::confirms);
+    var round = new Round(self, holders, new Hold(draft));
+    drafting = new Drafting(draft, round, posts, confirms, self.uptimeMillis());
   }
 
   /** A recovery need not hear from any stand-in, so with those the mesh must be in reach too. */
@@ -339,10 +386,7 @@ public final class Author {
       if (self.uptimeMillis() - current.sinceMillis() >= WITNESSES_MILLIS) {
         probes.askUnlessAskedSince(current.sinceMillis());
       }
-    } else if (current.posts().stream().anyMatch(Post::confirms)
-        && freshness.condition() != Condition.FRESH) {
-      abandonDraft("this node lost touch with the mesh");
-    } else {
+    } else if (!current.confirms() || isFresh()) {
       seal(current);
     }
   }

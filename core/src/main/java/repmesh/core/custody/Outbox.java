@@ -3,6 +3,7 @@ package repmesh.core.custody;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import repmesh.core.log.RequestKey;
 
 /** The requests that wait for a page. One that times out here is never logged. */
 final class Outbox {
@@ -16,6 +17,10 @@ final class Outbox {
 
   int entries() {
     return entries;
+  }
+
+  boolean has(RequestKey key) {
+    return posts.stream().anyMatch(post -> key.equals(post.key()));
   }
 
   /** Removes the requests for which {@code taken} says so, asking in order of arrival. */

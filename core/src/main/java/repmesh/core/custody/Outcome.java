@@ -11,8 +11,12 @@ public sealed interface Outcome {
   /** Over the little that a node takes while it cannot keep up. Nothing was logged. */
   record Overloaded(long retryAfterMillis) implements Outcome {}
 
-  /** Confirmations at a node that is not fresh. Nothing was logged. */
-  record NotFresh() implements Outcome {}
+  /**
+   * Confirmations at a node that is not fresh. This try logs nothing.
+   *
+   * @param earlierTryMayAppear whether one with the same key is, or may yet be, in the log
+   */
+  record NotFresh(boolean earlierTryMayAppear) implements Outcome {}
 
   /** The idempotency key was used before, for other entries. Nothing was logged. */
   record KeyReused() implements Outcome {}

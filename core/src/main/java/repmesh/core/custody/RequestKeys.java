@@ -1,8 +1,10 @@
 package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.host.Self;
+import repmesh.core.log.Body;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
@@ -26,6 +28,14 @@ final class RequestKeys {
   private final Fetcher fetcher;
   private final Telling telling;
   private final Long2LongLinkedOpenHashMap pageByKey = new Long2LongLinkedOpenHashMap();
+
+  /** The keys in the drafts of the next page, withdrawn ones too. */
+  private final List<RequestKey> drafted = new ArrayList<>();
+
+  private boolean hasDrafted;
+
+  /** Whether a page of this life's own making is sealed. No older draft can follow that one. */
+  private boolean isPastEarlierLives;
 
   /** The newest page not yet read back, or 0 when all that matter are. */
   private long unread;
@@ -57,7 +67,23 @@ final class RequestKeys {
     return pageByKey.get(key.high());
   }
 
+  /**
+   * Whether a request with the key is in the log, or in a draft that a recovery could still find.
+   * Any draft can be, until another page is sealed in its place.
+   */
+  boolean mayAppear(RequestKey key) {
+    return !isPastEarlierLives || !isComplete() || pageOf(key) != 0 || drafted.contains(key);
+  }
+
+  /** This life has made a new draft with these requests. */
+  void drafted(Body body) {
+    hasDrafted = true;
+    body.requests().forEach(request -> drafted.add(request.key()));
+  }
+
   void sealed(Page page) {
+    isPastEarlierLives = hasDrafted;
+    drafted.clear();
     page.openBody()
         .requests()
         .forEach(

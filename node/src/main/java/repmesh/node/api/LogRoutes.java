@@ -73,9 +73,13 @@ final class LogRoutes {
                   429, "This node cannot keep up with the mesh. Nothing was logged; retry later.")
               .retryAfter(retryAfterMillis)
               .toAnswer();
-      case Outcome.NotFresh() ->
+      case Outcome.NotFresh(boolean earlierTryMayAppear) ->
           Problem.unavailable(
-                  "This node is not fresh, so it refuses confirmations. Nothing was logged.")
+                  "This node is not fresh, so it refuses confirmations. "
+                      + (earlierTryMayAppear
+                          ? "The outcome of any earlier try with this Idempotency-Key is unknown:"
+                              + " it may still appear, whole and once."
+                          : "Nothing was logged."))
               .toAnswer();
       case Outcome.KeyReused() ->
           new Problem(422, "This Idempotency-Key was used for other entries. Nothing was logged.")

@@ -114,6 +114,8 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         checkAcknowledged(request, acknowledged);
       } else if (outcome instanceof Outcome.KeyReused) {
         throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken("a retry of " + request + " was refused");
+      } else if (request.wasRefused() && logged.contains(request)) {
+        throw A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE.broken(request + " was logged, yet refused");
       }
     };
   }

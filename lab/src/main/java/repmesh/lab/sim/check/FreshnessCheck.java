@@ -13,17 +13,14 @@ import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Watcher;
-import repmesh.lab.sim.world.World;
 
 /** Promise 4. */
 final class FreshnessCheck implements Watcher, Clients.Listener {
   /** Thirty seconds, and the time that the last answers were still on their way. */
   private static final int STALE_MILLIS = 30_500;
 
-  private static final int SKEW_MILLIS = 1_000;
-
   private final Reach reach;
-  private final Set<Header> sealedWhileStale = new HashSet<>();
+  private final Set<Header> sealedWhileNotFresh = new HashSet<>();
 
   FreshnessCheck(Reach reach) {
     this.reach = reach;
@@ -50,21 +47,18 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
     };
   }
 
-  /** A draft from before a restart must be sealed whatever it holds, or the log could fork. */
   @Override
   public void sealed(Machine author, Header header) {
-    if (author.isHonest()
-        && author.isStale()
-        && header.stampMillis() > World.EPOCH_MILLIS + author.startedMillis() + SKEW_MILLIS) {
-      sealedWhileStale.add(header);
+    if (author.isHonest() && !author.saysFresh()) {
+      sealedWhileNotFresh.add(header);
     }
   }
 
   void published(Page page) {
-    if (sealedWhileStale.remove(page.header())
+    if (sealedWhileNotFresh.remove(page.header())
         && page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())) {
       throw ONLY_A_FRESH_NODE_CONFIRMS.broken(
-          "node %d sealed a confirmation in page %d while stale"
+          "node %d sealed a confirmation in page %d while not fresh"
               .formatted(page.header().reporter(), page.header().number()));
     }
   }

@@ -106,6 +106,8 @@ public final class Clients {
     switch (outcome) {
       case Outcome.Acknowledged answer -> request.acknowledged(answer, world.nowMillis());
       case Outcome.NotDurable _ -> {}
+      case Outcome.NotFresh(boolean earlierTryMayAppear) when earlierTryMayAppear ->
+          request.refusedOneTry();
       case Outcome.KeyReused _, Outcome.NotFresh _, Outcome.OverAllowance _, Outcome.Overloaded _ ->
           request.refused();
     }

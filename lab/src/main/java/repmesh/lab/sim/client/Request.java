@@ -45,7 +45,7 @@ public final class Request {
     return acknowledgedMillis;
   }
 
-  /** Whether each try so far was answered with "nothing was logged". */
+  /** Whether its client has been told, of every try so far, that it logs nothing. */
   public boolean wasRefused() {
     return unrefusedTries == 0;
   }
@@ -67,8 +67,13 @@ public final class Request {
     unrefusedTries++;
   }
 
+  /** "Nothing was logged" speaks for the earlier tries too. */
   void refused() {
-    unrefusedTries--;
+    unrefusedTries = 0;
+  }
+
+  void refusedOneTry() {
+    unrefusedTries = Math.max(0, unrefusedTries - 1);
   }
 
   void acknowledged(Acknowledged answer, long nowMillis) {

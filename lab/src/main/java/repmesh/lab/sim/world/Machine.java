@@ -44,7 +44,7 @@ public final class Machine {
   private @Nullable HostilePeer hostile;
   private int life;
   private boolean paused;
-  private boolean stale;
+  private boolean fresh;
   private long seals;
   private long startedMillis;
   private long bootedMillis;
@@ -94,8 +94,8 @@ public final class Machine {
   /**
    * As the node last announced. Unlike its own answer, this may be asked in the middle of a call.
    */
-  public boolean isStale() {
-    return stale;
+  public boolean saysFresh() {
+    return fresh;
   }
 
   /** How many seals its key has signed. */
@@ -118,7 +118,7 @@ public final class Machine {
 
   public void start() {
     world.note(this + " starts");
-    stale = false;
+    fresh = false;
     startedMillis = world.nowMillis();
     bootedMillis = startedMillis - random.nextInt(1_000);
     links = new SimulatedLinks(world, this);
@@ -296,7 +296,7 @@ public final class Machine {
     @Override
     public void conditionChanged(Condition condition) {
       world.note(Machine.this + " is " + condition);
-      stale = condition == Condition.STALE;
+      fresh = condition == Condition.FRESH;
       world.tell(watcher -> watcher.conditionChanged(Machine.this, condition));
     }
 
