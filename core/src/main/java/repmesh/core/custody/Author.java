@@ -5,8 +5,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
@@ -123,7 +121,7 @@ public final class Author {
       withdrawConfirmations();
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
-    } else if (answerAsRetry(post)) {
+    } else if (keys.answerAsRetry(post, acknowledgements)) {
       return false;
     } else if (over > 0) {
       refuse(
@@ -275,27 +273,12 @@ public final class Author {
     keys.drafted(body);
     News news =
         telling.tell(body.entries(), stamp, self.uptimeMillis(), Math.min(room, News.MAX_ITEMS));
-    byte[] bodyBytes = ByteWriter.encode(body::write);
-    byte[] newsBytes = ByteWriter.encode(news::write);
-    var header =
-        new Header(
-            self.number(),
-            last.number() + 1,
-            last.stampMillis(),
-            stamp,
-            allowance.paidUntil(
-                last.paidUntilMillis(), stamp, Math.max(body.entries().size(), news.size())),
-            last.nextSeq(),
-            body.entries().size(),
-            last.number() == 0 ? Hash.NONE : last.hash(),
-            Hash.of(bodyBytes),
-            Hash.of(newsBytes));
-    propose(new Page(header, newsBytes, bodyBytes, new byte[0]), batch.posts());
+    propose(Batch.page(last, stamp, allowance, body, news), batch.posts());
   }
 
   private boolean takeInto(Batch batch, Post post) {
     return refuseUnlessFresh(post)
-        || answerAsRetry(post)
+        || keys.answerAsRetry(post, acknowledgements)
         || ((post.key() == null || keys.isComplete()) && batch.add(post));
   }
 
@@ -335,36 +318,6 @@ public final class Author {
       abandonDraft("this node lost touch with the mesh");
       draftNext(new Outbox());
     }
-  }
-
-  /** Deals with a request whose key is in the log already, and says whether it was one. */
-  private boolean answerAsRetry(Post post) {
-    RequestKey key = post.key();
-    long number = key == null ? 0 : keys.pageOf(key);
-    if (number == 0) {
-      return false;
-    }
-    Page page = vault.get(self.number(), number);
-    if (page == null) {
-      keys.fetchUpTo(number);
-      post.answer(new Outcome.NotDurable("this node is fetching the page that holds the request"));
-      return true;
-    }
-    Body body = page.openBody();
-    Body.Request request =
-        body.requests().stream().filter(r -> r.key().equals(key)).findFirst().orElse(null);
-    if (request == null) {
-      return false;
-    }
-    if (body.entries()
-        .subList(request.offset(), request.offset() + request.count())
-        .equals(post.entries())) {
-      post.foundIn(page.header(), request.offset());
-      acknowledgements.await(page, List.of(post));
-    } else {
-      post.answer(new Outcome.KeyReused());
-    }
-    return true;
   }
 
   private void propose(Page page, List<Post> posts) {

@@ -4,9 +4,14 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
 
 /** The requests that go into one page. */
@@ -39,6 +44,27 @@ final class Batch {
     posts.add(post);
     entries.addAll(post.entries());
     return true;
+  }
+
+  /** The unsigned page that comes after {@code last}. */
+  static Page page(Header last, long stampMillis, Allowance allowance, Body body, News news) {
+    byte[] bodyBytes = ByteWriter.encode(body::write);
+    byte[] newsBytes = ByteWriter.encode(news::write);
+    int entries = body.entries().size();
+    var header =
+        new Header(
+            last.reporter(),
+            last.number() + 1,
+            last.stampMillis(),
+            stampMillis,
+            allowance.paidUntil(
+                last.paidUntilMillis(), stampMillis, Math.max(entries, news.size())),
+            last.nextSeq(),
+            entries,
+            last.number() == 0 ? Hash.NONE : last.hash(),
+            Hash.of(bodyBytes),
+            Hash.of(newsBytes));
+    return new Page(header, newsBytes, bodyBytes, new byte[0]);
   }
 
   List<Post> posts() {

@@ -75,6 +75,36 @@ final class RequestKeys {
     return !isPastEarlierLives || !isComplete() || pageOf(key) != 0 || drafted.contains(key);
   }
 
+  /** Deals with a request whose key is in the log already, and says whether it was one. */
+  boolean answerAsRetry(Post post, Acknowledgements acknowledgements) {
+    RequestKey key = post.key();
+    long number = key == null ? 0 : pageOf(key);
+    if (number == 0) {
+      return false;
+    }
+    Page page = vault.get(self.number(), number);
+    if (page == null) {
+      fetchUpTo(number);
+      post.answer(new Outcome.NotDurable("this node is fetching the page that holds the request"));
+      return true;
+    }
+    Body body = page.openBody();
+    Body.Request request =
+        body.requests().stream().filter(r -> r.key().equals(key)).findFirst().orElse(null);
+    if (request == null) {
+      return false;
+    }
+    if (body.entries()
+        .subList(request.offset(), request.offset() + request.count())
+        .equals(post.entries())) {
+      post.foundIn(page.header(), request.offset());
+      acknowledgements.await(page, List.of(post));
+    } else {
+      post.answer(new Outcome.KeyReused());
+    }
+    return true;
+  }
+
   /** This life has made a new draft with these requests. */
   void drafted(Body body) {
     hasDrafted = true;
