@@ -91,9 +91,9 @@ public final class Pool implements Evidence, Demand {
     cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
     states = new States(cabinet, docket, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
-    restored = new Restored(rules, docket);
-    adoption = new Adoption(docket, states, restored);
     rosterChange = new RosterChange(docket, scales, tally);
+    restored = new Restored(rules, docket, cabinet, scales, tally, rosterChange);
+    adoption = new Adoption(docket, states, restored);
     doubts = new Doubts(docket, cabinet, scales, adoption, rosterChange);
     var agreement =
         new Agreement(rules, ownSeat, scales, tally, outbox, doubts, rosterChange, random);

@@ -129,7 +129,7 @@ final class RosterChange {
     }
   }
 
-  private void doubt(Case open, long nowMillis) {
+  void doubt(Case open, long nowMillis) {
     if (!open.mayBeWithdrawn) {
       open.mayBeWithdrawn = true;
       waiting.add(new Question(open, nowMillis + SPREAD_MILLIS));
