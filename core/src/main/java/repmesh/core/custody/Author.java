@@ -20,6 +20,7 @@ import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
+import repmesh.core.wire.Message.DraftCopy;
 import repmesh.core.wire.Message.Held;
 import repmesh.core.wire.Message.Hold;
 import repmesh.core.wire.Message.Keep;
@@ -43,9 +44,6 @@ import repmesh.core.wire.Message.Tail;
 public final class Author {
   /** The part of the allowance that clients may use. The rest is for notices and heartbeats. */
   private static final double CLIENTS_SHARE = 0.9;
-
-  /** Stand-ins are often only a little quicker than the witnesses, and probes cost more. */
-  private static final long WITNESSES_MILLIS = 100;
 
   private final Self self;
   private final Vault vault;
@@ -330,15 +328,14 @@ public final class Author {
     drafting = new Drafting(draft, round, posts, confirms, self.uptimeMillis());
   }
 
-  /** A recovery need not hear from any stand-in, so with those the mesh must be in reach too. */
+  /** A recovery need not hear from any stand-in, so with those most of the mesh gets a copy. */
   private void sealIfHeld(Drafting current) {
     if (!current.round().hasMajority() || current.round().awaitsThirdCopy()) {
       return;
     }
-    if (current.round().restsOnStandIns() && !probes.isInReachSince(current.sinceMillis())) {
-      if (self.uptimeMillis() - current.sinceMillis() >= WITNESSES_MILLIS) {
-        probes.askUnlessAskedSince(current.sinceMillis());
-      }
+    Round round = current.round();
+    if (round.restsOnStandIns() && !probes.areMostOfTheMesh(round::hasReceipt)) {
+      round.alsoAsk(probes.sampledSeats(), new DraftCopy(current.draft()));
     } else if (!current.confirms() || isFresh()) {
       seal(current);
     }

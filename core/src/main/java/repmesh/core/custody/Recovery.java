@@ -145,6 +145,9 @@ public final class Recovery {
   /** Whom this recovery waits for, in words for an operator, or null if for nobody. */
   public @Nullable String waitsFor() {
     RecoveryQuorum.Shortfall shortfall = shortfall();
+    if (shortfall == null && missesASealedPage()) {
+      return "the seats that hold its last page have not answered";
+    }
     return shortfall == null || hasEnoughAnswers() ? null : shortfall.describe();
   }
 
@@ -154,7 +157,7 @@ public final class Recovery {
    */
   public void attestDisk() {
     RefusedException.unless(
-        !diskIsBehind(),
+        !diskIsBehind() && !missesASealedPage(),
         "this disk has lost pages of the node's log, so it is empty or an old copy;"
             + " start more seats, or give this seat a new key");
     RefusedException.unless(
@@ -207,7 +210,15 @@ public final class Recovery {
   }
 
   private boolean hasEnoughAnswers() {
-    return mostHaveAnswered() && ((diskIsAttested && !diskIsBehind()) || shortfall() == null);
+    return mostHaveAnswered()
+        && !missesASealedPage()
+        && ((diskIsAttested && !diskIsBehind()) || shortfall() == null);
+  }
+
+  /** A draft proves that the page before it was sealed, though a copy's holder may lack that. */
+  private boolean missesASealedPage() {
+    return drafts.values().stream()
+        .anyMatch(draft -> draft.header().number() > last().number() + 1);
   }
 
   private RecoveryQuorum.@Nullable Shortfall shortfall() {

@@ -30,6 +30,7 @@ final class Round {
   private @Nullable Message forKeepers;
   private long judgeAtMillis;
   private boolean judged;
+  private boolean hasSentCopies;
 
   private record Ask(Holders.Line line, int standIn) {}
 
@@ -82,6 +83,23 @@ final class Round {
     return !self.directory().cells().areMostWitnesses(self.reporter(), receipts::contains);
   }
 
+  boolean hasReceipt(int peer) {
+    return receipts.contains(peer);
+  }
+
+  /**
+   * Sends a copy to those seats, once between two rounds of asking. Stand-ins are often only a
+   * little quicker than witnesses, so those first get their time if enough of them have a link.
+   */
+  void alsoAsk(IntList seats, Message copy) {
+    if (!hasSentCopies
+        && (judged
+            || !self.directory().cells().areMostWitnesses(self.reporter(), self::isLinked))) {
+      hasSentCopies = true;
+      seats.intStream().filter(seat -> !hasReceipt(seat)).forEach(seat -> self.send(seat, copy));
+    }
+  }
+
   /**
    * In a large mesh liars can be most of one log's witnesses, and a receipt for nothing comes
    * first. So unless the receipts are too many to be theirs, every holder gets its time to answer.
@@ -114,6 +132,7 @@ final class Round {
   void send() {
     judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS + 2 * self.queueing().millis();
     asks.clear();
+    hasSentCopies = false;
     if (forKeepers != null) {
       sendToKeepers(forKeepers);
     }

@@ -31,8 +31,8 @@ import repmesh.core.wire.Message.Tail;
  * Holds drafts and pages for any author that asks and has not forked, in every state of this node.
  * Each answer waits until what it vouches for is on the disk.
  *
- * <p>A draft is held only on top of the sealed page before it, so whoever shows a draft can also
- * show that page.
+ * <p>A draft is held only on top of the sealed page before it, so a majority that has the draft can
+ * also show that page.
  */
 public final class Witness {
   /** What making this node sync its disk is worth, against a peer's ration. */
@@ -101,6 +101,15 @@ public final class Witness {
   }
 
   public void hold(int author, Draft draft) {
+    hold(author, draft, false);
+  }
+
+  /** Makes this node no holder of the log, so it needs no page before the draft. */
+  public void holdCopy(int author, Draft draft) {
+    hold(author, draft, true);
+  }
+
+  private void hold(int author, Draft draft, boolean isCopy) {
     long number = draft.header().number();
     Service service = service(author);
     Draft held = draftOf(author);
@@ -119,10 +128,12 @@ public final class Witness {
     }
     if (fenced || vault.highest(author) >= number) {
       tellTail(author, draft.incarnation());
-    } else if (number > 1 && !vault.has(author, number - 1)) {
+    } else if (!isCopy && number > 1 && !vault.has(author, number - 1)) {
       askFor(author, number - 1);
     } else {
-      noteService(service);
+      if (!isCopy) {
+        noteService(service);
+      }
       service.remember(draft);
       self.disk().save(draftName(author), ByteWriter.encode(draft::write));
       self.disk()

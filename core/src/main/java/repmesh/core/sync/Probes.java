@@ -2,8 +2,10 @@ package repmesh.core.sync;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -64,7 +66,6 @@ public final class Probes {
     final Long2LongLinkedOpenHashMap askedAtByNonce = new Long2LongLinkedOpenHashMap(4);
 
     long dueMillis;
-    long askedMillis = Long.MIN_VALUE / 2;
     long answeredMillis = Long.MIN_VALUE / 2;
     long readAtMillis = Long.MIN_VALUE / 2;
     long timeAtStart;
@@ -137,19 +138,18 @@ public final class Probes {
     return self.uptimeMillis() - inReachMillis > ISLAND_MILLIS;
   }
 
-  /** Whether more than an island has answered a question that was asked at that uptime or later. */
-  public boolean isInReachSince(long millis) {
-    return areMoreThanAnIsland(
-        contacts.values().stream().filter(contact -> contact.answeredMillis >= millis).count());
+  /** The private sample, which in a mesh of up to 129 is every other seat. */
+  public IntList sampledSeats() {
+    return sample().seats();
   }
 
-  /** Asks at once those who have not been asked since that uptime. */
-  public void askUnlessAskedSince(long millis) {
-    for (var entry : contacts.int2ObjectEntrySet()) {
-      if (entry.getValue().askedMillis < millis) {
-        ask(entry.getIntKey(), entry.getValue(), self.uptimeMillis());
-      }
-    }
+  /** Whether these seats are most of the mesh, as far as the sample can tell. */
+  public boolean areMostOfTheMesh(IntPredicate among) {
+    long others = sampledSeats().intStream().filter(among).count();
+    int own = self.reporter().isSeated() ? 1 : 0;
+    return sampledSeats().size() + own == self.roster().seatCount()
+        ? 2 * (others + own) > self.roster().seatCount()
+        : areMoreThanAnIsland(others);
   }
 
   /**
@@ -207,7 +207,6 @@ public final class Probes {
       contact.askedAtByNonce.removeFirstLong();
     }
     contact.askedAtByNonce.put(nonce, now);
-    contact.askedMillis = now;
     contact.dueMillis = now + RETRY_MILLIS;
     self.send(peer, new Probe(nonce));
   }

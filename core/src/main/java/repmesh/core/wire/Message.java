@@ -35,7 +35,10 @@ public sealed interface Message {
   /** From an author: put this draft on disk. */
   record Hold(Draft draft) implements Message {}
 
-  /** The draft is on disk, and so is the sealed page before it. */
+  /** From an author whose draft is at stand-ins: put it on disk too, for my recovery to find. */
+  record DraftCopy(Draft draft) implements Message {}
+
+  /** The draft is on disk. In answer to a {@link Hold}, so is the sealed page before it. */
   record Held(long number, long incarnation, int attempt) implements Message {}
 
   /** From an author: the draft that you hold is sealed. */

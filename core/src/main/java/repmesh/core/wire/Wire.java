@@ -24,6 +24,7 @@ import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Compare;
+import repmesh.core.wire.Message.DraftCopy;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
@@ -245,7 +246,11 @@ public final class Wire {
               (m, out) -> {
                 out.number(m.askedMillis());
                 out.number(m.stampMillis());
-              }));
+              }),
+          new Form<>(
+              DraftCopy.class,
+              in -> new DraftCopy(Draft.read(in)),
+              (m, out) -> m.draft().write(out)));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.gossip.Follower;
+import repmesh.core.log.Draft;
+import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Cells;
@@ -76,6 +79,23 @@ class RecoveryTest {
     witnesses.forEach(
         peer -> recovery.tell(peer, new Tail(recovery.incarnation(), 1, null, last, null)));
     assertThat(endsWithinAMinute(recovery, node)).isTrue();
+  }
+
+  @Test
+  void aCopyOfADraftMakesANodeWaitForThePageBeforeIt() {
+    var node = new Follower(Seats.roster(6));
+    var recovery = new Recovery(node.self, 0);
+    List<Page> pages = Pages.of(node.self.roster(), 0, 2, Follower.START_MILLIS, 0);
+    Draft copy = Draft.sign(pages.getLast(), 1, 1, node.self.roster().meshId(), Seats.signer(0));
+    long asked = recovery.incarnation();
+
+    IntStream.range(0, 5)
+        .forEach(
+            peer -> recovery.tell(peer, new Tail(asked, 1, null, null, peer == 1 ? copy : null)));
+    assertThat(endsWithinAMinute(recovery, node)).isFalse();
+    recovery.tell(5, new Tail(asked, 1, null, pages.getFirst().sealed(), null));
+    assertThat(endsWithinAMinute(recovery, node)).isTrue();
+    assertThat(recovery.unsettled()).isEqualTo(copy.page());
   }
 
   /** The README gives these numbers. */

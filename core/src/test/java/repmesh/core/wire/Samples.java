@@ -78,6 +78,7 @@ final class Samples {
         new Message.Tail(69_000, 4, null, null, null),
         new Message.AskRoster(),
         new Message.Hold(draft),
+        new Message.DraftCopy(draft),
         new Message.Held(300, 70_000, 3),
         new Message.Seal(300, page.signature()),
         new Message.Keep(page),

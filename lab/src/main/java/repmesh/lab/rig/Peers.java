@@ -91,6 +91,7 @@ final class Peers implements Line.Listener, AutoCloseable {
     switch (message) {
       case Message.AskTail ask -> holders.askTail(line, ask.claim());
       case Message.Hold hold -> holders.hold(line, hold.draft());
+      case Message.DraftCopy copy -> holders.hold(line, copy.draft());
       case Message.Seal seal -> holders.seal(line, seal.number(), seal.seal());
       case Message.Keep keep -> holders.keep(line, keep.page());
       case Message.Lack lack -> custody.lack(line, lack.number());

@@ -27,7 +27,7 @@ import repmesh.lab.sim.world.World;
 
 /** Faults that are aimed too precisely for a seed to draw them often. */
 class CustodyTest {
-  private static final List<Entry> VERDICT =
+  static final List<Entry> VERDICT =
       List.of(new Entry(Kind.ATTACK, Prefix.parse("198.51.100.0/24"), Category.SCAN, 80));
 
   @Test

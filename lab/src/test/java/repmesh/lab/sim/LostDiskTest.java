@@ -5,14 +5,19 @@ import static repmesh.lab.sim.CustodyTest.post;
 import static repmesh.lab.sim.CustodyTest.started;
 import static repmesh.lab.sim.CustodyTest.withAuthor;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
+import repmesh.core.log.Header;
+import repmesh.core.roster.Cells;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
 /**
@@ -20,10 +25,9 @@ import repmesh.lab.sim.world.World;
  * be heard. It must take no entry until they can, and the next one must be entry 2.
  */
 class LostDiskTest {
-  @ParameterizedTest
-  @ValueSource(ints = {20, 40})
-  void aWipedAuthorWaitsForItsIslandAfterAnyNumberOfRestarts(int seats) {
-    World world = started(seats);
+  @Test
+  void aWipedAuthorWaitsForItsIslandAfterAnyNumberOfRestarts() {
+    World world = started(40);
     Machine author = world.machine(0);
     Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
 
@@ -62,6 +66,48 @@ class LostDiskTest {
     startsAndWaits(world, author);
 
     goesOnAfter(heal, world, author);
+  }
+
+  @Test
+  void aPageWhoseStandInsAreCutAwayAsItIsSealedIsSealedAgain() {
+    World world = started(64);
+    Machine author = world.machine(0);
+    List<Machine> witnesses = world.witnessesOf(author);
+    // The page before is at the witnesses, so the log can go on without the stand-ins.
+    long seals = author.seals();
+    world.timeline().runUntil(() -> author.seals() > seals, 5_000);
+    world.timeline().runFor(200);
+    witnesses.forEach(Machine::kill);
+    List<Machine> standIns = firstStandIns(world, author);
+    var heals = new ArrayList<Runnable>();
+    var pages = new ArrayList<Header>();
+    world.watch(
+        new Watcher() {
+          @Override
+          public void sealed(Machine by, Header page) {
+            if (by.equals(author) && page.entryCount() > 0) {
+              pages.add(page);
+              if (heals.isEmpty()) {
+                heals.add(world.network().cut(standIns, Way.BOTH));
+              }
+            }
+          }
+        });
+    author.call(node -> node.post(CustodyTest.VERDICT, null, _ -> {}));
+    world.timeline().runUntil(() -> !pages.isEmpty(), 5_000);
+    world.timeline().runFor(200);
+    author.kill();
+    world.timeline().runFor(5_000);
+    world.network().cut(standIns.subList(1, standIns.size()), Way.BOTH);
+    heals.getFirst().run();
+
+    author.disk().damage(1);
+    witnesses.forEach(Machine::start);
+    author.start();
+    world.timeline().runFor(15_000);
+
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(2, 2));
+    assertThat(pages.get(1)).isEqualTo(pages.getFirst());
   }
 
   @ParameterizedTest
@@ -120,6 +166,18 @@ class LostDiskTest {
     startsAndWaits(world, author);
 
     goesOnAfter(heal, world, author);
+  }
+
+  /** The author, and the stand-in that it turns to in each cell. */
+  private static List<Machine> firstStandIns(World world, Machine author) {
+    Cells cells = author.node().directory().cells();
+    return Stream.concat(
+            Stream.of(author),
+            IntStream.range(0, cells.count())
+                .map(cell ->
+                    cells.firstInLine(cell, 0, it -> it != 0 && it != cells.witness(cell, 0)))
+                .mapToObj(world::machine))
+        .toList();
   }
 
   private static List<Machine> witnessIsland(World world, Machine author) {

@@ -22,6 +22,7 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
                   sealed == null ? "none" : place(sealed.header()),
                   draft == null ? "none" : place(draft));
       case Message.Hold(var draft) -> "Hold " + place(draft);
+      case Message.DraftCopy(var draft) -> "DraftCopy " + place(draft);
       case Message.Seal seal -> "Seal " + seal.number();
       case Message.Keep(var page) -> "Keep " + place(page.header());
       case Message.Fetched fetched ->
