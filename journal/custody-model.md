@@ -37,3 +37,19 @@ Both came from reading the code in order to model it. The model then confirmed t
    the disk turns out to be behind.
 
 Claims, the precedence of drafts, withdrawal and repeated recovery showed no fault.
+
+## Islands
+
+The model first had only meshes in which every seat is a witness, so it could not see the rules for islands, nor the
+[fork at a second restart](recovery-quorum.md). It now has witnesses, stand-ins, copies, lives that wait, and the news that such
+a life leaves on the disk.
+
+| with 2 witnesses | result | states |
+|---|---|---|
+| 4 seats, 2 pages; any disk, and restarts while waiting | holds | 1,384,885 |
+| the same with three lives | holds | 9,320,604 |
+| 5 seats, 1 page; stand-ins | holds | 89,527 |
+| the old rule, if every loss shows and a waiting node hears no news | holds | 537,329 |
+| the same with that news, and so a second restart | forks | 280,361 |
+
+The everyday checks now take 47 s of one core.

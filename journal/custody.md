@@ -92,8 +92,9 @@ are few and known, and stand-ins are rarely needed for a majority. So each gets 
   answer holds nothing up.
 
 The price: if most of a wiped node's witnesses are gone for good, or are liars who refuse its links, it writes
-again only with a new key. Up to 16 seats neither rule can apply. [What is left](../docs/threats.md#a-lost-disk)
-is an assumption. The Spin model has neither rule.
+again only with a new key. Up to 16 seats neither rule can apply.
+
+Both rules turned out to be too weak, and were [replaced](recovery-quorum.md).
 
 ## A stolen key
 

@@ -7,6 +7,9 @@
  * message that never came. Liars need no state: they give every receipt at once, store nothing,
  * and answer for a tail with anything genuine, or with nothing.
  *
+ * A cut is messages that do not come, so every island is among the runs. With WITNESSES, only so
+ * many holders are witnesses, each for a cell as large as the author's, as in a mesh of over 16.
+ *
  * Holders never talk to each other, so whatever reaches one between its answer and the author's
  * decision could as well come just after. Hence a round of answers is one step here.
  */
@@ -38,6 +41,25 @@
 #ifndef AUTHOR_WIPES
 #define AUTHOR_WIPES true
 #endif
+/* 0 means that every seat is one. A mesh with fewer has no liars here. */
+#ifndef WITNESSES
+#define WITNESSES 0
+#endif
+/* Whether an operator vouches for the author's disk, and whether also for one that was lost. */
+#ifndef ATTESTS
+#define ATTESTS false
+#endif
+#ifndef ATTESTS_FALSELY
+#define ATTESTS_FALSELY false
+#endif
+/* Leaves out the two faults that hide a loss at once: an old disk, and a log that nobody heard of. */
+#ifndef LOSSES_SHOW
+#define LOSSES_SHOW false
+#endif
+/* Whether a node that waits hears news of its own log, which its next life finds on the disk. */
+#ifndef OWN_NEWS
+#define OWN_NEWS false
+#endif
 
 /* The rules. scripts/model breaks each in turn, and expects a counterexample. */
 #ifndef ANSWERS
@@ -61,6 +83,16 @@
 #ifndef REDRAFTS
 #define REDRAFTS true
 #endif
+/* When a recovery waits for its witnesses. It once did so only if DISK_LOOKS_BEHIND. */
+#ifndef AWAITS_WITNESSES
+#define AWAITS_WITNESSES true
+#endif
+#ifndef SENDS_COPIES
+#define SENDS_COPIES true
+#endif
+#ifndef AWAITS_PAGE_BEFORE
+#define AWAITS_PAGE_BEFORE true
+#endif
 
 /* Holder 0 is the author's own disk. */
 #define HOLDERS (SEATS - LIARS)
@@ -74,6 +106,9 @@ byte signed_claims;           /* a set of incarnations */
 byte sealed[POSITIONS + 1];   /* the page at each position */
 byte acknowledged;            /* the highest position that may have been */
 byte holder_wipes;
+byte copied;                  /* the set of drafts that were sent as copies */
+byte own_news;                /* the highest position that gossip has put on the author's disk */
+bool disk_is_lost;            /* since the last seal; only an operator knows */
 
 typedef Holder { byte claim; byte draft; byte vault /* a set of positions */ }
 Holder holders[HOLDERS];
@@ -99,6 +134,12 @@ byte h, x, count, answering, found, best;
 #define COUNT(from, condition) count = LIARS; \
   for (i : from .. HOLDERS - 1) { count = count + (condition) }; skip
 #define ANSWERS_NOW(holder) ((answering & BIT(holder)) != 0)
+#define IS_REACHED(holder) (holder != 0 || incarnation != 0 || !LOSSES_SHOW)
+#define IS_WITNESS(holder) (holder >= 1 && holder <= WITNESSES)
+/* Cells.areMostWitnesses, of so many witnesses and the author. */
+#define ARE_MOST_WITNESSES(n) (2 * ((n) + 1) > WITNESSES + 1)
+#define DISK_LOOKS_BEHIND (found > 0 && holders[0].vault < BIT(found) && \
+  drafts[holders[0].draft].position < found && own_news < found)
 
 inline wipe(holder) {
   holders[holder].claim = 0; holders[holder].draft = 0; holders[holder].vault = 0
@@ -113,11 +154,12 @@ inline propose(old_page) {
   may_withdraw = (old_page == 0)
 }
 
-/* Witness.hold, of draft x at holder h. */
+/* Witness.hold and holdCopy, of draft x at holder h. */
 inline hold() {
   WHEN(OUTRANKS(x, holders[h].draft) && holders[h].claim <= drafts[x].incarnation &&
        holders[h].vault < BIT(drafts[x].position) &&
-       (drafts[x].position == 1 || HAS(h, drafts[x].position - 1) || !ON_TOP_OF_SEALED),
+       (drafts[x].position == 1 || HAS(h, drafts[x].position - 1) || !ON_TOP_OF_SEALED ||
+        (h != 0 && (copied & BIT(x)) != 0)),
        holders[h].draft = x)
 }
 
@@ -127,11 +169,21 @@ inline keep() {
   WHEN(drafts[holders[h].draft].position == x, holders[h].draft = 0)
 }
 
-/* Author.held and seal. Its own vault gets the page later, like any other. */
+/* Author.sealIfHeld. Its own vault gets the page later, like any other. */
 inline seal() {
   COUNT(0, holders[i].draft == drafting);
+#if WITNESSES
+  /* Any holder may stand in for any cell, so x is whether there is a majority of cells. */
+  h = count; x = ARE_MOST_WITNESSES(h - 1) && holders[0].draft == drafting;
+  COUNT(1, IS_WITNESS(i) && holders[i].draft == drafting);
+  WHEN(x && !ARE_MOST_WITNESSES(count) && SENDS_COPIES, copied = copied | BIT(drafting));
+  x = x && (ARE_MOST_WITNESSES(count) || h >= MAJORITY || !SENDS_COPIES);
+#else
+  x = count >= TO_SEAL;
+#endif
   if
-  :: count >= TO_SEAL && (holders[0].draft == drafting || !OWN_RECEIPT) ->
+  :: x && (holders[0].draft == drafting || !OWN_RECEIPT) ->
+     disk_is_lost = false;
      last = drafts[drafting].position;
      /* An honest author never seals two pages at one position. */
      assert(sealed[last] == 0 || sealed[last] == drafts[drafting].page);
@@ -145,14 +197,33 @@ inline take_draft(shown) {
   WHEN(shown != 0 && drafts[shown].position == found + 1 && OUTRANKS(shown, best), best = shown)
 }
 
-/* Author.settle, in incarnation x. Liars and gossip have shown `found` and the draft `best`. */
-inline settle() {
-  incarnation = x; signed_claims = signed_claims | BIT(x);
-  drafting = 0; may_withdraw = false;
+/* Recovery.tell, of claim x. Liars and gossip have shown `found`. */
+inline take_answers() {
+  signed_claims = signed_claims | BIT(x);
+  WHEN(sealed[found] == 0, found = 0);
+  WHEN(LOSSES_SHOW && sealed[1] != 0 && found == 0, found = 1);
+  WHEN(own_news > found, found = own_news);
   for (j : 0 .. HOLDERS - 1) {
     WHEN(ANSWERS_NOW(j) && CLAIMS, holders[j].claim = x);
     for (i : 1 .. POSITIONS) { WHEN(ANSWERS_NOW(j) && HAS(j, i) && i > found, found = i) }
   }
+}
+
+/* RecoveryQuorum.ofWitnesses and Recovery.missesASealedPage: h is whether the node must wait. */
+inline look_for_reasons_to_wait() {
+#if WITNESSES
+  COUNT(1, IS_WITNESS(i) && !ANSWERS_NOW(i));
+  h = ARE_MOST_WITNESSES(count) && AWAITS_WITNESSES;
+  COUNT(0, ANSWERS_NOW(i) && drafts[holders[i].draft].position > found + 1);
+  h = h || (count > 0 && AWAITS_PAGE_BEFORE)
+#else
+  skip
+#endif
+}
+
+/* Author.settle, in incarnation x. Liars have shown the draft `best`. */
+inline settle() {
+  incarnation = x;
   WHEN(drafts[best].position != found + 1, best = 0);
   for (j : 0 .. HOLDERS - 1) { WHEN(ANSWERS_NOW(j), take_draft(holders[j].draft)) }
   x = (found >= last && REDRAFTS -> drafts[best].page : 0);
@@ -176,10 +247,18 @@ inline recover() {
   }
   if
   :: (x > incarnation && (signed_claims & BIT(x)) == 0 && h == 0 &&
-      count == (ANSWERS > LIARS -> ANSWERS : LIARS)) ->
+      (count == (ANSWERS > LIARS -> ANSWERS : LIARS) ||
+       (count == LIARS && ATTESTS && (!disk_is_lost || ATTESTS_FALSELY)))) ->
      ANY(found, 0, POSITIONS);
      ANY(best, 0, signed_drafts);
-     d_step { WHEN(sealed[found] == 0, found = 0); settle() }
+     d_step {
+       drafting = 0; may_withdraw = false;
+       take_answers(); look_for_reasons_to_wait();
+       if
+       :: h -> incarnation = 0; last = 0
+       :: else -> settle()
+       fi
+     }
   :: else
   fi
 }
@@ -198,11 +277,11 @@ inline check_nothing_is_lost() {
   }
 }
 
-/* The other holders are alike, so one order stands for all. */
+/* The other witnesses are alike, and so are the rest, so one order stands for all. */
 inline sort_holders() {
   for (i : 2 .. HOLDERS - 1) {
     for (j : 1 .. HOLDERS - 2) {
-      WHEN(KEY(j) > KEY(j + 1), SWAP(claim); SWAP(draft); SWAP(vault))
+      WHEN(j != WITNESSES && KEY(j) > KEY(j + 1), SWAP(claim); SWAP(draft); SWAP(vault))
     }
   }
 }
@@ -213,7 +292,9 @@ active proctype mesh() {
        if
        :: incarnation != 0 -> incarnation = 0; last = 0; drafting = 0; may_withdraw = false
        /* An old disk is an empty one that late messages have reached. */
-       :: incarnation == 0 && AUTHOR_WIPES -> wipe(0)
+       :: incarnation == 0 && AUTHOR_WIPES -> wipe(0); own_news = 0; disk_is_lost = ATTESTS
+       :: incarnation == 0 && OWN_NEWS && own_news < POSITIONS && sealed[own_news + 1] != 0 ->
+          own_news++
        :: holder_wipes < HOLDER_WIPES -> ANY(h, 1, (HOLDERS - 1)); wipe(h); holder_wipes++
        /* After a start, or when shown a later life. */
        :: signed_claims != BIT(INCARNATIONS + 1) - 2 -> recover()
@@ -221,9 +302,10 @@ active proctype mesh() {
           d_step { propose(0) }
        :: may_withdraw -> drafting = 0; may_withdraw = false
        :: drafting != 0 -> d_step { seal() }
-       :: signed_drafts > 0 -> ANY(h, 0, (HOLDERS - 1)); ANY(x, 1, signed_drafts); hold()
+       :: signed_drafts > 0 -> ANY(h, 0, (HOLDERS - 1)); ANY(x, 1, signed_drafts);
+          WHEN(IS_REACHED(h), hold())
        :: sealed[1] != 0 -> ANY(h, 0, (HOLDERS - 1)); ANY(x, 1, POSITIONS);
-          WHEN(sealed[x] != 0, keep())
+          WHEN(sealed[x] != 0 && IS_REACHED(h), keep())
        fi;
        skip;
        d_step {
