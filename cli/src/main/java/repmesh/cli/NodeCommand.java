@@ -13,6 +13,7 @@ import repmesh.lab.hostile.Trick;
 import repmesh.lab.hostile.process.HostileTap;
 import repmesh.node.HeapTrim;
 import repmesh.node.Node;
+import repmesh.node.StartCheck;
 import repmesh.node.Tap;
 import repmesh.node.config.Config;
 import repmesh.node.logbook.Logbook;
@@ -32,7 +33,8 @@ final class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--check",
-      description = "Only read the config and the files that it names, and say what is wrong.")
+      description =
+          "Only say what would stop a start, other than a port or a folder that is in use.")
   private boolean checkOnly;
 
   @Option(names = "--hostile", hidden = true, split = ",", paramLabel = "TRICK")
@@ -42,7 +44,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     Config loaded = Config.load(config);
     if (checkOnly) {
-      Node.check(loaded);
+      StartCheck.run(loaded);
       return 0;
     }
     Node node = Node.start(loaded, tricks.isEmpty() ? Tap.NONE : new HostileTap(loaded, tricks));

@@ -1,7 +1,6 @@
 package repmesh.core;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
@@ -100,14 +99,13 @@ public final class MeshNode implements Inbox {
       SignedRoster roster,
       @Nullable Invitation invitation,
       Listener listener) {
-    Papers papers = Registry.atStart(host, roster, invitation);
-    Roster listed = Objects.requireNonNull(papers.roster()).roster();
-    Directory directory =
-        new Directory(listed.at(host.clock().wallMillis())).with(papers.invitations());
+    Papers papers =
+        Registry.atStart(host.disk().load(Registry.NAME), host.verifier(), roster, invitation);
+    Directory directory = Registry.directoryOf(papers, host.clock().wallMillis());
     var vault = new Vault(host.disk());
     var recent = new RecentNews(host.disk(), vault);
     this.self =
-        new Self(host, ownNumber(directory, host.signer().key()), directory, listener::warn);
+        new Self(host, directory.placeOf(host.signer().key()).number(), directory, listener::warn);
     this.registry = new Registry(self, papers, new PapersListener());
     this.judgement = new Judgement(self, rules, registry::digest, listener);
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
@@ -374,18 +372,6 @@ public final class MeshNode implements Inbox {
       case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
       case Message.Compare compare -> canvass.take(peer, compare);
     }
-  }
-
-  private static int ownNumber(Directory directory, Key key) {
-    Reporter reporter = directory.find(key);
-    if (reporter == null) {
-      throw new RefusedException(
-          "unknown key " + key + ": it has no seat in the roster and no invitation as a guest");
-    }
-    if (reporter.retired()) {
-      throw new RefusedException("the key " + key + " is retired; use the seat's new key");
-    }
-    return reporter.number();
   }
 
   private final class PapersListener implements Registry.Listener {

@@ -33,4 +33,10 @@ record Credentials(Ed25519 key, SignedRoster roster, @Nullable Invitation invita
     }
     return new Credentials(key, roster, invitation);
   }
+
+  /** For when the core will not have these files. */
+  static ConfigException explain(RefusedException refusal) {
+    return new ConfigException(
+        refusal.getMessage() + "; check that key_file is this node's, and roster_file the newest");
+  }
 }

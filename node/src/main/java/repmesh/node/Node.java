@@ -26,7 +26,6 @@ import repmesh.core.roster.Verifier;
 import repmesh.node.api.Api;
 import repmesh.node.api.Events;
 import repmesh.node.config.Config;
-import repmesh.node.config.ConfigException;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
@@ -103,14 +102,6 @@ public final class Node implements AutoCloseable {
     return new Node(config, tap);
   }
 
-  /** Throws as a start would for a bad file. It opens no port and no data, so the node may run. */
-  public static void check(Config config) {
-    Credentials.read(config, Ed25519.verifier());
-    if (config.apiTls() != null) {
-      config.apiTls().read();
-    }
-  }
-
   InetSocketAddress peerAddress() {
     return network.address();
   }
@@ -151,8 +142,7 @@ public final class Node implements AutoCloseable {
     try {
       return new MeshNode(host, config.rules(), own.roster(), own.invitation(), announcer);
     } catch (RefusedException e) {
-      throw new ConfigException(
-          e.getMessage() + "; check that key_file is this node's, and roster_file the newest");
+      throw Credentials.explain(e);
     }
   }
 

@@ -10,16 +10,17 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
-import repmesh.core.host.Host;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.ForkProof;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Verifier;
 import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Wire;
 
@@ -28,7 +29,8 @@ import repmesh.core.wire.Wire;
  * guests, and proofs of forks.
  */
 public final class Registry {
-  private static final String NAME = "papers";
+  /** What the papers are saved as. */
+  public static final String NAME = "papers";
 
   /** Hears what is new. */
   public interface Listener {
@@ -75,9 +77,12 @@ public final class Registry {
   }
 
   /** The papers on the disk, brought up to date with those that the operator gave. */
-  public static Papers atStart(Host host, SignedRoster given, @Nullable Invitation invitation) {
-    given.check(host.verifier());
-    byte[] bytes = host.disk().load(NAME);
+  public static Papers atStart(
+      byte @Nullable [] bytes,
+      Verifier verifier,
+      SignedRoster given,
+      @Nullable Invitation invitation) {
+    given.check(verifier);
     Papers saved =
         bytes == null ? new Papers(given, List.of(), List.of()) : (Papers) Wire.decode(bytes);
     SignedRoster roster = Objects.requireNonNull(saved.roster());
@@ -91,10 +96,16 @@ public final class Registry {
     }
     var invitations = new ArrayList<>(saved.invitations());
     if (invitation != null) {
-      invitation.check(roster.roster(), host.verifier());
+      invitation.check(roster.roster(), verifier);
       invitations.addFirst(invitation);
     }
     return new Papers(roster, invitations, saved.forks());
+  }
+
+  /** {@code papers} are from {@link #atStart}. */
+  public static Directory directoryOf(Papers papers, long nowMillis) {
+    return new Directory(Objects.requireNonNull(papers.roster()).roster().at(nowMillis))
+        .with(papers.invitations());
   }
 
   public SignedRoster roster() {

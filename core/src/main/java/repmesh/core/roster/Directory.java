@@ -112,6 +112,19 @@ public final class Directory {
     return byKey.get(key);
   }
 
+  /** Who a node with this key is. Throws {@link RefusedException} if it may not run. */
+  public Reporter placeOf(Key key) {
+    Reporter reporter = find(key);
+    if (reporter == null) {
+      throw new RefusedException(
+          "unknown key " + key + ": it has no seat in the roster and no invitation as a guest");
+    }
+    if (reporter.retired()) {
+      throw new RefusedException("the key " + key + " is retired; use the seat's new key");
+    }
+    return reporter;
+  }
+
   /** The reporter with a number that is known to exist. */
   public Reporter get(int number) {
     return Objects.requireNonNull(find(number));

@@ -43,6 +43,11 @@ public final class LiveAllowlist {
     entries = withFile();
   }
 
+  /** Throws {@link ConfigException} if a node could not start with this file. */
+  public static void check(Path path) {
+    new AllowlistFile(path).read();
+  }
+
   public List<Allowed> entries() {
     return entries;
   }

@@ -9,6 +9,7 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps two nodes out of one data folder. The kernel lets go when the process dies. */
 final class FolderLock {
@@ -20,10 +21,7 @@ final class FolderLock {
     try {
       file = FileChannel.open(Files.createDirectories(folder).resolve("lock"), CREATE, WRITE);
     } catch (FileSystemException e) {
-      throw new IOException(
-          "cannot use %s as the data folder (%s). Name a folder that this user may write to."
-              .formatted(folder, e.getReason() == null ? "no access, or no folder" : e.getReason()),
-          e);
+      throw unusable(folder, e);
     }
     if (!tryLock(file)) {
       file.close();
@@ -32,6 +30,14 @@ final class FolderLock {
               .formatted(folder));
     }
     return file;
+  }
+
+  static IOException unusable(Path folder, @Nullable FileSystemException cause) {
+    String reason = cause == null ? null : cause.getReason();
+    return new IOException(
+        "cannot use %s as the data folder (%s). Name a folder that this user may write to."
+            .formatted(folder, reason == null ? "no access, or no folder" : reason),
+        cause);
   }
 
   private static boolean tryLock(FileChannel file) throws IOException {

@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** The journal's files: one that grows, and closed ones that wait to be emptied. */
 final class JournalFiles implements AutoCloseable {
+  private static final String FOLDER = "journal";
   private static final String SUFFIX = ".journal";
 
   record Place(RecordFile file, long offset) {}
@@ -30,15 +32,23 @@ final class JournalFiles implements AutoCloseable {
   JournalFiles(Store store, int zeroedBytes) throws IOException {
     this.zeroedBytes = zeroedBytes;
     this.store = store;
-    folder = store.makeFolder(store.root().resolve("journal"));
-    for (long number : Store.numbered(Store.names(folder), SUFFIX)) {
-      RecordFile file = store.open(folder.resolve(number + SUFFIX), READ, WRITE);
+    folder = store.makeFolder(store.root().resolve(FOLDER));
+    for (long number : numbersIn(store)) {
+      RecordFile file = store.open(pathOf(store, number), READ, WRITE);
       closed.add(file);
       lastNumber = number;
       // A killed process leaves records that can be read but are not yet durable.
       file.sync();
     }
     store.drive().syncFolder(folder);
+  }
+
+  static NavigableSet<Long> numbersIn(Store store) throws IOException {
+    return Store.numbered(Store.names(store.root().resolve(FOLDER)), SUFFIX);
+  }
+
+  static Path pathOf(Store store, long number) {
+    return store.root().resolve(FOLDER).resolve(number + SUFFIX);
   }
 
   /** Oldest first. Safe on any thread. */
@@ -52,7 +62,7 @@ final class JournalFiles implements AutoCloseable {
    */
   Place append(List<Item> items) throws IOException {
     if (growing == null) {
-      growing = store.open(folder.resolve(++lastNumber + SUFFIX), CREATE_NEW, READ, WRITE);
+      growing = store.open(pathOf(store, ++lastNumber), CREATE_NEW, READ, WRITE);
     }
     var start = new Place(growing, end);
     try {

@@ -1,0 +1,51 @@
+package repmesh.node.store;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Looks at a data folder without its lock and changes nothing, so its node may be running. */
+public final class DataFolder {
+  private DataFolder() {}
+
+  /** Throws unless this user could write to the folder, or make it. */
+  public static void requireWritable(Path dataDir) throws IOException {
+    Path nearest = dataDir.toAbsolutePath();
+    while (!Files.exists(nearest) && nearest.getParent() != null) {
+      nearest = nearest.getParent();
+    }
+    if (!Files.isDirectory(nearest) || !Files.isWritable(nearest)) {
+      throw FolderLock.unusable(dataDir, null);
+    }
+  }
+
+  /** The value last saved under a name. Throws if the folder is of another format. */
+  public static byte @Nullable [] readValue(Path dataDir, String name) throws IOException {
+    List<Store> stores = Store.allIn(dataDir, new Drive());
+    if (stores.isEmpty()) {
+      return null;
+    }
+    var values = new ArrayList<byte[]>();
+    Store store = stores.getLast();
+    // The list is read anew for each file, since a running node carries values on to later ones.
+    for (Long number = -1L; (number = JournalFiles.numbersIn(store).higher(number)) != null; ) {
+      try (RecordFile file = store.open(JournalFiles.pathOf(store, number), READ)) {
+        file.scan((item, _) -> {
+          if (item.label().equals(Label.value(name))) {
+            values.clear();
+            values.add(item.content());
+          }
+        });
+      } catch (NoSuchFileException _) {
+        // It has just been emptied.
+      }
+    }
+    return values.isEmpty() ? null : values.getLast();
+  }
+}
