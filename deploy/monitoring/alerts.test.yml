@@ -340,6 +340,39 @@ tests:
             exp_annotations:
               summary: "Blocks do not reach nftables at a. Run: repmesh status"
 
+  - name: a repair that goes on, and not a short one or a node that is stale
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_repaired{job="repmesh", instance="a"}', values: 1 0 1 0x5 1x3}
+      - {series: 'repmesh_repaired{job="repmesh", instance="b"}', values: 0x12}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x12}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 0x12}
+    alert_rule_test:
+      - {alertname: RepmeshNotRepaired, eval_time: 4m}
+      - alertname: RepmeshNotRepaired
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh, instance: a}
+            exp_annotations:
+              summary: "a lacks pages that it should keep. Replace no other disk until it has them."
+      - {alertname: RepmeshNotRepaired, eval_time: 10m}
+
+  - name: a log that stays short of copies, and not for the time of a restart
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_logs_short_of_copies{job="repmesh", instance="a"}', values: 0 3 3 0 1x8}
+      - {series: 'repmesh_logs_short_of_copies{job="repmesh", instance="b"}', values: 5x12}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x12}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 0x12}
+    alert_rule_test:
+      - {alertname: RepmeshTooFewCopies, eval_time: 8m}
+      - alertname: RepmeshTooFewCopies
+        eval_time: 9m
+        exp_alerts:
+          - exp_labels: {severity: critical, job: repmesh, instance: a}
+            exp_annotations:
+              summary: "a finds too few copies of a log, or none. Keep every disk. Run: repmesh status"
+
   - name: a device that is too small
     interval: 1m
     input_series:

@@ -86,6 +86,20 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} cannot write to its data folder. Its log says why."
 
+      - alert: RepmeshNotRepaired
+        expr: repmesh_repaired == 0 and ignoring (state) repmesh_state{state="fresh"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks pages that it should keep. Replace no other disk until it has them."
+
+      - alert: RepmeshTooFewCopies
+        expr: repmesh_logs_short_of_copies > 0 and ignoring (state) repmesh_state{state="fresh"} == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} finds too few copies of a log, or none. Keep every disk. Run: repmesh status"
+
       - alert: RepmeshDiskFilling
         expr: |
           repmesh_disk_free_bytes / repmesh_disk_size_bytes < 0.05

@@ -120,7 +120,7 @@ public final class MeshNode implements Inbox {
     judgement.pool().onWanted(teller::wanted);
     this.author = new Author(self, vault, fetcher, teller, freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());
-    this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head);
+    this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head, this::condition);
     this.inquiries =
         new Inquiries(
             self, rules, vault, judgement.pool(), judgement.trust()::weights, gossip.logs()::head);
@@ -140,7 +140,8 @@ public final class MeshNode implements Inbox {
     }
     boolean hasMore = judgement.step();
     long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
-    return hasMore || self.hasMailForItself() ? self.uptimeMillis() : due;
+    boolean isBusy = hasMore || self.hasMailForItself() || due <= self.uptimeMillis();
+    return isBusy ? self.uptimeMillis() : Math.min(due, repair.pollWhileIdle());
   }
 
   /** A link came up. If it replaces another, {@link #linkDown} comes first. */
@@ -219,6 +220,7 @@ public final class MeshNode implements Inbox {
         self.clockErrorMillis(),
         registry.forked(),
         self.disk().failure(),
+        repair.status(),
         self.counts());
   }
 
@@ -334,9 +336,7 @@ public final class MeshNode implements Inbox {
     fetcher.tick();
     inquiries.tick();
     author.tick();
-    if (condition() == Condition.FRESH) {
-      repair.tick();
-    }
+    repair.tick();
     if (savePapers.isDue(self.uptimeMillis())) {
       registry.save();
     }
@@ -356,6 +356,8 @@ public final class MeshNode implements Inbox {
       case Message.Lack lack -> author.lack(peer, lack.number());
       case Message.Fetch fetch -> fetcher.serve(peer, fetch);
       case Message.Fetched fetched -> fetcher.fetched(peer, fetched);
+      case Message.AskInventory ask -> repair.askInventory(peer, ask);
+      case Message.Inventory inventory -> repair.inventory(peer, inventory);
       case Message.Search search -> inquiries.search(peer, search);
       case Message.Found found -> inquiries.found(peer, found);
       case Message.Follow follow -> gossip.follow(peer, follow);

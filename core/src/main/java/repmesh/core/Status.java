@@ -3,6 +3,7 @@ package repmesh.core;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.custody.RepairStatus;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 
@@ -21,4 +22,5 @@ public record Status(
     long clockErrorMillis,
     List<Integer> forked,
     @Nullable String diskFailure,
+    RepairStatus repair,
     Map<String, Long> counts) {}

@@ -59,6 +59,7 @@ public final class StatusCommand implements Callable<Integer> {
             status.required("writable").asBoolean()
                 ? "takes verdicts"
                 : "takes no verdicts until enough seats have answered")
+        .row("disk", repair(status))
         .row(
             "prefixes",
             "%,d blocked, %,d watched, %,d blocked here alone"
@@ -75,6 +76,14 @@ public final class StatusCommand implements Callable<Integer> {
         .row(
             "seats",
             "%s, %,d discredited".formatted(heard(mesh), mesh.required("discredited").asLong()));
+  }
+
+  private static String repair(JsonNode status) {
+    long left = status.required("logs_to_repair").asLong();
+    if (status.required("repaired").asBoolean()) {
+      return "repaired";
+    }
+    return left == 0 ? "NOT repaired yet" : "NOT repaired yet; logs left: %,d".formatted(left);
   }
 
   private static String work(JsonNode enforcer) {

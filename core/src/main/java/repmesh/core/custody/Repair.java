@@ -2,210 +2,157 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
-import repmesh.core.log.Page;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.Condition;
+import repmesh.core.wire.Message.AskInventory;
+import repmesh.core.wire.Message.Inventory;
 
 /**
  * Fills the gaps in the logs that this node keeps whole: its own, those it witnesses, and those for
- * which it has stood in for a while. So a lost disk or a lost node costs no copy for long.
+ * which it has stood in for a while. So a lost disk or a lost node costs no copy for long. It also
+ * tells when that is done, since only then may the next disk be replaced.
  */
 public final class Repair {
   /** How long a witness is away before the next in line takes over its history. */
   private static final long TAKE_OVER_MILLIS = 60_000;
-
-  private static final long FIRST_REST_MILLIS = 2_000;
-  private static final long MAX_REST_MILLIS = 600_000;
-  private static final int MAX_FETCHES = 4;
 
   private final Self self;
   private final Vault vault;
   private final Fetcher fetcher;
   private final Witness witness;
   private final IntFunction<Header> heads;
-  private final Intake intake;
-  private final Every review = new Every(2_000);
-  private final Int2ObjectMap<Duty> duties = new Int2ObjectOpenHashMap<>();
+  private final Supplier<Condition> condition;
+  private final Inventories inventories;
+  private final Backfill backfill;
+  private final Every review = new Every(LogRepair.REVIEW_MILLIS);
+  private final Every verify = new Every(200);
   private final Int2LongMap linkedAtMillis = new Int2LongOpenHashMap();
-  private final Set<Duty> queue = new LinkedHashSet<>();
-  private int fetches;
-  private long rosterVersion;
 
-  /** The repair of one log. */
-  private static final class Duty {
-    final int log;
+  private final Map<Integer, LogRepair> repairs = new TreeMap<>();
 
-    /** The highest page known to exist at the last review. Later ones may be on their way. */
-    long known;
+  /** The logs that it is first in line for. Any author can make it a stand-in, so not those. */
+  private final IntSet owed = new IntLinkedOpenHashSet();
 
-    /** Gaps below this could not be filled in the present pass. */
-    long floor = 1;
-
-    /** The head at which the log fell silent, once others have been asked if it goes further. */
-    long checkedEnd = -1;
-
-    /** The misses that were answers. Silence says nothing of where a log ends. */
-    int denials;
-
-    boolean fetching;
-    int attempt;
-    int misses;
-    long restMillis = FIRST_REST_MILLIS;
-    long restUntilMillis;
-
-    Duty(int log) {
-      this.log = log;
-    }
-  }
+  /** The directory from which {@link #owed} follows, or null if this node has been out of touch. */
+  private @Nullable Directory reviewed;
 
   /** {@code heads} gives the last page heard of a log, or its origin. */
   public Repair(
-      Self self, Vault vault, Fetcher fetcher, Witness witness, IntFunction<Header> heads) {
+      Self self,
+      Vault vault,
+      Fetcher fetcher,
+      Witness witness,
+      IntFunction<Header> heads,
+      Supplier<Condition> condition) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
     this.witness = witness;
     this.heads = heads;
-    this.intake = Intake.ofRepairs(self);
+    this.condition = condition;
+    this.inventories = new Inventories(self, vault);
+    this.backfill = new Backfill(self, vault, fetcher);
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
   }
 
+  public void askInventory(int peer, AskInventory ask) {
+    inventories.serve(peer, ask);
+  }
+
+  public void inventory(int peer, Inventory inventory) {
+    inventories.take(peer, inventory);
+  }
+
   public void tick() {
-    if (review.isDue(self.uptimeMillis()) && self.disk().failure() == null) {
+    if (!canWork()) {
+      if (reviewed != null) {
+        reviewed = null;
+        repairs.values().forEach(LogRepair::unverify);
+      }
+      return;
+    }
+    if (review.isDue(self.uptimeMillis()) || !hasReviewedTheRoster()) {
       review();
     }
-    work();
+    inventories.tick();
+    backfill.tick();
+    if (verify.isDue(self.uptimeMillis())) {
+      owed.forEach(log -> repairOf(log).verify());
+    }
+  }
+
+  /** For when no news waits. Returns the uptime at which there is more to do. */
+  public long pollWhileIdle() {
+    return reviewed == null ? Long.MAX_VALUE : backfill.poll();
+  }
+
+  public RepairStatus status() {
+    int logsLeft = (int) owed.intStream().filter(log -> !repairOf(log).isRepaired()).count();
+    List<Integer> shortOfCopies =
+        owed.intStream().filter(log -> repairOf(log).isShortOfCopies()).boxed().toList();
+    return new RepairStatus(
+        logsLeft == 0 && hasReviewedTheRoster() && canWork(), logsLeft, shortOfCopies);
+  }
+
+  private boolean canWork() {
+    return condition.get() == Condition.FRESH && self.disk().failure() == null;
+  }
+
+  /** New guests can wait for the next review, or a liar could have one made at every tick. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean hasReviewedTheRoster() {
+    return reviewed != null && reviewed.cells() == self.directory().cells();
   }
 
   private void review() {
     long now = self.uptimeMillis();
-    if (rosterVersion != self.roster().version()) {
-      // A key that has been retired may have sealed pages whose news never came.
-      rosterVersion = self.roster().version();
-      duties.values().forEach(duty -> duty.checkedEnd = -1);
-    }
+    reviewed = self.directory();
     int cell = self.cell();
-    Cells cells = self.directory().cells();
+    Cells cells = reviewed.cells();
     cells
         .members(cell)
         .intStream()
         .filter(self::isLinked)
         .forEach(member -> linkedAtMillis.put(member, now));
-    for (Reporter reporter : self.directory().reporters()) {
+    owed.clear();
+    for (Reporter reporter : reviewed.reporters()) {
       int log = reporter.number();
-      if (log == self.number()
-          || witness.servedMillis(log) > TAKE_OVER_MILLIS
-          || cells.firstInLine(
-                  cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
-              == self.number()) {
-        Duty duty = duties.computeIfAbsent(log, Duty::new);
-        if (duty.floor > 1 && !hasGap(duty)) {
-          startOver(duty);
+      boolean isOwed =
+          log == self.number()
+              || cells.firstInLine(
+                      cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
+                  == self.number();
+      if ((isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS) && !witness.isBarred(log)) {
+        if (isOwed) {
+          owed.add(log);
         }
-        if (!duty.fetching && now >= duty.restUntilMillis && hasGap(duty)) {
+        Header head = heads.apply(log);
+        if (head.number() > vault.highest(log)) {
           witness.sealFromNews(log);
-          queue.add(duty);
         }
-        duty.known = heads.apply(log).number();
+        repairOf(log).review(head, fetcher.mayGoOn(head));
+      } else if (repairs.containsKey(log)) {
+        repairs.remove(log).stop();
       }
     }
   }
 
-  private boolean hasGap(Duty duty) {
-    if (witness.isBarred(duty.log)) {
-      return false;
-    }
-    Header head = heads.apply(duty.log);
-    boolean endUnknown = duty.checkedEnd != head.number() && fetcher.mayGoOn(head);
-    return endUnknown
-        || vault.firstMissing(duty.log, duty.floor)
-            < Math.max(duty.known + 1, vault.highest(duty.log));
-  }
-
-  private void work() {
-    while (fetches < MAX_FETCHES && !queue.isEmpty()) {
-      Duty duty = queue.iterator().next();
-      queue.remove(duty);
-      long from = vault.firstMissing(duty.log, duty.floor);
-      long next = vault.ceiling(duty.log, from);
-      int limit = next == 0 ? Vault.MAX_RUN_PAGES : Math.clamp(next - from, 1, Vault.MAX_RUN_PAGES);
-      fetches++;
-      duty.fetching = true;
-      fetcher.pages(
-          fetcher.source(duty.log, duty.attempt),
-          duty.log,
-          from,
-          limit,
-          pages -> {
-            duty.denials += pages.isEmpty() ? 1 : 0;
-            fetched(duty, pages, from, limit);
-          },
-          () -> fetched(duty, List.of(), from, limit));
-    }
-  }
-
-  private void fetched(Duty duty, List<Page> pages, long from, int limit) {
-    fetches--;
-    duty.fetching = false;
-    take(duty, pages, from, limit);
-    work();
-  }
-
-  private void take(Duty duty, List<Page> pages, long from, int limit) {
-    for (Page page : pages) {
-      if (!intake.admits(page)) {
-        return;
-      }
-      if (!vault.has(duty.log, page.header().number())) {
-        vault.put(page);
-        self.count("pages_repaired");
-      }
-    }
-    if (!pages.isEmpty()) {
-      self.disk().syncSoon(() -> {});
-    }
-    // A source that gives a little at a time must not be able to hold the repair up.
-    duty.attempt += pages.size() < limit ? 1 : 0;
-    duty.misses = vault.has(duty.log, from) ? 0 : duty.misses + 1;
-    boolean mayNotExist = from > Math.max(duty.known, vault.highest(duty.log));
-    if (duty.misses >= (mayNotExist ? fetcher.likelySources() : fetcher.allSources())) {
-      giveUp(duty, from);
-    } else if (hasGap(duty)) {
-      queue.add(duty);
-    }
-    if (!queue.contains(duty)) {
-      duty.attempt = 0;
-      duty.misses = 0;
-      duty.denials = 0;
-    }
-  }
-
-  /** Goes on after a gap that nobody could fill; from the end, rests and starts over. */
-  private void giveUp(Duty duty, long from) {
-    long next = vault.ceiling(duty.log, from);
-    duty.floor = Math.max(1, next);
-    if (next == 0 && 2 * duty.denials > self.directory().cells().count()) {
-      duty.checkedEnd = heads.apply(duty.log).number();
-    }
-    if (next == 0) {
-      startOver(duty);
-    }
-  }
-
-  private void startOver(Duty duty) {
-    duty.floor = 1;
-    duty.restUntilMillis = hasGap(duty) ? self.uptimeMillis() + duty.restMillis : 0;
-    duty.restMillis =
-        hasGap(duty) ? Math.min(2 * duty.restMillis, MAX_REST_MILLIS) : FIRST_REST_MILLIS;
+  private LogRepair repairOf(int log) {
+    return repairs.computeIfAbsent(
+        log, _ -> new LogRepair(self, vault, inventories, backfill, log));
   }
 }

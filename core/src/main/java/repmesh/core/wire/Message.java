@@ -62,6 +62,18 @@ public sealed interface Message {
   /** Answers a {@link Fetch} with as much as is held and fits. */
   record Fetched(long request, List<Page> pages) implements Message {}
 
+  /** Asks how much of each of these logs is held. */
+  record AskInventory(long request, List<Integer> reporters) implements Message {}
+
+  /** Answers an {@link AskInventory}. Logs of which no page is held are left out. */
+  record Inventory(long request, List<Holding> holdings) implements Message {}
+
+  /**
+   * The pages of one log on one disk: some from {@code first} to {@code last}. Every page up to
+   * {@code gapFreeUpTo} is there, or has been archived.
+   */
+  record Holding(int reporter, long first, long gapFreeUpTo, long last) {}
+
   // Gossip: news, between any two nodes.
 
   /** Subscribes to the new pages of logs, or unsubscribes, for the life of the link. */

@@ -19,6 +19,7 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskSnapshot;
@@ -34,6 +35,8 @@ import repmesh.core.wire.Message.Head;
 import repmesh.core.wire.Message.Heads;
 import repmesh.core.wire.Message.Held;
 import repmesh.core.wire.Message.Hold;
+import repmesh.core.wire.Message.Holding;
+import repmesh.core.wire.Message.Inventory;
 import repmesh.core.wire.Message.Keep;
 import repmesh.core.wire.Message.Kept;
 import repmesh.core.wire.Message.Lack;
@@ -250,7 +253,21 @@ public final class Wire {
           new Form<>(
               DraftCopy.class,
               in -> new DraftCopy(Draft.read(in)),
-              (m, out) -> m.draft().write(out)));
+              (m, out) -> m.draft().write(out)),
+          new Form<>(
+              AskInventory.class,
+              in -> new AskInventory(in.fixed64(), in.list(MAX_PAGES, Reporter::readNumber)),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.list(m.reporters(), (reporter, w) -> w.number(reporter));
+              }),
+          new Form<>(
+              Inventory.class,
+              in -> new Inventory(in.fixed64(), in.list(MAX_PAGES, Wire::readHolding)),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.list(m.holdings(), Wire::writeHolding);
+              }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 
@@ -277,6 +294,21 @@ public final class Wire {
   public static void writePosition(Position position, ByteWriter out) {
     out.number(position.reporter());
     out.number(position.number());
+  }
+
+  private static Holding readHolding(ByteReader in) {
+    var holding = new Holding(Reporter.readNumber(in), in.number(), in.number(), in.number());
+    ByteReader.require(
+        (holding.first() | holding.gapFreeUpTo() | holding.last()) < 1L << 48,
+        "a page's number is below 2^48");
+    return holding;
+  }
+
+  private static void writeHolding(Holding holding, ByteWriter out) {
+    out.number(holding.reporter());
+    out.number(holding.first());
+    out.number(holding.gapFreeUpTo());
+    out.number(holding.last());
   }
 
   private static List<Head> readHeads(ByteReader in) {

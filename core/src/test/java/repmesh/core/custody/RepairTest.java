@@ -9,6 +9,7 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.roster.Seats;
+import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message.Pulled;
 
 class RepairTest {
@@ -30,7 +31,8 @@ class RepairTest {
           node.vault,
           new Fetcher(node.self, node.vault),
           witness,
-          node.gossip.logs()::head);
+          node.gossip.logs()::head,
+          () -> Condition.FRESH);
 
   @Test
   void aDraftWhoseSealCameOnlyWithTheNewsIsKeptAsAPage() {

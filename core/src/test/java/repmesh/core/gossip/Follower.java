@@ -31,6 +31,7 @@ public final class Follower implements Clock, Links, Registry.Listener {
   public final MemoryDisk disk = new MemoryDisk();
   final List<Long> heard = new ArrayList<>();
   public final List<Message> sent = new ArrayList<>();
+  public final List<Integer> addressees = new ArrayList<>();
   public int lastAddressee;
   public final Set<Integer> unlinked = new HashSet<>();
   public final Self self;
@@ -101,6 +102,7 @@ public final class Follower implements Clock, Links, Registry.Listener {
   @Override
   public void send(int peer, Message message) {
     lastAddressee = peer;
+    addressees.add(peer);
     sent.add(Wire.decode(Wire.encode(message)));
   }
 

@@ -85,7 +85,9 @@ final class Samples {
         new Message.Kept(300),
         new Message.Lack(299),
         new Message.Fetch(-2, 7, true, 300, 50),
-        new Message.Fetched(-2, List.of(page)));
+        new Message.Fetched(-2, List.of(page)),
+        new Message.AskInventory(-2, List.of(7, 65_536)),
+        new Message.Inventory(-2, List.of(new Message.Holding(7, 1, 200, 300))));
   }
 
   private static List<Message> gossipAndFreshness() {

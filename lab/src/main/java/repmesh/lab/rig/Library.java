@@ -10,6 +10,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Relayed;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message.Fetch;
+import repmesh.core.wire.Message.Holding;
 
 /**
  * Every sealed page, once for all seats. A seat shows a page only from when it would have heard it.
@@ -93,6 +94,13 @@ final class Library {
       }
     }
     return run;
+  }
+
+  List<Holding> holdings(List<Integer> asked) {
+    return asked.stream()
+        .filter(log -> isWhole(log) && !logs.get(log).isEmpty())
+        .map(log -> new Holding(log, 1, logs.get(log).size(), logs.get(log).size()))
+        .toList();
   }
 
   private static boolean isAskedFor(Header header, Fetch fetch) {

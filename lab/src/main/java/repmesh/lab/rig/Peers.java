@@ -97,6 +97,8 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Message.Lack lack -> custody.lack(line, lack.number());
       case Message.Fetch fetch ->
           line.send(new Message.Fetched(fetch.request(), library.fetch(fetch)));
+      case Message.AskInventory ask ->
+          line.send(new Message.Inventory(ask.request(), library.holdings(ask.reporters())));
       case Message.Follow follow -> relays.follow(line, follow);
       case Message.Relay relay -> relay.pages().forEach(this::timeRelay);
       case Pull pull -> serve(line, pull);
@@ -113,6 +115,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Held _,
           Message.Kept _,
           Message.Fetched _,
+          Message.Inventory _,
           Message.Search _,
           Message.Found _,
           Message.Pulled _,

@@ -66,6 +66,9 @@ final class MetricsRoute {
       out.put("state", "state", Json.word(condition), condition == status.condition() ? 1 : 0);
     }
     out.put("writable", status.writable());
+    out.put("repaired", status.repair().repaired());
+    out.put("logs_to_repair", status.repair().logsLeft());
+    out.put("logs_short_of_copies", status.repair().shortOfCopies().size());
     out.put("disk_failed", status.diskFailure() != null);
     out.put("forked_reporters", status.forked().size());
     out.put("shared_errors", glance.sharedErrors);

@@ -7,6 +7,7 @@ import java.util.Set;
 import repmesh.core.MeshNode;
 import repmesh.core.Status;
 import repmesh.core.custody.Recovery;
+import repmesh.core.custody.RepairStatus;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -25,6 +26,7 @@ import tools.jackson.core.JsonGenerator;
 /** How the node is, and what it thinks of each reporter. These answer in every condition. */
 final class StatusRoutes {
   private static final long NOTABLE_CLOCK_ERROR_MILLIS = 2_000;
+  private static final int MOST_NAMED = 5;
 
   private final CoreCalls core;
   private final double threshold;
@@ -75,6 +77,14 @@ final class StatusRoutes {
         "waiting_seats", directory.roster().listed().size() - directory.roster().seatCount());
     out.writeNumberProperty("roster_version", directory.roster().version());
     out.writeBooleanProperty("writable", status.writable());
+    out.writeBooleanProperty("repaired", status.repair().repaired());
+    out.writeNumberProperty("logs_to_repair", status.repair().logsLeft());
+    out.writeArrayPropertyStart("short_of_copies");
+    status
+        .repair()
+        .shortOfCopies()
+        .forEach(log -> out.writeString(directory.get(log).key().toString()));
+    out.writeEndArray();
     out.writeStringProperty("disk_failure", status.diskFailure());
     out.writeNumberProperty("clock_error_ms", status.clockErrorMillis());
     out.writeArrayPropertyStart("forked");
@@ -98,7 +108,28 @@ final class StatusRoutes {
                   .formatted(Math.round(at.sharedErrors))
               + " Look for spoofed traffic or a faulty rule.");
     }
+    repairWarnings(status.repair(), directory).forEach(out::writeString);
     out.writeEndArray();
+  }
+
+  private static List<String> repairWarnings(RepairStatus repair, Directory directory) {
+    var warnings = new ArrayList<String>();
+    if (!repair.repaired()) {
+      warnings.add(
+          "This node is not repaired yet: it may lack pages that it should keep. Wipe or replace no"
+              + " other disk until it is.");
+    }
+    List<Integer> logs = repair.shortOfCopies();
+    if (!logs.isEmpty()) {
+      List<String> names =
+          logs.stream().limit(MOST_NAMED).map(log -> directory.get(log).name()).toList();
+      warnings.add(
+          "Pages of these logs have too few copies within reach, or none: %s%s. Keep every disk that may hold them."
+              .formatted(
+                  String.join(", ", names),
+                  logs.size() > MOST_NAMED ? " and " + (logs.size() - MOST_NAMED) + " more" : ""));
+    }
+    return warnings;
   }
 
   private static List<String> warnings(Status status, Roster roster) {

@@ -105,8 +105,10 @@ public final class Network implements Links, AutoCloseable {
       peer.link.used();
       flushSoon(peer);
     } else {
-      // A starting node asks every seat for its tail, and can spare many of the answers.
-      switchboard.want(peer, !(message instanceof Message.AskTail));
+      // A starting node asks every seat for its tail and its inventory, and can spare many of the
+      // answers.
+      switchboard.want(
+          peer, !(message instanceof Message.AskTail || message instanceof Message.AskInventory));
     }
   }
 

@@ -6,6 +6,7 @@ import static repmesh.lab.sim.check.Invariant.A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE
 import static repmesh.lab.sim.check.Invariant.LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE;
 import static repmesh.lab.sim.check.Invariant.NO_HONEST_NODE_FORKS;
 import static repmesh.lab.sim.check.Invariant.NO_HONEST_NODE_IS_BRANDED;
+import static repmesh.lab.sim.check.Invariant.REPAIRED_MEANS_ON_THE_DISK;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,6 +24,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
+import repmesh.core.roster.Directory;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
@@ -37,6 +39,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   /** A sealed page, and every disk that it has ever been durable on. */
   private static final class Sealed {
     final Header header;
+    long acknowledgedMillis = Long.MAX_VALUE;
     final Set<Machine> holders = new HashSet<>();
     byte @Nullable [] bytes;
     List<Entry> entries = List.of();
@@ -50,6 +53,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   private final Consumer<Page> onFirstCopy;
   private final Map<Machine, List<Sealed>> logs = new LinkedHashMap<>();
   private final Map<Entry, Request> requestsByMarker = new HashMap<>();
+
+  /** The start and the roster for which each node's claim to be repaired was last checked. */
+  private final Map<Machine, List<Long>> checkedClaims = new HashMap<>();
+
   private final Set<Request> logged = new HashSet<>();
 
   CustodyCheck(World world, Consumer<Page> onFirstCopy) {
@@ -126,6 +133,41 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         throw NO_HONEST_NODE_IS_BRANDED.broken(judge + " says that node " + reporter + " forked");
       }
     }
+  }
+
+  /**
+   * A node that says it is repaired has, of each log that it keeps by the roster that it knows, all
+   * that was acknowledged before it started, or else warns of that log.
+   */
+  void checkRepaired(Machine holder) {
+    Directory directory = holder.node().directory();
+    var claim =
+        List.of(
+            holder.startedMillis(),
+            directory.roster().version(),
+            (long) directory.roster().seatCount());
+    if (claim.equals(checkedClaims.get(holder)) || !holder.node().status().repair().repaired()) {
+      return;
+    }
+    checkedClaims.put(holder, claim);
+    int cell = directory.cells().cellOf(directory.get(holder.number()));
+    logs.forEach((author, log) -> {
+      int number = author.number();
+      if (directory.find(number) == null
+          || (number != holder.number()
+              && directory.cells().witness(cell, number) != holder.number())) {
+        return;
+      }
+      for (Sealed page : log) {
+        if (page.acknowledgedMillis < holder.startedMillis()
+            && !holder.disk().keeps(number, page.header.number())
+            && !holder.node().status().repair().shortOfCopies().contains(number)) {
+          throw REPAIRED_MEANS_ON_THE_DISK.broken(
+              "%s says repaired without page %d of %s"
+                  .formatted(holder, page.header.number(), author));
+        }
+      }
+    });
   }
 
   /** After a lost disk, a node can write again only once it has fetched its own last page. */
@@ -214,6 +256,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
           "%s was acknowledged with page %d on %d disks"
               .formatted(request, page.header.number(), page.holders.size()));
     }
+    page.acknowledgedMillis = Math.min(page.acknowledgedMillis, world.nowMillis());
     if (answer.lastSeq() - answer.firstSeq() + 1 != request.entries().size()
         || !isAt(page.entries, (int) (answer.firstSeq() - page.header.firstSeq()), request)) {
       throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(request + " is not at " + answer);

@@ -78,6 +78,9 @@ public final class Referee {
     if (!world.timeline().runUntil(this::isRepaired, REPAIR_MILLIS)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(custody.shortOfCopies().orElseThrow());
     }
+    if (!world.timeline().runUntil(() -> sayingUnrepaired().isEmpty(), REPAIR_MILLIS)) {
+      throw LOST_COPIES_ARE_REPAIRED.broken(sayingUnrepaired() + " still say they are not");
+    }
     List<Machine> readers = world.honestMembers();
     int turn = 0;
     for (Machine author : custody.authors()) {
@@ -90,6 +93,12 @@ public final class Referee {
     if (!world.timeline().runUntil(() -> readsUnderWay == 0, READ_MILLIS)) {
       throw A_HEALED_MESH_CONVERGES.broken(readsUnderWay + " reads of logs were never answered");
     }
+  }
+
+  private List<Machine> sayingUnrepaired() {
+    return world.honestMembers().stream()
+        .filter(machine -> !machine.node().status().repair().repaired())
+        .toList();
   }
 
   private void read(Machine reader, Machine author, List<Entry> truth, List<Entry> soFar) {
@@ -126,6 +135,7 @@ public final class Referee {
     for (Machine machine : world.honestMembers()) {
       if (machine.isRunning()) {
         custody.checkNobodyIsBranded(machine);
+        custody.checkRepaired(machine);
         freshness.check(machine);
         List<Standing> standings = machine.node().standings();
         standings.forEach(standing -> checkNotSunk(machine, standing));

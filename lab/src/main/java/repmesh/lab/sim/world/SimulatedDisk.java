@@ -124,6 +124,12 @@ public final class SimulatedDisk implements Disk {
     unsynced.forEach(write -> write.apply.accept(cache));
   }
 
+  /** Loses one page of the vault, while the node is down. */
+  public void lose(int reporter, long number) {
+    medium.vault.set(reporter, number, null);
+    cache.vault.set(reporter, number, null);
+  }
+
   /** Copies the disk, and returns what puts that copy back while the node is down. */
   public Runnable backUp() {
     Layer copy = blankLayer();

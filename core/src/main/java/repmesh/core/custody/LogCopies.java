@@ -1,0 +1,119 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.wire.Message.Holding;
+
+/**
+ * What the other nodes say that they hold of one log. These are only claims. A liar can claim pages
+ * that never were, and an author that lies can seal as many as its friends care to hand out. So
+ * pages are <em>vouched for</em> only if too many claim them for all to be liars.
+ */
+final class LogCopies {
+  private final Directory directory;
+  private final Reporter author;
+  private final Int2ObjectMap<Holding> holdings;
+  private final boolean enoughAnswered;
+  private final boolean allWereAsked;
+
+  /** How far each seat has the log without a gap, lowest first. */
+  private final long[] gapFree;
+
+  private final long vouchedUpTo;
+
+  LogCopies(
+      Directory directory,
+      int log,
+      Int2ObjectMap<Holding> holdings,
+      boolean enoughAnswered,
+      boolean allWereAsked) {
+    this.directory = directory;
+    this.author = directory.get(log);
+    this.holdings = holdings;
+    this.enoughAnswered = enoughAnswered;
+    this.allWereAsked = allWereAsked;
+    this.gapFree = seats().mapToLong(seat -> holdings.get(seat).gapFreeUpTo()).sorted().toArray();
+    this.vouchedUpTo =
+        Math.max(heldUpTo(directory.roster().liarsAtMost() + 1), heldByMostWitnessesUpTo());
+  }
+
+  /** Whether so many answered that one of them holds each page that was acknowledged. */
+  boolean enoughAnswered() {
+    return enoughAnswered;
+  }
+
+  /** Whether every seat was asked. Until then, a former witness may hold what the others lack. */
+  boolean allWereAsked() {
+    return allWereAsked;
+  }
+
+  long vouchedUpTo() {
+    return vouchedUpTo;
+  }
+
+  /** The highest page up to which that many others have the log without a gap. */
+  long heldUpTo(int holders) {
+    return holders > gapFree.length ? 0 : gapFree[gapFree.length - holders];
+  }
+
+  /** Whether an honest seat has the log up to that page, wherever the liars sit. */
+  boolean isSurelyHeldUpTo(long number) {
+    return number <= heldUpTo(directory.roster().liarsAtMost() + 1);
+  }
+
+  /** In a large mesh a log has fewer witnesses than there can be liars, so most must do. */
+  boolean outnumberLiars(IntPredicate among) {
+    return seats().filter(among).count() > directory.roster().liarsAtMost()
+        || directory.cells().areMostWitnesses(author, among);
+  }
+
+  /** Splits the pages up to {@code end} by how many hold them, and whether they are vouched for. */
+  List<MissingRange> ranges(long end) {
+    long last = Math.min(end, holdings.values().stream().mapToLong(Holding::last).max().orElse(0));
+    var ranges = new ArrayList<MissingRange>();
+    long from = 1;
+    for (int copies = Round.COPIES; copies >= 0; copies--) {
+      long to = copies == 0 ? last : Math.min(last, heldUpTo(copies));
+      for (long limit : new long[] {Math.min(to, vouchedUpTo), to}) {
+        if (limit >= from) {
+          ranges.add(
+              new MissingRange(
+                  author.number(), from, limit, copies, limit <= vouchedUpTo, holdings));
+          from = limit + 1;
+        }
+      }
+    }
+    return ranges;
+  }
+
+  /** A guest is a source for its own log, but its word counts for nothing. */
+  private IntStream seats() {
+    return holdings.keySet().intStream().filter(peer -> directory.get(peer).isSeated());
+  }
+
+  private long heldByMostWitnessesUpTo() {
+    Cells cells = directory.cells();
+    return IntStream.range(0, cells.count())
+        .mapToObj(cell -> holdings.get(cells.witness(cell, author.number())))
+        .filter(Objects::nonNull)
+        .map(Holding::gapFreeUpTo)
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .filter(upTo -> cells.areMostWitnesses(author, peer -> holdsUpTo(peer, upTo)))
+        .findFirst()
+        .orElse(0L);
+  }
+
+  private boolean holdsUpTo(int peer, long number) {
+    Holding holding = holdings.get(peer);
+    return holding != null && holding.gapFreeUpTo() >= number;
+  }
+}

@@ -1,0 +1,290 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Self;
+import repmesh.core.log.Header;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Holding;
+
+/**
+ * The repair of one log: what is missing here, whom to ask, and when to say that it is done.
+ *
+ * <pre>
+ * unverified  the end is known, and no page is missing                  repaired
+ * unverified  every seat was asked, and what is missing is not to be had  repaired, short of copies
+ * repaired    pages that are vouched for stay missing for a review        unverified
+ * repaired    the node was not fresh, or the log's key has been retired   unverified
+ * </pre>
+ *
+ * <p>The news tells where a live log ends, so one without gaps takes no message to verify. A few
+ * new pages that are missing are asked of their author. Anything else takes an inventory.
+ */
+final class LogRepair {
+  static final long REVIEW_MILLIS = 2_000;
+
+  /**
+   * The longest that pages which too few vouch for keep a log unverified while they keep coming. A
+   * lying author can make up history for ever.
+   */
+  static final long PATIENCE_MILLIS = 3_600_000;
+
+  private static final long LEAST_AUDIT_MILLIS = 10_000;
+
+  /** An inventory opens links, so a larger mesh takes them more seldom: 10 minutes at 3,000. */
+  private static final long AUDIT_MILLIS_PER_SEAT = 200;
+
+  /** A new inventory forgets what each source has denied, so it must leave time to ask them. */
+  private static final long POLL_WHILE_FETCHING_MILLIS = 600_000;
+
+  /** A holder that has just missed one page counts as none, so one poll proves little. */
+  private static final int POLLS_TO_WARN = 2;
+
+  private final Self self;
+  private final Vault vault;
+  private final Inventories inventories;
+  private final Backfill backfill;
+  private final int log;
+  private final long patientUntilMillis;
+  private final List<MissingRange> ranges = new ArrayList<>();
+  private @Nullable MissingRange atAuthor;
+  private @Nullable LogCopies copies;
+
+  private boolean isRepaired;
+  private int unfinishedSyncs;
+  private boolean wasRepaired;
+  private boolean isRetired;
+  private boolean isSilent;
+
+  /** The last page heard of, at the last review and at the one before. */
+  private long heard = -1;
+
+  /** Later pages than this may be on their way. */
+  private long due;
+
+  /** A page up to this that is missing has been so for a review, and its author did not give it. */
+  private long overdue;
+
+  /** The value of {@link #heard} at which enough nodes said where the silent log ends. */
+  private long endCheckedAt = -1;
+
+  /** The last inventory was asked about the pages up to this. */
+  private long polledUpTo;
+
+  private int reviewsWithVouchedMissing;
+  private int pollsShortOfCopies;
+  private long polledMillis;
+  private long pollRestMillis;
+  private long polledAllMillis = Long.MIN_VALUE / 2;
+
+  LogRepair(Self self, Vault vault, Inventories inventories, Backfill backfill, int log) {
+    this.self = self;
+    this.vault = vault;
+    this.inventories = inventories;
+    this.backfill = backfill;
+    this.log = log;
+    this.polledMillis = self.uptimeMillis();
+    this.patientUntilMillis = polledMillis + PATIENCE_MILLIS;
+  }
+
+  /** Only once a power loss would no longer take the pages away again. */
+  boolean isRepaired() {
+    return isRepaired && unfinishedSyncs == 0;
+  }
+
+  boolean isShortOfCopies() {
+    return pollsShortOfCopies == POLLS_TO_WARN;
+  }
+
+  /** Forgets what was known, since pages may have been sealed that this node did not hear of. */
+  void unverify() {
+    stop();
+    isRepaired = false;
+    copies = null;
+    heard = -1;
+    endCheckedAt = -1;
+    pollRestMillis = 0;
+  }
+
+  void stop() {
+    inventories.cancel(log);
+    ranges.forEach(MissingRange::cancel);
+    ranges.clear();
+    askAuthorFor(null);
+  }
+
+  /** {@code head} is the last page heard of. If the log is silent, it may go further. */
+  void review(Header head, boolean silent) {
+    if (!isRetired && self.directory().get(log).retired()) {
+      // It may have sealed pages whose news never came.
+      isRetired = true;
+      unverify();
+    }
+    isSilent = silent || isRetired;
+    due = heard < 0 ? head.number() : heard;
+    heard = head.number();
+    noteNewGap();
+    ranges.forEach(range -> range.trim(vault));
+    reviewsWithVouchedMissing = lacksVouchedPages() ? reviewsWithVouchedMissing + 1 : 0;
+    isRepaired &= reviewsWithVouchedMissing < 2;
+    verify();
+    if (!inventories.isPolling(log)) {
+      pollIfDue();
+    }
+    overdue = end();
+  }
+
+  /** Says that the log is repaired if it now is. */
+  void verify() {
+    if (isRepaired || heard < 0 || !isEndKnown()) {
+      return;
+    }
+    ranges.forEach(range -> range.trim(vault));
+    if (ranges.stream().anyMatch(this::isWorthWaitingFor)) {
+      return;
+    }
+    boolean hasGap = lacksUpTo(end());
+    if (hasGap && !hasAskedEveryoneForTheGaps()) {
+      return;
+    }
+    isRepaired = true;
+    unfinishedSyncs++;
+    self.disk().syncSoon(() -> unfinishedSyncs--);
+    wasRepaired = true;
+    boolean leavesPages = hasGap || ranges.stream().anyMatch(this::isBeingFetched);
+    if (leavesPages && copies != null && areTooFew(copies)) {
+      pollsShortOfCopies = POLLS_TO_WARN;
+    }
+  }
+
+  private void noteNewGap() {
+    long from = vault.firstMissing(log, overdue + 1);
+    long end = end();
+    if (from > end) {
+      askAuthorFor(null);
+    } else if (isSilent || log == self.number() || end - from >= Vault.MAX_RUN_PAGES) {
+      overdue = end;
+    } else {
+      var all = Int2ObjectMaps.singleton(log, new Holding(log, from, 0, end));
+      askAuthorFor(new MissingRange(log, from, end, 1, false, all));
+    }
+  }
+
+  private void askAuthorFor(@Nullable MissingRange range) {
+    if (atAuthor != null) {
+      atAuthor.cancel();
+    }
+    atAuthor = range;
+    if (range != null) {
+      backfill.add(range);
+    }
+  }
+
+  private void pollIfDue() {
+    long now = self.uptimeMillis();
+    long auditMillis =
+        Math.max(LEAST_AUDIT_MILLIS, AUDIT_MILLIS_PER_SEAT * self.roster().seatCount());
+    boolean hasGap = lacksUpTo(overdue);
+    boolean hasDoubt =
+        hasGap
+            || !isEndKnown()
+            || pollsShortOfCopies > 0
+            || !ranges.stream().allMatch(MissingRange::isDone);
+    pollRestMillis = hasDoubt ? pollRestMillis : 0;
+    // An author counts the copies of its log. While it is silent, its witnesses do.
+    boolean isAudited = isSilent || log == self.number();
+    long restMillis =
+        ranges.stream().anyMatch(this::isBeingFetched)
+            ? POLL_WHILE_FETCHING_MILLIS
+            : hasDoubt ? pollRestMillis : isAudited ? auditMillis : Long.MAX_VALUE;
+    if (now - polledMillis < restMillis) {
+      return;
+    }
+    boolean asksAgain = pollRestMillis > 0;
+    // A log that has no news may be at none of its witnesses, if they are new. And an author that
+    // lies can make a gap at any time, which must not have every seat asked each time.
+    boolean everySeat =
+        isRepaired
+            ? asksAgain && hasGap && now - polledAllMillis >= auditMillis
+            : asksAgain || (!wasRepaired && (heard == 0 || isRetired));
+    polledAllMillis = everySeat ? now : polledAllMillis;
+    polledMillis = now;
+    pollRestMillis = hasDoubt ? Math.clamp(2 * pollRestMillis, REVIEW_MILLIS / 2, auditMillis) : 0;
+    long heardThen = heard;
+    long upTo = isSilent ? Long.MAX_VALUE : Math.max(heard, end());
+    inventories.poll(log, everySeat, found -> take(found, heardThen, upTo));
+  }
+
+  private void take(LogCopies found, long heardThen, long upTo) {
+    ranges.forEach(MissingRange::cancel);
+    ranges.clear();
+    copies = found;
+    polledUpTo = upTo;
+    if (found.enoughAnswered()) {
+      endCheckedAt = heardThen;
+    }
+    pollsShortOfCopies = areTooFew(found) ? Math.min(POLLS_TO_WARN, pollsShortOfCopies + 1) : 0;
+    for (MissingRange range : found.ranges(upTo)) {
+      range.trim(vault);
+      // Liars who have captured most witnesses of a log must not fill a disk that has lost nothing.
+      if (wasRepaired && !found.isSurelyHeldUpTo(range.to())) {
+        range.limit();
+      }
+      ranges.add(range);
+      backfill.add(range);
+    }
+  }
+
+  /** Goes by pages that are known to exist, or a liar could raise the alarm with a claim. */
+  private boolean areTooFew(LogCopies found) {
+    long end = isSilent ? end() : due;
+    long heldHere = vault.firstMissing(log, 1) - 1;
+    long heldByThree =
+        Math.max(
+            found.heldUpTo(Round.COPIES), Math.min(heldHere, found.heldUpTo(Round.COPIES - 1)));
+    return heldByThree < end
+        || (isRepaired && vault.firstMissing(log, found.vouchedUpTo() + 1) <= end);
+  }
+
+  private boolean isWorthWaitingFor(MissingRange range) {
+    boolean isPatient = !wasRepaired && self.uptimeMillis() < patientUntilMillis;
+    return (isBeingFetched(range) && (range.isVouchedFor() || isPatient)) || isSurelyToBeHad(range);
+  }
+
+  private boolean isBeingFetched(MissingRange range) {
+    return range.sources().intStream().anyMatch(backfill::isResponsive);
+  }
+
+  private boolean lacksVouchedPages() {
+    return ranges.stream().anyMatch(this::isSurelyToBeHad);
+  }
+
+  private boolean isSurelyToBeHad(MissingRange range) {
+    return copies != null
+        && range.isVouchedFor()
+        && !range.isDone()
+        && copies.outnumberLiars(range.sources()::contains);
+  }
+
+  private boolean hasAskedEveryoneForTheGaps() {
+    return copies != null
+        && copies.enoughAnswered()
+        && copies.allWereAsked()
+        && (polledUpTo >= end() || vault.firstMissing(log, polledUpTo + 1) > end());
+  }
+
+  private boolean isEndKnown() {
+    return !isSilent || endCheckedAt == heard;
+  }
+
+  private boolean lacksUpTo(long number) {
+    return vault.firstMissing(log, 1) <= number;
+  }
+
+  /** The highest page that is known to exist, and that should be here by now. */
+  private long end() {
+    return Math.max(due, vault.highest(log));
+  }
+}

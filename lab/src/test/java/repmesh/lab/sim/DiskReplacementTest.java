@@ -1,0 +1,227 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.sync.Condition;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.World;
+
+/** An operator replaces disks, and goes by what the nodes say. All times are simulated. */
+class DiskReplacementTest {
+  private static final Entry VERDICT =
+      new Entry(Kind.ATTACK, Prefix.parse("198.51.100.0/24"), Category.SCAN, 1);
+
+  /** News is soon forgotten, so history can come back only through repair. */
+  private static final Rules SHORT_LIVED = new Rules(Rules.DEFAULT.threshold(), 10_000, 10_000);
+
+  @Test
+  void everyDiskIsReplacedInTurnWithinSecondsAndNothingIsLost() {
+    World world = started(5);
+    Machine author = world.machine(4);
+    for (int request = 0; request < 400; request++) {
+      post(world, author, 4_000);
+      world.timeline().runFor(400);
+    }
+    long pages = lastPage(author);
+
+    for (Machine machine : world.members()) {
+      wipe(machine);
+      await(world, () -> machine.node().condition() == Condition.FRESH, 30_000);
+      await(world, () -> isRepaired(machine), 5_000);
+      assertKeeps(machine, author, pages);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 24})
+  void theLogsOfGuestsRetiredKeysAndDeadAuthorsAreBackWhenANodeSaysRepaired(int seats) {
+    World world = started(seats);
+    Machine guest = world.addGuest(world.machine(0));
+    guest.start();
+    List<Machine> authors = List.of(guest, world.machine(1), world.machine(2));
+    world.timeline().runFor(5_000);
+    authors.forEach(author -> post(world, author, 10));
+    List<Long> pages = authors.stream().map(DiskReplacementTest::lastPage).toList();
+    world.retire(world.machine(1));
+    publish(world);
+    authors.forEach(Machine::kill);
+    world.timeline().runFor(SHORT_LIVED.keepNewsMillis() + 10_000);
+
+    for (int i = 0; i < authors.size(); i++) {
+      Machine author = authors.get(i);
+      Machine witness =
+          world.witnessesOf(author).stream().filter(Machine::isUp).findFirst().orElseThrow();
+      wipe(witness);
+      await(world, () -> isRepaired(witness), 40_000);
+      assertKeeps(witness, author, pages.get(i));
+    }
+  }
+
+  @Test
+  void newWitnessesGetARetiredLogFromFormerOnesBeforeTheySayRepaired() {
+    World world = started(4);
+    Machine author = world.machine(2);
+    post(world, author, 10);
+    long pages = lastPage(author);
+    world.retire(author);
+    publish(world);
+    author.kill();
+    world.timeline().runFor(SHORT_LIVED.keepNewsMillis() + 10_000);
+    List<Machine> founders = world.members();
+    var added = new ArrayList<Machine>();
+    while (world.witnessesOf(author).stream().anyMatch(founders::contains)) {
+      added.add(world.addSeat(added.size() % 4));
+    }
+    publish(world);
+    added.forEach(Machine::start);
+
+    for (Machine witness : world.witnessesOf(author)) {
+      await(world, () -> isRepaired(witness), 60_000);
+      assertKeeps(witness, author, pages);
+    }
+  }
+
+  @Test
+  void aNodeThatWasCutOffIsNotRepairedUntilItHasWhatItMissed() {
+    World world = started(5);
+    Machine away = world.machine(0);
+    await(world, () -> isRepaired(away), 10_000);
+    Runnable heal = world.network().cut(List.of(away), Way.BOTH);
+    world.timeline().runFor(35_000);
+    assertThat(isRepaired(away)).isFalse();
+    long pages = lastPage(world.machine(1));
+
+    heal.run();
+    await(world, () -> isRepaired(away), 20_000);
+
+    assertKeeps(away, world.machine(1), pages);
+  }
+
+  @Test
+  void aLostStretchIsShownForGoodAndWhatFollowsItIsStillRepaired() {
+    World world = started(5);
+    Machine author = world.machine(0);
+    post(world, author, 10);
+    world.timeline().runFor(20_000);
+    world.members().forEach(Machine::kill);
+    world.members().forEach(machine -> machine.disk().lose(author.number(), 3));
+    long pages = lastPage(author);
+    Machine wiped = world.machine(1);
+    wiped.disk().damage(1);
+    world.members().forEach(Machine::start);
+
+    await(world, () -> isRepaired(wiped), 40_000);
+    assertThat(missing(wiped, author, pages)).containsExactly(3L);
+    for (int second = 0; second < 60; second++) {
+      assertThat(shortOfCopies(wiped)).containsExactly(author.number());
+      assertThat(isRepaired(wiped)).isTrue();
+      world.timeline().runFor(1_000);
+    }
+  }
+
+  @Test
+  void aLogIsShortOfCopiesOnlyWhileTooFewHoldersAreInReach() {
+    World world = started(3);
+    Machine author = world.machine(0);
+    world.machine(2).kill();
+    await(world, () -> shortOfCopies(author).contains(author.number()), 20_000);
+
+    world.machine(2).start();
+
+    await(world, () -> shortOfCopies(author).isEmpty(), 20_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aHealthyMeshUnderLoadStaysRepaired(int seats) {
+    World world = started(seats);
+    await(world, () -> world.members().stream().allMatch(DiskReplacementTest::isRepaired), 10_000);
+
+    for (int step = 0; step < 300; step++) {
+      for (Machine machine : world.members()) {
+        machine.call(node -> node.post(Collections.nCopies(20, VERDICT), null, _ -> {}));
+        assertThat(isRepaired(machine)).as("%s at step %d", machine, step).isTrue();
+        assertThat(shortOfCopies(machine)).isEmpty();
+      }
+      world.timeline().runFor(100);
+    }
+  }
+
+  private static boolean isRepaired(Machine machine) {
+    return machine.node().status().repair().repaired();
+  }
+
+  private static List<Integer> shortOfCopies(Machine machine) {
+    return machine.node().status().repair().shortOfCopies();
+  }
+
+  private static void assertKeeps(Machine holder, Machine author, long pages) {
+    assertThat(pages).isPositive();
+    assertThat(missing(holder, author, pages)).as("pages of %s at %s", author, holder).isEmpty();
+  }
+
+  private static List<Long> missing(Machine holder, Machine author, long pages) {
+    return LongStream.rangeClosed(1, pages)
+        .filter(number -> !holder.disk().keeps(author.number(), number))
+        .boxed()
+        .toList();
+  }
+
+  private static long lastPage(Machine author) {
+    return author.disk().vault().highest(author.number());
+  }
+
+  private static void wipe(Machine machine) {
+    machine.losePower();
+    machine.disk().damage(1);
+    machine.start();
+  }
+
+  private static void publish(World world) {
+    world.machine(0).call(node -> node.enrol(world.roster(), _ -> {}));
+    world.timeline().runFor(1_000);
+  }
+
+  private static void await(World world, BooleanSupplier condition, long withinMillis) {
+    assertThat(world.timeline().runUntil(condition, withinMillis)).isTrue();
+  }
+
+  private static void post(World world, Machine author, int entries) {
+    var outcomes = new ArrayList<Outcome>();
+    author.call(node -> node.post(Collections.nCopies(entries, VERDICT), null, outcomes::add));
+    world.timeline().runUntil(() -> !outcomes.isEmpty(), 6_000);
+    assertThat(outcomes.getFirst()).isInstanceOf(Outcome.Acknowledged.class);
+  }
+
+  private static World started(int seats) {
+    var world =
+        new World(
+            IntStream.range(0, seats).map(seat -> seat % 4).boxed().toList(),
+            SHORT_LIVED,
+            Physics.TYPICAL,
+            new SplittableRandom(1),
+            Trace.NONE);
+    world.members().forEach(Machine::start);
+    world.timeline().runFor(4_000);
+    return world;
+  }
+}
