@@ -124,7 +124,11 @@ public final class Api implements AutoCloseable {
     routes.add(new ArchiveRoute(backing.archiver(), server).route());
     routes.addAll(new MeshRoutes(surveyor, events).routes());
     routes.addAll(
-        new HealthRoutes(() -> events.census().condition(), surveyor::coreSilenceMillis).routes());
+        new HealthRoutes(
+                () -> events.census().condition(),
+                surveyor::coreSilenceMillis,
+                surveyor::hasDiskFailed)
+            .routes());
     routes.add(
         new MetricsRoute(core, events, surveyor, metrics)
             .route(backing.gauges(), out -> putGauges(threshold, out)));

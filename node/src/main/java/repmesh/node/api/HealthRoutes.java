@@ -2,6 +2,7 @@ package repmesh.node.api;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import repmesh.core.sync.Condition;
@@ -20,8 +21,13 @@ final class HealthRoutes {
 
   private final Supplier<Condition> condition;
   private final LongSupplier coreSilenceMillis;
+  private final BooleanSupplier hasDiskFailed;
 
-  HealthRoutes(Supplier<Condition> condition, LongSupplier coreSilenceMillis) {
+  HealthRoutes(
+      Supplier<Condition> condition,
+      LongSupplier coreSilenceMillis,
+      BooleanSupplier hasDiskFailed) {
+    this.hasDiskFailed = hasDiskFailed;
     this.condition = condition;
     this.coreSilenceMillis = coreSilenceMillis;
   }
@@ -37,6 +43,9 @@ final class HealthRoutes {
 
   private CompletableFuture<Answer> readiness() {
     requireCoreWithin(READY_SILENCE_MILLIS, "Ask another node.");
+    if (hasDiskFailed.getAsBoolean()) {
+      throw Problem.unavailable("The node cannot write to its data folder. Ask another node.");
+    }
     Condition now = condition.get();
     if (now != Condition.FRESH) {
       throw Problem.unavailable("The node is " + Json.word(now) + ". Ask another node.");

@@ -23,8 +23,11 @@ final class Surveyor {
   private final Chronicle chronicle = new Chronicle(LOG);
   private CompletableFuture<Survey> latest = new CompletableFuture<>();
   private boolean waiting;
+  private boolean hasDiskFailed;
   private long askedNanos = System.nanoTime();
   private long answeredNanos = askedNanos;
+
+  private record Glance(Roll roll, boolean hasDiskFailed) {}
 
   Surveyor(CoreCalls core, Events events) {
     this.core = core;
@@ -37,7 +40,7 @@ final class Surveyor {
       waiting = true;
       askedNanos = System.nanoTime();
       var _ =
-          core.ask(Roll::call)
+          core.ask(node -> new Glance(Roll.call(node), node.status().diskFailure() != null))
               .thenAccept(this::take)
               .whenComplete((_, failure) -> {
                 waiting = false;
@@ -68,13 +71,19 @@ final class Surveyor {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - answeredNanos);
   }
 
-  private void take(Roll roll) {
+  /** As of the last survey. */
+  boolean hasDiskFailed() {
+    return hasDiskFailed;
+  }
+
+  private void take(Glance glance) {
+    hasDiskFailed = glance.hasDiskFailed;
     answeredNanos = System.nanoTime();
     Events.Census census = events.census();
     Survey survey =
         Survey.of(
             System.currentTimeMillis(),
-            roll,
+            glance.roll,
             census.prefixesIn(State.BLOCK),
             census.prefixesIn(State.WATCH));
     if (census.condition() != Condition.SYNCING) {

@@ -21,7 +21,7 @@ final class HealthRoutesTest {
   })
   void aNodeIsAliveUntilItsCoreHangsAndReadyOnlyWhileFreshAndAnswering(
       Condition condition, long silenceMillis, int health, int readiness) throws IOException {
-    var routes = new HealthRoutes(() -> condition, () -> silenceMillis).routes();
+    var routes = new HealthRoutes(() -> condition, () -> silenceMillis, () -> false).routes();
     try (var served = new Served(new Server(Limits.DEFAULT), routes)) {
       assertThat(status(served, "/healthz")).isEqualTo(health);
       assertThat(status(served, "/readyz")).isEqualTo(readiness);

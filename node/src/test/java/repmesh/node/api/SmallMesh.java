@@ -3,6 +3,8 @@ package repmesh.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -13,10 +15,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
 import repmesh.core.host.Host;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
@@ -40,6 +45,7 @@ final class SmallMesh implements AutoCloseable {
   private final List<Config> configs = new ArrayList<>();
   private final Map<Integer, Node> running = new HashMap<>();
   private final AtomicLong skippedMillis = new AtomicLong();
+  private final Map<Integer, String> diskFailures = new ConcurrentHashMap<>();
   private final Roster roster;
 
   SmallMesh(Path folder, int seats) throws IOException {
@@ -107,7 +113,7 @@ final class SmallMesh implements AutoCloseable {
   }
 
   void start(int seat) throws IOException {
-    running.put(seat, Node.start(configs.get(seat), new SkippingClock()));
+    running.put(seat, Node.start(configs.get(seat), new ClockAndDiskTap(seat)));
   }
 
   /** Returns when all are fresh. */
@@ -138,6 +144,11 @@ final class SmallMesh implements AutoCloseable {
   /** Moves the nodes' clocks on, as if their process had been paused. */
   void skip(long millis) {
     skippedMillis.addAndGet(millis);
+  }
+
+  /** Has the seat's disk report this failure, or with null, none. */
+  void setDiskFailure(int seat, @Nullable String failure) {
+    diskFailures.compute(seat, (_, _) -> failure);
   }
 
   void stop(int seat) {
@@ -189,7 +200,13 @@ final class SmallMesh implements AutoCloseable {
     }
   }
 
-  private final class SkippingClock implements Tap {
+  private final class ClockAndDiskTap implements Tap {
+    private final int seat;
+
+    ClockAndDiskTap(int seat) {
+      this.seat = seat;
+    }
+
     @Override
     public Host host(Host real, Executor coreThread) {
       var clock =
@@ -204,8 +221,16 @@ final class SmallMesh implements AutoCloseable {
               return real.clock().wallMillis() + skippedMillis.get();
             }
           };
-      return new Host(
-          clock, real.links(), real.disk(), real.signer(), real.verifier(), real.random());
+      InvocationHandler failing =
+          (_, method, arguments) ->
+              method.getName().equals("failure") && diskFailures.containsKey(seat)
+                  ? diskFailures.get(seat)
+                  : method.invoke(real.disk(), arguments);
+      var disk =
+          (Disk)
+              Proxy.newProxyInstance(
+                  Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failing);
+      return new Host(clock, real.links(), disk, real.signer(), real.verifier(), real.random());
     }
   }
 
