@@ -15,6 +15,7 @@ import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.CatchUp;
+import repmesh.core.table.Salt;
 import repmesh.core.trust.Trust;
 import repmesh.core.trust.Weights;
 
@@ -61,7 +62,7 @@ public final class Judgement implements CatchUp.Learner {
               blocksChanged |= from == State.BLOCK || to == State.BLOCK;
               listener.changed(prefix, from, to);
             });
-    this.trust = new Trust(self.directory(), pool);
+    this.trust = new Trust(self.directory(), pool, Salt.draw(self.random()));
     byte[] learned = self.disk().load(name(TRUST_PART));
     if (learned != null) {
       trust.restore(learned);

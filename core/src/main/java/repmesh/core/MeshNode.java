@@ -45,6 +45,7 @@ import repmesh.core.sync.Canvass;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
+import repmesh.core.table.Salt;
 import repmesh.core.telling.Teller;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
@@ -116,7 +117,12 @@ public final class MeshNode implements Inbox {
     this.fetcher = new Fetcher(self, vault);
     this.witness =
         new Witness(self, vault, recent, fetcher, gossip::witnessed, gossip.logs()::counts);
-    this.teller = new Teller(judgement.pool(), rules.lifeMillis(), self.roster().seatCount());
+    this.teller =
+        new Teller(
+            judgement.pool(),
+            rules.lifeMillis(),
+            self.roster().seatCount(),
+            Salt.draw(self.random()));
     judgement.pool().onWanted(teller::wanted);
     this.author = new Author(self, vault, fetcher, teller, freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());

@@ -9,6 +9,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
 import repmesh.core.shelf.Vault;
+import repmesh.core.table.Salt;
 
 /**
  * Which page holds the request with an idempotency key. The keys are in the log itself, so after a
@@ -27,6 +28,7 @@ final class RequestKeys {
   private final Vault vault;
   private final Fetcher fetcher;
   private final Telling telling;
+  private final Salt salt;
   private final Long2LongLinkedOpenHashMap pageByKey = new Long2LongLinkedOpenHashMap();
 
   /** The keys in the drafts of the next page, withdrawn ones too. */
@@ -52,6 +54,7 @@ final class RequestKeys {
   RequestKeys(Self self, Vault vault, Fetcher fetcher, Telling telling, Header last) {
     this.telling = telling;
     this.self = self;
+    this.salt = Salt.draw(self.random());
     this.vault = vault;
     this.fetcher = fetcher;
     this.unread = last.number();
@@ -64,7 +67,7 @@ final class RequestKeys {
 
   /** The number of the page that probably holds the key, or 0 if none does. */
   long pageOf(RequestKey key) {
-    return pageByKey.get(key.high());
+    return pageByKey.get(keyOf(key));
   }
 
   /**
@@ -117,7 +120,7 @@ final class RequestKeys {
     page.openBody()
         .requests()
         .forEach(
-            request -> pageByKey.putAndMoveToLast(request.key().high(), page.header().number()));
+            request -> pageByKey.putAndMoveToLast(keyOf(request.key()), page.header().number()));
     while (pageByKey.size() > MAX_KEYS) {
       pageByKey.removeFirstLong();
     }
@@ -134,7 +137,7 @@ final class RequestKeys {
       } else {
         page.openBody()
             .requests()
-            .forEach(request -> pageByKey.putAndMoveToFirst(request.key().high(), unread));
+            .forEach(request -> pageByKey.putAndMoveToFirst(keyOf(request.key()), unread));
         if (unreadStampMillis > self.nowMillis() - telling.recallMillis()) {
           telling.recall(page);
         }
@@ -188,5 +191,9 @@ final class RequestKeys {
       hasSource = false;
       patienceMillis = Math.min(2 * patienceMillis, Fetcher.TIMEOUT_MILLIS);
     }
+  }
+
+  private long keyOf(RequestKey key) {
+    return salt.mix(key.high());
   }
 }

@@ -1,8 +1,6 @@
 package repmesh.core.evidence;
 
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -13,6 +11,8 @@ import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scales;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 
 /**
  * The evidence store. While memory lasts, every prefix has a dossier in a {@link Drawer}. After
@@ -157,7 +157,8 @@ public final class Cabinet {
     if (cellar == null || !needsItsBucket(drawer.find(prefix))) {
       return List.of();
     }
-    var wanted = new LinkedHashMap<>(Map.of(prefix, Objects.requireNonNull(drawer.find(prefix))));
+    var wanted = new SaltedMap<Prefix, Dossier>(new Salt(shared.salt()));
+    wanted.put(prefix, Objects.requireNonNull(drawer.find(prefix)));
     drawer.forEach((other, dossier) -> {
       if (wanted.size() < MOST_READ_TOGETHER
           && layout.bucketOf(keyOf(other)) == layout.bucketOf(key)

@@ -3,10 +3,11 @@ package repmesh.core.evidence;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 import repmesh.core.trust.Weights;
 
 /**
@@ -23,12 +24,13 @@ final class Desk {
   private final LongArrayList marks = new LongArrayList();
 
   /** The one used longest ago comes first. */
-  private final SequencedMap<Prefix, Dossier> cache = new LinkedHashMap<>();
+  private final SequencedMap<Prefix, Dossier> cache;
 
   private long cachedBytes;
 
   Desk(Cellar.Shared shared, Spares spares, Watches watches) {
     this.shared = shared;
+    this.cache = new SaltedMap<>(new Salt(shared.salt()));
     this.layout = shared.layout();
     this.lifeMillis = shared.rules().lifeMillis();
     this.spares = spares;

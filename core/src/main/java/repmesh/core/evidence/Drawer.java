@@ -4,12 +4,12 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 
 /** The dossiers in memory, for one share of the prefixes. It is small, so it grows quickly. */
 public final class Drawer {
@@ -23,7 +23,7 @@ public final class Drawer {
 
   private final long salt;
   private Table packed = new Table(2);
-  private Map<Prefix, Dossier> others = new HashMap<>();
+  private final SaltedMap<Prefix, Dossier> others;
 
   /**
    * A bit for each key that may be here. Above a cellar most are not, and this is quicker to ask.
@@ -44,6 +44,7 @@ public final class Drawer {
 
   Drawer(long salt) {
     this.salt = salt;
+    this.others = new SaltedMap<>(new Salt(salt));
   }
 
   /**
@@ -118,7 +119,7 @@ public final class Drawer {
       var smaller = new Table(packed.size());
       smaller.putAll(packed);
       packed = smaller;
-      others = new HashMap<>(others);
+      others.trim();
     }
   }
 

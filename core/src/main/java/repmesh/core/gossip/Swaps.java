@@ -79,7 +79,8 @@ public final class Swaps {
     Partner partner = partner(peer);
     partner.heardAtMillis = now;
     self.rations().charge(peer, 20L * (heads.heads().size() + self.directory().reporters().size()));
-    shown.add(new Shown(peer, heads, now + graceMillis(self) + lateness.graceMillis()));
+    shown.add(
+        new Shown(peer, ofKnownLogs(heads), now + graceMillis(self) + lateness.graceMillis()));
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
@@ -121,6 +122,17 @@ public final class Swaps {
     return shown.isEmpty()
         ? swap.dueMillis()
         : Math.min(swap.dueMillis(), shown.getFirst().dueMillis());
+  }
+
+  /** What waits to be compared is thus no larger than an honest peer's, however large the frame. */
+  private Heads ofKnownLogs(Heads all) {
+    int most = self.directory().reporters().size();
+    if (all.heads().size() <= most) {
+      return all;
+    }
+    List<Head> known =
+        all.heads().stream().filter(head -> logs.counts(head.reporter())).limit(most).toList();
+    return new Heads(all.salt(), known, all.brief(), all.papersDigest(), all.wantsReply());
   }
 
   private void choose(long now) {

@@ -4,6 +4,8 @@ import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
 
 /** The part of a page that goes to every node. Its time is the page's stamp. */
 public record News(List<Item> items, List<Notice> notices) {
@@ -19,13 +21,18 @@ public record News(List<Item> items, List<Notice> notices) {
    * @param ageMillis how long before this page the entry was logged; 0 but for an accusation that
    *     was held back
    */
-  public record Item(Kind kind, Prefix prefix, int confidence, int ageMillis) {
+  public record Item(Kind kind, Prefix prefix, int confidence, int ageMillis) implements Salted {
     public Item(Kind kind, Prefix prefix, int confidence) {
       this(kind, prefix, confidence, 0);
     }
 
     public static Item of(Entry entry) {
       return new Item(entry.kind(), entry.prefix(), entry.confidence());
+    }
+
+    @Override
+    public long hash(Salt salt) {
+      return salt.mix(prefix.hash(salt), (long) ageMillis << 16 | confidence << 2 | kind.ordinal());
     }
   }
 

@@ -9,12 +9,15 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
 
 /**
  * An IPv4 or IPv6 network with no host bits set. The address is left-aligned, so an IPv4 one is the
  * top half of {@code high}.
  */
-public record Prefix(boolean v6, long high, long low, int length) implements Comparable<Prefix> {
+public record Prefix(boolean v6, long high, long low, int length)
+    implements Comparable<Prefix>, Salted {
   private static final String OCTET = "(0|[1-9][0-9]{0,2})";
   private static final Pattern V4 = Pattern.compile(String.join("\\.", OCTET, OCTET, OCTET, OCTET));
   private static final Pattern V6 = Pattern.compile("[0-9a-fA-F:]{2,39}");
@@ -130,7 +133,15 @@ public record Prefix(boolean v6, long high, long low, int length) implements Com
     }
   }
 
-  /** A record's own hash would leave the low bits the same for every /24. */
+  @Override
+  public long hash(Salt salt) {
+    return salt.mix(high, low) + length;
+  }
+
+  /**
+   * A record's own hash would leave the low bits the same for every /24. Anyone can make this one
+   * collide, so it is only for tests and tools: a node's tables are salted.
+   */
   @Override
   public int hashCode() {
     return (int) HashCommon.mix(HashCommon.mix(high + length) + low);

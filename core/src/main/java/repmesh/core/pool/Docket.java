@@ -1,8 +1,6 @@
 package repmesh.core.pool;
 
 import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -25,7 +23,7 @@ final class Docket {
   private static final int ROW_BITS = 11;
   private static final int ROWS_PER_PART = (1 << ROW_BITS) / Pool.SNAPSHOT_PARTS;
 
-  private final @Nullable Row[] rows = new Row[1 << ROW_BITS];
+  private final @Nullable CaseRow[] rows = new CaseRow[1 << ROW_BITS];
 
   private final List<Agenda> agendas = Arrays.stream(Lane.values()).map(_ -> new Agenda()).toList();
   private int patrolledRows;
@@ -45,65 +43,30 @@ final class Docket {
     OTHER
   }
 
-  private record Row(LongArrayList ranks, List<Case> cases) {
-    /** Where the prefix is or belongs. */
-    int indexOf(Prefix prefix, long rank) {
-      int low = 0;
-      for (int high = ranks.size(); low < high; ) {
-        int middle = (low + high) >>> 1;
-        long found = ranks.getLong(middle);
-        if (found < rank || (found == rank && cases.get(middle).prefix.compareTo(prefix) < 0)) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return low;
-    }
-
-    boolean holds(int index, Prefix prefix, long rank) {
-      return index < ranks.size()
-          && ranks.getLong(index) == rank
-          && cases.get(index).prefix.equals(prefix);
-    }
-  }
-
   static int partOf(Prefix prefix) {
     return rowOf(rank(prefix)) / ROWS_PER_PART;
   }
 
   @Nullable Case find(Prefix prefix) {
     long rank = rank(prefix);
-    Row row = rows[rowOf(rank)];
-    if (row == null) {
-      return null;
-    }
-    int index = row.indexOf(prefix, rank);
-    return row.holds(index, prefix, rank) ? row.cases.get(index) : null;
+    CaseRow row = rows[rowOf(rank)];
+    return row == null ? null : row.find(prefix, rank);
   }
 
   Case open(Prefix prefix) {
     long rank = rank(prefix);
-    Row row = rows[rowOf(rank)];
+    CaseRow row = rows[rowOf(rank)];
     if (row == null) {
-      row = new Row(new LongArrayList(1), new ArrayList<>(1));
+      row = new CaseRow();
       rows[rowOf(rank)] = row;
     }
-    int index = row.indexOf(prefix, rank);
-    if (!row.holds(index, prefix, rank)) {
-      row.ranks.add(index, rank);
-      row.cases.add(index, new Case(prefix));
-    }
-    return row.cases.get(index);
+    return row.open(prefix, rank);
   }
 
   void close(Case done) {
     schedule(done, Case.NOT_DUE);
     long rank = rank(done.prefix);
-    Row row = Objects.requireNonNull(rows[rowOf(rank)]);
-    int index = row.indexOf(done.prefix, rank);
-    row.ranks.removeLong(index);
-    row.cases.remove(index);
+    Objects.requireNonNull(rows[rowOf(rank)]).remove(done.prefix, rank);
   }
 
   void schedule(Case open, long dueMillis) {
@@ -164,10 +127,10 @@ final class Docket {
   /** Visits about so many more cases of a round, and tells whether the round is over. */
   boolean patrol(int most, Consumer<Case> visitor) {
     for (int left = most; left > 0 && patrolledRows < rows.length; patrolledRows++) {
-      Row row = rows[patrolledRows];
+      CaseRow row = rows[patrolledRows];
       if (row != null) {
-        row.cases.forEach(visitor);
-        left -= row.cases.size();
+        row.cases().forEach(visitor);
+        left -= row.cases().size();
       }
     }
     patrolledRows %= rows.length;
@@ -177,7 +140,7 @@ final class Docket {
   private Stream<Case> casesIn(int fromRow, int toRow) {
     return Arrays.stream(rows, fromRow, toRow)
         .filter(Objects::nonNull)
-        .flatMap(row -> row.cases.stream());
+        .flatMap(row -> row.cases().stream());
   }
 
   /** Never negative. */

@@ -1,6 +1,5 @@
 package repmesh.core.pool;
 
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
@@ -12,6 +11,8 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Snapshot.Row;
 import repmesh.core.quorum.Scales;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedSet;
 
 /**
  * The prefixes on which this node may differ from the others, to be compared with them directly.
@@ -33,14 +34,20 @@ public final class Doubts {
   private final Adoption adoption;
   private final RosterChange rosterChange;
   private final Readings readings;
-  private final SequencedSet<Prefix> waiting = new LinkedHashSet<>();
+  private final SequencedSet<Prefix> waiting;
 
   Doubts(
-      Docket docket, Cabinet cabinet, Scales scales, Adoption adoption, RosterChange rosterChange) {
+      Salt salt,
+      Docket docket,
+      Cabinet cabinet,
+      Scales scales,
+      Adoption adoption,
+      RosterChange rosterChange) {
     this.rosterChange = rosterChange;
     this.scales = scales;
     this.adoption = adoption;
     this.docket = docket;
+    this.waiting = new SaltedSet<>(salt);
     this.cabinet = cabinet;
     this.readings = new Readings(scales);
   }

@@ -28,6 +28,7 @@ import repmesh.core.quorum.Scales;
 import repmesh.core.quorum.Seats;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.table.Salt;
 import repmesh.core.trust.Evidence;
 import repmesh.core.trust.Weights;
 
@@ -49,7 +50,7 @@ public final class Pool implements Evidence, Demand {
   private final int ownSeat;
   private final Cabinet cabinet;
   private final Docket docket = new Docket();
-  private final Outbox outbox = new Outbox();
+  private final Outbox outbox;
   private final Scales scales;
   private final Tally tally;
   private final Judge judge;
@@ -88,13 +89,15 @@ public final class Pool implements Evidence, Demand {
     this.ownSeat = ownSeat;
     scales = new Scales(rules, roster);
     tally = new Tally(rules, scales);
-    cabinet = new Cabinet(rules, scratch, random.nextLong(), scales, tally, this::watchFlipped);
-    states = new States(cabinet, docket, listener);
+    var salt = Salt.draw(random);
+    outbox = new Outbox(salt);
+    cabinet = new Cabinet(rules, scratch, salt.secret(), scales, tally, this::watchFlipped);
+    states = new States(salt, cabinet, docket, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
     rosterChange = new RosterChange(docket, scales, tally);
-    restored = new Restored(rules, docket, cabinet, scales, tally, rosterChange);
+    restored = new Restored(rules, salt, docket, cabinet, scales, tally, rosterChange);
     adoption = new Adoption(docket, states, restored);
-    doubts = new Doubts(docket, cabinet, scales, adoption, rosterChange);
+    doubts = new Doubts(salt, docket, cabinet, scales, adoption, rosterChange);
     var agreement =
         new Agreement(rules, ownSeat, scales, tally, outbox, doubts, rosterChange, random);
     judge = new Judge(rules, scales, tally, agreement, rosterChange, docket);

@@ -3,7 +3,6 @@ package repmesh.core.pool;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntPredicate;
@@ -16,6 +15,8 @@ import repmesh.core.pool.Snapshot.Row;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 import repmesh.core.trust.Weights;
 
 /**
@@ -35,18 +36,20 @@ final class Restored {
   private final RosterChange rosterChange;
 
   /** For each of them, as much as peers have borne out. */
-  private final Map<Prefix, Row> borneOut = new LinkedHashMap<>();
+  private final Map<Prefix, Row> borneOut;
 
   private boolean hasAsked;
 
   Restored(
       Rules rules,
+      Salt salt,
       Docket docket,
       Cabinet cabinet,
       Scales scales,
       Tally tally,
       RosterChange rosterChange) {
     this.rules = rules;
+    this.borneOut = new SaltedMap<>(salt);
     this.cabinet = cabinet;
     this.scales = scales;
     this.tally = tally;

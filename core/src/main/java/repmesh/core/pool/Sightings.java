@@ -2,11 +2,12 @@ package repmesh.core.pool;
 
 import static repmesh.core.evidence.Stance.NEVER;
 
-import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 
 /**
  * The prefixes that this node's own sensor has accused with some confidence, oldest first. An
@@ -17,7 +18,7 @@ final class Sightings {
   private static final int CAPACITY = 1_000_000;
 
   private final int leastConfidence;
-  private final SequencedMap<Prefix, Accusation> accusations = new LinkedHashMap<>();
+  private final SequencedMap<Prefix, Accusation> accusations;
   private boolean usesLog;
 
   private static final class Accusation {
@@ -27,7 +28,8 @@ final class Sightings {
     long diesMillis;
   }
 
-  Sightings(int leastConfidence) {
+  Sightings(int leastConfidence, Salt salt) {
+    this.accusations = new SaltedMap<>(salt);
     this.leastConfidence = leastConfidence;
   }
 

@@ -1,6 +1,5 @@
 package repmesh.core.pool;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -10,6 +9,8 @@ import java.util.function.Predicate;
 import repmesh.core.evidence.Cabinet;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 
 /** Ranks what is known of a prefix into its state, and tells the listener of each change. */
 final class States {
@@ -18,13 +19,17 @@ final class States {
   private final Cabinet cabinet;
   private final Docket docket;
   private final Pool.Listener listener;
-  private final Sightings certain = new Sightings(95);
-  private final Sightings likely = new Sightings(80);
+  private final Sightings certain;
+  private final Sightings likely;
+  private final Salt salt;
   private Allowlist allowlist = new Allowlist(List.of());
   private boolean open;
   private boolean usesLog;
 
-  States(Cabinet cabinet, Docket docket, Pool.Listener listener) {
+  States(Salt salt, Cabinet cabinet, Docket docket, Pool.Listener listener) {
+    this.salt = salt;
+    this.certain = new Sightings(95, salt);
+    this.likely = new Sightings(80, salt);
     this.cabinet = cabinet;
     this.docket = docket;
     this.listener = listener;
@@ -69,7 +74,7 @@ final class States {
   void useLog() {
     if (!usesLog) {
       usesLog = true;
-      var before = new LinkedHashMap<Prefix, State>();
+      var before = new SaltedMap<Prefix, State>(salt);
       likely.prefixes().forEach(prefix -> before.put(prefix, of(prefix)));
       before.keySet().forEach(this::noteClears);
       certain.useLog();
@@ -188,7 +193,7 @@ final class States {
   }
 
   private Map<Prefix, State> blocked(Predicate<Prefix> wanted) {
-    var blocked = new LinkedHashMap<Prefix, State>();
+    var blocked = new SaltedMap<Prefix, State>(salt);
     docket
         .all()
         .filter(next -> next.isBlocked() && wanted.test(next.prefix))

@@ -2,13 +2,14 @@ package repmesh.core.telling;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 
 /**
  * This reporter's live accusations that it has not told. Of those on one prefix it keeps the ones
@@ -22,9 +23,10 @@ final class HeldBack {
   private final long lifeMillis;
 
   /** Each step is a stamp and a confidence. */
-  private final Map<Prefix, long[]> steps = new LinkedHashMap<>();
+  private final Map<Prefix, long[]> steps;
 
-  HeldBack(long lifeMillis) {
+  HeldBack(long lifeMillis, Salt salt) {
+    this.steps = new SaltedMap<>(salt);
     this.lifeMillis = lifeMillis;
   }
 

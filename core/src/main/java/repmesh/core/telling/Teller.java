@@ -1,9 +1,7 @@
 package repmesh.core.telling;
 
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import repmesh.core.bytes.ByteReader;
@@ -16,6 +14,8 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Demand;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedSet;
 
 /**
  * Tells every entry in the page that logs it, but for accusations of a prefix that is sated. Those
@@ -29,18 +29,21 @@ public final class Teller implements Telling {
   private final Demand demand;
 
   private final long lifeMillis;
+  private final Salt salt;
   private final Hurry hurry;
   private final HeldBack heldBack;
-  private final Set<Prefix> wanted = new LinkedHashSet<>();
+  private final Set<Prefix> wanted;
   private final Every forget = new Every(60_000);
   private int seats;
 
-  public Teller(Demand demand, long lifeMillis, int seats) {
+  public Teller(Demand demand, long lifeMillis, int seats, Salt salt) {
+    this.salt = salt;
+    this.wanted = new SaltedSet<>(salt);
     this.demand = demand;
 
     this.lifeMillis = lifeMillis;
     this.hurry = new Hurry(demand, seats);
-    this.heldBack = new HeldBack(lifeMillis);
+    this.heldBack = new HeldBack(lifeMillis, salt);
     this.seats = seats;
   }
 
@@ -108,7 +111,7 @@ public final class Teller implements Telling {
     if (page.header().entryCount() == 0) {
       return;
     }
-    var told = new HashSet<>(ByteReader.decode(page.news(), News::read).items());
+    var told = new SaltedSet<>(ByteReader.decode(page.news(), News::read).items(), salt);
     for (Entry entry : page.openBody().entries()) {
       if (!told.contains(News.Item.of(entry))) {
         heldBack.add(entry.prefix(), entry.confidence(), stampMillis);

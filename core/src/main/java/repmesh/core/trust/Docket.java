@@ -7,10 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
-import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
 
 /**
  * The confirmations of the open minutes, by prefix. Each seat has its own room, so a flood costs
@@ -36,9 +34,14 @@ final class Docket {
       Stream.<Long2ObjectMap<long[]>>generate(() -> new Long2ObjectOpenHashMap<>(0))
           .limit(SHARDS)
           .toList();
+  private final Salt salt;
   private int[] heldBySeat = {};
   private int roomPerSeat;
   private int nextToSweep;
+
+  Docket(Salt salt) {
+    this.salt = salt;
+  }
 
   void resize(int rows, int seatCount) {
     heldBySeat = Arrays.copyOf(heldBySeat, rows);
@@ -98,12 +101,11 @@ final class Docket {
     return shards.get((int) HashCommon.murmurHash3(key) & (SHARDS - 1));
   }
 
-  /** An IPv4 prefix fits. An IPv6 one is hashed, so that nobody can aim at another's key. */
-  static long key(Prefix prefix) {
-    if (!prefix.v6()) {
-      return prefix.high() >>> 8 | prefix.length();
-    }
-    Hash hash = Hash.of(ByteWriter.encode(prefix::write));
-    return new ByteReader(ByteWriter.encode(hash::write)).fixed64() | Long.MIN_VALUE;
+  /**
+   * Salted, so that nobody can choose keys that collide in a table. No two IPv4 prefixes share one,
+   * and any other two do only by a chance of one in 2^64.
+   */
+  long key(Prefix prefix) {
+    return prefix.v6() ? salt.mix(prefix.hash(salt)) : salt.mix(prefix.high() | prefix.length());
   }
 }

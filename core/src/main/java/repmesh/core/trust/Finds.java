@@ -13,11 +13,16 @@ final class Finds {
   /** Each count has its seat in the upper half. */
   private record Found(int[] counts, int minute) {}
 
+  private final Docket docket;
   private final Long2ObjectLinkedOpenHashMap<Found> byAge = new Long2ObjectLinkedOpenHashMap<>();
+
+  Finds(Docket docket) {
+    this.docket = docket;
+  }
 
   void load(Prefix prefix, char[] bySeat) {
     Arrays.fill(bySeat, (char) 0);
-    Found found = byAge.get(Docket.key(prefix));
+    Found found = byAge.get(docket.key(prefix));
     if (found != null) {
       for (int count : found.counts()) {
         bySeat[count >>> Character.SIZE] = (char) count;
@@ -31,7 +36,7 @@ final class Finds {
             .filter(seat -> bySeat[seat] > 0)
             .map(seat -> seat << Character.SIZE | bySeat[seat])
             .toArray();
-    byAge.putAndMoveToLast(Docket.key(prefix), new Found(counts, minute));
+    byAge.putAndMoveToLast(docket.key(prefix), new Found(counts, minute));
   }
 
   void forget(int seat) {

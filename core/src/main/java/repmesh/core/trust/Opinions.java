@@ -3,6 +3,7 @@ package repmesh.core.trust;
 import java.util.BitSet;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Roster;
+import repmesh.core.table.Salt;
 import repmesh.core.trust.Backlog.Confirmation;
 import repmesh.core.trust.Transcripts.Transcript;
 
@@ -30,7 +31,7 @@ final class Opinions {
   private final Transcripts transcripts;
   private final Graph graph = new Graph();
   private final Backlog backlog = new Backlog();
-  private final Finds finds = new Finds();
+  private final Finds finds;
   private final BitSet seated = new BitSet();
 
   /** The row after the roster's last holds the opinions of the fleet. */
@@ -41,9 +42,10 @@ final class Opinions {
   private long sweptMillis;
   private long work;
 
-  Opinions(Docket docket, Evidence evidence) {
+  Opinions(Salt salt, Docket docket, Evidence evidence) {
+    this.finds = new Finds(docket);
     this.docket = docket;
-    this.transcripts = new Transcripts(evidence);
+    this.transcripts = new Transcripts(evidence, salt);
   }
 
   /**

@@ -2,11 +2,12 @@ package repmesh.core.trust;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 import repmesh.core.trust.Conduct.Mistake;
 
 /**
@@ -79,16 +80,18 @@ final class Outcomes {
   private final Evidence evidence;
   private final Ledger verdicts;
   private final Ledger confirmations;
-  private final ObjectLinkedOpenHashSet<Prefix> waiting = new ObjectLinkedOpenHashSet<>();
-  private final ObjectLinkedOpenHashSet<Prefix> resting = new ObjectLinkedOpenHashSet<>();
-  private final Object2ObjectLinkedOpenHashMap<Prefix, Case> cases =
-      new Object2ObjectLinkedOpenHashMap<>();
+  private final SaltedSet<Prefix> waiting;
+  private final SaltedSet<Prefix> resting;
+  private final SaltedMap<Prefix, Case> cases;
   private long work;
   private long caughtUpMillis;
   private long rehearingCredit;
   private final Int2ObjectMap<Mistake> lastMistakes = new Int2ObjectOpenHashMap<>();
 
-  Outcomes(Docket docket, Evidence evidence, Ledger verdicts, Ledger confirmations) {
+  Outcomes(Salt salt, Docket docket, Evidence evidence, Ledger verdicts, Ledger confirmations) {
+    this.waiting = new SaltedSet<>(salt);
+    this.resting = new SaltedSet<>(salt);
+    this.cases = new SaltedMap<>(salt);
     this.docket = docket;
     this.evidence = evidence;
     this.verdicts = verdicts;

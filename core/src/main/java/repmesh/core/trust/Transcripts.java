@@ -1,8 +1,9 @@
 package repmesh.core.trust;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 
 /**
  * The seats' verdicts on the prefixes that were heard last. In a large mesh, hundreds confirm one
@@ -20,12 +21,12 @@ final class Transcripts {
   record Transcript(Roll attacks, Roll clears, long readMillis) {}
 
   private final Evidence evidence;
-  private final Object2ObjectLinkedOpenHashMap<Prefix, Transcript> byAge =
-      new Object2ObjectLinkedOpenHashMap<>();
+  private final SaltedMap<Prefix, Transcript> byAge;
   private int rows;
   private long verdictsRead;
 
-  Transcripts(Evidence evidence) {
+  Transcripts(Evidence evidence, Salt salt) {
+    this.byAge = new SaltedMap<>(salt);
     this.evidence = evidence;
   }
 

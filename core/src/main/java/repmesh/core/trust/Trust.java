@@ -11,6 +11,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
 
 /**
  * Learns credibility from confirmations, in two ways: from {@link Outcomes} that a quorum
@@ -34,7 +35,7 @@ public final class Trust {
 
   private final Ledger verdicts = new Ledger();
   private final Ledger confirmations = new Ledger();
-  private final Docket docket = new Docket();
+  private final Docket docket;
   private final Outcomes outcomes;
   private final Opinions opinions;
   private final IntSet forks = new IntLinkedOpenHashSet();
@@ -62,10 +63,11 @@ public final class Trust {
       ByteReader openVerdicts,
       ByteReader openConfirmations) {}
 
-  public Trust(Directory directory, Evidence evidence) {
+  public Trust(Directory directory, Evidence evidence, Salt salt) {
+    this.docket = new Docket(salt);
     this.directory = directory;
-    this.opinions = new Opinions(docket, evidence);
-    this.outcomes = new Outcomes(docket, evidence, verdicts, confirmations);
+    this.opinions = new Opinions(salt, docket, evidence);
+    this.outcomes = new Outcomes(salt, docket, evidence, verdicts, confirmations);
     makeRoom();
     assess();
     publish();

@@ -14,6 +14,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Seats;
 import repmesh.core.shelf.Vault;
+import repmesh.core.table.Salt;
 import repmesh.core.telling.Teller;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
@@ -56,7 +57,7 @@ class RequestKeysTest {
     var theirs = new Vault(new MemoryDisk());
     log.forEach(theirs::put);
     var pool = new Pool(Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});
-    var teller = new Teller(pool, 0, node.self.roster().seatCount());
+    var teller = new Teller(pool, 0, node.self.roster().seatCount(), new Salt(0));
     var keys = new RequestKeys(node.self, node.vault, fetcher, teller, log.getLast().header());
     node.sent.clear();
     while (!keys.isComplete() && node.uptimeMillis < 100_000) {

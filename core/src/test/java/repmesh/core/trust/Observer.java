@@ -13,6 +13,7 @@ import repmesh.core.roster.Charter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Roster;
+import repmesh.core.table.Salt;
 
 /** One node's trust, with a clock and a plain store of verdicts. It remembers what it heard. */
 final class Observer implements Evidence {
@@ -33,7 +34,7 @@ final class Observer implements Evidence {
   }
 
   Observer(Directory directory, long nowMillis) {
-    this.trust = new Trust(directory, this);
+    this.trust = new Trust(directory, this, new Salt(0));
     this.nowMillis = nowMillis;
   }
 

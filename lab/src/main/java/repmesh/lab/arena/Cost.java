@@ -11,6 +11,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
 import repmesh.core.trust.Trust;
 import repmesh.core.trust.Weights;
 import repmesh.lab.arena.play.Cast;
@@ -76,7 +77,7 @@ final class Cost {
   }
 
   private void measure(Load load, Table table) {
-    var held = new ArrayList<>(List.of(new Trust(cast.directory(0), pool)));
+    var held = new ArrayList<>(List.of(new Trust(cast.directory(0), pool, new Salt(0))));
     Figures figures = play(load, held.getFirst());
     int checkpointBytes = held.getFirst().checkpoint().length;
     double adoptMillis = adoptMillis(held.getFirst());

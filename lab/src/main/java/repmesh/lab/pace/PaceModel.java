@@ -17,6 +17,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
 import repmesh.core.telling.Pace;
 import repmesh.core.telling.Teller;
 import repmesh.lab.traffic.Event;
@@ -62,7 +63,7 @@ public final class PaceModel implements Demand {
     this.seats = seats;
     this.lagMillis = lagMillis;
     for (int seat = 0; seat < seats; seat++) {
-      var teller = new Teller(this, Rules.DEFAULT.lifeMillis(), seats);
+      var teller = new Teller(this, Rules.DEFAULT.lifeMillis(), seats, new Salt(0));
       teller.tell(List.of(), 0, -random.nextLong(Pace.of(seats).idleMillis()), 0);
       scribes.add(new Scribe(teller, new ArrayList<>()));
     }

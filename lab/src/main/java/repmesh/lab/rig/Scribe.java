@@ -21,6 +21,7 @@ import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
 import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
 import repmesh.core.telling.Teller;
 
 /** Writes one simulated seat's log, at the pace and within the allowance of a real author. */
@@ -54,7 +55,7 @@ final class Scribe implements Demand {
     this.view = view;
     this.pulse = pulse;
     custodyMillis = cast.custodyMillis(seat);
-    teller = new Teller(this, Rules.DEFAULT.lifeMillis(), cast.seats());
+    teller = new Teller(this, Rules.DEFAULT.lifeMillis(), cast.seats(), new Salt(0));
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
     random = new SplittableRandom(seat);
     last = Header.origin(seat);

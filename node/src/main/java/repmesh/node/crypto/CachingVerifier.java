@@ -1,7 +1,7 @@
 package repmesh.node.crypto;
 
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Signer;
@@ -13,7 +13,8 @@ final class CachingVerifier implements Verifier {
   private static final int MAX_KEYS = 32_768;
 
   private final Engine engine;
-  private final Map<Key, BiPredicate<byte[], byte[]>> parsed = new ConcurrentHashMap<>();
+  // Ordered, since a sponsor chooses the keys of its guests.
+  private final Map<Key, BiPredicate<byte[], byte[]>> parsed = new ConcurrentSkipListMap<>();
 
   CachingVerifier(Engine engine) {
     this.engine = engine;

@@ -1,12 +1,14 @@
 package repmesh.node.enforce;
 
+import static repmesh.node.crypto.NodeSalt.SALT;
+
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
+import repmesh.core.table.SaltedMap;
 
 /**
  * Admits the strongest prefixes, as far down the ranking as there is room. The state counts first,
@@ -21,7 +23,7 @@ final class Cap {
 
   private final int capacity;
   private final BiConsumer<Prefix, Boolean> onAdmission;
-  private final Map<Prefix, Candidate> candidates = new HashMap<>();
+  private final Map<Prefix, Candidate> candidates = new SaltedMap<>(SALT);
   private final TreeSet<Candidate> admitted = new TreeSet<>(STRONGEST_FIRST);
   private final TreeSet<Candidate> waiting = new TreeSet<>(STRONGEST_FIRST);
   private long taken;

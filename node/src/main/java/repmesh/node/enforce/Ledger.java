@@ -2,8 +2,8 @@ package repmesh.node.enforce;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
+import static repmesh.node.crypto.NodeSalt.SALT;
 
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Writer;
@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Set;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.SaltedSet;
 import repmesh.node.config.TextFile;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
@@ -45,8 +46,8 @@ final class Ledger {
 
   /** With no ledger, whatever the device holds may be as new as {@code wallMillis}. */
   Legacy read(long wallMillis) {
-    var held = new ObjectOpenHashSet<Prefix>();
-    var lifted = new ObjectOpenHashSet<Prefix>();
+    var held = new SaltedSet<Prefix>(SALT);
+    var lifted = new SaltedSet<Prefix>(SALT);
     vouchedMillis = wallMillis;
     try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {

@@ -1,18 +1,20 @@
 package repmesh.node.enforce;
 
+import static repmesh.node.crypto.NodeSalt.SALT;
+
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
+import repmesh.core.table.SaltedMap;
 
 /**
  * What other threads leave for an enforcer. Changes of one prefix merge, and cancel if they lead
  * back, so however long the enforcer is busy it holds no more than the pool then and the pool now.
  */
 final class Mailbox {
-  private Map<Prefix, Move> moves = new LinkedHashMap<>();
+  private Map<Prefix, Move> moves = new SaltedMap<>(SALT);
   private List<Runnable> errands = new ArrayList<>();
   private boolean closed;
 
@@ -47,7 +49,7 @@ final class Mailbox {
       wait(patienceMillis);
     }
     var mail = new Mail(moves, errands, closed);
-    moves = new LinkedHashMap<>();
+    moves = new SaltedMap<>(SALT);
     errands = new ArrayList<>();
     return mail;
   }

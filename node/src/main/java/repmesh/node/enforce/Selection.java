@@ -1,9 +1,8 @@
 package repmesh.node.enforce;
 
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
+import static repmesh.node.crypto.NodeSalt.SALT;
+
+import it.unimi.dsi.fastutil.objects.Object2IntOpenCustomHashMap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -13,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
 import repmesh.core.pool.State;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 import repmesh.node.config.Enforcing;
 
 /**
@@ -21,13 +22,14 @@ import repmesh.node.config.Enforcing;
  */
 final class Selection {
   private final @Nullable Cap cap;
-  private final Map<Prefix, State> decided = new Object2ObjectOpenHashMap<>();
+  private final Map<Prefix, State> decided = new SaltedMap<>(SALT);
   private Set<Prefix> inherited;
 
   /** By how many prefixes each piece is wanted: one's piece may be another prefix whole. */
-  private final Object2IntOpenHashMap<Prefix> pieces = new Object2IntOpenHashMap<>();
+  private final Object2IntOpenCustomHashMap<Prefix> pieces =
+      new Object2IntOpenCustomHashMap<>(SALT);
 
-  private Set<Prefix> flipped = new ObjectLinkedOpenHashSet<>();
+  private Set<Prefix> flipped = new SaltedSet<>(SALT);
   private Allowlist allowlist = new Allowlist(List.of());
 
   record Difference(List<Prefix> added, List<Prefix> removed) {
@@ -41,7 +43,7 @@ final class Selection {
   /** The first difference is taken against {@code inherited}. */
   Selection(int capacity, Collection<Prefix> inherited) {
     this.cap = capacity == Enforcing.NO_CAP ? null : new Cap(capacity, this::count);
-    this.inherited = new ObjectOpenHashSet<>(inherited);
+    this.inherited = new SaltedSet<>(inherited, SALT);
     flipped.addAll(inherited);
     inherited.forEach(prefix -> rerank(prefix, State.NONE));
   }
@@ -93,7 +95,7 @@ final class Selection {
     for (Prefix piece : flipped) {
       (pieces.containsKey(piece) ? difference.added : difference.removed).add(piece);
     }
-    flipped = new ObjectLinkedOpenHashSet<>();
+    flipped = new SaltedSet<>(SALT);
     return difference;
   }
 

@@ -1,8 +1,9 @@
 package repmesh.node.enforce;
 
+import static repmesh.node.crypto.NodeSalt.SALT;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.Executor;
@@ -10,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.State;
+import repmesh.core.table.SaltedSet;
 
 /**
  * Fetches the support by which a cap ranks prefixes: that of each new one, and that of all in turn
@@ -30,7 +32,7 @@ final class Weigher {
   private final Selection selection;
   private final Scales scales;
   private final Executor ownThread;
-  private final SequencedSet<Prefix> newcomers = new LinkedHashSet<>();
+  private final SequencedSet<Prefix> newcomers = new SaltedSet<>(SALT);
   private final ArrayDeque<Prefix> round = new ArrayDeque<>();
   private long dueMillis;
   private long nextRoundMillis;

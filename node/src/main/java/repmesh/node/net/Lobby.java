@@ -4,10 +4,13 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
+import repmesh.core.table.SaltedMap;
+import repmesh.node.crypto.NodeSalt;
 
 /**
  * The accepted connections that have not yet shown who they are. It is bounded, and when it is full
@@ -18,8 +21,19 @@ public final class Lobby<C> {
   static final int PLACES_PER_ADDRESS = 32;
 
   private final Predicate<C> isSlow;
-  private final Map<InetAddress, ArrayDeque<C>> byAddress = new LinkedHashMap<>();
-  private final Map<C, InetAddress> addresses = new HashMap<>();
+  private final Map<Origin, ArrayDeque<C>> byAddress = new SaltedMap<>(NodeSalt.SALT);
+  private final Map<C, Origin> addresses = new HashMap<>();
+
+  private record Origin(InetAddress address) implements Salted {
+    @Override
+    public long hash(Salt salt) {
+      long hash = 0;
+      for (byte part : address.getAddress()) {
+        hash = salt.mix(hash + part);
+      }
+      return hash;
+    }
+  }
 
   /** A connection that {@code isSlow} has had its chance, and gives way to any other. */
   public Lobby(Predicate<C> isSlow) {
@@ -27,7 +41,8 @@ public final class Lobby<C> {
   }
 
   /** Returns the connection to close for lack of room, which may be the newcomer. */
-  public @Nullable C enter(C newcomer, InetAddress from) {
+  public @Nullable C enter(C newcomer, InetAddress address) {
+    var from = new Origin(address);
     ArrayDeque<C> own = byAddress.computeIfAbsent(from, _ -> new ArrayDeque<>());
     own.add(newcomer);
     addresses.put(newcomer, from);
@@ -44,7 +59,7 @@ public final class Lobby<C> {
   }
 
   public void leave(C connection) {
-    InetAddress from = addresses.remove(connection);
+    Origin from = addresses.remove(connection);
     if (from != null) {
       byAddress.computeIfPresent(
           from,

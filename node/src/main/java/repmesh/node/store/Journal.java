@@ -2,14 +2,15 @@ package repmesh.node.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.table.SaltedMap;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -37,7 +38,7 @@ final class Journal {
   /** Every label that is held. The place is null until the first commit of that label. */
   private final TreeMap<Label, @Nullable Place> places = new TreeMap<>();
 
-  private final Map<Label, Item> backlog = new LinkedHashMap<>();
+  private final Map<Label, Item> backlog = new SaltedMap<>(SALT);
   private long backlogBytes;
   private long valueBytes;
   private long lastTicket;

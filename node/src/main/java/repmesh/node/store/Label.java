@@ -2,8 +2,11 @@ package repmesh.node.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
+
 /** What a record holds: a page of a reporter's log, or a named value. */
-record Label(int reporter, long number, String name) implements Comparable<Label> {
+record Label(int reporter, long number, String name) implements Comparable<Label>, Salted {
   private static final int NO_REPORTER = -1;
   private static final byte[] NO_NAME = {};
 
@@ -21,6 +24,11 @@ record Label(int reporter, long number, String name) implements Comparable<Label
 
   byte[] nameBytes() {
     return isPage() ? NO_NAME : name.getBytes(UTF_8);
+  }
+
+  @Override
+  public long hash(Salt salt) {
+    return salt.mix(number, reporter) + name.hashCode();
   }
 
   @Override

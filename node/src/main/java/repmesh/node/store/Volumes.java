@@ -3,16 +3,19 @@ package repmesh.node.store;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
+import repmesh.core.table.SaltedMap;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -25,13 +28,18 @@ final class Volumes {
   private static final int MAX_INDEXED = 512;
 
   /** Volumes are numbered from 1. */
-  record Volume(int reporter, long number) {}
+  record Volume(int reporter, long number) implements Salted {
+    @Override
+    public long hash(Salt salt) {
+      return salt.mix(number, reporter);
+    }
+  }
 
   private final Store store;
   private final Path folder;
   private final int volumePages;
   private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
-  private final LinkedHashMap<Volume, Places> indexed = new LinkedHashMap<>(16, 0.75f, true);
+  private final SaltedMap<Volume, Places> indexed = new SaltedMap<>(SALT);
 
   Volumes(Store store, int volumePages) throws IOException {
     this.store = store;
@@ -215,7 +223,7 @@ final class Volumes {
   }
 
   private synchronized void added(Volume volume, List<Item> pages, long start) {
-    Places places = isPresent(volume) ? indexed.get(volume) : new Places();
+    Places places = isPresent(volume) ? indexed.getAndMoveToLast(volume) : new Places();
     if (places == null) {
       // Reading the volume finds the new pages along with the rest.
       placesIn(volume);
@@ -230,7 +238,7 @@ final class Volumes {
   }
 
   private Places placesIn(Volume volume) {
-    Places places = indexed.get(volume);
+    Places places = indexed.getAndMoveToLast(volume);
     if (places != null) {
       return places;
     }
@@ -265,7 +273,7 @@ final class Volumes {
 
   /** Takes {@code places} as the truth about a volume, and makes its name agree. */
   private void index(Volume volume, Places places) {
-    indexed.put(volume, places);
+    indexed.putAndMoveToLast(volume, places);
     if (indexed.size() > MAX_INDEXED) {
       indexed.pollFirstEntry();
     }

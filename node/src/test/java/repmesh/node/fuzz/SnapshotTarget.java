@@ -10,6 +10,7 @@ import repmesh.core.log.News;
 import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
+import repmesh.core.table.Salt;
 import repmesh.core.trust.Trust;
 
 /** Snapshots and checkpoints of pool and credibility. Outvoted, one changes nothing. */
@@ -21,7 +22,7 @@ final class SnapshotTarget implements Target {
     static Learner blank() {
       var pool =
           new Pool(Rules.DEFAULT, DIRECTORY.roster(), 0, new SplittableRandom(1), (_, _, _) -> {});
-      var trust = new Trust(DIRECTORY, pool);
+      var trust = new Trust(DIRECTORY, pool, new Salt(0));
       pool.reweigh(trust.weights(), NOW);
       return new Learner(pool, trust);
     }

@@ -1,7 +1,8 @@
 package repmesh.sensor.detect;
 
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -10,6 +11,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
+import repmesh.core.table.SaltedMap;
 import repmesh.sensor.detect.Finding.Strength;
 import repmesh.sensor.detect.Finding.Subject;
 import repmesh.sensor.read.Alert;
@@ -39,7 +41,7 @@ public final class Detectors {
   private final Vouching vouching;
   private final HoneypotSessions honeypotSessions;
   private final boolean knowsHome;
-  private final Map<Subject, Finding> found = new LinkedHashMap<>();
+  private final Map<Subject, Finding> found = new SaltedMap<>(SALT);
 
   public Detectors(Networks networks) {
     this.networks = networks;

@@ -1,10 +1,11 @@
 package repmesh.sensor.detect;
 
-import java.util.Comparator;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
 
 /** An entry that the sensor's own evidence bears out, as of a record's time. */
 public record Finding(Entry entry, Strength strength, long atMillis) {
@@ -19,16 +20,10 @@ public record Finding(Entry entry, Strength strength, long atMillis) {
   }
 
   /** What findings have in common when they differ only in how sure they are. */
-  record Subject(Kind kind, Prefix prefix, Category category) implements Comparable<Subject> {
-    private static final Comparator<Subject> ORDER =
-        Comparator.comparing(Subject::prefix)
-            .thenComparing(Subject::kind)
-            .thenComparing(Subject::category);
-
-    /** An order keeps a hash table quick when an attacker picks addresses that collide. */
+  record Subject(Kind kind, Prefix prefix, Category category) implements Salted {
     @Override
-    public int compareTo(Subject other) {
-      return ORDER.compare(this, other);
+    public long hash(Salt salt) {
+      return salt.mix(prefix.hash(salt), (long) kind.ordinal() << 8 | category.ordinal());
     }
   }
 

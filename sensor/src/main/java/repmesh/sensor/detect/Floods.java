@@ -3,6 +3,8 @@ package repmesh.sensor.detect;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
 import repmesh.sensor.detect.Finding.Strength;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
@@ -20,11 +22,10 @@ final class Floods {
   /** Of all attacks, a flood most often has a forged source. */
   private static final int CONFIDENCE = 60;
 
-  private record Pair(Prefix suspect, int target) implements Comparable<Pair> {
+  private record Pair(Prefix suspect, int target) implements Salted {
     @Override
-    public int compareTo(Pair other) {
-      int order = suspect.compareTo(other.suspect);
-      return order != 0 ? order : Integer.compare(target, other.target);
+    public long hash(Salt salt) {
+      return salt.mix(suspect.hash(salt), target);
     }
   }
 

@@ -1,11 +1,14 @@
 package repmesh.sensor.detect;
 
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
+import repmesh.core.table.SaltedMap;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 import repmesh.sensor.read.HalfSession;
@@ -22,23 +25,16 @@ final class HoneypotSessions {
   private static final long CLOCK_SLACK_MILLIS = 5_000;
 
   private record Ends(Prefix visitor, int visitorPort, Prefix honeypot, int port)
-      implements Comparable<Ends> {
-    private static final Comparator<Ends> ORDER =
-        Comparator.comparing(Ends::visitor)
-            .thenComparingInt(Ends::visitorPort)
-            .thenComparing(Ends::honeypot)
-            .thenComparingInt(Ends::port);
-
-    /** An order keeps a hash table quick when an attacker picks addresses that collide. */
+      implements Salted {
     @Override
-    public int compareTo(Ends other) {
-      return ORDER.compare(this, other);
+    public long hash(Salt salt) {
+      return salt.mix(salt.mix(visitor.hash(salt), visitorPort) + honeypot.hash(salt), port);
     }
   }
 
   private final Allowlist honeypots;
-  private final SequencedMap<Ends, HalfSession> visits = new LinkedHashMap<>();
-  private final SequencedMap<Ends, HalfSession> answers = new LinkedHashMap<>();
+  private final SequencedMap<Ends, HalfSession> visits = new SaltedMap<>(SALT);
+  private final SequencedMap<Ends, HalfSession> answers = new SaltedMap<>(SALT);
 
   HoneypotSessions(Allowlist honeypots) {
     this.honeypots = honeypots;

@@ -1,16 +1,19 @@
 package repmesh.sensor.detect;
 
-import java.util.LinkedHashMap;
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import repmesh.core.table.Salted;
+import repmesh.core.table.SaltedMap;
 
 /**
  * A bounded table that forgets the keys used longest ago. Keys used once can push out only each
  * other, so a flood from random addresses does not erase a source that has come back.
  */
-final class Recent<K, V> {
-  private final LinkedHashMap<K, V> newcomers = new LinkedHashMap<>();
-  private final LinkedHashMap<K, V> regulars = new LinkedHashMap<>(16, 0.75f, true);
+final class Recent<K extends Salted, V> {
+  private final SaltedMap<K, V> newcomers = new SaltedMap<>(SALT);
+  private final SaltedMap<K, V> regulars = new SaltedMap<>(SALT);
   private final int capacityOfEach;
 
   Recent(int capacity) {
@@ -19,7 +22,7 @@ final class Recent<K, V> {
 
   /** The key's value, which is {@code first}'s if it has none. */
   V use(K key, Supplier<V> first) {
-    V value = regulars.get(key);
+    V value = regulars.getAndMoveToLast(key);
     if (value != null) {
       return value;
     }

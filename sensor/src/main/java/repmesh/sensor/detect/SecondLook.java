@@ -1,12 +1,15 @@
 package repmesh.sensor.detect;
 
 import static java.util.Objects.requireNonNull;
+import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 import repmesh.sensor.detect.Finding.Strength;
 
 /**
@@ -26,9 +29,9 @@ public final class SecondLook {
   static final int ROOM = 20_000;
 
   private static final class Lane {
-    final LinkedHashMap<Prefix, Finding> held = new LinkedHashMap<>();
-    final LinkedHashSet<Prefix> unasked = new LinkedHashSet<>();
-    final LinkedHashSet<Prefix> due = new LinkedHashSet<>();
+    final SequencedMap<Prefix, Finding> held = new SaltedMap<>(SALT);
+    final SequencedSet<Prefix> unasked = new SaltedSet<>(SALT);
+    final SequencedSet<Prefix> due = new SaltedSet<>(SALT);
   }
 
   private final Lane proven = new Lane();

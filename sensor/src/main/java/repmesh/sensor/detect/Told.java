@@ -1,6 +1,9 @@
 package repmesh.sensor.detect;
 
-import java.util.LinkedHashMap;
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
+import java.util.SequencedMap;
+import repmesh.core.table.SaltedMap;
 import repmesh.sensor.detect.Finding.Subject;
 
 /** What the sensor has said lately, so that an attack that goes on is not told for every packet. */
@@ -13,7 +16,7 @@ final class Told {
 
   private record Said(int confidence, long atMillis) {}
 
-  private final LinkedHashMap<Subject, Said> said = new LinkedHashMap<>();
+  private final SequencedMap<Subject, Said> said = new SaltedMap<>(SALT);
 
   boolean isNews(Finding finding) {
     Said before = said.get(finding.subject());

@@ -1,14 +1,16 @@
 package repmesh.sensor.detect;
 
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Allowlist;
+import repmesh.core.table.SaltedSet;
 import repmesh.sensor.detect.Finding.Strength;
 
 /**
@@ -34,7 +36,7 @@ public final class Vouching {
     }
 
     synchronized void add(Prefix prefix) {
-      SequencedSet<Prefix> alike = due.computeIfAbsent(prefix.length(), _ -> new LinkedHashSet<>());
+      SequencedSet<Prefix> alike = due.computeIfAbsent(prefix.length(), _ -> new SaltedSet<>(SALT));
       if (alike.size() < roomPerLength) {
         alike.add(prefix);
       }

@@ -12,6 +12,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.pool.Pool;
 import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
 import repmesh.core.trust.Standing;
 import repmesh.core.trust.Trust;
 import repmesh.core.trust.Weights;
@@ -47,7 +48,7 @@ public final class Viewer {
     this.nowMillis = nowMillis;
     int ownSeat = cast.honest().getFirst();
     pool = new Pool(Rules.DEFAULT, cast.roster(), ownSeat, new SplittableRandom(0), this::changed);
-    trust = new Trust(cast.directory(0), pool);
+    trust = new Trust(cast.directory(0), pool, new Salt(0));
     weights = trust.weights();
     pool.reweigh(weights, nowMillis);
     pool.open(nowMillis);

@@ -1,17 +1,17 @@
 package repmesh.node.enforce.device;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.SaltedMap;
 
 /**
  * The bans that CrowdSec's bouncers fetch. The protocol leaves each bouncer's position to the
@@ -35,9 +35,9 @@ public final class Bouncers implements Device {
   private final long[] polledMillis;
 
   /** Both are oldest first, and share no prefix. */
-  private final SequencedMap<Prefix, Ban> bans = new LinkedHashMap<>();
+  private final SaltedMap<Prefix, Ban> bans = new SaltedMap<>(SALT);
 
-  private final SequencedMap<Prefix, Ban> lifts = new LinkedHashMap<>();
+  private final SaltedMap<Prefix, Ban> lifts = new SaltedMap<>(SALT);
   private long lastId;
   private long heardMillis;
 
@@ -145,21 +145,18 @@ public final class Bouncers implements Device {
   private synchronized void move(
       List<Prefix> prefixes,
       int first,
-      SequencedMap<Prefix, Ban> from,
-      SequencedMap<Prefix, Ban> to,
+      SaltedMap<Prefix, Ban> from,
+      SaltedMap<Prefix, Ban> to,
       long nowMillis) {
     for (Prefix prefix :
         prefixes.subList(first, Math.min(prefixes.size(), first + CHANGES_PER_LOCK))) {
       Ban old = bans.get(prefix);
       from.remove(prefix);
-      to.putLast(prefix, new Ban(old == null ? ++lastId : old.id, prefix, nowMillis));
+      to.putAndMoveToLast(prefix, new Ban(old == null ? ++lastId : old.id, prefix, nowMillis));
     }
   }
 
-  private static List<Ban> since(SequencedMap<Prefix, Ban> changes, long millis) {
-    return changes.sequencedValues().reversed().stream()
-        .takeWhile(ban -> ban.changedMillis >= millis)
-        .toList()
-        .reversed();
+  private static List<Ban> since(SaltedMap<Prefix, Ban> changes, long millis) {
+    return changes.lastValuesWhile(ban -> ban.changedMillis >= millis);
   }
 }

@@ -1,12 +1,14 @@
 package repmesh.node.enforce.device;
 
+import static repmesh.node.crypto.NodeSalt.SALT;
+
 import java.io.IOException;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.SaltedSet;
 
 /** Keeps a device in contact and empty, so that it can be tried out without blocking anything. */
 final class Shadow implements Device {
@@ -17,7 +19,7 @@ final class Shadow implements Device {
 
   Shadow(Device device, Collection<Prefix> leftovers) {
     this.device = device;
-    this.leftovers = new HashSet<>(leftovers);
+    this.leftovers = new SaltedSet<>(leftovers, SALT);
   }
 
   @Override

@@ -1,0 +1,35 @@
+package repmesh.core.table;
+
+import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenCustomHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** A salted hash map, in the order of insertion. It has no reversed view. */
+@SuppressWarnings("serial")
+public final class SaltedMap<K extends Salted, V>
+    extends Object2ObjectLinkedOpenCustomHashMap<K, V> {
+  public SaltedMap(Salt salt) {
+    super(salt);
+  }
+
+  @Override
+  public V putLast(K key, V value) {
+    return putAndMoveToLast(key, value);
+  }
+
+  /** The newest values, back to the last that fails the test, oldest first. */
+  public List<V> lastValuesWhile(Predicate<V> test) {
+    var last = new ArrayList<V>();
+    if (!isEmpty()) {
+      for (var keys = keySet().iterator(lastKey()); keys.hasPrevious(); ) {
+        V value = get(keys.previous());
+        if (!test.test(value)) {
+          break;
+        }
+        last.add(value);
+      }
+    }
+    return last.reversed();
+  }
+}
