@@ -7,12 +7,15 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.host.MemoryScratch;
 import repmesh.core.host.Scratch;
-import repmesh.core.host.Shelf;
 import repmesh.node.store.PlainShelf;
 
 /** A disk that never fails. */
 record MemoryDisk(
-    Shelf vault, Shelf recent, Scratch scratch, Map<String, byte[]> values, Executor later)
+    PlainShelf vault,
+    PlainShelf recent,
+    Scratch scratch,
+    Map<String, byte[]> values,
+    Executor later)
     implements Disk {
   MemoryDisk(Executor later) {
     this(new PlainShelf(), new PlainShelf(), new MemoryScratch(1 << 20), new HashMap<>(), later);
@@ -41,5 +44,11 @@ record MemoryDisk(
   @Override
   public @Nullable String failure() {
     return null;
+  }
+
+  long bytes() {
+    return vault.bytes()
+        + recent.bytes()
+        + values.values().stream().mapToLong(it -> it.length).sum();
   }
 }

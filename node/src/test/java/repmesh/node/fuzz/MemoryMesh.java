@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import repmesh.core.MeshNode;
+import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
@@ -26,14 +27,26 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
 
   final List<MeshNode> nodes = new ArrayList<>();
   final List<Said> said = new ArrayList<>();
+  final Signatures keys = new Signatures();
+
+  long bytesBetweenNodes;
+
+  /** From the first node to the seat that the caller plays, and to guests. */
+  long bytesToOthers;
+
+  /** Of the first node's last question to any of those. */
+  long lastRequest;
+
+  private final List<MemoryDisk> disks = new ArrayList<>();
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private long steps;
 
   /** Unless it {@code speaks}, the last seat is left for the caller to play. */
   MemoryMesh(boolean lastSeatSpeaks) {
-    var keys = new Signatures();
+
     for (int seat = 0; seat < (lastSeatSpeaks ? Cast.SEATS : Cast.LIAR); seat++) {
       var disk = new MemoryDisk(tasks::add);
+      disks.add(disk);
       var random = new SplittableRandom(seat);
       var host = new Host(this, new Wires(seat), disk, keys.signer(Cast.key(seat)), keys, random);
       nodes.add(new MeshNode(host, Rules.DEFAULT, Cast.SIGNED, null, this));
@@ -57,6 +70,23 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
     mesh.nodes.getFirst().read(Cast.LIAR, 1, 10, false, _ -> {});
     mesh.run(2);
     return mesh.said;
+  }
+
+  /** Hands a node a frame that may be anything, as a link does. */
+  void deliver(int from, int to, byte[] frame) {
+    if (nodes.get(to).admit(from, frame.length)) {
+      Message message;
+      try {
+        message = Wire.decode(frame);
+      } catch (MalformedException _) {
+        return;
+      }
+      nodes.get(to).receive(from, message);
+    }
+  }
+
+  long storedBytes() {
+    return disks.stream().mapToLong(MemoryDisk::bytes).sum();
   }
 
   void run(int count) {
@@ -107,11 +137,20 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
         said.add(new Said(steps, peer, frame));
       }
       if (peer < nodes.size()) {
+        bytesBetweenNodes += frame.length;
         tasks.add(() -> {
           if (nodes.get(peer).admit(seat, frame.length)) {
             nodes.get(peer).receive(seat, Wire.decode(frame));
           }
         });
+      } else if (seat == 0) {
+        bytesToOthers += frame.length;
+        lastRequest =
+            switch (message) {
+              case Message.AskSnapshot ask -> ask.request();
+              case Message.Fetch fetch -> fetch.request();
+              default -> lastRequest;
+            };
       }
     }
 

@@ -9,6 +9,7 @@ import java.util.function.Function;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -24,6 +25,7 @@ final class PageTarget implements Target {
   public void take(byte[] input) {
     survivesRewriting(input, PageTarget::readInOneOrder, News::write);
     survivesRewriting(input, Body::read, Body::write);
+    hasNoOtherEncoding(input);
     survivesRewriting(input, Prefix::read, PageTarget::writeByWayOfText);
   }
 
@@ -49,6 +51,21 @@ final class PageTarget implements Target {
         })
         .max(Comparator.comparingInt(Page::weight))
         .orElseThrow();
+  }
+
+  /**
+   * The same items in any order are the same bytes, and those are no more than the items pay for.
+   */
+  private static void hasNoOtherEncoding(byte[] input) {
+    News news;
+    try {
+      news = News.decode(input);
+    } catch (MalformedException _) {
+      return;
+    }
+    assertThat(ByteWriter.encode(new News(news.items().reversed(), news.notices())::write))
+        .isEqualTo(input);
+    assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
   }
 
   /** Items have no order, and a liar may send its groups in any. */

@@ -8,8 +8,8 @@ import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
 
 /**
- * Signatures that a fuzzer can neither forge nor trip over. All that the liar says counts as
- * signed. For any other key, only what it really signed in this run does.
+ * Signatures that a fuzzer can neither forge nor trip over. All that the liar or its guest says
+ * counts as signed. For any other key, only what it really signed in this run does.
  */
 final class Signatures implements Verifier {
   /** What was signed before any run. */
@@ -18,6 +18,8 @@ final class Signatures implements Verifier {
   private record Signed(Key key, Hash message) {}
 
   private final Set<Signed> signed = new HashSet<>();
+
+  long checks;
 
   Signer signer(Key key) {
     return new Signer() {
@@ -36,8 +38,10 @@ final class Signatures implements Verifier {
 
   @Override
   public boolean verify(Key key, byte[] message, byte[] signature) {
+    checks++;
     var claimed = new Signed(key, Hash.of(message));
     return key.equals(Cast.key(Cast.LIAR))
+        || key.equals(Cast.INVITATION.key())
         || signed.contains(claimed)
         || OFFLINE.signed.contains(claimed);
   }

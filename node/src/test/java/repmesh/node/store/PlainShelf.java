@@ -41,6 +41,13 @@ public final class PlainShelf implements Shelf {
     return number;
   }
 
+  public long bytes() {
+    return logs.values().stream()
+        .flatMap(log -> log.values().stream())
+        .mapToLong(page -> page.length)
+        .sum();
+  }
+
   NavigableMap<Long, byte[]> log(int reporter) {
     return logs.computeIfAbsent(reporter, _ -> new TreeMap<>());
   }

@@ -1,0 +1,55 @@
+package repmesh.node.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The everyday slice of the search for cost. It counts steps and bytes, and never time. */
+class CostRegressionTest {
+  private static final Function<String, Bill> TRIAL = CountingLoader.trial();
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "message=Papers from=guest count=20000 keys=same-hash",
+        "message=Relay from=guest pages=4 items=10000 prefixes=one ages=rising",
+        "message=Relay from=guest frames=4 padding=news",
+        "message=Relay pages=4 items=2000 news=confirmed prefixes=same-hash",
+        "message=Relay pages=16 items=10000 news=called prefixes=same-rank stamps=backdated",
+      })
+  void whatWasOnceTooDearIsNowPaidFor(String recipe) {
+    assertIsPaidFor(recipe);
+  }
+
+  static Stream<String> messages() {
+    return Recipe.MESSAGES.stream();
+  }
+
+  @ParameterizedTest
+  @MethodSource("messages")
+  void everyKindOfMessageIsPaidFor(String message) {
+    assertIsPaidFor(
+        "message=" + message + " frames=4 count=3000 pages=4 items=100 reporters=known");
+    assertIsPaidFor("message=" + message + " from=guest frames=64 fresh=no items=100 seed=1");
+  }
+
+  /** Or every recipe would pass. */
+  @Test
+  void theTrialSeesWhatAPageCosts() {
+    Bill bill = TRIAL.apply("message=Relay items=10000");
+
+    assertThat(bill.steps()).isGreaterThan(5 * 10_000 * 20);
+    assertThat(bill.allocatedBytes()).isGreaterThan(5 * 10_000 * 20);
+    assertThat(bill.spreadBytes()).isGreaterThan(9 * 10_000);
+  }
+
+  private static void assertIsPaidFor(String recipe) {
+    Bill bill = TRIAL.apply(recipe);
+    assertThat(bill.score()).as("%s: %s", recipe, bill).isLessThanOrEqualTo(1);
+  }
+}
