@@ -39,10 +39,16 @@ class TwinGuestsTest {
     List<Signer> keys = List.of(newKey(), newKey(), newKey());
     List<Invitation> twins = keys.stream().map(this::invite).toList();
     for (Machine peer : honest) {
-      send(peer, new Papers(null, List.of(twins.get(peer.number() % TWINS)), List.of()));
+      var papers = new Papers(null, List.of(twins.get(peer.number() % TWINS)), List.of());
+      // At one instant, or the first to be told could pass its twin on before the others are.
+      peer.call(node -> node.receive(liar.number(), papers));
     }
     world.timeline().runFor(3_000);
     int guest = twins.getFirst().number();
+    for (Machine peer : honest) {
+      assertThat(peer.node().directory().get(guest).key())
+          .isEqualTo(keys.get(peer.number() % TWINS).key());
+    }
     List<Machine> absent = honest.subList(0, TWINS);
     absent.forEach(Machine::kill);
 
@@ -56,12 +62,9 @@ class TwinGuestsTest {
     honest.forEach(Machine::kill);
     honest.forEach(Machine::start);
     assertThat(papersOnceSettled()).as("after a restart").isZero();
-    assertThat(honest)
-        .extracting(peer -> peer.node().directory().get(guest).key())
-        .containsAll(keys.stream().map(Signer::key).toList());
+
     for (Machine peer : honest) {
-      boolean knowsTheForker =
-          peer.node().directory().get(guest).key().equals(keys.getFirst().key());
+      boolean knowsTheForker = peer.number() % TWINS == 0;
       assertThat(peer.node().status().forked())
           .isEqualTo(knowsTheForker ? List.of(guest) : List.of());
     }
