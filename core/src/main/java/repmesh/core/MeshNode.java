@@ -261,6 +261,11 @@ public final class MeshNode implements Inbox {
     return stampMillis == 0 ? Long.MAX_VALUE : Math.max(0, self.nowMillis() - stampMillis);
   }
 
+  /** Whether the seat counts toward the majority that keeps this node fresh. */
+  public boolean isPresent(int seat) {
+    return freshness.isPresent(seat);
+  }
+
   /** For ranking prefixes: it may be too high, but it costs little. */
   public double supportInMemory(Prefix prefix) {
     return judgement.pool().supportInMemory(prefix, self.nowMillis());

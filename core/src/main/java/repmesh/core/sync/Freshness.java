@@ -110,6 +110,11 @@ public final class Freshness {
     }
   }
 
+  /** Whether the seat has a heartbeat, or has answered in place of one. */
+  public boolean isPresent(int seat) {
+    return self.nowMillis() - silentSeats.wholeMillis(seat) <= OVERDUE_MILLIS;
+  }
+
   public void askLastPage(int peer, Message.AskLastPage ask) {
     silentSeats.answer(peer, ask);
   }

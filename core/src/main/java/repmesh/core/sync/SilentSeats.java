@@ -161,7 +161,7 @@ final class SilentSeats {
   }
 
   /** In mesh time. A log that has forked is never whole again. */
-  private long wholeMillis(int seat) {
+  long wholeMillis(int seat) {
     if (seat == self.number()) {
       return self.nowMillis();
     }

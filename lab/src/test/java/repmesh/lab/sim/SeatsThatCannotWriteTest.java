@@ -62,6 +62,9 @@ class SeatsThatCannotWriteTest {
 
     assertThat(mesh.machines(2, 7))
         .allMatch(it -> isFresh(it) && it.node().silenceMillis(it.number()) > 30_000);
+    assertThat(mesh.machines(0, 7))
+        .filteredOn(it -> mesh.machine(6).node().isPresent(it.number()))
+        .isEqualTo(mesh.machines(2, 7));
   }
 
   @Test

@@ -20,20 +20,20 @@ public final class BlockOutlook {
             .collect(
                 Collectors.groupingBy(BlockOutlook::joinMillis, TreeMap::new, Collectors.toList()));
     int seats = 0;
-    int heard = 0;
+    int present = 0;
     double credibility = 0;
     for (var group : joining.entrySet()) {
       for (Roll.Seat seat : group.getValue()) {
         seats++;
-        heard += seat.isHeard() ? 1 : 0;
+        present += seat.isPresent() ? 1 : 0;
         credibility += seat.isHeard() ? seat.standing().credibility() : 0;
       }
-      if (2 * heard <= seats) {
+      if (2 * present <= seats) {
         return Optional.of(
             describe(
                 group.getKey(),
                 "only %d of the %d seats are heard, and it takes more than half"
-                    .formatted(heard, seats)));
+                    .formatted(present, seats)));
       }
       if (credibility < threshold * seats) {
         return Optional.of(

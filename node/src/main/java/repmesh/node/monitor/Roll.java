@@ -9,8 +9,11 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
   /** Several heartbeats, and the time within which a block must have reached everyone. */
   private static final long HEARD_MILLIS = 10_000;
 
-  /** Its silence is the age of its last page here, or {@link Long#MAX_VALUE} if there is none. */
-  public record Seat(Standing standing, long silenceMillis) {
+  /**
+   * Its silence is the age of its last page here, or {@link Long#MAX_VALUE} if there is none. One
+   * that cannot write is silent, and may still be present.
+   */
+  public record Seat(Standing standing, long silenceMillis, boolean isPresent) {
     String name() {
       return standing.reporter().name();
     }
@@ -28,7 +31,10 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
   public static List<Seat> listed(MeshNode node) {
     return node.standings().stream()
         .filter(standing -> !standing.reporter().isGuest())
-        .map(standing -> new Seat(standing, node.silenceMillis(standing.reporter().number())))
+        .map(standing -> {
+          int number = standing.reporter().number();
+          return new Seat(standing, node.silenceMillis(number), node.isPresent(number));
+        })
         .toList();
   }
 

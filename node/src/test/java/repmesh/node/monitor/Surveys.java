@@ -13,7 +13,10 @@ final class Surveys {
 
   static Roll.Seat seat(String name, String site, double credibility, long silenceMillis) {
     var reporter = new Reporter(0, 0, Key.parse("ab".repeat(Key.BYTES)), name, site, "", 0, false);
-    return new Roll.Seat(new Standing(reporter, credibility, credibility / 10), silenceMillis);
+    return new Roll.Seat(
+        new Standing(reporter, credibility, credibility / 10),
+        silenceMillis,
+        silenceMillis < SILENT);
   }
 
   static Survey of(long atMillis, long blocks, List<Roll.Seat> seats) {
