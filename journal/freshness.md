@@ -38,3 +38,41 @@ node that stayed syncing for over 30 s on a trickle.
 A node that was short of CPU stayed `fresh` until it was 30 s behind, and showed blocks late and lifts
 later. It now says `stale` once it has been over 7 s behind for 2 s while still taking pages
 ([overload.md](overload.md#a-slow-minority)).
+
+## A starved node
+
+A node that was hardly run took no pages at all, which looked like a cut, and a cut has 30 s. One that was paused
+every few seconds did take pages, but its weights were never current for long enough to find a quorum.
+
+| option | why, or why not |
+|---|---|
+| Say `stale` at 8 s whatever the cause | The simplest. But every cut of 10 s would end in a full catch-up, which takes over a minute at 3,000 seats. Not built |
+| Tune what `Arrears` takes for a cut | Tried once before (`8f4efe5`), and it moved the hole: pages cannot tell a cut from starvation |
+| **Watch the node's own ticks** (`Starvation`) | A node that is cut off is idle, so its ticks are on time. One whose ticks have been late by a second in all gets 8 s, not 30 |
+
+The 8 s run from the time up to which the node has *decided*: it held most logs, and its weights were current. Like the
+30 s they are worked out when the condition is read, so the first answer after a pause is right. The price is that a
+pause of over 7 s or so now ends in a catch-up.
+
+Real processes: one of 6 nodes was stopped and continued for 36 s while the others made a block about twice a second. The
+figure is the longest that it lacked a block in an answer that said `fresh`, counted from when the question was sent.
+One run each, on a busy machine.
+
+| stopped, s | running, ms | `52a0110`, s | now, s |
+|---|---|---|---|
+| 0.096 | 4 | 0.8 | 2.1 |
+| 0.199 | 1 | 12.1 | 4.8 |
+| 1 | 10 | 5.3 | 4.3 |
+| 3.5 | 50 | 7.1 | 0 |
+| 6 | 50 | 12.1 | 0 |
+
+Each time it was fresh again within 1.5 s of being left alone. A node that is cut off, and healed before 30 s, still says
+`fresh` for the moment that it takes to fetch what it missed.
+
+## Snapshots that nobody asked for
+
+A small mesh compares its blocks less often the more bytes that takes. It counted every snapshot that came during a
+comparison, so 9 junk frames from one liar put the next off for an hour. Counting only the answers that were asked for is
+not enough: a liar's may be 2 MiB, which is worth 100 s. The pause now follows the size that more answers reach than can be
+lies (`JunkSnapshotTest`). We read the other answers that `core.sync` takes. Each fills only its sender's own place, and
+can cost a catch-up no more than the 500 ms that it waits for stragglers at each step.
