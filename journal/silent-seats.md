@@ -34,7 +34,7 @@ longer count.
 | case | `52a0110` | now |
 |---|---|---|
 | 7 real processes, 2 down, 2 restarted | nothing blocked, all stale | blocked in 0.1 s at all 5 |
-| 7 real processes crash, 5 return | no block shown | fresh, with their blocks |
+| 7 real processes crash, 5 return and may not write | all stale | fresh, with their blocks |
 | simulated: 20 seats, 9 down, 1 restarted; 140, 66 and 8 | fail | all fresh, and blocking |
 | simulated: 300 seats, 147 down, 20 restarted | not run | the other 133 never miss a block; the restarted are fresh after 10 to 25 s |
 
