@@ -101,17 +101,20 @@ final class Agreement {
   long review(Case open, Dossier dossier, long nowMillis) {
     Side attack = hear(open, dossier, ATTACK, nowMillis);
     Side clear = hear(open, dossier, CLEAR, nowMillis);
-    long callMillis =
-        Math.min(call(open, attack, clear, nowMillis), call(open, clear, attack, nowMillis));
-    long secondMillis =
-        Math.min(
-            second(open, dossier, attack, clear, nowMillis),
-            second(open, dossier, clear, attack, nowMillis));
+    long noticeMillis =
+        scales.seats().has(ownSeat)
+            ? Math.min(
+                Math.min(
+                    call(open, attack, clear, nowMillis), call(open, clear, attack, nowMillis)),
+                Math.min(
+                    second(open, dossier, attack, clear, nowMillis),
+                    second(open, dossier, clear, attack, nowMillis)))
+            : NOT_DUE;
     long patienceMillis =
         Math.min(
             patienceMillis(open, dossier, attack, clear, nowMillis),
             patienceMillis(open, dossier, clear, attack, nowMillis));
-    return Math.min(Math.min(callMillis, secondMillis), doubt(open, patienceMillis, nowMillis));
+    return Math.min(noticeMillis, doubt(open, patienceMillis, nowMillis));
   }
 
   /**
@@ -131,6 +134,7 @@ final class Agreement {
   boolean isEcho(Case open, Dossier dossier, long quorumMillis, long nowMillis) {
     Dossier.Range calls = dossier.notices(ATTACK);
     return !calls.isEmpty()
+        && scales.seats().has(dossier.seat(calls.from()))
         && !scales.hasForked(dossier.seat(calls.from()))
         && dossier.millis(calls.from(), nowMillis) >= quorumMillis
         && open.quorumMillis(ATTACK) >= quorumMillis

@@ -10,7 +10,8 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.quorum.Scales;
 
 /**
- * What the notices of one stance on one prefix come to. Each field is the time of a quorum.
+ * What the notices of one stance on one prefix come to. Each field is the time of a quorum. Only
+ * the seats that count are heard: others' logs need not reach every node.
  *
  * @param called the latest that anyone has told of. A forker may have told this node alone, so its
  *     word is left out.
@@ -28,6 +29,9 @@ record Hearing(long called, long seconded, long vouched, long carried, long own)
     Range range = dossier.notices(stance);
     for (int i = range.from(); i < range.to(); i++) {
       int seat = dossier.seat(i);
+      if (!scales.seats().has(seat)) {
+        continue;
+      }
       long millis = dossier.millis(i, nowMillis);
       if (!scales.hasForked(seat)) {
         called = Math.max(called, millis);
@@ -35,9 +39,7 @@ record Hearing(long called, long seconded, long vouched, long carried, long own)
       if (dossier.grade(i) == Mark.SECOND) {
         seconded = Math.max(seconded, millis);
         own = seat == ownSeat ? millis : own;
-        if (scales.seats().has(seat)) {
-          seconds.add(millis);
-        }
+        seconds.add(millis);
       }
     }
     int liars = scales.seats().liarsAtMost();

@@ -85,7 +85,7 @@ final class Intake {
         && (notice.second() ? isAnswered(seat, notice) : isEcho(notice, nowMillis))) {
       return;
     }
-    if (rosterChange.isUnderWay(nowMillis) && scales.seats().has(seat)) {
+    if (rosterChange.isUnderWay(nowMillis)) {
       claim(seat, notice, nowMillis);
     }
     long mark = Mark.notice(seat, notice);

@@ -146,7 +146,7 @@ public final class Pool implements Evidence, Demand {
         countVerdict(seat, loggedMillis, item, isReplay, nowMillis);
       }
     }
-    for (Notice notice : news.notices()) {
+    for (Notice notice : scales.seats().has(seat) ? news.notices() : List.<Notice>of()) {
       long quorumMillis = notice.quorumMillis();
       if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + Mark.AHEAD_MILLIS) {
         intake.notice(seat, notice, nowMillis);

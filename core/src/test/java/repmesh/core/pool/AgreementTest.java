@@ -18,6 +18,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
@@ -150,6 +151,19 @@ class AgreementTest {
     assertThat(mesh.blocking()).isEqualTo(HONEST - 1);
     mesh.nodes.getFirst().pool.admit(next, mesh.nowMillis);
     mesh.pass(7_000);
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test
+  void aGuestsCallThatOnlyOneNodeCanReadDoesNotKeepThatNodeFromCalling() {
+    mesh.tell(ATTACK, 0, 20);
+    var call = new News(List.of(), List.of(new Notice(PREFIX, true, false, mesh.nowMillis)));
+    mesh.send(Reporter.FIRST_GUEST, call, node -> node == 0);
+    mesh.send(HONEST, TestNode.news(ATTACK, PREFIX, 100), node -> node == 0);
+    mesh.pass(1_000);
+    assertThat(mesh.blocking()).isOne();
+    mesh.proveFork(HONEST);
+    mesh.pass(9_000);
     assertThat(mesh.blocking()).isEqualTo(HONEST);
   }
 
