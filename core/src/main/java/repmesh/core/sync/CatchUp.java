@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -101,6 +102,7 @@ public final class CatchUp {
   private long progressAtMillis;
   private long missingPages;
   private long honestBytes;
+  private OptionalDouble answeredShare = OptionalDouble.empty();
 
   /** A page that an honest node has, and those who say that they have it. */
   private record Target(long number, List<Claimed> claimants) {}
@@ -135,6 +137,11 @@ public final class CatchUp {
   /** About what its answers have cost, had they all been honest. */
   long honestBytes() {
     return honestBytes;
+  }
+
+  /** The least part of the sample that showed its blocks, if any were asked for. */
+  OptionalDouble answeredShare() {
+    return answeredShare;
   }
 
   void take(int peer, Snapshot snapshot) {
@@ -172,6 +179,10 @@ public final class CatchUp {
         learner.adopt(part, answers.contents(), sample.liarsAtMost());
       }
       expected = answers.size();
+      if (part >= FIRST_SLICE) {
+        double share = (double) expected / sample.seats().size();
+        answeredShare = OptionalDouble.of(Math.min(share, answeredShare.orElse(1)));
+      }
       honestBytes += (long) answers.size() * answers.honestBytes();
       int next = part == CREDIBILITY ? firstSlice : part + parts;
       begin(next, part < FIRST_SLICE ? 1 : answers.partsThatFit(parts));

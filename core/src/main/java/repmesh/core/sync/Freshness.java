@@ -50,12 +50,14 @@ public final class Freshness {
   private final Every review = new Every(200);
   private final Arrears arrears = new Arrears();
   private final Levelling levelling = new Levelling();
+  private final ReturningSeats returning = new ReturningSeats();
   private Condition condition = Condition.SYNCING;
 
   /** What the node says of itself. While it is {@link Levelling}, that is what it said before. */
   private Condition shown = Condition.SYNCING;
 
   private @Nullable CatchUp catchUp;
+  private double inTouchAtStart;
   private long heardMillis = Long.MIN_VALUE / 2;
 
   /** The uptime up to which most logs were whole here, at the last review. */
@@ -170,21 +172,23 @@ public final class Freshness {
     if (review.isDue(now)) {
       review(now);
     }
-    if ((fresh && now < recheckAtMillis)
+    if ((fresh && now < recheckAtMillis && !returning.haveReturned())
         || now - heardMillis > IN_TOUCH_MILLIS
         || !learner.isWhole()) {
       return;
     }
     if (catchUp == null) {
+      boolean takesAll = !fresh || comparesBlocks() || returning.haveReturned();
       catchUp =
           new CatchUp(
-              self,
-              gossip,
-              learner,
-              nextSlice,
-              fresh && !comparesBlocks() ? CatchUp.HEADS : learner.lastPart());
+              self, gossip, learner, nextSlice, takesAll ? learner.lastPart() : CatchUp.HEADS);
+      inTouchAtStart = probes.shareAnsweredSince(now - IN_TOUCH_MILLIS);
     }
     if (catchUp.advance()) {
+      // Seats that answer probes and nothing else must not bring on one comparison after another.
+      catchUp
+          .answeredShare()
+          .ifPresent(share -> returning.compared(fresh ? Math.max(share, inTouchAtStart) : share));
       long nextMillis = nextCheckMillis(catchUp.honestBytes(), now);
       recheckAtMillis =
           Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextMillis);
@@ -197,6 +201,7 @@ public final class Freshness {
 
   private void review(long now) {
     long answered = probes.majorityAnsweredMillis();
+    returning.inTouch(probes.shareAnsweredSince(now - IN_TOUCH_MILLIS), now);
     if (shown == Condition.FRESH
         || (condition != Condition.FRESH && now - answered > IN_TOUCH_MILLIS)) {
       levelling.rest(now);

@@ -168,11 +168,20 @@ public final class Probes {
     return contacts.isEmpty() ? Long.MIN_VALUE / 2 : answered[(answered.length - 1) / 2];
   }
 
+  /** The part of the sample that has answered a question asked at that uptime or later. */
+  double shareAnsweredSince(long millis) {
+    return (double) countAnsweredSince(millis) / Math.max(1, contacts.size());
+  }
+
   Sample sample() {
     if (!self.roster().equals(sampled)) {
       draw();
     }
     return sample;
+  }
+
+  private long countAnsweredSince(long millis) {
+    return contacts.values().stream().filter(contact -> contact.answeredMillis >= millis).count();
   }
 
   private boolean areMoreThanAnIsland(long others) {
