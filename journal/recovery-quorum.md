@@ -34,6 +34,9 @@ longer grace, and a refusal of the operator's word.
 
 Copies go out only when most witnesses have no link, or have let a round's patience pass, so that mere slowness adds little work.
 
+A copy's holder may lack the page before, so a recovery waits for that page. At first it waited for the page's *seal*, and seed 246 at 3 nodes
+waited for ever: the seal had been on the damaged disk alone. The later draft names that page, so its draft is now enough.
+
 ## Rosters
 
 A majority of 5 is lost among 30. The count of answers is now met in every roster under which the node may have sealed. Rows say

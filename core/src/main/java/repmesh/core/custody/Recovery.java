@@ -92,6 +92,7 @@ public final class Recovery {
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
+    restoreLostSeals();
     if (sealingRoster != null && lastDraftOnDisk < last().number()) {
       // The next start may not hear from whoever showed this page.
       sealingRoster = null;
@@ -250,6 +251,21 @@ public final class Recovery {
         && self.isGenuine(shown, peer)) {
       sealed = shown;
       drafts.values().removeIf(draft -> draft.header().number() < shown.header().number());
+    }
+  }
+
+  /**
+   * A draft names the sealed page before it. The seal may have gone with this disk, so if that page
+   * is here as a draft, it is signed again.
+   */
+  private void restoreLostSeals() {
+    for (Draft later : List.copyOf(drafts.values())) {
+      Draft before = drafts.get(later.header().previous());
+      if (before != null && before.header().number() > last().number()) {
+        takeSealed(
+            self.number(),
+            SealedHeader.sign(before.header(), self.roster().meshId(), self.signer()));
+      }
     }
   }
 

@@ -98,6 +98,25 @@ class RecoveryTest {
     assertThat(recovery.unsettled()).isEqualTo(copy.page());
   }
 
+  @Test
+  void aPageWhoseSealIsLostIsFoundByTheDraftAfterIt() {
+    var node = new Follower(Seats.roster(3));
+    var recovery = new Recovery(node.self, 0);
+    List<Page> pages = Pages.of(node.self.roster(), 0, 2, Follower.START_MILLIS, 0);
+    List<Draft> drafts =
+        pages.stream()
+            .map(page -> Draft.sign(page, 1, 1, node.self.roster().meshId(), Seats.signer(0)))
+            .toList();
+
+    recovery.tell(0, new Tail(recovery.incarnation(), 1, null, null, drafts.getLast()));
+    recovery.tell(1, new Tail(recovery.incarnation(), 1, null, null, drafts.getFirst()));
+    recovery.tell(2, new Tail(recovery.incarnation(), 1, null, null, null));
+
+    assertThat(endsWithinAMinute(recovery, node)).isTrue();
+    assertThat(recovery.lastFromDraft()).usingRecursiveComparison().isEqualTo(pages.getFirst());
+    assertThat(recovery.unsettled()).isEqualTo(drafts.getLast().page());
+  }
+
   /** The README gives these numbers. */
   @ParameterizedTest
   @CsvSource({
