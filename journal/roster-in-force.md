@@ -44,6 +44,17 @@ Without that, new seats that started late would have outvoted the old ones, and 
 
 With this, a retired seat's last pages serve no purpose, and the ten seconds in which they were still taken are gone.
 
+## A replaced key
+
+At first we left rotation alone: the old key's pages counted for the seat if they were stamped before the new key's first page. An
+independent review broke that in three ways (simulated). If the new node started late, the thief could vote meanwhile, on top of the
+other liars. A forker's one-sided vote came back to life when its seat was given a new key. And the old key could fork after its
+replacement, with no grant made for it.
+
+Each had its own patch on offer. Instead the pool now files a verdict under its key and not its seat, so a replaced key is a retired one,
+and a rotation is a change of roster like any other. That removed the rule for where an old log ends. The price is that an honest seat's
+live verdicts stop counting when its key is replaced.
+
 ## Wrong guesses
 
 - We expected that asking the sample about any call would be enough. It was not where the evidence is on the disk: by the new roster

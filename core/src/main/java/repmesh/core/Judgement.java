@@ -1,6 +1,5 @@
 package repmesh.core;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -36,7 +35,6 @@ public final class Judgement implements CatchUp.Learner {
   private final Trust trust;
   private final Every checkpoint = new Every(CHECKPOINT_MILLIS / LAST_PART);
   private final @Nullable Hash[] saved = new Hash[LAST_PART + 1];
-  private final List<Reporter> forkers = new ArrayList<>();
   private Weights weights;
   private int checkpoints;
   private boolean restored;
@@ -55,7 +53,7 @@ public final class Judgement implements CatchUp.Learner {
         new Pool(
             rules,
             self.roster(),
-            self.reporter().seat(),
+            self.number(),
             self.disk().scratch(),
             self.random(),
             (prefix, from, to) -> {
@@ -80,9 +78,9 @@ public final class Judgement implements CatchUp.Learner {
   }
 
   public void count(Header header, News news) {
-    int seat = self.directory().get(header.reporter()).seat();
-    pool.count(seat, header.stampMillis(), news, self.nowMillis());
+    pool.count(header.reporter(), header.stampMillis(), news, self.nowMillis());
     if (news.size() > 0) {
+      int seat = self.directory().get(header.reporter()).seat();
       trust.count(seat, header.stampMillis(), news, self.nowMillis());
     }
   }
@@ -101,12 +99,6 @@ public final class Judgement implements CatchUp.Learner {
   void directoryChanged() {
     trust.admit(self.directory());
     pool.admit(self.roster(), self.nowMillis());
-    for (Reporter forker : List.copyOf(forkers)) {
-      if (self.roster().hasReplaced(forker)) {
-        forkers.remove(forker);
-        pool.rekeyed(forker.seat());
-      }
-    }
     reweigh();
   }
 
@@ -114,10 +106,7 @@ public final class Judgement implements CatchUp.Learner {
    * A fork is held against the key, since whoever has stolen an old one can make it at any time.
    */
   void forked(Reporter reporter) {
-    if (!self.roster().hasReplaced(reporter)) {
-      forkers.add(reporter);
-      pool.forked(reporter.seat(), self.nowMillis());
-    }
+    pool.forked(reporter.number(), self.nowMillis());
     trust.forked(reporter.number());
     reweigh();
   }

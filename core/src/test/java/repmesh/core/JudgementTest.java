@@ -52,6 +52,16 @@ class JudgementTest {
   }
 
   @Test
+  void whatAKeyHasSaidCountsForNothingOnceItIsReplaced() {
+    assertThat(supportFromTheSeat()).isEqualTo(1.0 / 6);
+    rotate();
+    long now = node.self.nowMillis();
+    judgement.pool().count(SEAT, now, ACCUSATION, now);
+
+    assertThat(judgement.pool().decide(PREFIX, now).support()).isZero();
+  }
+
+  @Test
   void aNodeThatIsTooLittleBehindToSayStaleStillFindsQuorums() {
     judgement.setFresh(true);
     hearEverySeatFor(20_000, 6_500, News.NONE);
@@ -92,7 +102,7 @@ class JudgementTest {
   private double supportFromTheSeat() {
     long now = node.self.nowMillis();
     judgement.setFresh(true);
-    judgement.pool().count(SEAT, now, ACCUSATION, now);
+    judgement.pool().count(node.self.roster().seatNamed("s1").number(), now, ACCUSATION, now);
     return judgement.pool().decide(PREFIX, now).support();
   }
 }

@@ -49,7 +49,6 @@ public final class Gossip {
   private final Self self;
   private final RecentNews recent;
   private final Listener listener;
-  private final Retirements retirements;
   private final Logs logs;
   private final Followers followers;
   private final Sources sources;
@@ -60,16 +59,12 @@ public final class Gossip {
   private final ArrayDeque<Reporter> unreplayed;
   private long pulledAtMillis;
 
-  /** Retired keys' logs whose end has just become known. The vault may hold more of them. */
-  private final ArrayDeque<Integer> ended = new ArrayDeque<>();
-
   public Gossip(
       Self self, RecentNews recent, Registry registry, long memoryMillis, Listener listener) {
     this.self = self;
     this.recent = recent;
     this.listener = listener;
-    this.retirements = new Retirements(self);
-    this.logs = new Logs(self, recent, registry, retirements, memoryMillis, this::accepted);
+    this.logs = new Logs(self, recent, registry, memoryMillis, this::accepted);
     this.followers = new Followers(self);
     this.sources = new Sources(self);
     this.pulls = new Pulls(self, logs, recent);
@@ -178,9 +173,6 @@ public final class Gossip {
     if (!isFollowing()) {
       return self.knowsTheTimeRoughly() ? replaySome() : nextSwap;
     }
-    if (!ended.isEmpty() && !replayStep(ended.getFirst())) {
-      ended.removeFirst();
-    }
     long now = self.uptimeMillis();
     if (arrivals.isEmpty() || now - pulledAtMillis >= BUSY_PULL_MILLIS) {
       pulledAtMillis = now;
@@ -286,9 +278,6 @@ public final class Gossip {
     self.count("pages_followed");
     self.count("news_items", news.size());
     listener.heard(bulletin.header(), news);
-    if (bulletin.number() == 1) {
-      retirements.begun(bulletin.header()).ifPresent(ended::add);
-    }
   }
 
   private long replaySome() {

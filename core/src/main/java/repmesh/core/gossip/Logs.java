@@ -1,5 +1,7 @@
 package repmesh.core.gossip;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,16 +52,11 @@ public final class Logs {
   private final long memoryMillis;
   private final Listener listener;
   private final Tracks tracks = new Tracks();
-  private final Retirements retirements;
 
-  Logs(
-      Self self,
-      RecentNews recent,
-      Registry registry,
-      Retirements retirements,
-      long memoryMillis,
-      Listener listener) {
-    this.retirements = retirements;
+  /** For each log, a page that an honest node is known to have followed. */
+  private final Int2LongMap vouchedEnds = new Int2LongOpenHashMap();
+
+  Logs(Self self, RecentNews recent, Registry registry, long memoryMillis, Listener listener) {
     this.self = self;
     this.recent = recent;
     this.registry = registry;
@@ -84,8 +81,7 @@ public final class Logs {
 
   /** Whether this node takes the next page of the log. */
   public boolean isFollowed(int reporter) {
-    return counts(reporter)
-        && retirements.counts(reporter, reached(reporter) + 1, stampMillis(reporter));
+    return counts(reporter) && isWithinItsEnd(reporter, reached(reporter) + 1);
   }
 
   /** Whether the log is a known reporter's, and has not forked. */
@@ -95,7 +91,7 @@ public final class Logs {
 
   /** An honest node has followed the log this far, so it is taken even if its key is retired. */
   public void vouchFor(int reporter, long number) {
-    retirements.vouchFor(reporter, number);
+    vouchedEnds.mergeLong(reporter, number, Math::max);
   }
 
   /** The logs whose heads are young enough to matter, and changed after {@code serial}. */
@@ -148,9 +144,6 @@ public final class Logs {
     long horizon = Math.min(horizonMillis(), last.stampMillis());
     Run rest = run.from(page -> page.number() > head.number() && page.stampMillis() >= horizon);
     Header next = rest.first();
-    if (!retirements.mayGoOn(head, next.stampMillis())) {
-      return Result.REFUSED;
-    }
     if (next.number() > head.number() + 1 && !ForkProof.conflict(head, next)) {
       if (head.stampMillis() >= horizon || next.previousStampMillis() >= horizon) {
         return Result.AFTER_A_GAP;
@@ -175,7 +168,7 @@ public final class Logs {
       return sequel.number() <= head.number() ? Result.KNOWN : Result.AFTER_A_GAP;
     }
     Run run = Run.after(head, tracks.headHash(head.reporter()), sequels);
-    if (!fits(head, run)) {
+    if (!fits(run)) {
       return Result.REFUSED;
     }
     return run.last().sealed().isGenuine(self.directory(), self.verifier())
@@ -183,13 +176,20 @@ public final class Logs {
         : Result.ILL_FITTING;
   }
 
-  private boolean fits(Header head, Run run) {
+  private boolean fits(Run run) {
     for (Bulletin page : run.pages()) {
       if (!page.header().isInRange() || !isTimely(page.header())) {
         return false;
       }
     }
-    return retirements.mayGoOn(head, run.first().stampMillis());
+    return true;
+  }
+
+  /**
+   * A retired key may be stolen, so its log goes no further than an honest node has followed it.
+   */
+  private boolean isWithinItsEnd(int log, long number) {
+    return !self.directory().get(log).retired() || number <= vouchedEnds.get(log);
   }
 
   private boolean isTimely(Header page) {
@@ -239,7 +239,7 @@ public final class Logs {
     for (int i = 0; i < news.size(); i++) {
       Bulletin page = run.pages().get(i);
       // The seal that vouches for the end of a retired key's log may lie beyond that end.
-      boolean counts = retirements.counts(reporter, page.number(), page.header().stampMillis());
+      boolean counts = isWithinItsEnd(reporter, page.number());
       listener.accepted(page, counts ? news.get(i) : News.NONE);
     }
     return Result.ACCEPTED;

@@ -1,8 +1,7 @@
 package repmesh.core.inquiry;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import repmesh.core.log.Page;
 import repmesh.core.pool.Block;
@@ -34,9 +33,6 @@ final class Inquiry {
   private final boolean isHeldOver;
   private final Exhibits exhibits;
 
-  /** Each seat's keys, the one in use last. */
-  private final Int2ObjectMap<List<Reporter>> logsBySeat = new Int2ObjectLinkedOpenHashMap<>();
-
   private final List<Lead> leads = new ArrayList<>();
   private Sweep sweep;
   private int round;
@@ -52,10 +48,6 @@ final class Inquiry {
     this.weights = weights;
     this.keepsPages = keepsPages;
     this.atMillis = means.self().nowMillis();
-    roster.seats().forEach(seat -> logsBySeat.put(seat.seat(), new ArrayList<>()));
-    roster.rows().stream()
-        .filter(row -> logsBySeat.containsKey(row.seat()))
-        .forEach(row -> logsBySeat.get(row.seat()).add(row));
     Block block = subject.block();
     long quorumMillis =
         block == null ? 0 : block.untilMillis() - rules.holdMillis() - rules.lifeMillis();
@@ -108,20 +100,22 @@ final class Inquiry {
   }
 
   /** The accusations that are alive beside a block that is held over did not cause it. */
-  private void remember(int seat, boolean attack, int confidence, long stampMillis) {
-    List<Reporter> logs = logsBySeat.get(seat);
-    if (logs != null && stampMillis > atMillis - rules.lifeMillis() && !(isHeldOver && attack)) {
+  private void remember(int reporter, boolean attack, int confidence, long stampMillis) {
+    Reporter log = Reporter.isGuest(reporter) ? null : roster.rows().get(reporter);
+    if (log != null
+        && log.isSeated()
+        && stampMillis > atMillis - rules.lifeMillis()
+        && !(isHeldOver && attack)) {
       var said = new Statement(attack, null, confidence, stampMillis);
-      exhibits.add(new Exhibit(logs.getLast(), credibility(seat), said, false, null));
+      exhibits.add(new Exhibit(log, credibility(log.seat()), said, false, null));
     }
   }
 
   private void leadTo(Exhibit counted) {
     long untilMillis = counted.said().stampMillis();
     long sinceMillis = untilMillis - Statement.ROUNDING_MILLIS;
-    for (Reporter log : logsBySeat.get(counted.reporter().seat())) {
-      leads.add(new Lead(log, counted.said().attack(), sinceMillis, untilMillis, true, 0));
-    }
+    leads.add(
+        new Lead(counted.reporter(), counted.said().attack(), sinceMillis, untilMillis, true, 0));
   }
 
   private void leadToQuorum(long quorumMillis) {
@@ -130,8 +124,11 @@ final class Inquiry {
     long untilMillis = Math.min(atMillis, quorumMillis + lifeMillis - 1);
     long lookBackMillis =
         Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / roster.seatCount());
-    logsBySeat.values().stream()
-        .flatMap(List::stream)
+    // A key that has been replaced since may have been part of the quorum.
+    var seated = new BitSet();
+    roster.seats().forEach(seat -> seated.set(seat.seat()));
+    roster.rows().stream()
+        .filter(row -> seated.get(row.seat()))
         .forEach(
             log -> leads.add(new Lead(log, true, sinceMillis, untilMillis, false, lookBackMillis)));
   }

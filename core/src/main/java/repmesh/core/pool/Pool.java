@@ -5,7 +5,6 @@ import static repmesh.core.evidence.Stance.CLEAR;
 
 import java.util.Comparator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -25,8 +24,6 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scales;
-import repmesh.core.quorum.Seats;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.trust.Evidence;
@@ -110,16 +107,9 @@ public final class Pool implements Evidence, Demand {
 
   /** Takes the roster in force, which may be the same as before. */
   public void admit(Roster roster, long nowMillis) {
-    Seats before = scales.seats();
+    Roster before = scales.seats().roster();
     scales.admit(roster);
-    OptionalLong joinedMillis =
-        roster.seats().stream()
-            .filter(seat -> !before.has(seat.seat()))
-            .mapToLong(Reporter::countsFromMillis)
-            .min();
-    if (joinedMillis.isPresent() || before.count() != roster.seatCount()) {
-      rosterChange.begin(Math.min(nowMillis, joinedMillis.orElse(nowMillis)), nowMillis);
-    }
+    rosterChange.note(before, roster, nowMillis);
     rounds.barFell();
   }
 
@@ -164,11 +154,6 @@ public final class Pool implements Evidence, Demand {
     scales.tick(nowMillis);
     scales.forked(seat);
     rounds.forked();
-  }
-
-  /** The key that forked has been replaced, and the seat counts again. */
-  public void rekeyed(int seat) {
-    scales.rekeyed(seat);
   }
 
   /** Replaces the allowlist. */

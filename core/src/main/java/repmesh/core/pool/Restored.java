@@ -15,6 +15,7 @@ import repmesh.core.pool.Snapshot.Row;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
+import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.trust.Weights;
@@ -93,12 +94,18 @@ final class Restored {
     borneOut.clear();
   }
 
-  /** One that needs a retired seat's vote may have been found in the instant of the change. */
+  /**
+   * One that is a quorum only of an earlier roster may have been found in the instant of the
+   * change.
+   */
   private boolean hasItsVotes(Case open, Stance stance, long nowMillis) {
     if (reachesTheFloor(open, stance, scales.seats()::has, nowMillis)) {
       return true;
     }
-    boolean hadThem = reachesTheFloor(open, stance, _ -> true, nowMillis);
+    Roster roster = scales.seats().roster();
+    boolean hadThem =
+        roster.at(open.quorumMillis(stance)).seatCount() < roster.seatCount()
+            || reachesTheFloor(open, stance, _ -> true, nowMillis);
     if (hadThem) {
       rosterChange.doubt(open, nowMillis);
     }

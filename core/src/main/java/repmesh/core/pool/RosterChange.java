@@ -5,12 +5,15 @@ import static repmesh.core.evidence.Stance.NEVER;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import repmesh.core.evidence.Dossier;
 import repmesh.core.evidence.Stance;
 import repmesh.core.evidence.Tally;
 import repmesh.core.pool.Snapshot.Row;
 import repmesh.core.quorum.Scales;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 
 /**
  * Settles what was decided while nodes went by different rosters. A quorum of the old roster may be
@@ -44,10 +47,18 @@ final class RosterChange {
     this.tally = tally;
   }
 
-  /**
-   * Other seats count now. A node that learns of it late has been wrong since {@code dueMillis}.
-   */
-  void begin(long dueMillis, long nowMillis) {
+  /** A node that learns late of seats that have joined has been wrong ever since they did. */
+  void note(Roster before, Roster after, long nowMillis) {
+    if (keysOf(before).equals(keysOf(after))) {
+      return;
+    }
+    var known = new BitSet();
+    before.seats().forEach(seat -> known.set(seat.seat()));
+    long dueMillis =
+        after.seats().stream()
+            .filter(seat -> !known.get(seat.seat()))
+            .mapToLong(Reporter::countsFromMillis)
+            .reduce(nowMillis, Math::min);
     changedMillis = nowMillis;
     docket
         .all()
@@ -134,6 +145,10 @@ final class RosterChange {
       open.mayBeWithdrawn = true;
       waiting.add(new Question(open, nowMillis + SPREAD_MILLIS));
     }
+  }
+
+  private static List<Integer> keysOf(Roster roster) {
+    return roster.seats().stream().map(Reporter::number).toList();
   }
 
   private static boolean isInDoubt(Case open) {

@@ -62,11 +62,6 @@ public final class Scales {
     update();
   }
 
-  public void rekeyed(int seat) {
-    forkers.clear(seat);
-    update();
-  }
-
   public void heard(int seat, long stampMillis, long nowMillis) {
     progress.heard(seat, stampMillis, nowMillis);
   }
@@ -167,7 +162,10 @@ public final class Scales {
   private void update() {
     var bySeat = new int[seats.limit()];
     for (int seat = 0; seat < bySeat.length; seat++) {
-      bySeat[seat] = seats.has(seat) && !hasForked(seat) ? weights.of(seat) : 0;
+      bySeat[seat] =
+          seats.has(seat) && !hasForked(seat)
+              ? weights.of(seats.roster().rows().get(seat).seat())
+              : 0;
       rise += (long) Math.max(0, bySeat[seat] - current.of(seat)) * Entry.CERTAIN;
     }
     current = new Scale(bySeat, 0);

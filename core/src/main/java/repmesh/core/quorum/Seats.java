@@ -7,10 +7,14 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
-/** What the pool needs of a roster: who has a seat and where, and the bars that tallies meet. */
+/**
+ * What the pool needs of a roster: who has a seat and where, and the bars that tallies meet. The
+ * pool knows a seat by the number of its current key, so nothing that a replaced key said counts.
+ */
 public final class Seats {
   private static final int NO_SITE = -1;
 
+  private final Roster roster;
   private final int[] siteBySeat;
   private final int count;
   private final int liarsAtMost;
@@ -25,8 +29,9 @@ public final class Seats {
     var sites = new HashMap<String, Integer>();
     for (Reporter seat : roster.seats()) {
       sites.putIfAbsent(seat.site(), sites.size());
-      siteBySeat[seat.seat()] = sites.getOrDefault(seat.site(), NO_SITE);
+      siteBySeat[seat.number()] = sites.getOrDefault(seat.site(), NO_SITE);
     }
+    this.roster = roster;
     count = roster.seatCount();
     liarsAtMost = roster.liarsAtMost();
     long basisPoints = Math.round(rules.threshold() * 10_000);
@@ -49,9 +54,13 @@ public final class Seats {
     return liarsAtMost;
   }
 
-  /** False for a guest, and for a seat that waits or is retired. */
+  /** False for a guest, and for a key that waits or is retired. */
   public boolean has(int seat) {
     return seat < siteBySeat.length && siteBySeat[seat] != NO_SITE;
+  }
+
+  public Roster roster() {
+    return roster;
   }
 
   public int siteOf(int seat) {

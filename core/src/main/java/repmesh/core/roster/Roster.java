@@ -171,12 +171,6 @@ public final class Roster {
     return seats.size();
   }
 
-  /** Whether the reporter's seat has been given a newer key. */
-  public boolean hasReplaced(Reporter reporter) {
-    return rows.stream()
-        .anyMatch(row -> row.seat() == reporter.seat() && row.number() > reporter.number());
-  }
-
   /** How many seats had begun to count by that time, retired ones too. */
   public int seatsMadeBy(long millis) {
     return countUpTo(madeMillis, millis);

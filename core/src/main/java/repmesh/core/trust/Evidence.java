@@ -4,9 +4,9 @@ import repmesh.core.log.Prefix;
 
 /** The verdicts that a confirmation is held against. */
 public interface Evidence {
-  /** Receives verdicts. A seat may come more than once, with different stamps. */
+  /** Receives verdicts. A reporter may come more than once, with different stamps. */
   interface Visitor {
-    void verdict(int seat, boolean attack, int confidence, long stampMillis);
+    void verdict(int reporter, boolean attack, int confidence, long stampMillis);
   }
 
   /**

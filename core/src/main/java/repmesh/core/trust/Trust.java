@@ -63,9 +63,10 @@ public final class Trust {
       ByteReader openVerdicts,
       ByteReader openConfirmations) {}
 
-  public Trust(Directory directory, Evidence evidence, Salt salt) {
+  public Trust(Directory directory, Evidence byKey, Salt salt) {
     this.docket = new Docket(salt);
     this.directory = directory;
+    var evidence = new EvidenceBySeat(byKey, () -> this.directory.roster());
     this.opinions = new Opinions(salt, docket, evidence);
     this.outcomes = new Outcomes(salt, docket, evidence, verdicts, confirmations);
     makeRoom();

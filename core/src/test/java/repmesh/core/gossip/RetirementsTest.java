@@ -6,15 +6,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Bulletin;
-import repmesh.core.log.Page;
-import repmesh.core.log.Pages;
 import repmesh.core.log.Sequel;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
-import repmesh.core.wire.Message.Head;
-import repmesh.core.wire.Message.Heads;
-import repmesh.core.wire.Message.Position;
-import repmesh.core.wire.Message.Pull;
 import repmesh.core.wire.Message.Relay;
 
 class RetirementsTest {
@@ -35,44 +29,18 @@ class RetirementsTest {
   }
 
   @Test
-  void theLastPageOfARotatedKeyIsPulledThoughOnlyOnePeerHasIt() {
-    begin(NEW_KEY, ROTATED_MILLIS);
-    node.gossip.heads(PEER, new Heads(0, List.of(new Head(OLD_KEY, 3, 0)), false, 0, false));
-    node.uptimeMillis += 500;
-
-    assertThat(node.sent(Pull.class))
-        .flatExtracting(Pull::from)
-        .containsExactly(new Position(OLD_KEY, 3));
-    node.takes(PEER, oldLog.subList(2, 3));
-    assertThat(followed()).isEqualTo(3);
-  }
-
-  @Test
-  void theLastPageOfARotatedKeyIsFollowedThoughOnlyTheVaultHasIt() {
-    Bulletin last = oldLog.getLast();
-    node.vault.put(new Page(last.header(), last.news(), Pages.body(), last.seal()));
-    begin(NEW_KEY, ROTATED_MILLIS);
-    node.gossip.poll();
-
-    assertThat(followed()).isEqualTo(3);
-  }
-
-  @Test
-  void aThiefsPageFromAfterTheNewKeyBeganIsRefusedAlsoWhenAThirdKeyBegins() {
-    Bulletin stolen = EmptyPages.grow(OLD_KEY, oldLog, 1, ROTATED_MILLIS + 10_000).getLast();
+  void aThiefsPageIsRefusedWhateverItsStampAndWhenEverTheNewKeyBegins() {
     begin(NEW_KEY, ROTATED_MILLIS);
     rotateTo(NEW_KEY + 1);
     begin(NEW_KEY + 1, ROTATED_MILLIS + 20_000);
     node.takes(PEER, oldLog);
+    node.isRelayed(PEER, new Relay(List.of(Sequel.of(oldLog.getLast()))));
 
-    node.takes(PEER, List.of(stolen));
-    node.isRelayed(PEER, new Relay(List.of(Sequel.of(stolen))));
-
-    assertThat(followed()).isEqualTo(3);
+    assertThat(followed()).isEqualTo(2);
   }
 
   @Test
-  void untilANewKeyBeginsOnlyWhatIsVouchedForIsTaken() {
+  void onlyWhatIsVouchedForIsTaken() {
     node.takes(PEER, oldLog);
     assertThat(followed()).isEqualTo(2);
 

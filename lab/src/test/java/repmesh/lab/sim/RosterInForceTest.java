@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.MeshNode;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
@@ -158,6 +159,43 @@ class RosterInForceTest {
     assertThat(world.timeline().runUntil(() -> blocking(List.of(victim), PARTNER) > 0, 20_000))
         .isFalse();
     assertThat(victim.node().condition()).isEqualTo(Condition.FRESH);
+  }
+
+  @Test
+  void aSeatAnswersForTheLiesOfItsOldKeyAndOfItsNewOne() {
+    World world = started(6);
+    List<Machine> honest = world.members().subList(1, 6);
+    List<Prefix> smeared =
+        IntStream.range(0, 100).mapToObj(i -> Prefix.parse("198.18." + i + ".0/24")).toList();
+    smeared.subList(0, 50).forEach(it -> post(List.of(world.machine(0)), Kind.ATTACK, it, 100));
+    pass(world, 2_000);
+    world.machine(0).kill();
+    Machine reborn = world.rotateKey(world.machine(0));
+    publish(world, honest.getFirst());
+    reborn.start();
+    pass(world, 10_000);
+    smeared.subList(50, 100).forEach(it -> post(List.of(reborn), Kind.ATTACK, it, 100));
+    pass(world, 2_000);
+    smeared.forEach(it -> post(honest, Kind.CONFIRM_BENIGN, it, 100));
+    pass(world, PROMISED_MILLIS);
+
+    MeshNode judge = honest.getLast().node();
+    assertThat(judge.conduct(judge.directory().get(reborn.number())).wrongLately()).isEqualTo(100);
+  }
+
+  @Test
+  void aFounderThatRestartsKeepsABlockThatSeatsWhichStartedLateLack() {
+    World world = started(5);
+    Machine founder = world.machine(0);
+    post(world.members().subList(0, 2), Kind.ATTACK, ATTACKER, 90);
+    pass(world, 40_000);
+    addSeats(world, 25, 0).forEach(Machine::start);
+    pass(world, 20_000);
+    founder.kill();
+    founder.start();
+    pass(world, 20_000);
+
+    assertThat(blocking(List.of(founder), ATTACKER)).isOne();
   }
 
   /** Five founders, and fifteen seats that have counted for two minutes. */
