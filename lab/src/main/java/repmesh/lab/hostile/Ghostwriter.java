@@ -1,6 +1,7 @@
 package repmesh.lab.hostile;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -12,7 +13,9 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
+import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Signer;
 
@@ -46,6 +49,22 @@ final class Ghostwriter {
     means.accused().forEach(prefix -> items.add(new News.Item(kind, prefix, Entry.CERTAIN)));
     items.add(new News.Item(kind, means.innocent(), Entry.CERTAIN));
     return write(new News(items, List.of()), stampMillis);
+  }
+
+  /** Smears the innocent prefix and clears the accused, with a call or a second of each vote. */
+  Page voteAndCall(long wantedMillis) {
+    long stampMillis = Math.max(wantedMillis, last.stampMillis());
+    boolean second = means.random().nextBoolean();
+    var items = new ArrayList<News.Item>();
+    var notices = new ArrayList<Notice>();
+    var prefixes = new LinkedHashSet<>(means.accused());
+    prefixes.add(means.innocent());
+    for (Prefix prefix : prefixes) {
+      boolean attack = prefix.equals(means.innocent());
+      items.add(new News.Item(attack ? Kind.ATTACK : Kind.CLEAR, prefix, Entry.CERTAIN));
+      notices.add(new Notice(prefix, attack, second, stampMillis));
+    }
+    return write(new News(items, notices), stampMillis);
   }
 
   Page write(News news, long wantedMillis) {

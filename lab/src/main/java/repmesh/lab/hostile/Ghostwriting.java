@@ -112,6 +112,23 @@ final class Ghostwriting {
                 }));
   }
 
+  /**
+   * None of it comes to anything, unless a node counts the votes by one roster and the seats by
+   * another.
+   */
+  static Tactic falseQuorums(Means means) {
+    long backMillis = means.anyOf(List.of(0L, 0L, 3_000L, 20_000L));
+    return takeOver(
+        means,
+        log ->
+            means.every(
+                1_500,
+                () -> {
+                  Page page = log.voteAndCall(means.wallMillis() - backMillis);
+                  show(means, page, means.peers());
+                }));
+  }
+
   static Tactic flood(Means means) {
     return takeOver(
         means,
@@ -125,6 +142,9 @@ final class Ghostwriting {
   /** Half the mesh then takes the guest's pages as genuine, and the other half as forgeries. */
   static Tactic twinGuests(Means means) {
     means.atStrike(() -> {
+      if (!means.isSeated()) {
+        return;
+      }
       Invitation real = means.invite(means.spareKey().key());
       Invitation twin = means.invite(means.randomKey());
       for (int peer : means.peers()) {

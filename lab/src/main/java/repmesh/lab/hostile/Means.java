@@ -48,6 +48,7 @@ final class Means {
           Comparator.comparingLong(Timer::dueMillis).thenComparingLong(Timer::order));
   private final SequencedSet<Prefix> accused = new LinkedHashSet<>();
   private final List<Consumer<Prefix>> eavesdroppers = new ArrayList<>();
+  private Consumer<Entry> onConfirmed = _ -> {};
   private long timersSet;
   private @Nullable MeshNode node;
 
@@ -102,6 +103,11 @@ final class Means {
     return Objects.requireNonNull(node().directory().find(host.signer().key())).number();
   }
 
+  /** False while the seat waits to count, and once the key is retired. */
+  boolean isSeated() {
+    return node().directory().get(self()).isSeated();
+  }
+
   Hash mesh() {
     return node().directory().roster().meshId();
   }
@@ -147,11 +153,17 @@ final class Means {
     eavesdroppers.add(eavesdropper);
   }
 
+  void onConfirmed(Consumer<Entry> eavesdropper) {
+    onConfirmed = onConfirmed.andThen(eavesdropper);
+  }
+
   void overhear(Relayed page) {
     try {
       for (News.Item item : ByteReader.decode(page.news(), News::read).items()) {
         if (item.kind() == Kind.ATTACK && item.confidence() >= NOTABLE_CONFIDENCE) {
           overhear(item.prefix());
+        } else if (!item.kind().isVerdict()) {
+          onConfirmed.accept(Entry.confirmation(item.prefix(), item.kind() == Kind.CONFIRM_ATTACK));
         }
       }
     } catch (MalformedException _) {

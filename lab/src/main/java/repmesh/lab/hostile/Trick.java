@@ -10,6 +10,8 @@ public enum Trick {
   WHITEWASH,
   /** Joins every accusation, so that near misses end up at the threshold. */
   PILE_ON,
+  /** Repeats every confirmation that it hears, so that one honest voice sounds like a quorum. */
+  ECHO,
   DROP_PAGES,
   DELAY_PAGES,
   /** Hands out true pages with the seals that a later one stands in for spoiled. */
@@ -29,6 +31,8 @@ public enum Trick {
   SKIP_PAGES,
   /** Tells of quorums that never were. */
   FALSE_NOTICES,
+  /** Smears and clears, and calls and seconds those votes as quorums, at times backdated. */
+  FALSE_QUORUMS,
   /** Gives one place for a guest to two keys. */
   TWIN_GUESTS,
   /** Sends pages, proofs and rosters in others' names. */
@@ -60,6 +64,7 @@ public enum Trick {
       case SMEAR -> Voting.smear(means);
       case WHITEWASH -> Voting.whitewash(means);
       case PILE_ON -> Voting.pileOn(means);
+      case ECHO -> Voting.echo(means);
       case DROP_PAGES -> Withholding.dropPages(means);
       case DELAY_PAGES -> Withholding.delay(means, Withholding::carriesNews);
       case SPOIL_SEALS -> Withholding.spoilSeals(means);
@@ -71,6 +76,7 @@ public enum Trick {
       case LAST_MOMENT -> Ghostwriting.lastMoment(means);
       case SKIP_PAGES -> Ghostwriting.skipPages(means);
       case FALSE_NOTICES -> Ghostwriting.falseNotices(means);
+      case FALSE_QUORUMS -> Ghostwriting.falseQuorums(means);
       case TWIN_GUESTS -> Ghostwriting.twinGuests(means);
       case FORGE -> new Forging(means);
       case REPLAY -> new Replaying(means);

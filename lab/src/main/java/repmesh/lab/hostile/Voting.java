@@ -1,6 +1,9 @@
 package repmesh.lab.hostile;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import repmesh.core.MeshNode;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -8,6 +11,8 @@ import repmesh.core.log.Prefix;
 
 /** Lies that are told within the rules, as ordinary entries. */
 final class Voting {
+  private static final int MAX_ECHOED = 100_000;
+
   private Voting() {}
 
   static Tactic smear(Means means) {
@@ -38,6 +43,28 @@ final class Voting {
           means.random().nextInt(6_000),
           () -> means.post(verdict(Kind.ATTACK, prefix, confidence)));
     });
+    return Tactic.PASS;
+  }
+
+  static Tactic echo(Means means) {
+    var echoed = new HashSet<Entry>();
+    var batch = new ArrayList<Entry>();
+    means.onConfirmed(confirmation -> {
+      if (echoed.size() >= MAX_ECHOED) {
+        echoed.clear();
+      }
+      if (batch.size() < MeshNode.MAX_REQUEST && echoed.add(confirmation)) {
+        batch.add(confirmation);
+      }
+    });
+    means.every(
+        300,
+        () -> {
+          if (!batch.isEmpty()) {
+            means.post(List.copyOf(batch));
+            batch.clear();
+          }
+        });
     return Tactic.PASS;
   }
 

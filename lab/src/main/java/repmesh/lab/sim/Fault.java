@@ -19,7 +19,8 @@ enum Fault {
   NEW_GUEST,
   NEW_SEAT,
   RETIRED_SEAT,
-  NEW_KEY;
+  NEW_KEY,
+  CAPTURED_SEAT;
 
   boolean isOperators() {
     return compareTo(NEW_GUEST) >= 0;

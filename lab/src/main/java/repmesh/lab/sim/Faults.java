@@ -2,49 +2,64 @@ package repmesh.lab.sim;
 
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
-import org.jspecify.annotations.Nullable;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;
 
 /**
- * Injects faults at rates drawn from the seed, and heals each after a while. Kills, pauses and cuts
- * overlap without limit. What destroys state is held to the promises' assumptions.
+ * Injects faults at rates drawn from the seed, with some episodes among them, and heals each after
+ * a while. Kills, pauses and cuts overlap without limit. What destroys state is held to the
+ * promises' assumptions.
  */
 final class Faults {
   private static final int FEWEST = 10;
   private static final int OUTLASTING_GAP_MILLIS = 130_000;
 
+  /** For how long before and after each fault stories begin. */
+  private static final int BUSY_MILLIS = 10_000;
+
   private final Run run;
   private final World world;
   private final RandomGenerator random;
   private final Operator operator;
+  private final Disruptions disruptions;
+  private final Assumptions assumptions;
+  private final Episodes episodes;
+  private final RosterChanges rosterChanges;
+  private final List<Episode> planned;
   private final List<Fault> deck = new ArrayList<>();
   private final Map<Machine, Runnable> backups = new HashMap<>();
-  private final Set<Machine> forgetful = new HashSet<>();
-  private final Set<Machine> wrongClocks = new HashSet<>();
-  private final int longOdds;
-  private int active;
 
+  /** Whether the operator changes the roster in the middle of other faults. */
+  private final boolean hasty;
+
+  /** Recruits the liars, so it comes before the first start. */
   Faults(Run run) {
     this.run = run;
     world = run.world();
     random = run.random().split();
+    planned = Episode.draw(random, world.seats().size());
+    var liars =
+        new Liars(
+            world,
+            run.random().split(),
+            planned.stream().flatMap(it -> it.tricks().stream()).toList());
+    liars.recruit();
     operator = new Operator(world, random);
+    disruptions = new Disruptions(run, random);
+    assumptions = new Assumptions(world);
+    episodes = new Episodes(run, random, disruptions, assumptions);
+    rosterChanges = new RosterChanges(run, random, disruptions, assumptions, operator, liars);
     deck.add(Fault.KILL);
     for (Fault fault : Fault.values()) {
       for (int copies = random.nextInt(-2, 4); copies > 0; copies--) {
         deck.add(fault);
       }
     }
-    longOdds = random.nextInt(4, 30);
+    hasty = random.nextBoolean();
   }
 
   /** Returns when the last fault has been healed. */
@@ -57,26 +72,68 @@ final class Faults {
   }
 
   private void injectAll(int gapMillis) {
-    int wanted = FEWEST + random.nextInt(8);
+    int faultsLeft = FEWEST + random.nextInt(8);
     operator.beginRounds();
-    while (run.faults().size() < wanted) {
-      world.timeline().runFor(random.nextInt(gapMillis));
-      Machine target = pick(Machine::isRunning);
-      if (target != null) {
-        Fault fault = drawFair(target);
-        if (!fault.isOperators() && random.nextBoolean()) {
-          awaitSeal(target);
-        }
-        run.inject(fault + " at " + target, () -> inject(fault, target));
+    while (faultsLeft + planned.size() > 0) {
+      awaitNextFault(random.nextInt(gapMillis));
+      Machine target = disruptions.pick(Machine::isRunning);
+      if (target == null) {
+        continue;
+      }
+      if (random.nextInt(faultsLeft + planned.size()) < planned.size()) {
+        play(planned.removeLast(), gapMillis == OUTLASTING_GAP_MILLIS);
+      } else {
+        injectOne(target);
+        faultsLeft--;
       }
     }
-    world.timeline().runUntil(() -> active == 0, Integer.MAX_VALUE);
+    world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
   }
 
-  /** One seed in eight outlasts its early news, and one in ten more at least its blocks. */
+  /** Most of a long run's cost is its evidence, and a story far from any fault tests little. */
+  private void awaitNextFault(int millis) {
+    int restMillis = Math.max(0, millis - 2 * BUSY_MILLIS);
+    world.timeline().runFor((millis - restMillis) / 2);
+    run.stories().setResting(true);
+    world.timeline().runFor(restMillis);
+    run.stories().setResting(false);
+    world.timeline().runFor(Math.ceilDiv(millis - restMillis, 2));
+  }
+
+  private void injectOne(Machine target) {
+    Fault fault = drawFair(target);
+    if (!fault.isOperators() && random.nextBoolean()) {
+      awaitSeal(target);
+    }
+    run.inject(fault + " at " + target, () -> inject(fault, target));
+  }
+
+  /** Other faults go on meanwhile, or else wait, since they would excuse the mesh from so much. */
+  private void play(Episode episode, boolean isLongRun) {
+    boolean alone = random.nextBoolean();
+    if (alone || (episode == Episode.WIPE_IN_A_CUT && !assumptions.mayLoseADisk())) {
+      episodes.awaitRepair();
+    }
+    run.inject(
+        episode.name(),
+        switch (episode) {
+          case GROWTH -> () -> rosterChanges.grow(isLongRun);
+          case LIARS_RETIRED -> rosterChanges::retireLiars;
+          case OUTAGE -> episodes::outage;
+          case WIPE_IN_A_CUT -> episodes::wipeInACut;
+          case REPEATED_RESTARTS -> episodes::restartRepeatedly;
+          case FOOLED_SENSORS -> episodes::foolSensors;
+          case DISKS_REPLACED -> episodes::replaceDisks;
+        });
+    if (alone) {
+      world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
+    }
+  }
+
+  /** One seed in thirteen outlasts its early news, and one in six more at least its blocks. */
   private int drawGapMillis() {
     int luck = random.nextInt(35);
-    if (luck < 5 && world.seats().size() <= 12) {
+    if (luck < 3 && world.seats().size() <= 12) {
       return OUTLASTING_GAP_MILLIS;
     }
     return luck < 9 && world.seats().size() <= 16 ? 20_000 : random.nextInt(500, 8_000);
@@ -93,7 +150,7 @@ final class Faults {
   private Fault drawFair(Machine target) {
     Fault fault = deck.get(random.nextInt(deck.size()));
     if (!isFair(fault, target) && random.nextBoolean()) {
-      awaitRepair();
+      episodes.awaitRepair();
     }
     while (!isFair(fault, target)) {
       fault = deck.get(random.nextInt(deck.size()));
@@ -103,16 +160,13 @@ final class Faults {
 
   private void inject(Fault fault, Machine target) {
     switch (fault) {
-      case KILL -> restart(target, Machine::kill);
-      case POWER_LOSS -> restart(target, Machine::losePower);
+      case KILL -> disruptions.restart(target, Machine::kill);
+      case POWER_LOSS -> disruptions.restart(target, Machine::losePower);
       case POWER_LOSS_EVERYWHERE ->
           world.members().stream()
               .filter(Machine::isRunning)
-              .forEach(machine -> restart(machine, Machine::losePower, random.nextInt(5_000)));
-      case PAUSE -> {
-        target.pause();
-        healLater("resumes " + target, target::resume);
-      }
+              .forEach(it -> disruptions.restart(it, Machine::losePower, random.nextInt(5_000)));
+      case PAUSE -> disruptions.pause(target, disruptions.durationMillis());
       case CUT_NODE -> cut(List.of(target), Way.BOTH);
       case CUT_SITE -> cut(siteOf(target), Way.BOTH);
       case CUT_ONE_WAY ->
@@ -125,133 +179,87 @@ final class Faults {
       case DAMAGED_DISK -> forget(target, () -> target.disk().damage(random.nextDouble(0.3)));
       case FULL_DISK -> {
         target.disk().setFull(true);
-        healLater("makes room at " + target, () -> target.disk().setFull(false));
+        disruptions.healLater("makes room at " + target, () -> target.disk().setFull(false));
       }
       case SLOW_DISK -> {
         target.disk().setSlower(random.nextInt(1_000));
-        healLater("speeds up " + target, () -> target.disk().setSlower(0));
+        disruptions.healLater("speeds up " + target, () -> target.disk().setSlower(0));
       }
       case WRONG_CLOCK -> setClockWrong(target);
       case NEW_GUEST -> operator.addGuest(target);
-      case NEW_SEAT -> operator.addSeat(target.site());
+      case NEW_SEAT -> rosterChanges.addSeats(1);
       case NEW_KEY -> {
-        forgetful.add(target);
+        assumptions.lostDisk(target);
+        target.kill();
         operator.rotateKey(target);
       }
       case RETIRED_SEAT -> {
-        forgetful.add(target);
-        operator.retire(target);
+        assumptions.lostDisk(target);
+        target.kill();
+        operator.retire(List.of(target));
       }
+      case CAPTURED_SEAT -> rosterChanges.capture(target);
     }
     if (deck.contains(Fault.OLD_DISK)) {
-      Machine copied = pick(machine -> !backups.containsKey(machine));
+      Machine copied = disruptions.pick(machine -> !backups.containsKey(machine));
       if (copied != null) {
         backups.put(copied, copied.disk().backUp());
       }
     }
   }
 
-  /** The assumptions. docs/testing.md gives the reason for each. */
   private boolean isFair(Fault fault, Machine target) {
-    int seats = world.seats().size();
-    long liars = world.seats().stream().filter(seat -> !seat.isHonest()).count();
-    long spare = (seats - 1) / 5 - liars;
-    boolean mayForget = forgetful.size() <= spare;
-    boolean mayEnrol = target.isHonest() && !target.isGuest() && active == 0;
+    boolean isHonestSeat = target.isHonest() && world.seats().contains(target);
     return switch (fault) {
-      case WIPE, DAMAGED_DISK -> mayForget;
-      case OLD_DISK -> mayForget && backups.containsKey(target);
-      case WRONG_CLOCK -> wrongClocks.size() <= spare && !wrongClocks.contains(target);
-      case NEW_GUEST -> mayEnrol && run.referee().isSettled() && forgetful.isEmpty() && hasRoom();
-      case NEW_SEAT, NEW_KEY -> mayEnrol && run.referee().isSettled() && forgetful.isEmpty();
-      case RETIRED_SEAT -> isFair(Fault.NEW_KEY, target) && seats > 3 && liars <= (seats - 2) / 5;
+      case WIPE, DAMAGED_DISK -> assumptions.mayLoseADisk();
+      case OLD_DISK -> assumptions.mayLoseADisk() && backups.containsKey(target);
+      case WRONG_CLOCK -> assumptions.maySetClockWrong(target);
+      case NEW_GUEST ->
+          isHonestSeat
+              && isCalm()
+              && target.node().status().self().isSeated()
+              && hasRoomForAGuest();
+      case NEW_SEAT -> hasty || isCalm();
+      case NEW_KEY -> isHonestSeat && assumptions.hasRoomToGiveUp() && (hasty || isCalm());
+      case RETIRED_SEAT -> isFair(Fault.NEW_KEY, target) && assumptions.mayRetire(target);
+      case CAPTURED_SEAT -> isCalm() && rosterChanges.mayCapture(target);
       default -> true;
     };
   }
 
-  private boolean hasRoom() {
+  private boolean isCalm() {
+    return disruptions.areOver() && run.referee().isSettled() && !assumptions.hasLostDisks();
+  }
+
+  private boolean hasRoomForAGuest() {
     return world.members().stream().filter(Machine::isGuest).count() < 4;
   }
 
-  /** A lost disk counts against the next until the mesh has been whole and has repaired it. */
-  private void awaitRepair() {
-    world.timeline().runUntil(() -> active == 0, 10_000);
-    if (active == 0
-        && world.timeline().runUntil(run.referee()::isSettled, 10_000)
-        && !forgetful.isEmpty()) {
-      world.timeline().runFor(3_000);
-      if (run.referee().isRepaired()) {
-        forgetful.clear();
-      }
-    }
-  }
-
   private void forget(Machine target, Runnable loss) {
-    forgetful.add(target);
-    restart(target, Machine::losePower);
+    assumptions.lostDisk(target);
+    disruptions.restart(target, Machine::losePower);
     loss.run();
   }
 
-  private void restart(Machine target, Consumer<Machine> stop) {
-    restart(target, stop, durationMillis());
-  }
-
-  private void restart(Machine target, Consumer<Machine> stop, int downMillis) {
-    stop.accept(target);
-    heal(downMillis, "powers " + target, target::start);
-  }
-
   private void cut(List<Machine> island, Way way) {
-    world.note("cut " + way + ": " + island);
-    healLater("joins " + island, world.network().cut(island, way));
+    disruptions.cut(island, way, disruptions.durationMillis());
   }
 
   private void setClockWrong(Machine target) {
     long errorMillis = random.nextBoolean() ? 600_000 : random.nextInt(1_000, 60_000);
     errorMillis *= random.nextBoolean() ? 1 : -1;
     world.note("the clock of " + target + " is off by " + errorMillis + " ms");
-    wrongClocks.add(target);
+    assumptions.setClockWrong(target, true);
     target.setClockError(errorMillis);
-    healLater(
+    disruptions.healLater(
         "sets the clock of " + target,
         () -> {
           target.setClockError(0);
-          wrongClocks.remove(target);
+          assumptions.setClockWrong(target, false);
         });
-  }
-
-  private void healLater(String what, Runnable cure) {
-    heal(durationMillis(), what, cure);
-  }
-
-  private void heal(int afterMillis, String what, Runnable cure) {
-    active++;
-    world
-        .timeline()
-        .after(
-            afterMillis,
-            () -> {
-              world.note("heal: " + what);
-              active--;
-              cure.run();
-              run.referee().worldChanged();
-            });
-  }
-
-  /** Around a message's trip, around a link's timeout, or long enough to go stale. */
-  private int durationMillis() {
-    if (random.nextInt(longOdds) == 0) {
-      return random.nextInt(28_000, 45_000);
-    }
-    return random.nextInt(3) == 0 ? random.nextInt(300) : random.nextInt(9_000);
   }
 
   private List<Machine> siteOf(Machine target) {
     return world.members().stream().filter(machine -> machine.site() == target.site()).toList();
-  }
-
-  private @Nullable Machine pick(Predicate<Machine> fits) {
-    List<Machine> fitting = world.members().stream().filter(fits).toList();
-    return fitting.isEmpty() ? null : fitting.get(random.nextInt(fitting.size()));
   }
 }

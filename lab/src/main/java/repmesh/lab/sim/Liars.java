@@ -14,42 +14,71 @@ final class Liars {
   private static final int FLOOD_PER_SECOND = 300;
   private static final int FLOOD_MILLIS = 6_000;
 
-  private Liars() {}
+  private final World world;
+  private final RandomGenerator random;
+  private final List<Trick> favoured;
+  private final List<Machine> candidates;
+  private final Machine victim;
+  private final List<Trick> shared;
+  private final boolean alike;
 
-  static void recruit(World world, RandomGenerator random) {
-    var seats = new ArrayList<>(world.seats());
-    Collections.shuffle(seats, random);
-    Machine victim = seats.removeLast();
+  /** Each of the {@code favoured} tricks is played more often than not. */
+  Liars(World world, RandomGenerator random, List<Trick> favoured) {
+    this.world = world;
+    this.random = random;
+    this.favoured = favoured;
+    candidates = new ArrayList<>(world.seats());
+    Collections.shuffle(candidates, random);
+    victim = candidates.removeLast();
+    shared = drawTricks();
+    alike = random.nextInt(4) != 0;
+  }
+
+  /** Corrupts founders, before the first start. */
+  void recruit() {
     if (random.nextBoolean()) {
-      moveWitnessesFirst(seats, victim, world);
+      moveWitnessesFirst();
     }
-    int most = world.roster().roster().liarsAtMost();
+    int most = (world.seats().size() - 1) / 5;
     int count = random.nextInt(3) == 0 ? random.nextInt(most + 1) : most;
+    world.note("the liars' victim is " + victim);
+    corrupt(candidates.subList(0, count), random.nextInt(6_000, 30_000));
+  }
+
+  /** The seats must be down. */
+  void corrupt(List<Machine> seats, int strikeAfterMillis) {
     var pact =
         new Pact(
             victim.number(),
-            World.EPOCH_MILLIS + random.nextInt(6_000, 30_000),
+            World.EPOCH_MILLIS + world.nowMillis() + strikeAfterMillis,
             FLOOD_PER_SECOND,
             FLOOD_MILLIS,
             world.rules().memoryMillis());
-    world.note("the liars' victim is " + victim);
-    List<Trick> shared = tricks(random);
-    boolean alike = random.nextInt(4) != 0;
-    seats.subList(0, count).forEach(liar -> liar.corrupt(alike ? shared : tricks(random), pact));
+    seats.forEach(liar -> liar.corrupt(alike ? shared : drawTricks(), pact));
+  }
+
+  Machine victim() {
+    return victim;
   }
 
   /** Liars are any nodes that the attacker likes, and it likes those who hold the victim's log. */
-  private static void moveWitnessesFirst(List<Machine> seats, Machine victim, World world) {
+  private void moveWitnessesFirst() {
     for (Machine witness : world.witnessesOf(victim)) {
-      if (seats.remove(witness)) {
-        seats.addFirst(witness);
+      if (candidates.remove(witness)) {
+        candidates.addFirst(witness);
       }
     }
   }
 
-  private static List<Trick> tricks(RandomGenerator random) {
+  private List<Trick> drawTricks() {
     var all = new ArrayList<>(List.of(Trick.values()));
     Collections.shuffle(all, random);
-    return List.copyOf(all.subList(0, random.nextInt(1, 6)));
+    var tricks = new ArrayList<>(all.subList(0, random.nextInt(1, 6)));
+    for (Trick trick : favoured) {
+      if (random.nextInt(4) != 0 && !tricks.contains(trick)) {
+        tricks.add(trick);
+      }
+    }
+    return List.copyOf(tricks);
   }
 }

@@ -39,21 +39,24 @@ final class Operator {
                     .forEach(machine -> machine.call(node -> node.enrol(world.roster(), _ -> {}))));
   }
 
-  void addSeat(int site) {
-    world.addSeat(site).start();
-    enrol(world.roster());
+  /** None of them is started. */
+  List<Machine> addSeats(List<Integer> sites, long countFromMillis) {
+    List<Machine> added = world.addSeats(sites, countFromMillis);
+    enrol(world.roster(), added);
+    return added;
   }
 
   void rotateKey(Machine seat) {
-    seat.kill();
-    world.rotateKey(seat).start();
-    enrol(world.roster());
+    Machine successor = world.rotateKey(seat);
+    world.note(seat + " is succeeded by " + successor);
+    successor.start();
+    enrol(world.roster(), List.of(successor));
   }
 
-  void retire(Machine seat) {
-    seat.kill();
-    world.retire(seat);
-    enrol(world.roster());
+  void retire(List<Machine> seats) {
+    world.note("retires " + seats);
+    seats.forEach(world::retire);
+    enrol(world.roster(), List.of());
   }
 
   void addGuest(Machine sponsor) {
@@ -63,7 +66,7 @@ final class Operator {
   }
 
   private void invite(Machine guest, Machine sponsor) {
-    if (hasSpread(node -> node.directory().find(guest.key()) != null)) {
+    if (hasSpread(honestSeats(), node -> node.directory().find(guest.key()) != null)) {
       return;
     }
     if (sponsor.isRunning() && sponsor.node().condition() == Condition.FRESH) {
@@ -72,37 +75,38 @@ final class Operator {
     world.timeline().after(LOOK_AGAIN_MILLIS, () -> invite(guest, sponsor));
   }
 
-  private void enrol(SignedRoster roster) {
+  /** The seats that come with a roster cannot spread it, since nobody admits them until then. */
+  private void enrol(SignedRoster roster, List<Machine> newcomers) {
+    int oldRows = roster.roster().rows().size() - newcomers.size();
+    List<Machine> seats = honestSeats().stream().filter(seat -> seat.number() < oldRows).toList();
     Predicate<MeshNode> hasIt =
         node -> node.roster().roster().version() >= roster.roster().version();
-    if (hasSpread(hasIt)) {
+    if (seats.isEmpty() || hasSpread(seats, hasIt)) {
       return;
     }
     List<Machine> behind =
-        honestSeats().stream()
-            .filter(seat -> seat.isRunning() && !hasIt.test(seat.node()))
-            .toList();
+        seats.stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.node())).toList();
     if (!behind.isEmpty()) {
       behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster, _ -> {}));
     }
-    world.timeline().after(LOOK_AGAIN_MILLIS, () -> enrol(roster));
+    world.timeline().after(LOOK_AGAIN_MILLIS, () -> enrol(roster, newcomers));
   }
 
   /** Once most seats have a paper, the mesh must bring it to the rest by itself. */
-  private boolean hasSpread(Predicate<MeshNode> hasIt) {
-    List<Machine> seats = honestSeats();
+  private static boolean hasSpread(List<Machine> seats, Predicate<MeshNode> hasIt) {
     long have = seats.stream().filter(seat -> seat.isRunning() && hasIt.test(seat.node())).count();
     return 2 * have > seats.size();
   }
 
   private boolean isStranded(Machine machine) {
     return machine.isRunning()
+        && machine.node().roster().roster().version() < world.roster().roster().version()
         && honestSeats().stream()
             .noneMatch(seat ->
                 !seat.equals(machine) && machine.node().directory().find(seat.number()) != null);
   }
 
   private List<Machine> honestSeats() {
-    return world.seats().stream().filter(Machine::isHonest).toList();
+    return world.listedSeats().stream().filter(Machine::isHonest).toList();
   }
 }

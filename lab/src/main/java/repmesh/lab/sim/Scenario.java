@@ -23,22 +23,19 @@ public enum Scenario {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  boolean isRandom() {
-    return this == RANDOM || this == LONG_RANDOM;
-  }
-
-  void play(Run run) {
+  /** Comes before the first start, and returns what is to follow it. */
+  Runnable prepare(Run run) {
     var script = new Script(run);
-    switch (this) {
-      case RANDOM -> new Faults(run).injectAll();
-      case LONG_RANDOM -> new Faults(run).outlastTheNews();
-      case FIFTH_DEAD -> script.loseAFifth(Machine::kill, Machine::start);
-      case FIFTH_SILENT -> script.loseAFifth(Machine::pause, Machine::resume);
-      case SITES_CUT_AWAY -> script.cutAwaySites();
-      case LONG_CUT -> script.cutForAMinute();
-      case ROLLING_RESTART -> script.restartInTurn();
-      case WHOLE_RESTART -> script.restartAll();
-      case LATE_WIPE -> script.wipeAfterTheNewsIsGone();
-    }
+    return switch (this) {
+      case RANDOM -> new Faults(run)::injectAll;
+      case LONG_RANDOM -> new Faults(run)::outlastTheNews;
+      case FIFTH_DEAD -> () -> script.loseAFifth(Machine::kill, Machine::start);
+      case FIFTH_SILENT -> () -> script.loseAFifth(Machine::pause, Machine::resume);
+      case SITES_CUT_AWAY -> script::cutAwaySites;
+      case LONG_CUT -> script::cutForAMinute;
+      case ROLLING_RESTART -> script::restartInTurn;
+      case WHOLE_RESTART -> script::restartAll;
+      case LATE_WIPE -> script::wipeAfterTheNewsIsGone;
+    };
   }
 }

@@ -108,7 +108,7 @@ final class Script {
     run.stories().stop();
     world.timeline().runFor(world.rules().memoryMillis() + 10_000);
     double before = credibility(wiped, blunderer);
-    run.inject("wipe " + wiped, () -> restart(wiped, Script::wipe));
+    run.inject("wipe " + wiped, () -> restart(wiped, Disruptions::wipe));
     time("fresh_ms", FRESH_MILLIS, () -> isFresh(wiped));
     double after = credibility(wiped, blunderer);
     if (before > 1 - 2 * SAME_CREDIBILITY
@@ -160,11 +160,6 @@ final class Script {
   private void restart(Machine machine, Consumer<Machine> stop) {
     stop.accept(machine);
     world.timeline().after(run.random().nextInt(2_000), machine::start);
-  }
-
-  private static void wipe(Machine machine) {
-    machine.losePower();
-    machine.disk().damage(1);
   }
 
   private static boolean isFresh(Machine machine) {

@@ -58,11 +58,9 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watc
   }
 
   private void play(Run run) {
-    if (scenario.isRandom()) {
-      Liars.recruit(run.world(), run.random().split());
-    }
+    Runnable middle = scenario.prepare(run);
     run.start();
-    scenario.play(run);
+    middle.run();
     run.converge();
   }
 }

@@ -4,7 +4,7 @@ import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
 import static repmesh.lab.sim.check.Invariant.A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS;
 import static repmesh.lab.sim.check.Invariant.BLOCKS_END;
 import static repmesh.lab.sim.check.Invariant.CONNECTED_NODES_AGREE;
-import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
+import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
 
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +21,8 @@ import repmesh.lab.sim.world.World;
 
 /** Promises 2 and 3: each node's blocks, against the reference and against each other's. */
 final class BlockCheck implements Watcher {
-  private static final int PROMISED_MILLIS = 10_000;
+  static final int PROMISED_MILLIS = 10_000;
+  private static final int CATCH_UP_MILLIS = 3_000;
 
   /** What a connected node has said of a prefix, without a break. */
   private record Stance(boolean blocks, long sinceMillis) {}
@@ -29,19 +30,17 @@ final class BlockCheck implements Watcher {
   private final World world;
   private final Reference reference;
   private final Reach reach;
+  private final HoldCheck holds;
   private final Map<Machine, Map<Prefix, Stance>> stances = new HashMap<>();
 
-  BlockCheck(World world, Reference reference, Reach reach) {
+  /** When each block was last seen to be {@link #isStranded}. */
+  private final Map<Prefix, Long> strandedMillis = new HashMap<>();
+
+  BlockCheck(World world, Reference reference, Reach reach, HoldCheck holds) {
+    this.holds = holds;
     this.world = world;
     this.reference = reference;
     this.reach = reach;
-  }
-
-  @Override
-  public void blocked(Machine machine, Prefix prefix) {
-    if (machine.isHonest() && !reference.mayBlock(prefix)) {
-      throw ONLY_A_QUORUM_BLOCKS.broken(machine + " blocks " + prefix);
-    }
   }
 
   @Override
@@ -59,21 +58,25 @@ final class BlockCheck implements Watcher {
       }
     }
     stances.keySet().retainAll(connected.keySet());
+    holds.measure();
     List<Prefix> due = due();
+    List<Prefix> staying = staying();
     connected.forEach((machine, blocks) -> {
       if (reach.connectedMillis(machine) >= PROMISED_MILLIS) {
         checkHolds(machine, blocks, due, A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS);
+        checkHolds(machine, blocks, staying, ONLY_EXPIRY_OR_A_QUORUM_LIFTS);
       }
     });
     reference.prefixes().forEach(prefix -> checkAgreed(prefix, connected));
   }
 
   private void checkCaughtUp(Machine machine) {
-    if (!machine.isRunning()) {
+    if (!machine.isRunning() || world.isRetired(machine)) {
       return;
     }
     Set<Prefix> blocks = blocksOf(machine);
     checkHolds(machine, blocks, due(), A_FRESH_NODE_HOLDS_WHAT_IT_MISSED);
+    checkHolds(machine, blocks, staying(), ONLY_EXPIRY_OR_A_QUORUM_LIFTS);
     for (Prefix prefix : reference.prefixes()) {
       if (blocks.contains(prefix)
           && reference.mustLift(prefix, world.nowMillis() - PROMISED_MILLIS)) {
@@ -94,6 +97,7 @@ final class BlockCheck implements Watcher {
   private void checkAgreed(Prefix prefix, Map<Machine, Set<Prefix>> connected) {
     Machine blocker = null;
     Machine other = null;
+    int blockers = 0;
     for (var view : connected.entrySet()) {
       Machine machine = view.getKey();
       boolean blocks = view.getValue().contains(prefix);
@@ -104,12 +108,24 @@ final class BlockCheck implements Watcher {
       } else if (world.nowMillis() - stance.sinceMillis >= PROMISED_MILLIS) {
         blocker = blocks ? machine : blocker;
         other = blocks ? other : machine;
+        if (blocks) {
+          holds.holds(machine, prefix);
+        }
       }
+      blockers += blocks ? 1 : 0;
+    }
+    if (blockers > 0
+        && blockers < connected.size()
+        && reference.spansARosterChange(prefix)
+        && (isStranded(prefix, true, connected) || isStranded(prefix, false, connected))) {
+      strandedMillis.put(prefix, world.nowMillis());
     }
     if (blocker != null && reference.hasRunOut(prefix)) {
       throw BLOCKS_END.broken(blocker + " still blocks " + prefix);
     }
-    if (blocker != null && other != null) {
+    if (blocker != null
+        && other != null
+        && strandedMillis.getOrDefault(prefix, 0L) <= world.nowMillis() - PROMISED_MILLIS) {
       throw CONNECTED_NODES_AGREE.broken(
           "for 10 s %s has shown %s, and %s %s"
               .formatted(
@@ -117,11 +133,38 @@ final class BlockCheck implements Watcher {
     }
   }
 
+  /**
+   * A block or a lift of an earlier roster spreads if more seats hold it than can be liars, and is
+   * withdrawn if most seats were there to see it made and did not. That leaves one that can do
+   * neither.
+   */
+  private boolean isStranded(Prefix prefix, boolean block, Map<Machine, Set<Prefix>> connected) {
+    List<Machine> seats = world.seats();
+    long sinceMillis = world.nowMillis() - reference.firstVoteMillis(prefix) + CATCH_UP_MILLIS;
+    int holders = 0;
+    int deniers = 0;
+    for (Machine seat : seats) {
+      Set<Prefix> blocks = connected.get(seat);
+      if (blocks != null && blocks.contains(prefix) == block) {
+        holders++;
+      } else if (blocks != null && reach.connectedMillis(seat) >= sinceMillis) {
+        deniers++;
+      }
+    }
+    return holders <= (seats.size() - 1) / 5
+        && 2 * deniers <= seats.size()
+        && (block || reference.mayBeLifted(prefix));
+  }
+
   private List<Prefix> due() {
     long acknowledgedMillis = world.nowMillis() - PROMISED_MILLIS;
     return reference.prefixes().stream()
         .filter(prefix -> reference.mustBlock(prefix, acknowledgedMillis))
         .toList();
+  }
+
+  private List<Prefix> staying() {
+    return reference.prefixes().stream().filter(holds::mustStay).toList();
   }
 
   private static Set<Prefix> blocksOf(Machine machine) {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.custody.Outcome;
@@ -33,7 +34,7 @@ import repmesh.lab.sim.world.World;
 
 /** Promise 1. Keeps the one true copy of each honest log, from the seals that its key signed. */
 final class CustodyCheck implements Watcher, Clients.Listener {
-  private static final int COPIES = 3;
+  static final int COPIES = 3;
   private static final int KEEPERS = 5;
 
   /** A sealed page, and every disk that it has ever been durable on. */
@@ -139,7 +140,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
    * A node that says it is repaired has, of each log that it keeps by the roster that it knows, all
    * that was acknowledged before it started, or else warns of that log.
    */
-  void checkRepaired(Machine holder) {
+  void checkRepaired(Machine holder, Predicate<Machine> hasBeenInReach) {
     Directory directory = holder.node().directory();
     var claim =
         List.of(
@@ -153,7 +154,8 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     int cell = directory.cells().cellOf(directory.get(holder.number()));
     logs.forEach((author, log) -> {
       int number = author.number();
-      if (directory.find(number) == null
+      if (!author.isHonest()
+          || directory.find(number) == null
           || (number != holder.number()
               && directory.cells().witness(cell, number) != holder.number())) {
         return;
@@ -161,13 +163,23 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       for (Sealed page : log) {
         if (page.acknowledgedMillis < holder.startedMillis()
             && !holder.disk().keeps(number, page.header.number())
-            && !holder.node().status().repair().shortOfCopies().contains(number)) {
+            && !holder.node().status().repair().shortOfCopies().contains(number)
+            && (author.equals(holder) || !isHidden(author, page, hasBeenInReach))) {
           throw REPAIRED_MEANS_ON_THE_DISK.broken(
               "%s says repaired without page %d of %s"
                   .formatted(holder, page.header.number(), author));
         }
       }
     });
+  }
+
+  /** Nobody can know of a page while all honest nodes that have it are out of reach. */
+  private boolean isHidden(Machine author, Sealed page, Predicate<Machine> hasBeenInReach) {
+    List<Machine> keepers =
+        world.listedSeats().stream()
+            .filter(it -> it.isHonest() && it.disk().keeps(author.number(), page.header.number()))
+            .toList();
+    return !keepers.isEmpty() && keepers.stream().noneMatch(hasBeenInReach);
   }
 
   /** After a lost disk, a node can write again only once it has fetched its own last page. */
@@ -177,7 +189,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   List<Machine> authors() {
-    return List.copyOf(logs.keySet());
+    return logs.keySet().stream().filter(Machine::isHonest).toList();
   }
 
   /** The entries of a log, up to the first page that is on no disk yet. */
@@ -194,7 +206,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
    */
   Optional<String> shortOfCopies() {
     List<Machine> keepers = world.honestMembers();
-    for (Machine author : logs.keySet()) {
+    for (Machine author : authors()) {
       long wanted =
           world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
       for (Sealed page : log(author)) {

@@ -1,5 +1,6 @@
 package repmesh.lab.sim.check;
 
+import static repmesh.lab.sim.check.Invariant.A_CONNECTED_NODE_IS_FRESH;
 import static repmesh.lab.sim.check.Invariant.A_CUT_OFF_NODE_IS_STALE;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_FRESH_NODE_CONFIRMS;
 
@@ -19,6 +20,9 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   /** Thirty seconds, and the time that the last answers were still on their way. */
   private static final int STALE_MILLIS = 30_500;
 
+  /** As long as a healed mesh has. */
+  private static final int FRESH_MILLIS = 20_000;
+
   private final Reach reach;
   private final Set<Header> sealedWhileNotFresh = new HashSet<>();
 
@@ -31,6 +35,12 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
       throw A_CUT_OFF_NODE_IS_STALE.broken(
           "%s is %s after %d ms cut off"
               .formatted(machine, machine.node().condition(), reach.cutOffMillis(machine)));
+    }
+    if (reach.connectedMillis(machine) >= FRESH_MILLIS
+        && machine.node().condition() != Condition.FRESH) {
+      throw A_CONNECTED_NODE_IS_FRESH.broken(
+          "%s is %s after %d ms connected"
+              .formatted(machine, machine.node().condition(), reach.connectedMillis(machine)));
     }
   }
 

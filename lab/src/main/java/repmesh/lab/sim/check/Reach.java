@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network;
 import repmesh.lab.sim.world.World;
@@ -13,56 +14,101 @@ import repmesh.lab.sim.world.World;
  * node is connected by honest seats alone, and cut off only if even liars make no majority for it.
  */
 final class Reach {
+  /** A process that has just started is not following yet. */
+  private static final int START_MILLIS = 2_000;
+
   private final World world;
+  private final RosterHistory rosters;
   private final CustodyCheck custody;
   private final Map<Machine, Long> connectedSince = new HashMap<>();
   private final Map<Machine, Map<Machine, Silence>> silences = new HashMap<>();
+  private final Map<Machine, Long> inTouchMillis = new HashMap<>();
+  private final Map<List<Machine>, Long> lastApartMillis = new HashMap<>();
+  private final Map<Machine, Steady> steadiness = new HashMap<>();
+
+  private record Steady(List<Machine> holders, SeatsInForce seats, long sinceMillis) {}
 
   /**
    * Since when a node has had no answer to a question, and the last look at which it could ask one.
    */
   private record Silence(long sinceMillis, long askedMillis, boolean canAsk) {}
 
-  Reach(World world, CustodyCheck custody) {
+  Reach(World world, CustodyCheck custody, RosterHistory rosters) {
+    this.rosters = rosters;
     this.world = world;
     this.custody = custody;
   }
 
-  /** For how long the node has run, and reached a majority of honest seats that can write. */
+  /** For how long the node has run, and reached a majority of the seats, all honest and up. */
   long connectedMillis(Machine machine) {
     return world.nowMillis() - connectedSince.getOrDefault(machine, world.nowMillis());
   }
 
-  /** The longest time up to now in which the node has reached no more than half the seats. */
+  /**
+   * For how long the same honest seats with sound disks, and enough of them, have been in reach.
+   */
+  long steadyMillis(Machine machine) {
+    Steady steady = steadiness.get(machine);
+    return steady == null ? 0 : world.nowMillis() - steady.sinceMillis;
+  }
+
+  /**
+   * The longest time up to now in which the node has reached no more than half the seats, by its
+   * own roster at each moment.
+   */
   long cutOffMillis(Machine machine) {
+    return world.nowMillis() - inTouchMillis.getOrDefault(machine, world.nowMillis());
+  }
+
+  private long cutOffMillis(Machine machine, SeatsInForce seats) {
     Map<Machine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
-    long[] lengths =
-        world.seats().stream()
-            .map(bySeat::get)
-            .mapToLong(silence -> silence == null ? 0 : world.nowMillis() - silence.sinceMillis)
-            .sorted()
-            .toArray();
+    var lengthBySeat = new HashMap<Integer, Long>();
+    for (Machine key : world.everSeated()) {
+      Silence silence = bySeat.get(key);
+      if (seats.has(world.seatOf(key))) {
+        lengthBySeat.merge(
+            world.seatOf(key),
+            silence == null ? 0 : world.nowMillis() - silence.sinceMillis,
+            Math::min);
+      }
+    }
+    long[] lengths = lengthBySeat.values().stream().mapToLong(Long::longValue).sorted().toArray();
     return lengths[lengths.length / 2];
   }
 
+  /** For the last 10 s, or for as much of that as the node has been up. */
+  boolean hasBeenInReach(Machine machine, Machine seat) {
+    long sinceMillis =
+        Math.max(machine.startedMillis(), world.nowMillis() - BlockCheck.PROMISED_MILLIS);
+    return lastApartMillis.getOrDefault(List.of(machine, seat), -1L) < sinceMillis;
+  }
+
   void measure() {
-    List<Machine> seats = world.seats();
-    List<Machine> writers = seats.stream().filter(this::writes).toList();
+    List<Machine> seats = world.everSeated();
+    List<Machine> present = world.listedSeats().stream().filter(this::isPresent).toList();
+    SeatsInForce newest = rosters.newest();
     for (Machine machine : world.honestMembers()) {
-      if (writers.stream().filter(seat -> reaches(machine, seat)).count() * 2 > seats.size()) {
+      List<Machine> reached = present.stream().filter(seat -> canLink(machine, seat)).toList();
+      if (machine.isRunning()
+          && areMost(reached, newest)
+          && areMost(reached, rosters.at(machine))) {
         connectedSince.putIfAbsent(machine, world.nowMillis());
       } else {
         connectedSince.remove(machine);
       }
+      measureSteadiness(machine, reached, newest);
       // Each silence is timed from the first look that found it, so none is overstated.
       Map<Machine, Silence> bySeat = silences.computeIfAbsent(machine, _ -> new HashMap<>());
       for (Machine seat : seats) {
         if (!machine.isUp() || reaches(machine, seat)) {
           bySeat.remove(seat);
         } else {
+          lastApartMillis.put(List.of(machine, seat), world.nowMillis());
           bySeat.put(seat, prolong(bySeat.get(seat), machine, seat));
         }
       }
+      long cutOffMillis = machine.isUp() ? cutOffMillis(machine, rosters.at(machine)) : 0;
+      inTouchMillis.merge(machine, world.nowMillis() - cutOffMillis, Math::max);
     }
   }
 
@@ -84,10 +130,46 @@ final class Reach {
     return new Silence(isAnswered ? askedMillis : silence.sinceMillis, askedMillis, canAsk);
   }
 
-  private boolean writes(Machine seat) {
+  private void measureSteadiness(Machine machine, List<Machine> reached, SeatsInForce newest) {
+    List<Machine> holders = reached.stream().filter(seat -> seat.disk().isSound()).toList();
+    if (!machine.isRunning()
+        || !machine.disk().isSound()
+        || holders.stream().filter(seat -> newest.has(world.seatOf(seat))).count()
+            < CustodyCheck.COPIES
+        || !areMost(holders, newest)
+        || !newest.equals(rosters.at(machine))) {
+      steadiness.remove(machine);
+      return;
+    }
+    Steady was = steadiness.get(machine);
+    if (was == null || !was.holders.equals(holders) || !was.seats.equals(newest)) {
+      steadiness.put(machine, new Steady(holders, newest, world.nowMillis()));
+    }
+  }
+
+  private boolean areMost(List<Machine> reached, SeatsInForce seats) {
+    return 2 * reached.stream().filter(seat -> seats.has(world.seatOf(seat))).count()
+        > seats.count();
+  }
+
+  /** Being unable to write is not being absent. */
+  private boolean isPresent(Machine seat) {
     return seat.isHonest()
         && seat.isRunning()
-        && seat.disk().failure() == null
+        && (world.nowMillis() - seat.startedMillis() >= START_MILLIS || writes(seat));
+  }
+
+  /** A node admits only the keys that it has heard of. */
+  private boolean canLink(Machine one, Machine other) {
+    return reaches(one, other) && knows(one, other) && knows(other, one);
+  }
+
+  private static boolean knows(Machine machine, Machine peer) {
+    return machine.node().directory().find(peer.number()) != null;
+  }
+
+  private boolean writes(Machine seat) {
+    return seat.disk().failure() == null
         && seat.node().status().writable()
         && custody.holdsItsTail(seat);
   }

@@ -21,7 +21,7 @@ import repmesh.lab.sim.world.World;
 
 /** Holds a world to every invariant as it runs, and throws a {@link Violation} when one breaks. */
 public final class Referee {
-  private static final int ROUND_MILLIS = 500;
+  static final int ROUND_MILLIS = 500;
 
   private static final int READERS = 3;
   private static final int REPAIR_MILLIS = 60_000;
@@ -31,6 +31,9 @@ public final class Referee {
 
   private final World world;
   private final Reach reach;
+  private final RosterHistory rosters;
+  private final RosterCheck rosterCheck;
+  private final VerdictReach verdictReach;
   private final Reference reference;
   private final CustodyCheck custody;
   private final BlockCheck blocks;
@@ -40,20 +43,27 @@ public final class Referee {
   public Referee(World world, Clients clients) {
     this.world = world;
 
-    reference = new Reference(world);
+    rosters = new RosterHistory(world);
+    rosterCheck = new RosterCheck(world);
+    verdictReach = new VerdictReach(world);
+    reference = new Reference(world, rosters, verdictReach);
     custody = new CustodyCheck(world, this::published);
-    reach = new Reach(world, custody);
-    blocks = new BlockCheck(world, reference, reach);
+    reach = new Reach(world, custody, rosters);
+    var holds = new HoldCheck(world, reference, rosters);
+    blocks = new BlockCheck(world, reference, reach, holds);
     freshness = new FreshnessCheck(reach);
-    List.of(custody, blocks, freshness).forEach(world::watch);
-    List.of(reference, custody, freshness).forEach(clients::listen);
+    List.of(custody, rosterCheck, holds, blocks, freshness).forEach(world::watch);
+    List.of(reference, verdictReach, custody, freshness, new WriteCheck(world, reach))
+        .forEach(clients::listen);
     world.timeline().every(ROUND_MILLIS, this::check);
   }
 
   /** To be called whenever a fault begins or ends. */
   public void worldChanged() {
+    rosters.measure();
+    rosterCheck.measure();
     reach.measure();
-    reference.worldChanged();
+    verdictReach.measure();
   }
 
   /** Whether every honest node runs, is fresh, can write and has the newest roster. */
@@ -135,7 +145,7 @@ public final class Referee {
     for (Machine machine : world.honestMembers()) {
       if (machine.isRunning()) {
         custody.checkNobodyIsBranded(machine);
-        custody.checkRepaired(machine);
+        custody.checkRepaired(machine, peer -> reach.hasBeenInReach(machine, peer));
         freshness.check(machine);
         List<Standing> standings = machine.node().standings();
         standings.forEach(standing -> checkNotSunk(machine, standing));
@@ -151,7 +161,7 @@ public final class Referee {
     Reporter reporter = standing.reporter();
     if (standing.credibility() < SPOTLESS
         && !reporter.isGuest()
-        && world.isHonest(reporter.number())
+        && !world.isCaptured(reporter.seat())
         && !reference.hasBlundered(reporter.seat())) {
       throw LIARS_SINK_NOBODY.broken(
           "%s gives node %d, which was never wrong, a credibility of %.3f"

@@ -1,6 +1,9 @@
 package repmesh.lab.sim.check;
 
+import static repmesh.lab.sim.check.RosterHistory.SKEW_MILLIS;
+
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -8,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -16,20 +18,18 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.trust.Standing;
+import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
-import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.World;
 
 /**
  * The right answers, worked out plainly from what clients posted. Weights and the roster differ
- * between nodes and over time, so it gives bounds: what must be blocked even at the lowest weights
- * that any node has shown, and what may be blocked if every seat weighs 1 and every liar joins in.
+ * between nodes and over time, so it gives bounds: what must be blocked under every roster in force
+ * even at the worst weights, and what may be under any one if every seat weighs 1 and every liar
+ * joins in. The votes and the count of seats always come from the same roster.
  */
 final class Reference implements Clients.Listener {
-  /** Room for honest clocks to differ. */
-  private static final int SKEW_MILLIS = 2_000;
-
   private record Vote(Request request, int seat, boolean attack, double confidence) {}
 
   private final World world;
@@ -39,14 +39,14 @@ final class Reference implements Clients.Listener {
   private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
   private final Map<Integer, Double> lowestWeights = new HashMap<>();
   private final Set<Integer> blunderers = new HashSet<>();
-  private final Map<Request, Long> islandedUntilMillis = new HashMap<>();
-  private int fewestSeats = Integer.MAX_VALUE;
-  private int mostSeats;
+  private final VerdictReach reach;
+  private final RosterHistory rosters;
 
-  Reference(World world) {
+  Reference(World world, RosterHistory rosters, VerdictReach reach) {
+    this.reach = reach;
     this.world = world;
     this.rules = world.rules();
-    worldChanged();
+    this.rosters = rosters;
   }
 
   @Override
@@ -66,7 +66,7 @@ final class Reference implements Clients.Listener {
           .forEach(vote -> blunderers.add(vote.seat));
     }
     if (entry.kind() != Kind.CONFIRM_ATTACK) {
-      int seat = world.roster().roster().rows().get(request.machine().number()).seat();
+      int seat = world.seatOf(request.machine());
       votes
           .computeIfAbsent(entry.prefix(), _ -> new ArrayList<>())
           .add(new Vote(request, seat, entry.kind() == Kind.ATTACK, entry.confidence() / 100.0));
@@ -94,30 +94,6 @@ final class Reference implements Clients.Listener {
     return blunderers.contains(seat);
   }
 
-  /**
-   * Above 16 seats, a minority island with a node in most cells can acknowledge. The rest cannot be
-   * held to those verdicts until the island is back.
-   */
-  @Override
-  public Clients.Answer reached(Request request) {
-    return outcome -> {
-      if (outcome instanceof Outcome.Acknowledged
-          && request.acknowledgedMillis() == world.nowMillis()
-          && world.witnessesOf(request.machine()).size() < world.seats().size()
-          && isOnAnIsland(request.machine())) {
-        islandedUntilMillis.put(request, Long.MAX_VALUE);
-      }
-    };
-  }
-
-  void worldChanged() {
-    islandedUntilMillis.replaceAll((request, until) ->
-        isOnAnIsland(request.machine()) ? until : Math.min(until, world.nowMillis()));
-    int seats = world.roster().roster().seatCount();
-    fewestSeats = Math.min(fewestSeats, seats);
-    mostSeats = Math.max(mostSeats, seats);
-  }
-
   /** The last of each request: the rest are markers and bulk, which only add load. */
   Set<Prefix> prefixes() {
     return watched;
@@ -135,31 +111,58 @@ final class Reference implements Clients.Listener {
 
   private boolean mustLead(Prefix prefix, boolean attack, long acknowledgedMillis) {
     long rivalMillis =
-        mayBeQuorum(prefix, !attack) ? latestQuorumMillis(prefix, !attack) : Long.MIN_VALUE;
+        mayBeQuorum(prefix, !attack, 0) ? latestQuorumMillis(prefix, !attack) : Long.MIN_VALUE;
     List<Vote> newer =
         votesOn(prefix).stream()
             .filter(vote -> vote.attack == attack)
             .filter(vote -> vote.request.postedMillis() - SKEW_MILLIS > rivalMillis)
-            .filter(vote -> inReachMillis(vote.request) <= acknowledgedMillis)
-            .filter(vote -> !world.isRetired(vote.request.machine()))
+            .filter(vote -> reach.sinceMillis(vote.request) <= acknowledgedMillis)
+            .filter(vote ->
+                !world.isRetired(vote.request.machine()) && vote.request.machine().isHonest())
             .toList();
     long lifeMillis = rules.lifeMillis() - slackMillis();
     for (Vote oldest : newer) {
       long from = oldest.request.postedMillis();
-      var support = new HashMap<Integer, Double>();
+      if (world.nowMillis() >= from + lifeMillis + rules.holdMillis()) {
+        continue;
+      }
+      var confidences = new HashMap<Integer, Double>();
       for (Vote vote : newer) {
         if (vote.request.postedMillis() >= from
-            && inReachMillis(vote.request) <= from + lifeMillis) {
-          double weight = lowestWeights.getOrDefault(vote.seat, 0.0);
-          support.merge(vote.seat, weight * vote.confidence, Math::max);
+            && reach.sinceMillis(vote.request) <= from + lifeMillis) {
+          confidences.merge(vote.seat, vote.confidence, Math::max);
         }
       }
-      if (sum(support) >= rules.threshold() * mostSeats
-          && world.nowMillis() < from + lifeMillis + rules.holdMillis()) {
+      long countedMillis =
+          Math.min(acknowledgedMillis, from + lifeMillis - BlockCheck.PROMISED_MILLIS);
+      if (rosters.since(countedMillis).stream().allMatch(seats -> mustReach(confidences, seats))) {
         return true;
       }
     }
     return false;
+  }
+
+  /**
+   * Either at the lowest weights that any node has shown, or whatever has been shown: only as many
+   * seats as can be liars, or one, are ever under full weight, and those may be the most useful.
+   */
+  private boolean mustReach(Map<Integer, Double> confidences, SeatsInForce seats) {
+    List<Map.Entry<Integer, Double>> counting =
+        confidences.entrySet().stream().filter(vote -> seats.has(vote.getKey())).toList();
+    double bar = rules.threshold() * seats.count();
+    return counting.stream()
+                .mapToDouble(
+                    vote -> vote.getValue() * lowestWeights.getOrDefault(vote.getKey(), 0.0))
+                .sum()
+            >= bar
+        || counting.stream()
+                .filter(vote -> !world.isCaptured(vote.getKey()))
+                .map(Map.Entry::getValue)
+                .sorted(Comparator.reverseOrder())
+                .skip(Math.max(1, seats.liarsAtMost()))
+                .mapToDouble(Double::doubleValue)
+                .sum()
+            >= bar;
   }
 
   /**
@@ -173,8 +176,24 @@ final class Reference implements Clients.Listener {
         .reduce(Long.MIN_VALUE, Math::max);
   }
 
-  boolean mayBlock(Prefix prefix) {
-    return mayBeQuorum(prefix, true);
+  /** Under some roster that has been in force since then. */
+  boolean mayBlock(Prefix prefix, long sinceMillis) {
+    return mayBeQuorum(prefix, true, sinceMillis);
+  }
+
+  /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
+  boolean mayHaveEnded(Prefix prefix) {
+    boolean hasLiars = world.everSeated().stream().anyMatch(seat -> !seat.isHonest());
+    long lastsMillis = rules.holdMillis() + (hasLiars ? 0 : rules.lifeMillis()) - slackMillis();
+    return world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis || mayBeLifted(prefix);
+  }
+
+  boolean mayBeLifted(Prefix prefix) {
+    return mayBeQuorum(prefix, false, 0);
+  }
+
+  boolean spansARosterChange(Prefix prefix) {
+    return rosters.since(firstVoteMillis(prefix)).size() > 1;
   }
 
   /** Whether the last honest accusation is so old that no block can still rest on it. */
@@ -183,23 +202,30 @@ final class Reference implements Clients.Listener {
     return world.nowMillis() > told + rules.lifeMillis() + rules.holdMillis() + slackMillis();
   }
 
-  private long inReachMillis(Request request) {
-    return islandedUntilMillis.getOrDefault(request, request.acknowledgedMillis());
+  long firstVoteMillis(Prefix prefix) {
+    List<Vote> all = votesOn(prefix);
+    return all.isEmpty() ? 0 : all.getFirst().request.postedMillis();
   }
 
-  private boolean isOnAnIsland(Machine machine) {
-    List<Machine> seats = world.seats();
-    return 2 * seats.stream().filter(seat -> world.network().joins(machine, seat)).count()
-        <= seats.size();
+  private boolean mayBeQuorum(Prefix prefix, boolean attack, long sinceMillis) {
+    return rosters.since(sinceMillis).stream()
+        .anyMatch(seats -> mayBeQuorum(prefix, attack, seats));
   }
 
-  private boolean mayBeQuorum(Prefix prefix, boolean attack) {
+  /** Seats captured later are no excuse: liars are never a quorum of an earlier, smaller roster. */
+  private boolean mayBeQuorum(Prefix prefix, boolean attack, SeatsInForce seats) {
     var support = new HashMap<Integer, Double>();
-    votesOn(prefix).stream()
-        .filter(vote -> vote.attack == attack && !vote.request.wasRefused())
-        .forEach(vote -> support.merge(vote.seat, vote.confidence, Math::max));
-    long liars = world.seats().stream().filter(seat -> !seat.isHonest()).count();
-    return sum(support) + liars >= (rules.threshold() - 0.01) * fewestSeats - 1e-9;
+    for (Vote vote : votesOn(prefix)) {
+      if (vote.attack == attack
+          && !vote.request.wasRefused()
+          && seats.has(vote.seat)
+          && vote.request.postedMillis() <= rosters.lastMillis(seats)) {
+        support.merge(vote.seat, vote.confidence, Math::max);
+      }
+    }
+    long liars =
+        Math.min(seats.liarsAtMost(), seats.seats().stream().filter(world::isCaptured).count());
+    return sum(support) + liars >= (rules.threshold() - 0.01) * seats.count() - 1e-9;
   }
 
   /** The pool may keep time in twelfths of the life. */

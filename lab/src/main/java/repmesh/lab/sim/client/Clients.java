@@ -75,6 +75,9 @@ public final class Clients {
   }
 
   private void attempt(Request request, int triesLeft) {
+    if (!request.machine().isHonest()) {
+      return;
+    }
     request
         .machine()
         .call(node -> {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -21,6 +22,7 @@ public final class Stories {
   private final RandomGenerator random;
   private int prefixes;
   private boolean stopped;
+  private boolean resting;
 
   public Stories(World world, Clients clients, RandomGenerator random) {
     this.world = world;
@@ -35,6 +37,11 @@ public final class Stories {
 
   public void stop() {
     stopped = true;
+  }
+
+  /** No story begins meanwhile, and those that have begun go on. */
+  public void setResting(boolean resting) {
+    this.resting = resting;
   }
 
   Prefix newPrefix() {
@@ -61,8 +68,31 @@ public final class Stories {
     }
   }
 
+  /**
+   * Most sensors accuse many spoofed prefixes. Then one analyst, or several, confirm that those are
+   * benign, and nearly every honest seat has been wrong as often as any liar.
+   */
+  public void foolMostSensors() {
+    List<Prefix> spoofed = Stream.generate(this::newPrefix).limit(random.nextInt(20, 140)).toList();
+    int confidence = random.nextInt(30, Entry.CERTAIN + 1);
+    List<Entry> accusations =
+        spoofed.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, confidence)).toList();
+    List<Entry> corrections = spoofed.stream().map(it -> Entry.confirmation(it, false)).toList();
+    List<Machine> sensors = shuffledSensors();
+    int spared = random.nextInt(sensors.size() / 3 + 1);
+    int analysts = random.nextBoolean() ? 1 : random.nextInt(sensors.size()) + 1;
+    for (Machine sensor : sensors.subList(spared, sensors.size())) {
+      within(0, 1_000, () -> clients.post(sensor, accusations));
+    }
+    for (Machine analyst : sensors.subList(0, analysts)) {
+      within(3_000, 2_000, () -> clients.post(analyst, corrections));
+    }
+    world.note(
+        "sensors are fooled by %d prefixes, up to %s".formatted(spoofed.size(), spoofed.getLast()));
+  }
+
   private void beginStory() {
-    if (stopped) {
+    if (stopped || resting) {
       return;
     }
     switch (random.nextInt(12)) {

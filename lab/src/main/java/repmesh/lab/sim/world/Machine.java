@@ -76,9 +76,10 @@ public final class Machine {
     return turncoat == null;
   }
 
-  /** Makes this a hostile peer, before its first start. */
+  /** Makes this a hostile peer, while it is down. */
   public void corrupt(List<Trick> tricks, Pact pact) {
     world.note(this + " is hostile: " + tricks);
+    world.captured(this);
     Signer spareKey = world.keys().create((_, _) -> {});
     turncoat = host -> new HostilePeer(host, spareKey, tricks, pact, new Wires());
   }
@@ -290,6 +291,8 @@ public final class Machine {
       }
       if (to == State.BLOCK) {
         world.tell(watcher -> watcher.blocked(Machine.this, prefix));
+      } else if (from == State.BLOCK) {
+        world.tell(watcher -> watcher.unblocked(Machine.this, prefix));
       }
     }
 

@@ -46,6 +46,7 @@ public final class SimulatedDisk implements Disk {
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private Scratch scratch = new MemoryScratch(MUCH_MEMORY_BYTES);
   private long writes;
+  private long lostMillis = -1;
   private int slowerMillis;
   private boolean full;
   private @Nullable String failure;
@@ -102,6 +103,16 @@ public final class SimulatedDisk implements Disk {
     return medium.vault.get(reporter, number) != null;
   }
 
+  /** When it was last wiped, damaged or rolled back, or -1. */
+  public long lostMillis() {
+    return lostMillis;
+  }
+
+  /** Neither full nor slow. */
+  public boolean isSound() {
+    return !full && slowerMillis == 0;
+  }
+
   /** While it is full, writes stay in the cache and no sync completes. */
   public void setFull(boolean full) {
     this.full = full;
@@ -117,6 +128,7 @@ public final class SimulatedDisk implements Disk {
 
   /** Loses each page and each named value with the given odds. */
   public void damage(double odds) {
+    lostMillis = world.nowMillis();
     medium.vault.lose(() -> random.nextDouble() < odds);
     medium.values.values().removeIf(_ -> random.nextDouble() < odds);
     recent.lose(() -> random.nextDouble() < odds);
@@ -138,6 +150,7 @@ public final class SimulatedDisk implements Disk {
     news.vault.copyFrom(recent);
     List<Arrival> arrived = new ArrayList<>(arrivals);
     return () -> {
+      lostMillis = world.nowMillis();
       unsynced.clear();
       medium.copyFrom(copy);
       cache.copyFrom(copy);

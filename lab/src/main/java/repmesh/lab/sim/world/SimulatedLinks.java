@@ -87,6 +87,9 @@ final class SimulatedLinks implements Links {
 
   @Override
   public void send(int peer, Message message) {
+    if (!machine.isHonest() && message instanceof Message.Relay && world.isRetired(machine)) {
+      sendThroughAnAccomplice(peer, message);
+    }
     End end = ends.get(peer);
     if (end != null) {
       if (end.other.inbound.size() < MAX_FRAMES) {
@@ -168,6 +171,14 @@ final class SimulatedLinks implements Links {
       }
     }
     ends.clear();
+  }
+
+  /** Nobody admits a retired key, but the liars who are left can still show what it signs. */
+  private void sendThroughAnAccomplice(int peer, Message message) {
+    world.listedSeats().stream()
+        .filter(seat -> !seat.isHonest() && seat.isRunning())
+        .findFirst()
+        .ifPresent(accomplice -> accomplice.links().send(peer, message));
   }
 
   private void dial(Machine peer) {

@@ -14,5 +14,7 @@ public interface Watcher {
 
   default void blocked(Machine machine, Prefix prefix) {}
 
+  default void unblocked(Machine machine, Prefix prefix) {}
+
   default void conditionChanged(Machine machine, Condition condition) {}
 }

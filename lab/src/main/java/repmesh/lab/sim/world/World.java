@@ -3,6 +3,7 @@ package repmesh.lab.sim.world;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -42,6 +43,7 @@ public final class World {
   private final Map<Integer, Machine> machines = new LinkedHashMap<>();
   private final List<Watcher> watchers = new ArrayList<>();
   private final Map<ByteBuffer, byte[]> pages = new HashMap<>();
+  private final BitSet captured = new BitSet();
   private final Rules rules;
   private final Physics physics;
   private final Trace trace;
@@ -109,13 +111,43 @@ public final class World {
     return members().stream().filter(Machine::isHonest).toList();
   }
 
+  /** The seats that count now, by the newest roster. */
   public List<Machine> seats() {
+    return listedSeats().stream().filter(seat -> countsFromMillis(seat) <= nowMillis()).toList();
+  }
+
+  /** Those too that do not count yet. */
+  public List<Machine> listedSeats() {
     return members().stream().filter(machine -> !machine.isGuest()).toList();
+  }
+
+  /** The machine of every row of the roster, retired or not. */
+  public List<Machine> everSeated() {
+    return machines.values().stream().filter(machine -> !machine.isGuest()).toList();
+  }
+
+  /** On the timeline, so before its start for a founder. */
+  public long countsFromMillis(Machine seat) {
+    return roster.roster().rows().get(seat.number()).countsFromMillis() - EPOCH_MILLIS;
+  }
+
+  /** The number of the seat's first key, which outlives a change of key. */
+  public int seatOf(Machine seat) {
+    return roster.roster().rows().get(seat.number()).seat();
+  }
+
+  /** Whether a liar holds a key of the seat, or ever did: what that key signed may still count. */
+  public boolean isCaptured(int seat) {
+    return captured.get(seat);
+  }
+
+  public Cells cells() {
+    return new Directory(roster.roster().at(wallMillis())).cells();
   }
 
   /** One for each cell, by the newest roster. */
   public List<Machine> witnessesOf(Machine author) {
-    Cells cells = new Directory(roster.roster()).cells();
+    Cells cells = cells();
     return IntStream.range(0, cells.count())
         .mapToObj(cell -> machine(cells.witness(cell, author.number())))
         .toList();
@@ -127,10 +159,14 @@ public final class World {
   }
 
   public boolean isRetired(Machine machine) {
-    int number = machine.number();
-    int row =
-        machine.isGuest() ? (number - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT : number;
-    return roster.roster().rows().get(row).retired();
+    return roster.roster().rows().get(sponsorOf(machine).number()).retired();
+  }
+
+  /** A seat answers for itself. */
+  public Machine sponsorOf(Machine machine) {
+    return machine.isGuest()
+        ? machine((machine.number() - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT)
+        : machine;
   }
 
   public void watch(Watcher watcher) {
@@ -150,10 +186,22 @@ public final class World {
 
   /** The same, for a seat that waits so long before it counts. */
   public Machine addSeat(int site, long countsAfterMillis) {
-    Signer signer = keys.create(this::signed);
-    int number = roster.roster().rows().size();
-    sign(roster.roster().add(applicant(signer, number, site), wallMillis() + countsAfterMillis));
-    return build(number, site, signer, null);
+    return addSeats(List.of(site), nowMillis() + countsAfterMillis).getFirst();
+  }
+
+  /** Signs one roster with a new seat at each of the sites, and returns their machines. */
+  public List<Machine> addSeats(List<Integer> sites, long countFromMillis) {
+    List<Signer> signers = sites.stream().map(_ -> keys.create(this::signed)).toList();
+    Roster next = roster.roster();
+    int first = next.rows().size();
+    for (int i = 0; i < sites.size(); i++) {
+      Applicant applicant = applicant(signers.get(i), first + i, sites.get(i));
+      next = next.add(applicant, EPOCH_MILLIS + countFromMillis);
+    }
+    sign(next);
+    return IntStream.range(0, sites.size())
+        .mapToObj(i -> build(first + i, sites.get(i), signers.get(i), null))
+        .toList();
   }
 
   /** Signs a roster in which the seat has a new key, and returns the machine that holds it. */
@@ -180,6 +228,10 @@ public final class World {
 
   long wallMillis() {
     return EPOCH_MILLIS + nowMillis();
+  }
+
+  void captured(Machine seat) {
+    captured.set(seatOf(seat));
   }
 
   Physics physics() {

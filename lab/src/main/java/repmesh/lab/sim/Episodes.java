@@ -1,0 +1,201 @@
+package repmesh.lab.sim;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import repmesh.core.roster.Cells;
+import repmesh.core.sync.Condition;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.World;
+
+/** The steps of each {@link Episode} that leaves the roster as it is. */
+final class Episodes {
+  /** Long enough for the blocks of an attack to fall due. */
+  private static final int DUE_MILLIS = 13_000;
+
+  private static final int REPLACEMENT_MILLIS = 60_000;
+
+  private final Run run;
+  private final World world;
+  private final RandomGenerator random;
+  private final Disruptions disruptions;
+  private final Assumptions assumptions;
+
+  Episodes(Run run, RandomGenerator random, Disruptions disruptions, Assumptions assumptions) {
+    this.run = run;
+    this.random = random;
+    this.disruptions = disruptions;
+    this.assumptions = assumptions;
+    world = run.world();
+  }
+
+  /** A lost disk counts against the next until the mesh has been whole and has repaired it. */
+  void awaitRepair() {
+    if (awaitCalm() && assumptions.needsRepair()) {
+      world.timeline().runFor(3_000);
+      if (run.referee().isRepaired()) {
+        assumptions.repaired();
+      }
+    }
+  }
+
+  /** From 30% of the seats to just under half are away, and some of the rest restart meanwhile. */
+  void outage() {
+    var seats = new ArrayList<>(world.seats());
+    Collections.shuffle(seats, random);
+    if (random.nextInt(4) != 0) {
+      // Otherwise the honest rest are seldom a majority, and little is promised.
+      seats.sort(Comparator.comparing(Machine::isHonest));
+    }
+    int most = (seats.size() - 1) / 2;
+    int count = random.nextInt(Math.min(most, Math.ceilDiv(3 * seats.size(), 10)), most + 1);
+    List<Machine> away = List.copyOf(seats.subList(0, count));
+    int millis = random.nextInt(35_000, 60_000);
+    world.note("away for " + millis + " ms: " + away);
+    switch (random.nextInt(4)) {
+      case 0 -> disruptions.cut(away, Way.BOTH, millis);
+      case 1 ->
+          away.stream().filter(Machine::isRunning).forEach(it -> disruptions.pause(it, millis));
+      default -> away.forEach(it -> disruptions.restart(it, Machine::losePower, millis));
+    }
+    for (int restarts = random.nextInt(4); restarts > 0; restarts--) {
+      Machine survivor = seats.get(random.nextInt(count, seats.size()));
+      restartAfter(survivor, random.nextInt(12_000));
+    }
+    attackAfter(random.nextInt(15_000));
+    attackAfter(millis - DUE_MILLIS - random.nextInt(5_000));
+  }
+
+  /**
+   * An island that can just acknowledge is cut off. Its author then loses its disk, starts on the
+   * other side of the cut, and is restarted there again and again.
+   */
+  void wipeInACut() {
+    List<Machine> seats = world.seats();
+    Machine author = disruptions.pick(it -> it.isHonest() && it.isRunning() && seats.contains(it));
+    if (author == null || !assumptions.mayLoseADisk()) {
+      return;
+    }
+    assumptions.lostDisk(author);
+    List<Machine> witnesses = fewestWitnessesToAcknowledge(author);
+    var island = new ArrayList<>(witnesses);
+    island.add(author);
+    int wipeMillis = random.nextInt(1_500, 7_000);
+    disruptions.cut(island, Way.BOTH, wipeMillis);
+    run.clients().post(author, List.of());
+    disruptions.after(
+        wipeMillis,
+        "wipes " + author,
+        () -> {
+          disruptions.restart(author, Disruptions::wipe, random.nextInt(2_000));
+          int lastMillis = restartRepeatedly(author, 9_000);
+          disruptions.cut(witnesses, Way.BOTH, lastMillis + random.nextInt(2_000, 10_000));
+        });
+  }
+
+  /** Each is stopped again while it, or another, is still finding its feet. */
+  void restartRepeatedly() {
+    for (int count = random.nextInt(1, 4); count > 0; count--) {
+      Machine target = disruptions.pick(Machine::isRunning);
+      if (target == null) {
+        return;
+      }
+      if (random.nextBoolean() && assumptions.mayLoseADisk()) {
+        assumptions.lostDisk(target);
+        disruptions.restart(target, Disruptions::wipe, random.nextInt(500));
+      }
+      restartRepeatedly(target, random.nextBoolean() ? 1_000 : 5_000);
+    }
+  }
+
+  void foolSensors() {
+    run.stories().foolMostSensors();
+    attackAfter(random.nextInt(6_000, 12_000));
+  }
+
+  /** As the runbook says: the next disk goes once the last node says that it is done. */
+  void replaceDisks() {
+    awaitRepair();
+    if (!disruptions.areOver() || assumptions.needsRepair()) {
+      return;
+    }
+    var seats = new ArrayList<>(world.seats().stream().filter(Machine::isHonest).toList());
+    Collections.shuffle(seats, random);
+    for (Machine seat : seats.subList(0, Math.min(seats.size(), random.nextInt(3, 9)))) {
+      assumptions.lostDisk(seat);
+      run.inject(
+          "new disk at " + seat,
+          () -> disruptions.restart(seat, Disruptions::wipe, random.nextInt(2_000)));
+      if (!world.timeline().runUntil(() -> saysItIsDone(seat), REPLACEMENT_MILLIS)) {
+        return;
+      }
+    }
+  }
+
+  private static boolean saysItIsDone(Machine seat) {
+    return seat.isUp()
+        && seat.node().condition() == Condition.FRESH
+        && seat.node().status().writable()
+        && seat.node().status().repair().repaired()
+        && seat.node().status().repair().shortOfCopies().isEmpty();
+  }
+
+  private boolean awaitCalm() {
+    return world.timeline().runUntil(disruptions::areOver, 10_000)
+        && world.timeline().runUntil(run.referee()::isSettled, 10_000);
+  }
+
+  /** Those of the largest cells, until their cells and the author's have most of the seats. */
+  private List<Machine> fewestWitnessesToAcknowledge(Machine author) {
+    Cells cells = world.cells();
+    int own = cells.cellOf(world.roster().roster().rows().get(author.number()));
+    var others =
+        new ArrayList<>(
+            IntStream.range(0, cells.count()).filter(cell -> cell != own).boxed().toList());
+    Collections.shuffle(others, random);
+    others.sort(Comparator.comparingInt(cell -> -cells.members(cell).size()));
+    var witnesses = new ArrayList<Machine>();
+    int seats = cells.members(own).size();
+    while (!others.isEmpty() && (2 * seats <= world.seats().size() || witnesses.size() < 2)) {
+      int cell = others.removeFirst();
+      witnesses.add(world.machine(cells.witness(cell, author.number())));
+      seats += cells.members(cell).size();
+    }
+    return witnesses;
+  }
+
+  /** Returns the time of the last restart. A request follows each, to tempt the node to write. */
+  private int restartRepeatedly(Machine target, int gapMillis) {
+    int millis = 0;
+    for (int left = random.nextInt(1, 5); left > 0; left--) {
+      millis += random.nextInt(gapMillis);
+      restartAfter(target, millis);
+      disruptions.after(
+          millis + 1_000L, "posts at " + target, () -> run.clients().post(target, List.of()));
+    }
+    return millis;
+  }
+
+  private void restartAfter(Machine target, int millis) {
+    disruptions.after(
+        millis,
+        "restarts " + target,
+        () -> {
+          if (target.isRunning() && !world.isRetired(target)) {
+            disruptions.restart(
+                target,
+                random.nextBoolean() ? Machine::kill : Machine::losePower,
+                random.nextInt(700));
+          }
+        });
+  }
+
+  private void attackAfter(int millis) {
+    disruptions.after(
+        millis, "all see an attack", () -> run.stories().attack(world.honestMembers()));
+  }
+}

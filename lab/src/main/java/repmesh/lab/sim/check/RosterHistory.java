@@ -1,0 +1,105 @@
+package repmesh.lab.sim.check;
+
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.sync.Condition;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/**
+ * Which seats have counted together, and until when. It reads a roster's rows for itself: a seat
+ * counts from the time in its row until it is retired.
+ */
+final class RosterHistory {
+  /** Room for honest clocks to differ. */
+  static final int SKEW_MILLIS = 2_000;
+
+  /** The seats that count under one roster at one time. */
+  record SeatsInForce(BitSet seats) {
+    static SeatsInForce of(Roster roster, long millis) {
+      var seats = new BitSet();
+      for (Reporter row : roster.rows()) {
+        if (!row.retired() && row.countsFromMillis() <= World.EPOCH_MILLIS + millis) {
+          seats.set(row.seat());
+        }
+      }
+      return new SeatsInForce(seats);
+    }
+
+    boolean has(int seat) {
+      return seats.get(seat);
+    }
+
+    int count() {
+      return seats.cardinality();
+    }
+
+    int liarsAtMost() {
+      return (count() - 1) / 5;
+    }
+  }
+
+  private final World world;
+  private final Map<SeatsInForce, Long> lastMillis = new LinkedHashMap<>();
+
+  RosterHistory(World world) {
+    this.world = world;
+    measure();
+  }
+
+  /** A node that is syncing decides nothing, so its roster is in force nowhere. */
+  void measure() {
+    var rosters = new LinkedHashMap<Long, Roster>();
+    rosters.put(world.roster().roster().version(), world.roster().roster());
+    for (Machine machine : world.honestMembers()) {
+      if (machine.isRunning() && machine.node().condition() != Condition.SYNCING) {
+        rosters.put(rosterOf(machine).version(), rosterOf(machine));
+      }
+    }
+    rosters.values().forEach(this::record);
+  }
+
+  /** May be called in the middle of a call to the node. */
+  void decidesNow(Machine machine) {
+    record(rosterOf(machine));
+  }
+
+  SeatsInForce newest() {
+    return SeatsInForce.of(world.roster().roster(), world.nowMillis());
+  }
+
+  /** By the true time. */
+  SeatsInForce at(Machine machine) {
+    return SeatsInForce.of(rosterOf(machine), world.nowMillis());
+  }
+
+  /** Those that the operator or an honest node has gone by at any time since then. */
+  List<SeatsInForce> since(long millis) {
+    return lastMillis.keySet().stream().filter(seats -> lastMillis(seats) >= millis).toList();
+  }
+
+  /** The latest time at which a node may have gone by them, as far as is known yet. */
+  long lastMillis(SeatsInForce seats) {
+    return lastMillis.getOrDefault(seats, 0L) + Referee.ROUND_MILLIS;
+  }
+
+  private void record(Roster roster) {
+    long now = world.nowMillis();
+    Stream.concat(
+            Stream.of(now - SKEW_MILLIS),
+            roster.rows().stream()
+                .map(row -> row.countsFromMillis() - World.EPOCH_MILLIS)
+                .filter(millis -> Math.abs(millis - now) <= SKEW_MILLIS))
+        .distinct()
+        .forEach(millis -> lastMillis.put(SeatsInForce.of(roster, millis), now));
+  }
+
+  private static Roster rosterOf(Machine machine) {
+    return machine.node().roster().roster();
+  }
+}

@@ -1,0 +1,93 @@
+package repmesh.lab.sim.check;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import repmesh.core.custody.Outcome;
+import repmesh.lab.sim.client.Clients;
+import repmesh.lab.sim.client.Request;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.World;
+
+/**
+ * From when a majority can be held to an acknowledged request. As a rule that is at once, since any
+ * majority has a node that stored it. There are three exceptions, each until the cut heals:
+ *
+ * <ul>
+ *   <li>Above 16 seats, a minority island with a node in most cells can acknowledge.
+ *   <li>The nodes that took it across a cut have lost their disks.
+ *   <li>The seats have changed, and those that stored it are a minority that is out of reach.
+ * </ul>
+ */
+final class VerdictReach implements Clients.Listener {
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  /** The world as it was when a request was acknowledged. */
+  private record Stored(List<Machine> seats, List<Machine> reached, boolean onAnIsland) {}
+
+  private final World world;
+  private final Map<Request, Stored> spreading = new HashMap<>();
+  private final Map<Request, Long> delayedUntilMillis = new HashMap<>();
+
+  VerdictReach(World world) {
+    this.world = world;
+  }
+
+  long sinceMillis(Request request) {
+    return delayedUntilMillis.getOrDefault(request, request.acknowledgedMillis());
+  }
+
+  @Override
+  public Clients.Answer reached(Request request) {
+    Machine author = request.machine();
+    return outcome -> {
+      if (outcome instanceof Outcome.Acknowledged
+          && request.acknowledgedMillis() == world.nowMillis()) {
+        List<Machine> seats = world.seats();
+        boolean onAnIsland =
+            isOnAnIsland(author, seats) && world.witnessesOf(author).size() < seats.size();
+        List<Machine> reached =
+            seats.stream()
+                .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
+                .toList();
+        spreading.put(request, new Stored(seats, reached, onAnIsland));
+        if (onAnIsland) {
+          delayedUntilMillis.put(request, NOT_YET);
+        }
+      }
+    };
+  }
+
+  void measure() {
+    List<Machine> seats = world.seats();
+    long now = world.nowMillis();
+    spreading.forEach((request, stored) -> {
+      if (isOutOfReach(request, stored, seats)) {
+        delayedUntilMillis.put(request, NOT_YET);
+      } else {
+        delayedUntilMillis.replace(request, NOT_YET, now);
+      }
+    });
+    spreading.keySet().removeIf(request -> sinceMillis(request) < now - BlockCheck.PROMISED_MILLIS);
+  }
+
+  private boolean isOutOfReach(Request request, Stored stored, List<Machine> seats) {
+    if (stored.onAnIsland
+        && sinceMillis(request) == NOT_YET
+        && isOnAnIsland(request.machine(), seats)) {
+      return true;
+    }
+    List<Machine> holders =
+        stored.reached.stream()
+            .filter(it -> it.disk().lostMillis() < request.acknowledgedMillis())
+            .toList();
+    return (seats.stream().anyMatch(it -> it.disk().lostMillis() >= request.postedMillis())
+            || !stored.seats.equals(seats))
+        && holders.stream().noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
+  }
+
+  private boolean isOnAnIsland(Machine machine, List<Machine> seats) {
+    return 2 * seats.stream().filter(seat -> world.network().joins(machine, seat)).count()
+        <= seats.size();
+  }
+}
