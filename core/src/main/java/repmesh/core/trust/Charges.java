@@ -12,10 +12,21 @@ import repmesh.core.roster.Reporter;
  */
 final class Charges {
   private int[] bySeat = {};
+
+  /** What this node's own opinions last came to. */
+  private int[] opined = {};
+
+  /** By how much those exceeded the peers' charges at the last comparison, and at the last two. */
+  private int[] lastExcess = {};
+
+  private int[] lastingExcess = {};
   private int minute;
 
   void resize(int rows) {
     bySeat = Arrays.copyOf(bySeat, Math.max(rows, bySeat.length));
+    opined = Arrays.copyOf(opined, bySeat.length);
+    lastExcess = Arrays.copyOf(lastExcess, bySeat.length);
+    lastingExcess = Arrays.copyOf(lastingExcess, bySeat.length);
   }
 
   /** In {@link Debt#ERROR}s. */
@@ -24,7 +35,21 @@ final class Charges {
   }
 
   void raise(int seat, long errors) {
-    bySeat[seat] = Math.clamp(errors, bySeat[seat], Debt.MOST);
+    opined[seat] = Math.clamp(errors, 0, Debt.MOST);
+    bySeat[seat] = Math.max(bySeat[seat], opined[seat] - lastingExcess[seat]);
+  }
+
+  /**
+   * Comes just after {@link #adopt}. Opinions depend on the order of hearing, and harsher ones would
+   * undo each adoption at once. An excess that shows only once may be news that peers have yet to
+   * hear.
+   */
+  void discountLastingExcess() {
+    for (int seat = 0; seat < bySeat.length; seat++) {
+      int excess = Math.max(0, opined[seat] - bySeat[seat]);
+      lastingExcess[seat] = Math.min(excess, lastExcess[seat]);
+      lastExcess[seat] = excess;
+    }
   }
 
   void advance(long nowMillis) {

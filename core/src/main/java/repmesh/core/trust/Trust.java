@@ -320,6 +320,7 @@ public final class Trust {
       return;
     }
     alignedOpenMillis = nowMillis;
+    charges.discountLastingExcess();
     verdicts.alignOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
     confirmations.alignOpen(
         peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);

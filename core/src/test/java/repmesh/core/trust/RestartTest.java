@@ -163,6 +163,23 @@ class RestartTest {
     assertThat(node.credibility(0)).isEqualTo(peer.credibility(0)).isLessThan(0.5);
   }
 
+  /** No prefix has a quorum of confirmers, so only opinions count. */
+  @Test
+  void aNodeWhoseOpinionsStayHarsherThanItsPeersComesBackInLine() {
+    Observer node = caughtUp();
+    node.tell(0, ATTACK, 0, 160);
+    for (int confirmer = 12; confirmer < 20; confirmer++) {
+      node.tell(confirmer, CONFIRM_BENIGN, 20 * (confirmer - 12), 20);
+    }
+    node.passSeconds(4);
+    List<byte[]> milder = Collections.nCopies(9, peer.trust.snapshot());
+    node.trust.align(milder, LIARS, node.nowMillis);
+    node.passSeconds(4);
+    assertThat(node.credibility(0)).isLessThan(0.9);
+    alignTwice(node, milder);
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
   @Test
   void aLateOutcomeIsNotUndoneByPeersWhoHaveYetToHearIt() {
     Observer node = caughtUp();
