@@ -347,6 +347,7 @@ public final class MeshNode implements Inbox {
     fetcher.tick();
     inquiries.tick();
     author.tick();
+    repair.setRecovered(author.isWritable());
     repair.tick();
     if (savePapers.isDue(self.uptimeMillis())) {
       registry.save();

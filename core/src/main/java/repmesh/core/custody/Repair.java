@@ -50,6 +50,8 @@ public final class Repair {
   /** The directory from which {@link #owed} follows, or null if this node has been out of touch. */
   private @Nullable Directory reviewed;
 
+  private boolean isRecovered = true;
+
   /** {@code heads} gives the last page heard of a log, or its origin. */
   public Repair(
       Self self,
@@ -77,12 +79,20 @@ public final class Repair {
     inventories.take(peer, inventory);
   }
 
+  /**
+   * Whether this node has found the end of its own log. Until it has, the seats that it cannot
+   * reach could be all that hold its last pages, so it warns of that log.
+   */
+  public void setRecovered(boolean recovered) {
+    if (recovered && !isRecovered) {
+      unverify();
+    }
+    isRecovered = recovered;
+  }
+
   public void tick() {
     if (!canWork()) {
-      if (reviewed != null) {
-        reviewed = null;
-        repairs.values().forEach(LogRepair::unverify);
-      }
+      unverify();
       return;
     }
     if (review.isDue(self.uptimeMillis()) || !hasReviewedTheRoster()) {
@@ -102,10 +112,22 @@ public final class Repair {
 
   public RepairStatus status() {
     int logsLeft = (int) owed.intStream().filter(log -> !repairOf(log).isRepaired()).count();
+    boolean repaired = logsLeft == 0 && hasReviewedTheRoster() && canWork();
     List<Integer> shortOfCopies =
-        owed.intStream().filter(log -> repairOf(log).isShortOfCopies()).boxed().toList();
-    return new RepairStatus(
-        logsLeft == 0 && hasReviewedTheRoster() && canWork(), logsLeft, shortOfCopies);
+        owed.intStream()
+            .filter(log ->
+                repairOf(log).isShortOfCopies()
+                    || (repaired && !isRecovered && log == self.number()))
+            .boxed()
+            .toList();
+    return new RepairStatus(repaired, logsLeft, shortOfCopies);
+  }
+
+  private void unverify() {
+    if (reviewed != null) {
+      reviewed = null;
+      repairs.values().forEach(LogRepair::unverify);
+    }
   }
 
   private boolean canWork() {

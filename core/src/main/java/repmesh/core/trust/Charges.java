@@ -40,9 +40,9 @@ final class Charges {
   }
 
   /**
-   * Comes just after {@link #adopt}. Opinions depend on the order of hearing, and harsher ones would
-   * undo each adoption at once. An excess that shows only once may be news that peers have yet to
-   * hear.
+   * Comes just after {@link #adopt}. Opinions depend on the order of hearing, and harsher ones
+   * would undo each adoption at once. An excess that shows only once may be news that peers have
+   * yet to hear.
    */
   void discountLastingExcess() {
     for (int seat = 0; seat < bySeat.length; seat++) {

@@ -117,6 +117,30 @@ class DiskReplacementTest {
   }
 
   @Test
+  void aWipedNodeWarnsWhileACutHidesTheLastPagesThatItHeld() {
+    World world = started(5);
+    Machine wiped = world.machine(0);
+    Machine author = world.machine(1);
+    List<Machine> island = List.of(author, world.machine(2));
+    Runnable heal = world.network().cut(List.of(world.machine(3), world.machine(4)), Way.BOTH);
+    world.timeline().runFor(5_000);
+    post(world, author, 10);
+    world.timeline().runFor(1_000);
+    long pages = lastPage(author) - 1;
+    heal.run();
+    heal = world.network().cut(island, Way.BOTH);
+    wipe(wiped);
+    BooleanSupplier isAllClear = () -> isRepaired(wiped) && shortOfCopies(wiped).isEmpty();
+
+    await(world, () -> wiped.node().condition() == Condition.FRESH, 20_000);
+    assertThat(world.timeline().runUntil(isAllClear, 20_000)).isFalse();
+    heal.run();
+    await(world, isAllClear, 20_000);
+
+    assertKeeps(wiped, author, pages);
+  }
+
+  @Test
   void aLostStretchIsShownForGoodAndWhatFollowsItIsStillRepaired() {
     World world = started(5);
     Machine author = world.machine(0);
