@@ -41,7 +41,10 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   private static final class Sealed {
     final Header header;
     long acknowledgedMillis = Long.MAX_VALUE;
-    final Set<Machine> holders = new HashSet<>();
+
+    /** With the time at which each last stored it. */
+    final Map<Machine, Long> holders = new HashMap<>();
+
     byte @Nullable [] bytes;
     List<Entry> entries = List.of();
 
@@ -107,7 +110,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       throw LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE.broken(
           holder + " stored a page " + number + " that " + author + " never sealed");
     }
-    sealed.holders.add(holder);
+    sealed.holders.put(holder, world.nowMillis());
   }
 
   @Override
@@ -164,7 +167,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         if (page.acknowledgedMillis < holder.startedMillis()
             && !holder.disk().keeps(number, page.header.number())
             && !holder.node().status().repair().shortOfCopies().contains(number)
-            && (author.equals(holder) || !isHidden(author, page, hasBeenInReach))) {
+            && (author.equals(holder) || !isHidden(author, page, holder, hasBeenInReach))) {
           throw REPAIRED_MEANS_ON_THE_DISK.broken(
               "%s says repaired without page %d of %s"
                   .formatted(holder, page.header.number(), author));
@@ -173,13 +176,21 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     });
   }
 
-  /** Nobody can know of a page while all honest nodes that have it are out of reach. */
-  private boolean isHidden(Machine author, Sealed page, Predicate<Machine> hasBeenInReach) {
+  /**
+   * Nobody can know of a page while all honest nodes that have had it for a while are out of reach.
+   */
+  private boolean isHidden(
+      Machine author, Sealed page, Machine from, Predicate<Machine> hasBeenInReach) {
     List<Machine> keepers =
         world.listedSeats().stream()
             .filter(it -> it.isHonest() && it.disk().keeps(author.number(), page.header.number()))
             .toList();
-    return !keepers.isEmpty() && keepers.stream().noneMatch(hasBeenInReach);
+    long sinceMillis =
+        Math.max(from.startedMillis(), world.nowMillis() - BlockCheck.PROMISED_MILLIS);
+    return !keepers.isEmpty()
+        && keepers.stream()
+            .filter(it -> page.holders.getOrDefault(it, 0L) < sinceMillis)
+            .noneMatch(hasBeenInReach);
   }
 
   /** After a lost disk, a node can write again only once it has fetched its own last page. */
