@@ -31,6 +31,7 @@ Replacing disks did not fail there: a simulated log is so short that it is repai
 **On the mended core** they found three more.
 
 - A new key for a seat that had forked brought the old key's verdicts back, of which each node held a different part.
+  Verdicts are now [filed under their key](roster-in-force.md).
 - A node's own opinions undid each alignment of credibility, so it stayed up to 18% off on a seat, and blocked alone.
 - A wiped node said `repaired`, with no warning, while a cut hid the last pages of its own log.
 

@@ -62,17 +62,12 @@ final class Reach {
 
   private long cutOffMillis(Machine machine, SeatsInForce seats) {
     Map<Machine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
-    var lengthBySeat = new HashMap<Integer, Long>();
-    for (Machine key : world.everSeated()) {
-      Silence silence = bySeat.get(key);
-      if (seats.has(world.seatOf(key))) {
-        lengthBySeat.merge(
-            world.seatOf(key),
-            silence == null ? 0 : world.nowMillis() - silence.sinceMillis,
-            Math::min);
-      }
-    }
-    long[] lengths = lengthBySeat.values().stream().mapToLong(Long::longValue).sorted().toArray();
+    long[] lengths =
+        seats.seats().stream()
+            .mapToObj(number -> bySeat.get(world.machine(number)))
+            .mapToLong(silence -> silence == null ? 0 : world.nowMillis() - silence.sinceMillis)
+            .sorted()
+            .toArray();
     return lengths[lengths.length / 2];
   }
 
@@ -134,8 +129,7 @@ final class Reach {
     List<Machine> holders = reached.stream().filter(seat -> seat.disk().isSound()).toList();
     if (!machine.isRunning()
         || !machine.disk().isSound()
-        || holders.stream().filter(seat -> newest.has(world.seatOf(seat))).count()
-            < CustodyCheck.COPIES
+        || holders.stream().filter(seat -> newest.has(seat.number())).count() < CustodyCheck.COPIES
         || !areMost(holders, newest)
         || !newest.equals(rosters.at(machine))) {
       steadiness.remove(machine);
@@ -148,8 +142,7 @@ final class Reach {
   }
 
   private boolean areMost(List<Machine> reached, SeatsInForce seats) {
-    return 2 * reached.stream().filter(seat -> seats.has(world.seatOf(seat))).count()
-        > seats.count();
+    return 2 * reached.stream().filter(seat -> seats.has(seat.number())).count() > seats.count();
   }
 
   /** Being unable to write is not being absent. */

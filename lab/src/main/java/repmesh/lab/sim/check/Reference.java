@@ -30,7 +30,7 @@ import repmesh.lab.sim.world.World;
  * joins in. The votes and the count of seats always come from the same roster.
  */
 final class Reference implements Clients.Listener {
-  private record Vote(Request request, int seat, boolean attack, double confidence) {}
+  private record Vote(Request request, int reporter, boolean attack, double confidence) {}
 
   private final World world;
   private final Rules rules;
@@ -63,13 +63,14 @@ final class Reference implements Clients.Listener {
     if (entry.kind() == Kind.CONFIRM_BENIGN) {
       votesOn(entry.prefix()).stream()
           .filter(Vote::attack)
-          .forEach(vote -> blunderers.add(vote.seat));
+          .forEach(vote -> blunderers.add(world.seatOf(vote.request.machine())));
     }
     if (entry.kind() != Kind.CONFIRM_ATTACK) {
-      int seat = world.seatOf(request.machine());
+      int reporter = request.machine().number();
       votes
           .computeIfAbsent(entry.prefix(), _ -> new ArrayList<>())
-          .add(new Vote(request, seat, entry.kind() == Kind.ATTACK, entry.confidence() / 100.0));
+          .add(
+              new Vote(request, reporter, entry.kind() == Kind.ATTACK, entry.confidence() / 100.0));
     }
   }
 
@@ -85,7 +86,7 @@ final class Reference implements Clients.Listener {
   void weighed(List<Standing> standings) {
     for (Standing standing : standings) {
       double weight = standing.probation() ? 0 : standing.credibility();
-      lowestWeights.merge(standing.reporter().seat(), weight, Math::min);
+      lowestWeights.merge(standing.reporter().number(), weight, Math::min);
     }
   }
 
@@ -130,7 +131,7 @@ final class Reference implements Clients.Listener {
       for (Vote vote : newer) {
         if (vote.request.postedMillis() >= from
             && reach.sinceMillis(vote.request) <= from + lifeMillis) {
-          confidences.merge(vote.seat, vote.confidence, Math::max);
+          confidences.merge(vote.reporter, vote.confidence, Math::max);
         }
       }
       long countedMillis =
@@ -156,7 +157,6 @@ final class Reference implements Clients.Listener {
                 .sum()
             >= bar
         || counting.stream()
-                .filter(vote -> !world.isCaptured(vote.getKey()))
                 .map(Map.Entry::getValue)
                 .sorted(Comparator.reverseOrder())
                 .skip(Math.max(1, seats.liarsAtMost()))
@@ -218,13 +218,14 @@ final class Reference implements Clients.Listener {
     for (Vote vote : votesOn(prefix)) {
       if (vote.attack == attack
           && !vote.request.wasRefused()
-          && seats.has(vote.seat)
+          && seats.has(vote.reporter)
           && vote.request.postedMillis() <= rosters.lastMillis(seats)) {
-        support.merge(vote.seat, vote.confidence, Math::max);
+        support.merge(vote.reporter, vote.confidence, Math::max);
       }
     }
     long liars =
-        Math.min(seats.liarsAtMost(), seats.seats().stream().filter(world::isCaptured).count());
+        Math.min(
+            seats.liarsAtMost(), seats.seats().stream().filter(it -> !world.isHonest(it)).count());
     return sum(support) + liars >= (rules.threshold() - 0.01) * seats.count() - 1e-9;
   }
 

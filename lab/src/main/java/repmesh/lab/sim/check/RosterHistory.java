@@ -19,20 +19,20 @@ final class RosterHistory {
   /** Room for honest clocks to differ. */
   static final int SKEW_MILLIS = 2_000;
 
-  /** The seats that count under one roster at one time. */
+  /** The seats that count under one roster at one time, each by the number of its key. */
   record SeatsInForce(BitSet seats) {
     static SeatsInForce of(Roster roster, long millis) {
       var seats = new BitSet();
       for (Reporter row : roster.rows()) {
         if (!row.retired() && row.countsFromMillis() <= World.EPOCH_MILLIS + millis) {
-          seats.set(row.seat());
+          seats.set(row.number());
         }
       }
       return new SeatsInForce(seats);
     }
 
-    boolean has(int seat) {
-      return seats.get(seat);
+    boolean has(int reporter) {
+      return seats.get(reporter);
     }
 
     int count() {

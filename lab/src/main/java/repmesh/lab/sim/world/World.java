@@ -136,7 +136,9 @@ public final class World {
     return roster.roster().rows().get(seat.number()).seat();
   }
 
-  /** Whether a liar holds a key of the seat, or ever did: what that key signed may still count. */
+  /**
+   * Whether a liar holds a key of the seat, or ever did: the seat keeps the record that it earned.
+   */
   public boolean isCaptured(int seat) {
     return captured.get(seat);
   }
