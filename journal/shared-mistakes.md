@@ -68,8 +68,8 @@ At 3,000 seats, from `--study promise,attacks` with two seeds, against ten seeds
 - **One liar can now move other seats' weights, upwards.** With 19 of 100 honest seats sunk two hours earlier, a liar that showed a node
   100 errors of its own raised the sum of the weights there from 81.4 to 99.2, and took that back with 1,600 right verdicts. A node that hears
   both at once never sees the rise. The same trick with the liars' own weights gives 3.8 points, under the old rule too. Either is enough to make
-  one node block alone. These two figures are from one node's credibility in a unit test; the block was not played out. **This is not mended.**
-  Having the pool wait some seconds before it uses a higher weight would narrow it.
+  one node block alone. These two figures are from one node's credibility in a unit test; the block was not played out. The pool now uses a
+  higher weight only once it has lasted 3 s (`Scales`), which leaves the trick only a node that is also cut off. A block that a real rise completes is 3 s later.
 
 ## What went wrong
 

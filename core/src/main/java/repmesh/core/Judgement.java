@@ -98,8 +98,8 @@ public final class Judgement implements CatchUp.Learner {
 
   void directoryChanged() {
     trust.admit(self.directory());
-    pool.admit(self.roster(), self.nowMillis());
     reweigh();
+    pool.admit(self.roster(), self.nowMillis());
   }
 
   /**

@@ -116,7 +116,7 @@ public final class Pool implements Evidence, Demand {
   /** A new table. The first comes before any news. */
   public void reweigh(Weights weights, long nowMillis) {
     scales.tick(nowMillis);
-    scales.reweigh(weights);
+    scales.reweigh(weights, nowMillis);
   }
 
   /** Counts one page, an empty one and this node's own too. Logs come interleaved in any order. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
@@ -16,9 +17,16 @@ public final class Scales {
   /** How finely the past is kept. */
   private static final long PERIOD_MILLIS = 15_000;
 
+  /**
+   * Liars can lift weights at one node for as long as a page takes to reach the others. So a rise
+   * counts only once it has lasted longer than that.
+   */
+  private static final long RISE_MILLIS = 3_000;
+
   private final Rules rules;
   private final BitSet forkers = new BitSet();
   private final ArrayDeque<Period> periods = new ArrayDeque<>();
+  private final ArrayDeque<Replaced> replaced = new ArrayDeque<>();
   private Seats seats;
   private Weights weights = new Weights(new int[0]);
   private Scale current = new Scale(new int[0], 0);
@@ -26,6 +34,9 @@ public final class Scales {
   private long followedSinceMillis = Long.MAX_VALUE;
   private boolean wasCurrent;
   private final Progress progress = new Progress();
+
+  /** A table that still holds the weights down. */
+  private record Replaced(Weights weights, long atMillis) {}
 
   /** The highest weight of each seat, from the start of a period until now. */
   private static final class Period {
@@ -47,11 +58,18 @@ public final class Scales {
   public void admit(Roster roster) {
     Seats next = new Seats(roster, rules);
     rise += Math.max(0, seats.threshold() - next.threshold());
+    if (!roster.equals(seats.roster())) {
+      // A new seat joins the sum as it joins the count.
+      replaced.clear();
+    }
     seats = next;
     update();
   }
 
-  public void reweigh(Weights table) {
+  public void reweigh(Weights table, long nowMillis) {
+    if (isCurrent(nowMillis)) {
+      replaced.add(new Replaced(weights, nowMillis));
+    }
     weights = table;
     update();
   }
@@ -98,6 +116,9 @@ public final class Scales {
     progress.tick(seats, nowMillis);
     rise += isCurrent(nowMillis) && !wasCurrent ? 1 : 0;
     wasCurrent = isCurrent(nowMillis);
+    if (replaced.removeIf(table -> Math.abs(nowMillis - table.atMillis) >= RISE_MILLIS)) {
+      update();
+    }
     startPeriod(nowMillis);
   }
 
@@ -160,19 +181,22 @@ public final class Scales {
   }
 
   private void update() {
-    var bySeat = new int[seats.limit()];
-    for (int seat = 0; seat < bySeat.length; seat++) {
-      bySeat[seat] =
-          seats.has(seat) && !hasForked(seat)
-              ? weights.of(seats.roster().rows().get(seat).seat())
-              : 0;
-      rise += (long) Math.max(0, bySeat[seat] - current.of(seat)) * Entry.CERTAIN;
+    var newest = new int[seats.limit()];
+    var lasting = new int[seats.limit()];
+    for (Reporter key : seats.roster().seats()) {
+      int seat = key.number();
+      newest[seat] = hasForked(seat) ? 0 : weights.of(key.seat());
+      lasting[seat] = newest[seat];
+      for (Replaced table : replaced) {
+        lasting[seat] = Math.min(lasting[seat], table.weights.of(key.seat()));
+      }
+      rise += (long) Math.max(0, lasting[seat] - current.of(seat)) * Entry.CERTAIN;
     }
-    current = new Scale(bySeat, 0);
+    current = new Scale(lasting, 0);
     for (Period period : periods) {
-      period.highest = Arrays.copyOf(period.highest, bySeat.length);
-      for (int seat = 0; seat < bySeat.length; seat++) {
-        period.highest[seat] = seats.has(seat) ? Math.max(period.highest[seat], bySeat[seat]) : 0;
+      period.highest = Arrays.copyOf(period.highest, newest.length);
+      for (int seat = 0; seat < newest.length; seat++) {
+        period.highest[seat] = seats.has(seat) ? Math.max(period.highest[seat], newest[seat]) : 0;
       }
       period.scale = null;
     }
