@@ -50,7 +50,6 @@ import repmesh.core.telling.Teller;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 import repmesh.core.wire.Message;
-import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.Papers;
 
 /**
@@ -78,15 +77,14 @@ public final class MeshNode implements Inbox {
   private final Gossip gossip;
   private final Probes probes;
   private final Freshness freshness;
-  private final Tutor tutor;
   private final Canvass canvass;
   private final Fetcher fetcher;
-  private final Witness witness;
   private final Teller teller;
   private final Author author;
   private final OwnVerdicts ownVerdicts;
   private final Repair repair;
   private final Inquiries inquiries;
+  private final Dispatcher dispatcher;
   private final Every tick = new Every(50);
   private final Every savePapers = new Every(500);
 
@@ -112,10 +110,10 @@ public final class MeshNode implements Inbox {
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
     this.probes = new Probes(self);
     this.freshness = new Freshness(self, gossip, probes, judgement, listener::conditionChanged);
-    this.tutor = new Tutor(self, registry, gossip, judgement);
+    var tutor = new Tutor(self, registry, gossip, judgement);
     this.canvass = new Canvass(self, probes, judgement.pool().doubts());
     this.fetcher = new Fetcher(self, vault);
-    this.witness =
+    var witness =
         new Witness(self, vault, recent, fetcher, gossip::witnessed, gossip.logs()::counts);
     this.teller =
         new Teller(
@@ -130,6 +128,10 @@ public final class MeshNode implements Inbox {
     this.inquiries =
         new Inquiries(
             self, rules, vault, judgement.pool(), judgement.trust()::weights, gossip.logs()::head);
+    this.dispatcher =
+        new Dispatcher(
+            witness, author, fetcher, repair, inquiries, gossip, registry, probes, freshness, tutor,
+            canvass);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     self.lastRanAt(self.roster().reachedByMost(recent::lastStampMillis));
@@ -139,7 +141,7 @@ public final class MeshNode implements Inbox {
   public long poll() {
     freshness.lapse();
     if (self.hasMailForItself()) {
-      self.takeMailForItself().forEach(message -> dispatch(self.number(), message));
+      self.takeMailForItself().forEach(message -> dispatcher.dispatch(self.number(), message));
     }
     if (tick.isDue(self.uptimeMillis())) {
       tick();
@@ -182,7 +184,7 @@ public final class MeshNode implements Inbox {
   @Override
   public void receive(int peer, Message message) {
     freshness.lapse();
-    dispatch(peer, message);
+    dispatcher.dispatch(peer, message);
   }
 
   /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
@@ -351,40 +353,6 @@ public final class MeshNode implements Inbox {
     repair.tick();
     if (savePapers.isDue(self.uptimeMillis())) {
       registry.save();
-    }
-  }
-
-  private void dispatch(int peer, Message message) {
-    switch (message) {
-      case Message.AskTail ask -> witness.askTail(peer, ask.claim());
-      case Message.AskRoster _ -> registry.sendRoster(peer);
-      case Message.Hold hold -> witness.hold(peer, hold.draft());
-      case Message.DraftCopy copy -> witness.holdCopy(peer, copy.draft());
-      case Message.Seal seal -> witness.seal(peer, seal.number(), seal.seal());
-      case Message.Keep keep -> witness.keep(peer, keep.page());
-      case Message.Tail tail -> author.tail(peer, tail);
-      case Message.Held held -> author.held(peer, held);
-      case Message.Kept kept -> author.kept(peer, kept.number());
-      case Message.Lack lack -> author.lack(peer, lack.number());
-      case Message.Fetch fetch -> fetcher.serve(peer, fetch);
-      case Message.Fetched fetched -> fetcher.fetched(peer, fetched);
-      case Message.AskInventory ask -> repair.askInventory(peer, ask);
-      case Message.Inventory inventory -> repair.inventory(peer, inventory);
-      case Message.Search search -> inquiries.search(peer, search);
-      case Message.Found found -> inquiries.found(peer, found);
-      case Message.Follow follow -> gossip.follow(peer, follow);
-      case Message.Relay relay -> gossip.relay(peer, relay);
-      case Message.Pull pull -> gossip.pull(peer, pull);
-      case Message.Pulled pulled -> gossip.pulled(peer, pulled);
-      case Message.Heads heads -> gossip.heads(peer, heads);
-      case Papers papers -> registry.take(peer, papers);
-      case Message.Probe probe -> probes.probe(peer, probe);
-      case Message.Echo echo -> probes.echo(peer, echo);
-      case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);
-      case Message.LastPage last -> freshness.lastPage(peer, last);
-      case AskSnapshot ask -> tutor.answer(peer, ask);
-      case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
-      case Message.Compare compare -> canvass.take(peer, compare);
     }
   }
 

@@ -1,0 +1,63 @@
+package repmesh.core;
+
+import repmesh.core.custody.Author;
+import repmesh.core.custody.Fetcher;
+import repmesh.core.custody.Repair;
+import repmesh.core.custody.Witness;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.gossip.Registry;
+import repmesh.core.inquiry.Inquiries;
+import repmesh.core.sync.Canvass;
+import repmesh.core.sync.Freshness;
+import repmesh.core.sync.Probes;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.Papers;
+
+/** Hands each message to the part of the node that it is for. */
+record Dispatcher(
+    Witness witness,
+    Author author,
+    Fetcher fetcher,
+    Repair repair,
+    Inquiries inquiries,
+    Gossip gossip,
+    Registry registry,
+    Probes probes,
+    Freshness freshness,
+    Tutor tutor,
+    Canvass canvass) {
+  void dispatch(int peer, Message message) {
+    switch (message) {
+      case Message.AskTail ask -> witness.askTail(peer, ask.claim());
+      case Message.AskRoster _ -> registry.sendRoster(peer);
+      case Message.Hold hold -> witness.hold(peer, hold.draft());
+      case Message.DraftCopy copy -> witness.holdCopy(peer, copy.draft());
+      case Message.Seal seal -> witness.seal(peer, seal.number(), seal.seal());
+      case Message.Keep keep -> witness.keep(peer, keep.page());
+      case Message.Tail tail -> author.tail(peer, tail);
+      case Message.Held held -> author.held(peer, held);
+      case Message.Kept kept -> author.kept(peer, kept.number());
+      case Message.Lack lack -> author.lack(peer, lack.number());
+      case Message.Fetch fetch -> fetcher.serve(peer, fetch);
+      case Message.Fetched fetched -> fetcher.fetched(peer, fetched);
+      case Message.AskInventory ask -> repair.askInventory(peer, ask);
+      case Message.Inventory inventory -> repair.inventory(peer, inventory);
+      case Message.Search search -> inquiries.search(peer, search);
+      case Message.Found found -> inquiries.found(peer, found);
+      case Message.Follow follow -> gossip.follow(peer, follow);
+      case Message.Relay relay -> gossip.relay(peer, relay);
+      case Message.Pull pull -> gossip.pull(peer, pull);
+      case Message.Pulled pulled -> gossip.pulled(peer, pulled);
+      case Message.Heads heads -> gossip.heads(peer, heads);
+      case Papers papers -> registry.take(peer, papers);
+      case Message.Probe probe -> probes.probe(peer, probe);
+      case Message.Echo echo -> probes.echo(peer, echo);
+      case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);
+      case Message.LastPage last -> freshness.lastPage(peer, last);
+      case AskSnapshot ask -> tutor.answer(peer, ask);
+      case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
+      case Message.Compare compare -> canvass.take(peer, compare);
+    }
+  }
+}
