@@ -43,6 +43,10 @@ final class Snapshot {
       return Stance.ATTACK.wins(attackMillis, clearMillis) ? Stance.ATTACK : Stance.CLEAR;
     }
 
+    long leadingMillis(Stance stance) {
+      return leader() == stance ? quorumMillis(stance) : NEVER;
+    }
+
     boolean isLifted() {
       return sinceMillis == NEVER && Stance.CLEAR.wins(clearMillis, attackMillis);
     }
@@ -104,8 +108,9 @@ final class Snapshot {
   }
 
   /**
-   * Gives, for each prefix, the latest times that more snapshots reach than can be lies. Sorted
-   * rows let it hold one row of each at a time, and count nobody twice.
+   * Gives, for each prefix, the latest times that more snapshots reach than can be lies. A quorum
+   * leads only if it leads in that many, or a peer's old, overtaken quorum would count toward
+   * bringing it back. Sorted rows let it hold one row of each at a time, and count nobody twice.
    */
   static void merge(List<byte[]> snapshots, int liarsAtMost, Consumer<Attested> visitor) {
     var waiting = new TreeMap<Prefix, List<Cursor>>(Docket.ORDER);
@@ -114,9 +119,15 @@ final class Snapshot {
       List<Cursor> rows = waiting.pollFirstEntry().getValue();
       Prefix prefix = rows.getFirst().row.prefix;
       advance(rows.stream().map(Cursor::rest).toList(), prefix, waiting);
-      long attackMillis = highestBut(liarsAtMost, rows, Row::attackMillis);
-      long clearMillis = highestBut(liarsAtMost, rows, Row::clearMillis);
+      long attackMillis = highestBut(liarsAtMost, rows, row -> row.leadingMillis(Stance.ATTACK));
+      long clearMillis = highestBut(liarsAtMost, rows, row -> row.leadingMillis(Stance.CLEAR));
       if (attackMillis != NEVER || clearMillis != NEVER) {
+        if (Stance.ATTACK.wins(attackMillis, clearMillis)) {
+          clearMillis = Math.min(attackMillis, highestBut(liarsAtMost, rows, Row::clearMillis));
+        } else {
+          attackMillis =
+              Math.min(clearMillis - 1, highestBut(liarsAtMost, rows, Row::attackMillis));
+        }
         long sinceMillis = highestBut(liarsAtMost, rows, Row::sinceMillis);
         boolean isLifted =
             clearMillis != NEVER

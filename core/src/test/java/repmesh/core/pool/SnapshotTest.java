@@ -6,6 +6,7 @@ import static repmesh.core.log.Kind.CLEAR;
 import static repmesh.core.pool.TestNode.PREFIX;
 import static repmesh.core.pool.TestNode.START_MILLIS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
@@ -24,6 +25,21 @@ class SnapshotTest {
 
   private final TestNode peer = TestNode.open(Rules.DEFAULT, 10);
   private final TestNode starting = new TestNode(Rules.DEFAULT, TestNode.roster(10), 0, 1);
+
+  @Test
+  void aQuorumThatPeersHoldOnlyAsOvertakenMakesNoState() {
+    var overtakenClear = new Snapshot.Row(PREFIX, 300, 200, 300);
+    var lie = new Snapshot.Row(PREFIX, Stance.NEVER, 200, Stance.NEVER);
+    var overtakenAttack = new Snapshot.Row(PREFIX, 100, 200, Stance.NEVER);
+    var outdated = new Snapshot.Row(PREFIX, 100, Stance.NEVER, 100);
+
+    for (var rows : List.of(List.of(overtakenClear, lie), List.of(overtakenAttack, outdated))) {
+      var attested = new ArrayList<Snapshot.Attested>();
+      Snapshot.merge(
+          rows.stream().map(row -> Snapshot.write(List.of(row))).toList(), 1, attested::add);
+      assertThat(attested).isEmpty();
+    }
+  }
 
   @Test
   void blocksComeBackFromTheDiskEvenIfTheClockStartsOutWrong() {
