@@ -14,13 +14,17 @@ import repmesh.node.fuzz.Recipe.Trait;
  * It climbs from random recipes, once for each kind of message.
  */
 public final class CostFuzzer {
-  /** A climb starts afresh after so many changes in a row that were no dearer. */
+  /**
+   * A climb starts afresh after so many changes in a row that were no dearer, and after a finding,
+   * which would hide the others.
+   */
   private static final int PATIENCE = 25;
 
   private final Function<String, Bill> trial = CountingLoader.trial();
   private final SplittableRandom random;
   private final Map<String, Scored> dearest = new TreeMap<>();
   private final Map<String, Climb> climbs = new TreeMap<>();
+  private final Map<String, Bill> findings = new TreeMap<>();
   private int trials;
 
   private record Scored(Recipe recipe, Bill bill) {}
@@ -60,7 +64,7 @@ public final class CostFuzzer {
 
   private void climb(String kind) {
     Climb climb = climbs.get(kind);
-    if (climb == null || climb.failures() >= PATIENCE) {
+    if (climb == null || climb.failures() >= PATIENCE || climb.top().bill().score() > 1) {
       climbs.put(kind, new Climb(score(Recipe.parse("message=" + kind).changed(20, random)), 0));
       return;
     }
@@ -80,6 +84,10 @@ public final class CostFuzzer {
     } catch (RuntimeException e) {
       throw new IllegalStateException(recipe.toString(), e);
     }
+    if (scored.bill().score() > 1) {
+      Scored simplest = simplified(scored);
+      findings.put(simplest.recipe().toString(), simplest.bill());
+    }
     dearest.merge(
         recipe.get(Trait.MESSAGE), scored, (a, b) -> a.bill().score() >= b.bill().score() ? a : b);
     return scored;
@@ -92,25 +100,22 @@ public final class CostFuzzer {
       if (trait != Trait.MESSAGE) {
         Recipe less = simplest.recipe().without(trait);
         Bill bill = trial.apply(less.toString());
-        simplest =
-            bill.score() > Math.max(1, finding.bill().score() / 2)
-                ? new Scored(less, bill)
-                : simplest;
+        simplest = bill.score() > 1 ? new Scored(less, bill) : simplest;
       }
     }
     return simplest;
   }
 
-  /** Prints the dearest recipe of each kind, and tells whether all are within the limits. */
+  /** Prints the findings and the dearest recipe of each kind. True if nothing was found. */
   private boolean report() {
     List<Scored> all =
         dearest.values().stream()
-            .map(scored -> scored.bill().score() > 1 ? simplified(scored) : scored)
             .sorted(Comparator.comparingDouble(scored -> -scored.bill().score()))
             .toList();
+    findings.forEach((recipe, bill) -> System.out.println("FOUND " + bill + "  " + recipe));
     all.forEach(scored -> System.out.println(scored.bill() + "  " + scored.recipe()));
     System.out.printf(
         "%d recipes, the dearest at %.2f of the limit%n", trials, all.getFirst().bill().score());
-    return all.getFirst().bill().score() <= 1;
+    return findings.isEmpty();
   }
 }
