@@ -57,7 +57,7 @@ class HashTablesTest {
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """
-          core.custody.Repair core.gossip.Pulls core.gossip.Registry core.custody.Round
+          core.custody.Inventories core.custody.LogCopies core.gossip.Pulls core.gossip.Registry core.custody.Round
           core.inquiry.Exhibits core.inquiry.Explanation core.inquiry.Sweep core.quorum.Seats
           core.roster.Directory node.api.StatusRoutes node.monitor.Chronicle node.monitor.Survey
           node.monitor.BlockOutlook node.proof.ProofCheck
@@ -65,7 +65,7 @@ class HashTablesTest {
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
           core.OwnVerdicts core.custody.Batch core.inquiry.Inquiries core.inquiry.Subject
-          node.config.Enforcing node.config.Fields node.config.Tokens sensor.read.Columns
+          node.StartCheck node.config.Enforcing node.config.Fields node.config.Tokens sensor.read.Columns
           """,
           "its keys are lengths of prefixes",
           "sensor.detect.Vouching");
