@@ -21,6 +21,7 @@ import repmesh.core.gossip.Registry;
 import repmesh.core.host.Every;
 import repmesh.core.host.Host;
 import repmesh.core.host.Inbox;
+import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Inquiries;
@@ -72,6 +73,7 @@ public final class MeshNode implements Inbox {
   }
 
   private final Self self;
+  private final RecentNews recent;
   private final Registry registry;
   private final Judgement judgement;
   private final Gossip gossip;
@@ -102,7 +104,7 @@ public final class MeshNode implements Inbox {
         Registry.atStart(host.disk().load(Registry.NAME), host.verifier(), roster, invitation);
     Directory directory = Registry.directoryOf(papers, host.clock().wallMillis());
     var vault = new Vault(host.disk());
-    var recent = new RecentNews(host.disk(), vault);
+    this.recent = new RecentNews(host.disk(), vault);
     this.self =
         new Self(host, directory.placeOf(host.signer().key()).number(), directory, listener::warn);
     this.registry = new Registry(self, papers, new PapersListener());
@@ -184,7 +186,10 @@ public final class MeshNode implements Inbox {
   @Override
   public void receive(int peer, Message message) {
     freshness.lapse();
+    long readBeforeBytes = recent.bytesRead();
     dispatcher.dispatch(peer, message);
+    self.rations()
+        .charge(peer, (recent.bytesRead() - readBeforeBytes) / Rations.READ_BYTES_PER_BYTE);
   }
 
   /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */

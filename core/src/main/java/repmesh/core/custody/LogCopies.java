@@ -105,7 +105,6 @@ final class LogCopies {
         .mapToObj(cell -> holdings.get(cells.witness(cell, author.number())))
         .filter(Objects::nonNull)
         .map(Holding::gapFreeUpTo)
-        .distinct()
         .sorted(Comparator.reverseOrder())
         .filter(upTo -> cells.areMostWitnesses(author, peer -> holdsUpTo(peer, upTo)))
         .findFirst()

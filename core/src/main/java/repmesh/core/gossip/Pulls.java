@@ -24,6 +24,9 @@ final class Pulls {
   private static final int MAX_POSITIONS = 256;
   private static final int MAX_ANSWER_BYTES = 64 << 10;
 
+  /** A search can read many large pages and find none to send. */
+  private static final int MAX_READ_BYTES = 16 * MAX_ANSWER_BYTES;
+
   /** A log whose last page here is this old may fill an answer by itself. */
   private static final long FAR_MILLIS = 60_000;
 
@@ -140,8 +143,11 @@ final class Pulls {
     var bulletins = new ArrayList<Bulletin>();
     int bytes = 0;
     int served = 0;
+    long readUpToBytes = recent.bytesRead() + MAX_READ_BYTES;
     for (;
-        served < Math.min(pull.from().size(), MAX_POSITIONS) && bytes < MAX_ANSWER_BYTES;
+        served < Math.min(pull.from().size(), MAX_POSITIONS)
+            && bytes < MAX_ANSWER_BYTES
+            && recent.bytesRead() < readUpToBytes;
         served++) {
       Position from = pull.from().get(served);
       for (Bulletin bulletin :

@@ -19,6 +19,9 @@ public final class Rations {
   /** What decoding one item of news is worth. */
   public static final int ITEM_BYTES = 4;
 
+  /** So many bytes of pages, read from the disk and hashed, are worth one. */
+  public static final int READ_BYTES_PER_BYTE = 16;
+
   private static final long TOTAL_BYTES_PER_MILLI = 16_000;
   private static final long MOST_BYTES_PER_MILLI = 8_000;
 

@@ -20,6 +20,7 @@ import repmesh.core.roster.Reporter;
 public final class RecentNews {
   private final Shelf shelf;
   private final Vault vault;
+  private long bytesRead;
 
   public RecentNews(Disk disk, Vault vault) {
     this.shelf = disk.recent();
@@ -31,6 +32,11 @@ public final class RecentNews {
         bulletin.header().reporter(),
         bulletin.header().number(),
         ByteWriter.encode(bulletin::write));
+  }
+
+  /** Only grows: the pages read from here and from the vault, those passed over in a search too. */
+  public long bytesRead() {
+    return bytesRead + vault.bytesRead();
   }
 
   public boolean has(int reporter, long number) {
@@ -136,6 +142,7 @@ public final class RecentNews {
 
   private @Nullable Bulletin followed(int reporter, long number) {
     byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
+    bytesRead += bytes == null ? 0 : bytes.length;
     return bytes == null ? null : ByteReader.decode(bytes, Bulletin::read);
   }
 

@@ -16,6 +16,7 @@ public final class Vault {
   private static final int MAX_RUN_BYTES = 256 << 10;
 
   private final Shelf shelf;
+  private long bytesRead;
 
   public Vault(Disk disk) {
     this(disk.vault());
@@ -31,7 +32,12 @@ public final class Vault {
 
   public @Nullable Page get(int reporter, long number) {
     byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
+    bytesRead += bytes == null ? 0 : bytes.length;
     return bytes == null ? null : ByteReader.decode(bytes, Page::read);
+  }
+
+  long bytesRead() {
+    return bytesRead;
   }
 
   public boolean has(int reporter, long number) {

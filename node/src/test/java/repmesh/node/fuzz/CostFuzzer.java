@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import repmesh.node.fuzz.Recipe.Trait;
 
 /**
@@ -35,10 +36,11 @@ public final class CostFuzzer {
     random = new SplittableRandom(seed);
   }
 
-  /** Takes seconds, a seed and perhaps kinds of message; or the words of one recipe to try. */
+  /** Takes seconds, a seed and perhaps kinds of message; or else recipes to try. */
   public static void main(String[] args) {
     if (args[0].contains("=")) {
-      System.out.println(CountingLoader.trial().apply(String.join(" ", args)));
+      Function<String, Bill> trial = CountingLoader.trial();
+      Stream.of(args).forEach(recipe -> System.out.println(trial.apply(recipe) + "  " + recipe));
       return;
     }
     var fuzzer = new CostFuzzer(Long.parseLong(args[1]));

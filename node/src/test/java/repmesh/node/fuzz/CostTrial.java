@@ -36,7 +36,7 @@ final class CostTrial implements Function<String, Bill> {
     Recipe recipe = Recipe.parse(text);
     MemoryMesh mesh = warmMesh();
     var source = new HostileFrames(recipe);
-    List<String> kinds =
+    List<String> both =
         Stream.of(recipe.get(Trait.MESSAGE), recipe.get(Trait.THEN))
             .filter(Recipe.MESSAGES::contains)
             .toList();
@@ -45,6 +45,10 @@ final class CostTrial implements Function<String, Bill> {
     long itemsPerRound = 0;
     for (int round = 0; round < recipe.number(Trait.FRAMES) && paidBytes < MOST_BYTES; round++) {
       boolean isNew = round == 0 || (recipe.is(Trait.FRESH, "yes") && !source.isSpent());
+      List<String> kinds =
+          round > 0 && recipe.is(Trait.FRESH, "then")
+              ? both.subList(both.size() - 1, both.size())
+              : both;
       long itemsBefore = source.log.items();
       for (String kind : kinds) {
         frames.add(

@@ -23,8 +23,8 @@ record Recipe(Map<Trait, String> choices) {
     THEN(Stream.concat(Stream.of("none"), MESSAGES.stream()).toList()),
     FROM("seat guest"),
     FRAMES("1 4 16 64 1000"),
-    /** Whether each frame is new, or the first again. */
-    FRESH("yes no"),
+    /** Whether each frame is new, or the first again; or only the second kind is sent again. */
+    FRESH("yes no then"),
     /** The length of a message's lists, other than of pages and papers. */
     COUNT("1 100 3000 20000 65000"),
     PAGES("1 4 16 2000"),

@@ -28,9 +28,11 @@ public final class Steps {
     }
   }
 
-  /** Stands in for {@link System#arraycopy}, which moves several elements in the time of a step. */
+  /**
+   * Stands in for {@link System#arraycopy}, which moves about two elements in the time of a step.
+   */
   public static void arraycopy(Object from, int start, Object to, int at, int length) {
-    taken += length / 8;
+    taken += length / 2;
     System.arraycopy(from, start, to, at, length);
   }
 }
