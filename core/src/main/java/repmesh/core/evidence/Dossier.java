@@ -17,6 +17,9 @@ public final class Dossier {
   /** More than all seats can give, and far from overflow. */
   static final int MAX_BOUND = 1 << 30;
 
+  /** A run with no more marks than this is quicker to walk than to search. */
+  private static final int SHORT_RUN = 4;
+
   private static final long[] NO_MARKS = {};
 
   /** Whether its marks are on the disk. */
@@ -210,25 +213,23 @@ public final class Dossier {
     int confidence = Mark.grade(mark);
     long stampMillis = Mark.millis(mark, nowMillis);
     int from = firstOf(run);
-    int at = from;
-    int highest = 0;
-    long repeatsMillis = Stance.NEVER;
-    for (int i = from; i < size && runAt(i) == run; i++) {
-      highest = Math.max(highest, grade(i));
-      long millis = millis(i, nowMillis);
-      if (millis <= stampMillis) {
-        at = i + 1;
-        repeatsMillis = grade(i) >= confidence ? millis : repeatsMillis;
-      }
-    }
-    int runEnd = at;
+    boolean isLong = from + SHORT_RUN < size && runAt(from + SHORT_RUN) == run;
+    int runEnd = isLong ? firstOf(run + 1) : from;
     while (runEnd < size && runAt(runEnd) == run) {
       runEnd++;
     }
+    int at = firstAfter(stampMillis, from, runEnd, nowMillis);
+    int repeated = at - 1;
+    while (repeated >= from && grade(repeated) < confidence) {
+      repeated--;
+    }
+    long repeatsMillis = repeated < from ? Stance.NEVER : millis(repeated, nowMillis);
     if (repeatsMillis == stampMillis
         || isCoveredAfter(repeatsMillis, confidence, at, runEnd, lifeMillis, nowMillis)) {
       return repeatsMillis;
     }
+    int highest =
+        repeated < from ? highestGrade(from, runEnd, Long.MIN_VALUE, nowMillis) : confidence;
     if (confidence > highest) {
       raiseBound(Mark.stance(mark), Mark.seat(mark), confidence - highest);
     }
@@ -327,7 +328,8 @@ public final class Dossier {
 
   private int firstOf(int run) {
     // Marks that are read back come in order, so their run is the last or a new one.
-    if (size == 0 || runAt(size - 1) <= run) {
+    if (size == 0
+        || (runAt(size - 1) <= run && (size <= SHORT_RUN || runAt(size - 1 - SHORT_RUN) < run))) {
       int first = size;
       while (first > 0 && runAt(first - 1) == run) {
         first--;
@@ -338,6 +340,20 @@ public final class Dossier {
     for (int high = size; low < high; ) {
       int middle = (low + high) >>> 1;
       if (runAt(middle) < run) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** The first of these marks of one run that is later than that time, or {@code to}. */
+  private int firstAfter(long stampMillis, int from, int to, long nowMillis) {
+    int low = from;
+    for (int high = to; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (millis(middle, nowMillis) <= stampMillis) {
         low = middle + 1;
       } else {
         high = middle;

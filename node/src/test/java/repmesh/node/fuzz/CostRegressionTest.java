@@ -22,6 +22,7 @@ class CostRegressionTest {
         "message=Relay pages=4 items=2000 news=confirmed prefixes=same-hash",
         "message=Relay pages=16 items=10000 news=called prefixes=same-rank stamps=backdated",
         "message=Keep then=Pull fresh=then frames=1000 count=3000 items=10000 prefixes=long seed=5",
+        "message=Relay pages=4 items=10000 prefixes=one ages=rising confidences=falling",
       })
   void whatWasOnceTooDearIsNowPaidFor(String recipe) {
     assertIsPaidFor(recipe);
