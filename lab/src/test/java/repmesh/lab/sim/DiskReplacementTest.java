@@ -117,27 +117,29 @@ class DiskReplacementTest {
   }
 
   @Test
-  void aWipedNodeWarnsWhileACutHidesTheLastPagesThatItHeld() {
-    World world = started(5);
-    Machine wiped = world.machine(0);
-    Machine author = world.machine(1);
-    List<Machine> island = List.of(author, world.machine(2));
-    Runnable heal = world.network().cut(List.of(world.machine(3), world.machine(4)), Way.BOTH);
-    world.timeline().runFor(5_000);
+  void aWipedNodeWarnsWhileACutHidesTheLastPagesOfItsLog() {
+    World world = started(48);
+    Machine author = world.machine(0);
+    var witnesses = new ArrayList<>(world.witnessesOf(author));
+    witnesses.remove(world.cells().cellOf(world.roster().roster().rows().getFirst()));
+    List<Machine> hidden = witnesses.subList(0, 8);
+    var island = new ArrayList<>(hidden);
+    island.add(author);
+    Runnable heal = world.network().cut(island, Way.BOTH);
     post(world, author, 10);
-    world.timeline().runFor(1_000);
-    long pages = lastPage(author) - 1;
+    long pages = lastPage(author);
+    world.timeline().runFor(4_500);
     heal.run();
-    heal = world.network().cut(island, Way.BOTH);
-    wipe(wiped);
-    BooleanSupplier isAllClear = () -> isRepaired(wiped) && shortOfCopies(wiped).isEmpty();
+    heal = world.network().cut(hidden, Way.BOTH);
+    wipe(author);
+    BooleanSupplier isAllClear = () -> isRepaired(author) && shortOfCopies(author).isEmpty();
 
-    await(world, () -> wiped.node().condition() == Condition.FRESH, 20_000);
+    await(world, () -> author.node().condition() == Condition.FRESH, 20_000);
     assertThat(world.timeline().runUntil(isAllClear, 20_000)).isFalse();
     heal.run();
     await(world, isAllClear, 20_000);
 
-    assertKeeps(wiped, author, pages);
+    assertKeeps(author, author, pages);
   }
 
   @Test
