@@ -69,6 +69,7 @@ public final class Probes {
     long answeredMillis = Long.MIN_VALUE / 2;
     long readAtMillis = Long.MIN_VALUE / 2;
     long timeAtStart;
+    OptionalLong meshTimeAtStart = OptionalLong.empty();
   }
 
   public Probes(Self self) {
@@ -80,7 +81,8 @@ public final class Probes {
         peer,
         new Echo(
             probe.nonce(),
-            Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER)));
+            Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER),
+            self.knowsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0));
   }
 
   public void echo(int peer, Echo echo) {
@@ -94,6 +96,10 @@ public final class Probes {
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
     if (now - asked <= SLOW_MILLIS) {
       contact.timeAtStart = echo.wallMillis() - (asked + now) / 2;
+      contact.meshTimeAtStart =
+          echo.meshMillis() == 0
+              ? OptionalLong.empty()
+              : OptionalLong.of(echo.meshMillis() - (asked + now) / 2);
       contact.readAtMillis = asked;
     }
   }
@@ -225,6 +231,7 @@ public final class Probes {
     OptionalLong reading =
         listedContacts.isEmpty() ? OptionalLong.empty() : median(listedContacts, own, now);
     reading = reading.isPresent() ? reading : median(contacts, own, now);
+    reading = reading.isPresent() || self.knowsTheTime() ? reading : timeKeptByPeers(now);
     if (reading.isEmpty() || !isBorneOut(reading.getAsLong(), now)) {
       return;
     }
@@ -242,8 +249,7 @@ public final class Probes {
 
   /** Of this node's clock and a sample's, if most of the sample have been read. */
   private OptionalLong median(Int2ObjectMap<Contact> asked, long own, long now) {
-    long oldest =
-        Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
+    long oldest = oldestReadingMillis(now);
     long[] readings =
         LongStream.concat(
                 LongStream.of(own),
@@ -258,6 +264,26 @@ public final class Probes {
             || (evenlySplit && readings.length <= asked.size())
         ? OptionalLong.empty()
         : OptionalLong.of(median);
+  }
+
+  /**
+   * In an outage the clocks that are left can be evenly split. A node that starts then takes the
+   * time from those that have kept it since before, if with it they are a majority.
+   */
+  private OptionalLong timeKeptByPeers(long now) {
+    long[] kept =
+        contacts.values().stream()
+            .filter(contact -> contact.readAtMillis >= oldestReadingMillis(now))
+            .flatMapToLong(contact -> contact.meshTimeAtStart.stream())
+            .sorted()
+            .toArray();
+    return 2 * kept.length > contacts.size() - 1 && kept.length > 2 * sample.liarsAtMost()
+        ? OptionalLong.of(kept[kept.length / 2])
+        : OptionalLong.empty();
+  }
+
+  private long oldestReadingMillis(long now) {
+    return Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
   }
 
   /**

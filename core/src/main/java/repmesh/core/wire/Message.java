@@ -114,7 +114,7 @@ public sealed interface Message {
   record Probe(long nonce) implements Message {}
 
   /** Answers a {@link Probe}, with what the machine's own clock says. */
-  record Echo(long nonce, long wallMillis) implements Message {}
+  record Echo(long nonce, long wallMillis, long meshMillis) implements Message {}
 
   /** Asks a seat that has no heartbeat where its log ends. The time is the asker's own uptime. */
   record AskLastPage(long askedMillis) implements Message {}

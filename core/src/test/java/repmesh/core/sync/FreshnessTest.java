@@ -94,7 +94,7 @@ class FreshnessTest implements QuickLearner {
 
   private void answer(int peer, Message question) {
     if (question instanceof Message.Probe probe) {
-      probes.echo(peer, new Message.Echo(probe.nonce(), node.wallMillis()));
+      probes.echo(peer, new Message.Echo(probe.nonce(), node.wallMillis(), 0));
     } else if (question instanceof Message.AskSnapshot ask) {
       freshness.snapshot(peer, new Message.Snapshot(ask.request(), new byte[1]));
     }

@@ -41,7 +41,7 @@ class ProbesTest {
       node.sent.clear();
       probes.tick();
       for (Probe probe : node.sent(Probe.class)) {
-        probes.echo(peer, new Echo(probe.nonce(), node.wallMillis() + errorMillis));
+        probes.echo(peer, new Echo(probe.nonce(), node.wallMillis() + errorMillis, 0));
       }
     }
   }

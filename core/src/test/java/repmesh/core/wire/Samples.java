@@ -109,7 +109,7 @@ final class Samples {
             List.of(
                 new ForkProof(page.sealed(), List.of(page(2_002).header()), page(2_001).sealed()))),
         new Message.Probe(-4),
-        new Message.Echo(-4, 1_000),
+        new Message.Echo(-4, 1_000, 1),
         new Message.AskLastPage(5_000),
         new Message.LastPage(5_000, 1_000),
         new Message.Compare(new byte[] {1, 2, 3}, true),

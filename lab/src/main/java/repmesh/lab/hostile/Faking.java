@@ -23,7 +23,8 @@ final class Faking {
         onward.pass(
             peer,
             message instanceof Echo echo
-                ? new Echo(echo.nonce(), echo.wallMillis() + errorMillis)
+                ? new Echo(
+                    echo.nonce(), echo.wallMillis() + errorMillis, echo.wallMillis() + errorMillis)
                 : message);
       }
     };
@@ -34,7 +35,7 @@ final class Faking {
         200,
         () -> {
           int peer = means.anyOf(List.of(means.pact().victim(), means.anyOf(means.peers())));
-          means.send(peer, new Echo(means.random().nextLong(), means.wallMillis()));
+          means.send(peer, new Echo(means.random().nextLong(), means.wallMillis(), 0));
           List<Head> heads = means.peers().stream().map(log -> falseHead(means, log)).toList();
           means.send(
               peer,

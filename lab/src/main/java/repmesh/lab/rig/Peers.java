@@ -104,7 +104,7 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Pull pull -> serve(line, pull);
       case Message.Heads heads -> partners.heads(line, heads);
       case Message.Probe probe ->
-          line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis()));
+          line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis(), 0));
       case AskSnapshot ask -> showSnapshot(line, ask);
       case Message.Compare compare ->
           view.compare(
