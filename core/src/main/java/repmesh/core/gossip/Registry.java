@@ -126,6 +126,7 @@ public final class Registry {
     next.roster().checkSucceeds(roster.roster());
     next.check(self.verifier());
     roster = next;
+    tellThoseWhoLeave(next);
     goBy(next.roster().at(self.nowMillis()));
     changed(new Papers(next, List.of(), List.of()));
   }
@@ -250,6 +251,19 @@ public final class Registry {
       }
     }
     return List.copyOf(unknown.values());
+  }
+
+  /** Or, if they were a majority, they would go on acknowledging as a mesh of their own. */
+  private void tellThoseWhoLeave(SignedRoster next) {
+    var papers = new Papers(next, List.of(), List.of());
+    for (Reporter seat : self.roster().listed()) {
+      int peer = seat.number();
+      if (next.roster().rows().get(peer).retired()
+          && peer != self.number()
+          && self.isLinked(peer)) {
+        self.send(peer, papers);
+      }
+    }
   }
 
   private void goBy(Roster inForce) {

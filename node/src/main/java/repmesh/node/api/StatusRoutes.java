@@ -139,6 +139,10 @@ final class StatusRoutes {
           "With %d seats, one node alone is a quorum: any of them can block or lift anything."
               .formatted(roster.seatCount()));
     }
+    if (status.self().retired()) {
+      warnings.add(
+          "This node's key has been retired, so the mesh no longer listens to it. Stop it, or give it its new key.");
+    }
     if (status.diskFailure() != null) {
       warnings.add("The disk has failed: " + status.diskFailure());
     }

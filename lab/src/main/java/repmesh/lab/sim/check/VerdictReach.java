@@ -14,7 +14,8 @@ import repmesh.lab.sim.world.World;
  * majority has a node that stored it. There are three exceptions, each until the cut heals:
  *
  * <ul>
- *   <li>Above 16 seats, a minority island with a node in most cells can acknowledge.
+ *   <li>Above 16 seats, a minority island with a node in most cells can acknowledge. So can one
+ *       that is a majority of the only roster that has reached it.
  *   <li>The nodes that took it across a cut have lost their disks.
  *   <li>The seats have changed, and those that stored it are a minority that is out of reach.
  * </ul>
@@ -45,7 +46,8 @@ final class VerdictReach implements Clients.Listener {
           && request.acknowledgedMillis() == world.nowMillis()) {
         List<Machine> seats = world.seats();
         boolean onAnIsland =
-            isOnAnIsland(author, seats) && world.witnessesOf(author).size() < seats.size();
+            isOnAnIsland(author, seats)
+                && (world.witnessesOf(author).size() < seats.size() || lacksTheRoster(author));
         List<Machine> reached =
             seats.stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
@@ -84,6 +86,10 @@ final class VerdictReach implements Clients.Listener {
     return (seats.stream().anyMatch(it -> it.disk().lostMillis() >= request.postedMillis())
             || !stored.seats.equals(seats))
         && holders.stream().noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
+  }
+
+  private boolean lacksTheRoster(Machine author) {
+    return author.node().roster().roster().version() < world.roster().roster().version();
   }
 
   private boolean isOnAnIsland(Machine machine, List<Machine> seats) {
