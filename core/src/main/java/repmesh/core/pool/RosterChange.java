@@ -30,7 +30,7 @@ final class RosterChange {
   private static final long AFTER_MILLIS = 60_000;
 
   /** Time for a call, and for those who hear it to ask their samples. */
-  private static final long SPREAD_MILLIS = 5_000;
+  private static final long SPREAD_MILLIS = 4_000;
 
   private final Docket docket;
   private final Scales scales;
@@ -98,7 +98,7 @@ final class RosterChange {
   Case takeQuestion(long nowMillis) {
     Case open = waiting.removeFirst().open;
     waiting.add(new Question(open, nowMillis + SPREAD_MILLIS));
-    if (nowMillis >= Math.max(changedMillis, open.ledSinceMillis) + SPREAD_MILLIS) {
+    if (nowMillis >= open.ledSinceMillis + SPREAD_MILLIS) {
       asked.add(open);
     }
     return open;
