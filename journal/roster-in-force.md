@@ -44,6 +44,16 @@ Without that, new seats that started late would have outvoted the old ones, and 
 
 With this, a retired seat's last pages serve no purpose, and the ten seconds in which they were still taken are gone.
 
+## Seats that count too early
+
+Nothing stops an operator from giving seats a time that comes before they run. Three of 10,000 seeds then showed the newcomers catching up
+from each other: they were a majority, and agreed that there were no blocks and no debts. So a catch-up now also needs enough answers from the
+oldest seats, or from seats that have themselves caught up at some time. Counting only the latter would stop a mesh at its founding. The price
+is that newcomers stay `syncing` while the old seats are out of reach, which the simulator's check of freshness had to be told.
+
+A tester on real processes retired 4 of 7 seats and left them running. They never heard of it, and went on acknowledging as a mesh of their own.
+A node now hands a roster to those whom it retires before it drops them.
+
 ## A replaced key
 
 At first we left rotation alone: the old key's pages counted for the seat if they were stamped before the new key's first page. An

@@ -47,6 +47,10 @@ final class Answers {
     return byPeer.containsKey(peer);
   }
 
+  boolean hasContent(int peer) {
+    return has(peer) && byPeer.get(peer).length > 0;
+  }
+
   int size() {
     return byPeer.size();
   }

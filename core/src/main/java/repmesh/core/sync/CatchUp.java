@@ -231,6 +231,12 @@ public final class CatchUp {
     if (answers.size() < Math.min(size, Math.max(2 * sample.liarsAtMost() + 1, (size + 1) / 2))) {
       return false;
     }
+    // A node that has never caught up shows no credibility.
+    if (part == CREDIBILITY
+        && !InformedQuorum.isReached(
+            self.roster(), sample, self.reporter(), answers::has, answers::hasContent)) {
+      return false;
+    }
     enoughAtMillis = Math.min(enoughAtMillis, now);
     return answers.size() >= expected || now - enoughAtMillis >= GRACE_MILLIS;
   }

@@ -25,6 +25,7 @@ import repmesh.core.sync.Condition;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Physics;
 import repmesh.lab.sim.world.Trace;
 import repmesh.lab.sim.world.World;
@@ -196,6 +197,38 @@ class RosterInForceTest {
     pass(world, 20_000);
 
     assertThat(blocking(List.of(founder), ATTACKER)).isOne();
+  }
+
+  @Test
+  void seatsThatCountBeforeTheyHaveCaughtUpWaitForTheFounders() {
+    World world = started(6);
+    List<Machine> founders = world.members();
+    post(founders.subList(0, 2), Kind.ATTACK, ATTACKER, 90);
+    pass(world, 40_000);
+    List<Machine> added = addSeats(world, 12, 0);
+    pass(world, 1_000);
+    Runnable heal = world.network().cut(founders.subList(2, 6), Way.BOTH);
+    added.forEach(Machine::start);
+    pass(world, 15_000);
+    assertThat(added).noneMatch(RunningMesh::isFresh);
+
+    heal.run();
+    pass(world, PROMISED_MILLIS);
+    assertThat(added).allMatch(RunningMesh::isFresh);
+    assertThat(blocking(added, ATTACKER)).isEqualTo(12);
+  }
+
+  @Test
+  void aRetiredMajorityAcknowledgesNothingMore() {
+    World world = started(7);
+    List<Machine> leavers = world.members().subList(3, 7);
+    leavers.forEach(world::retire);
+    publish(world, world.machine(0));
+    pass(world, 1_000);
+
+    List<Outcome> outcomes = post(leavers, Kind.ATTACK, ATTACKER, 90);
+    pass(world, 6_000);
+    assertThat(outcomes).hasSize(4).noneMatch(Outcome.Acknowledged.class::isInstance);
   }
 
   /** Five founders, and fifteen seats that have counted for two minutes. */

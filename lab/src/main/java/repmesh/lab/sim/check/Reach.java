@@ -1,9 +1,14 @@
 package repmesh.lab.sim.check;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Reporter;
+import repmesh.core.sync.Condition;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network;
@@ -25,6 +30,7 @@ final class Reach {
   private final Map<Machine, Long> inTouchMillis = new HashMap<>();
   private final Map<List<Machine>, Long> lastApartMillis = new HashMap<>();
   private final Map<Machine, Steady> steadiness = new HashMap<>();
+  private final Set<Machine> everFresh = new HashSet<>();
 
   private record Steady(List<Machine> holders, SeatsInForce seats, long sinceMillis) {}
 
@@ -82,11 +88,13 @@ final class Reach {
     List<Machine> seats = world.everSeated();
     List<Machine> present = world.listedSeats().stream().filter(this::isPresent).toList();
     SeatsInForce newest = rosters.newest();
+    present.stream().filter(Reach::isFresh).forEach(everFresh::add);
     for (Machine machine : world.honestMembers()) {
       List<Machine> reached = present.stream().filter(seat -> canLink(machine, seat)).toList();
       if (machine.isRunning()
           && areMost(reached, newest)
-          && areMost(reached, rosters.at(machine))) {
+          && areMost(reached, rosters.at(machine))
+          && !reachesOnlyNewcomers(machine, reached, newest)) {
         connectedSince.putIfAbsent(machine, world.nowMillis());
       } else {
         connectedSince.remove(machine);
@@ -139,6 +147,26 @@ final class Reach {
     if (was == null || !was.holders.equals(holders) || !was.seats.equals(newest)) {
       steadiness.put(machine, new Steady(holders, newest, world.nowMillis()));
     }
+  }
+
+  /**
+   * Seats that count before they have ever caught up know nothing of the mesh's past. While they
+   * are all that makes a majority, a node has to wait for the founders.
+   */
+  private boolean reachesOnlyNewcomers(
+      Machine machine, List<Machine> reached, SeatsInForce newest) {
+    List<Reporter> rows = world.roster().roster().rows();
+    Predicate<Machine> isFounder = seat -> rows.get(seat.number()).isFounder();
+    List<Machine> counting = reached.stream().filter(seat -> newest.has(seat.number())).toList();
+    long informed = counting.stream().filter(isFounder.or(everFresh::contains)).count();
+    return !isFresh(machine)
+        && informed <= 2 * newest.liarsAtMost()
+        && world.seats().stream()
+            .anyMatch(seat -> isFounder.test(seat) && seat.isHonest() && !reached.contains(seat));
+  }
+
+  private static boolean isFresh(Machine machine) {
+    return machine.node().condition() == Condition.FRESH;
   }
 
   private boolean areMost(List<Machine> reached, SeatsInForce seats) {
