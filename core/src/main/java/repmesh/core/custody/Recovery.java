@@ -229,11 +229,12 @@ public final class Recovery {
         sealingRoster == null
             ? SealingRoster.earliestFor(self.reporter(), self.roster())
             : sealingRoster,
+        diskIsBehind(),
         this::hasAnswered,
         answered::containsKey);
   }
 
-  /** False proves nothing, so no rule of safety may rest on it. */
+  /** False proves nothing, so this may only add caution. */
   private boolean diskIsBehind() {
     return sealingRoster == null && last().number() > 0;
   }

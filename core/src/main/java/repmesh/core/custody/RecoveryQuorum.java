@@ -1,9 +1,12 @@
 package repmesh.core.custody;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +16,9 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
- * Says whether the seats that have not answered an author could be hiding a page of its log. It
- * never asks whether the author's disk looks sound: an old copy can look just like that, and so can
- * a lost disk after one more restart.
+ * Says whether the seats that have not answered an author could be hiding a page of its log. A disk
+ * that looks sound excuses no answer, since an old copy can look just like that. One that is known
+ * to be behind needs more of them.
  */
 final class RecoveryQuorum {
   private static final int MOST_NAMES = 10;
@@ -54,6 +57,7 @@ final class RecoveryQuorum {
       Directory directory,
       Reporter author,
       SealingRoster since,
+      boolean diskIsBehind,
       IntPredicate counts,
       IntPredicate answered) {
     Roster roster = directory.roster();
@@ -64,7 +68,7 @@ final class RecoveryQuorum {
       return new Shortfall("the seats", silent);
     }
     Shortfall earlier = ofEarlierRosters(roster, author, since, answered);
-    return earlier == null ? ofWitnesses(directory, author, answered) : earlier;
+    return earlier == null ? ofWitnesses(directory, author, diskIsBehind, answered) : earlier;
   }
 
   /**
@@ -105,19 +109,42 @@ final class RecoveryQuorum {
     return null;
   }
 
-  /** Above 16 seats the witnesses are a small minority that can seal a page by itself. */
+  /**
+   * Above 16 seats the witnesses are a small minority that can seal a page by itself. So the silent
+   * ones must be too few for that even with liars among the others, wherever those weigh most.
+   */
   private static @Nullable Shortfall ofWitnesses(
-      Directory directory, Reporter author, IntPredicate answered) {
+      Directory directory, Reporter author, boolean diskIsBehind, IntPredicate answered) {
     Cells cells = directory.cells();
-    if (!cells.areMostWitnesses(author, answered.negate())) {
-      return null;
-    }
-    return new Shortfall(
-        "its log's witnesses",
+    IntUnaryOperator witnessOf = cell -> cells.witness(cell, author.number());
+    List<Reporter> silent =
         IntStream.range(0, cells.count())
-            .map(cell -> cells.witness(cell, author.number()))
+            .map(witnessOf)
             .filter(witness -> witness != author.number() && !answered.test(witness))
             .mapToObj(directory::get)
-            .toList());
+            .toList();
+    Set<Integer> liars =
+        IntStream.range(0, cells.count())
+            .filter(cell -> !(author.isSeated() && cell == cells.cellOf(author)))
+            .filter(cell -> answered.test(witnessOf.applyAsInt(cell)))
+            .boxed()
+            .sorted(Comparator.comparingInt(cell -> -cells.members(cell).size()))
+            .limit(liarsAllowedFor(directory, silent.size(), diskIsBehind))
+            .map(witnessOf::applyAsInt)
+            .collect(Collectors.toSet());
+    return cells.areMostWitnesses(author, answered.negate().or(liars::contains))
+        ? new Shortfall("its log's witnesses", silent)
+        : null;
+  }
+
+  /**
+   * Each liar allowed for is one witness fewer that may be down. A fifth of the witnesses would
+   * hold up too many plain restarts, so that is for a disk which is known to have lost pages. And
+   * even that one must get past a quarter who are dead, or who lie by saying nothing.
+   */
+  private static int liarsAllowedFor(Directory directory, int silent, boolean diskIsBehind) {
+    int witnesses = directory.cells().count();
+    int wanted = diskIsBehind && 4 * silent > witnesses ? Roster.liarsAmong(witnesses) : 1;
+    return Math.min(wanted, directory.roster().liarsAtMost());
   }
 }

@@ -2,6 +2,7 @@ package repmesh.core.custody;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -78,6 +79,31 @@ class RecoveryTest {
     assertThat(endsWithinAMinute(recovery, node)).isFalse();
     witnesses.forEach(
         peer -> recovery.tell(peer, new Tail(recovery.incarnation(), 1, null, last, null)));
+    assertThat(endsWithinAMinute(recovery, node)).isTrue();
+  }
+
+  /** At these sizes a quarter of the witnesses are as many as there can be liars, or more. */
+  @ParameterizedTest
+  @ValueSource(ints = {17, 20, 25})
+  void noChoiceOfSilentLiarsHoldsUpAWipedNode(int seats) {
+    Roster roster = Seats.roster(seats);
+    SealedHeader last = Pages.of(roster, 0, 1, Follower.START_MILLIS, 0).getFirst().sealed();
+    Cells cells = new Follower(roster).self.directory().cells();
+    List<Integer> heaviest =
+        IntStream.range(1, cells.count())
+            .boxed()
+            .sorted(Comparator.comparingInt(cell -> -cells.members(cell).size()))
+            .limit(roster.liarsAtMost())
+            .map(cell -> cells.witness(cell, 0))
+            .toList();
+    var node = new Follower(roster);
+    var recovery = new Recovery(node.self, 0);
+
+    IntStream.range(0, seats)
+        .filter(peer -> !heaviest.contains(peer))
+        .forEach(
+            peer -> recovery.tell(peer, new Tail(recovery.incarnation(), 1, null, last, null)));
+
     assertThat(endsWithinAMinute(recovery, node)).isTrue();
   }
 

@@ -6,15 +6,20 @@ import static repmesh.lab.sim.CustodyTest.started;
 import static repmesh.lab.sim.CustodyTest.withAuthor;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Header;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Watcher;
@@ -166,6 +171,61 @@ class LostDiskTest {
     startsAndWaits(world, author);
 
     goesOnAfter(heal, world, author);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1, true", "20, 1, false", "64, 1, false", "64, 3, true", "100, 2, true"})
+  void liarsAmongABareMajorityOfWitnessesCannotHideThePage(int seats, int liars, boolean isWiped) {
+    World world = CustodyTest.unstarted(seats);
+    Machine author = world.machine(0);
+    List<Machine> island = smallestIsland(world, author);
+    var pact = new Pact(0, Long.MAX_VALUE, 0, 0, Rules.DEFAULT.memoryMillis());
+    List<Machine> lying = island.subList(1, 1 + liars);
+    lying.forEach(it -> it.corrupt(List.of(Trick.LIE_ABOUT_TAILS), pact));
+    world.members().forEach(Machine::start);
+    world.timeline().runFor(6_000);
+    Runnable restore = author.disk().backUp();
+    Runnable healIsland = world.network().cut(island, Way.BOTH);
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    author.kill();
+    // The liars forget the page, so that their gossip does not give it away.
+    lying.forEach(Machine::kill);
+    lying.forEach(it -> it.disk().damage(1));
+    world.timeline().runFor(5_000);
+    Runnable heal = world.network().cut(island.subList(1 + liars, island.size()), Way.BOTH);
+    healIsland.run();
+    lying.forEach(Machine::start);
+
+    if (isWiped) {
+      author.disk().damage(1);
+    } else {
+      restore.run();
+    }
+    startsAndWaits(world, author);
+    author.kill();
+    startsAndWaits(world, author);
+
+    goesOnAfter(heal, world, author);
+  }
+
+  /** The author, and the witnesses of the largest cells until they can seal. */
+  private static List<Machine> smallestIsland(World world, Machine author) {
+    Cells cells = world.cells();
+    int own = cells.cellOf(world.roster().roster().rows().get(author.number()));
+    var island = new ArrayList<>(List.of(author));
+    int seats = cells.members(own).size();
+    for (int cell :
+        IntStream.range(0, cells.count())
+            .filter(it -> it != own)
+            .boxed()
+            .sorted(Comparator.comparingInt(it -> -cells.members(it).size()))
+            .toList()) {
+      if (2 * seats <= world.seats().size()) {
+        island.add(world.machine(cells.witness(cell, author.number())));
+        seats += cells.members(cell).size();
+      }
+    }
+    return island;
   }
 
   /** The author, and the stand-in that it turns to in each cell. */
