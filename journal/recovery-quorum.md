@@ -76,4 +76,4 @@ Letting a post with a key pass over a page that every seat denies was rejected: 
 
 ## What is left
 
-Above 16 seats, liars among an island's witnesses. [The threat model](../docs/threats.md#a-lost-disk) has it.
+Above 16 seats, several [liars among an island's witnesses](lying-witnesses.md).

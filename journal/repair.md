@@ -65,5 +65,5 @@ pages, for which checking seals is the limit.
 ## What is left
 
 Above 80 seats a log has fewer witnesses than there can be liars, so most of its witnesses must do for vouching.
-[The threats](../docs/threats.md) say what liars who aim at those can do. A claim is not proved, so liars can also
+That is [bounded by the age of the mesh](lying-witnesses.md#made-up-history). A claim is not proved, so liars can also
 hide that a log is short of copies.

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import repmesh.core.custody.MissingRange.Limit;
 import repmesh.core.custody.MissingRange.Span;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
@@ -17,7 +18,7 @@ import repmesh.core.shelf.Vault;
  * <p>Ranges that are vouched for go as fast as the answers come and the disk syncs, those with the
  * fewest copies first. The others may be the last copy of an honest log, or made up. They take
  * turns, have fetches of their own so that neither kind waits for the other, and are held to {@link
- * Intake#ofRepairs}.
+ * Intake#ofRepairs}. So are those for which only witnesses vouch, beyond a {@link HistoryBudget}.
  */
 final class Backfill {
   private static final int VOUCHED_FETCHES = 8;
@@ -39,6 +40,7 @@ final class Backfill {
   private final Vault vault;
   private final Fetcher fetcher;
   private final Intake intake;
+  private final HistoryBudget budget;
   private final Int2ObjectMap<Source> sources = new Int2ObjectOpenHashMap<>();
   private final List<MissingRange> vouched = new ArrayList<>();
   private final List<MissingRange> unvouched = new ArrayList<>();
@@ -78,10 +80,11 @@ final class Backfill {
     }
   }
 
-  Backfill(Self self, Vault vault, Fetcher fetcher) {
+  Backfill(Self self, Vault vault, Fetcher fetcher, HistoryBudget budget) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
+    this.budget = budget;
     this.intake = Intake.ofRepairs(self);
   }
 
@@ -233,7 +236,7 @@ final class Backfill {
       if (vault.has(range.log(), page.header().number())) {
         continue;
       }
-      if (range.isLimited() && !intake.admits(page)) {
+      if (!admits(range.limit(), page)) {
         range.restUntil(self.uptimeMillis() + INTAKE_REST_MILLIS);
         break;
       }
@@ -241,7 +244,18 @@ final class Backfill {
       self.count("pages_repaired");
       gained = true;
     }
+    if (gained && range.limit() == Limit.HISTORY) {
+      budget.save(range.log());
+    }
     return gained;
+  }
+
+  private boolean admits(Limit limit, Page page) {
+    return switch (limit) {
+      case NONE -> true;
+      case HISTORY -> intake.admits(page) || budget.admits(page);
+      case INTAKE -> intake.admits(page);
+    };
   }
 
   private boolean isFree(int peer) {

@@ -40,15 +40,19 @@ final class Intake {
   /** A page is paid for before it is opened, and only one in its valid encoding is stored. */
   boolean admits(Page page) {
     Header header = page.header();
-    int newsItems = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
-    int items = Math.max(header.entryCount(), newsItems);
     Allowance allowance = Allowance.toWrite(self.roster(), header.reporter());
     long now = (long) (self.uptimeMillis() * timesTheAllowance);
-    long next = allowance.paidUntil(paidUntil.get(header.reporter()), now, items);
+    long next = allowance.paidUntil(paidUntil.get(header.reporter()), now, itemsIn(page));
     if (header.reporter() != self.number() && next - now > allowance.burstMillis() * BURSTS) {
       return false;
     }
     paidUntil.put(header.reporter(), next);
     return page.isWellFormed();
+  }
+
+  /** What the page counts as against its author's allowance. */
+  static int itemsIn(Page page) {
+    int newsItems = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
+    return Math.max(page.header().entryCount(), newsItems);
   }
 }

@@ -32,6 +32,7 @@ final class Inventories {
 
   private final Self self;
   private final Vault vault;
+  private final MeshAge age;
 
   /** By log. Those that begin together share one message to each peer. */
   private final Map<Integer, Poll> polls = new TreeMap<>();
@@ -58,17 +59,20 @@ final class Inventories {
     }
   }
 
-  Inventories(Self self, Vault vault) {
+  Inventories(Self self, Vault vault, MeshAge age) {
     this.self = self;
     this.vault = vault;
+    this.age = age;
   }
 
   void serve(int peer, AskInventory ask) {
     if (ask.reporters().size() > MAX_LOGS || !self.mayServe(peer)) {
       return;
     }
-    self.rations().charge(peer, (long) LOOK_UP_BYTES * ask.reporters().size());
-    self.send(peer, new Inventory(ask.request(), holdings(vault, ask.reporters())));
+    self.rations().charge(peer, LOOK_UP_BYTES * (ask.reporters().size() + 1L));
+    self.send(
+        peer,
+        new Inventory(ask.request(), holdings(vault, ask.reporters()), age.ownFirstStampMillis()));
   }
 
   static List<Holding> holdings(Vault vault, List<Integer> logs) {
@@ -112,6 +116,7 @@ final class Inventories {
   }
 
   void take(int peer, Inventory inventory) {
+    age.heard(peer, inventory.firstStampMillis());
     for (Holding holding : inventory.holdings()) {
       Poll poll = polls.get(holding.reporter());
       if (poll != null && awaits(poll, peer, inventory)) {

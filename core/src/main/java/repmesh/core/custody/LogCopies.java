@@ -15,7 +15,8 @@ import repmesh.core.wire.Message.Holding;
 /**
  * What the other nodes say that they hold of one log. These are only claims. A liar can claim pages
  * that never were, and an author that lies can seal as many as its friends care to hand out. So
- * pages are <em>vouched for</em> only if too many claim them for all to be liars.
+ * pages are <em>vouched for</em> only if too many claim them for all to be liars, or if most of the
+ * log's witnesses do, which proves less.
  */
 final class LogCopies {
   private final Directory directory;
@@ -69,10 +70,13 @@ final class LogCopies {
     return number <= heldUpTo(directory.roster().liarsAtMost() + 1);
   }
 
-  /** In a large mesh a log has fewer witnesses than there can be liars, so most must do. */
   boolean outnumberLiars(IntPredicate among) {
-    return seats().filter(among).count() > directory.roster().liarsAtMost()
-        || directory.cells().areMostWitnesses(author, among);
+    return seats().filter(among).count() > directory.roster().liarsAtMost();
+  }
+
+  /** In a large mesh a log has fewer witnesses than there can be liars, so most must often do. */
+  boolean areMostWitnesses(IntPredicate among) {
+    return directory.cells().areMostWitnesses(author, among);
   }
 
   /** Splits the pages up to {@code end} by how many hold them, and whether they are vouched for. */

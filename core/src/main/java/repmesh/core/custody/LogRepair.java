@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.custody.MissingRange.Limit;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.shelf.Vault;
@@ -26,8 +27,8 @@ final class LogRepair {
   static final long REVIEW_MILLIS = 2_000;
 
   /**
-   * The longest that pages which too few vouch for keep a log unverified while they keep coming. A
-   * lying author can make up history for ever.
+   * The longest that pages which too few vouch for keep a log unverified while they keep coming,
+   * and those for which only witnesses vouch at all. Liars can make up history for ever.
    */
   static final long PATIENCE_MILLIS = 3_600_000;
 
@@ -73,6 +74,10 @@ final class LogRepair {
   /** The last inventory was asked about the pages up to this. */
   private long polledUpTo;
 
+  /** How long this log has waited on the word of its witnesses alone, in all. */
+  private long waitedOnWitnessesMillis;
+
+  private long reviewedMillis;
   private int reviewsWithVouchedMissing;
   private int pollsShortOfCopies;
   private long polledMillis;
@@ -95,7 +100,8 @@ final class LogRepair {
   }
 
   boolean isShortOfCopies() {
-    return pollsShortOfCopies == POLLS_TO_WARN;
+    return pollsShortOfCopies == POLLS_TO_WARN
+        || (!believesWitnesses() && ranges.stream().anyMatch(this::isOnlyWitnessed));
   }
 
   /** Forgets what was known, since pages may have been sealed that this node did not hear of. */
@@ -105,6 +111,7 @@ final class LogRepair {
     copies = null;
     heard = -1;
     endCheckedAt = -1;
+    waitedOnWitnessesMillis = 0;
     pollRestMillis = 0;
   }
 
@@ -127,6 +134,10 @@ final class LogRepair {
     heard = head.number();
     noteNewGap();
     ranges.forEach(range -> range.trim(vault));
+    if (ranges.stream().anyMatch(this::isOnlyWitnessed)) {
+      waitedOnWitnessesMillis += self.uptimeMillis() - reviewedMillis;
+    }
+    reviewedMillis = self.uptimeMillis();
     reviewsWithVouchedMissing = lacksVouchedPages() ? reviewsWithVouchedMissing + 1 : 0;
     isRepaired &= reviewsWithVouchedMissing < 2;
     verify();
@@ -228,9 +239,9 @@ final class LogRepair {
     pollsShortOfCopies = areTooFew(found) ? Math.min(POLLS_TO_WARN, pollsShortOfCopies + 1) : 0;
     for (MissingRange range : found.ranges(upTo)) {
       range.trim(vault);
-      // Liars who have captured most witnesses of a log must not fill a disk that has lost nothing.
-      if (wasRepaired && !found.isSurelyHeldUpTo(range.to())) {
-        range.limit();
+      // Liars may be most of the witnesses. A disk that has lost nothing has no history to fetch.
+      if (!found.isSurelyHeldUpTo(range.to())) {
+        range.limitTo(wasRepaired ? Limit.INTAKE : Limit.HISTORY);
       }
       ranges.add(range);
       backfill.add(range);
@@ -250,7 +261,21 @@ final class LogRepair {
 
   private boolean isWorthWaitingFor(MissingRange range) {
     boolean isPatient = !wasRepaired && self.uptimeMillis() < patientUntilMillis;
-    return (isBeingFetched(range) && (range.isVouchedFor() || isPatient)) || isSurelyToBeHad(range);
+    boolean isBelieved =
+        range.isVouchedFor() && (range.limit() == Limit.NONE || believesWitnesses());
+    return (isBeingFetched(range) && (isBelieved || isPatient)) || isToBeHad(range);
+  }
+
+  private boolean believesWitnesses() {
+    return waitedOnWitnessesMillis < PATIENCE_MILLIS;
+  }
+
+  /** Whether its pages are vouched for and missing, and all who still offer them could be liars. */
+  private boolean isOnlyWitnessed(MissingRange range) {
+    return copies != null
+        && range.isVouchedFor()
+        && !range.isDone()
+        && (range.limit() != Limit.NONE || !copies.outnumberLiars(range.sources()::contains));
   }
 
   private boolean isBeingFetched(MissingRange range) {
@@ -258,14 +283,17 @@ final class LogRepair {
   }
 
   private boolean lacksVouchedPages() {
-    return ranges.stream().anyMatch(this::isSurelyToBeHad);
+    return ranges.stream().anyMatch(this::isToBeHad);
   }
 
-  private boolean isSurelyToBeHad(MissingRange range) {
+  private boolean isToBeHad(MissingRange range) {
     return copies != null
         && range.isVouchedFor()
         && !range.isDone()
-        && copies.outnumberLiars(range.sources()::contains);
+        && (!isOnlyWitnessed(range)
+            || (believesWitnesses()
+                && (copies.outnumberLiars(range.sources()::contains)
+                    || copies.areMostWitnesses(range.sources()::contains))));
   }
 
   private boolean hasAskedEveryoneForTheGaps() {

@@ -21,8 +21,16 @@ final class MissingRange {
   private final Int2ObjectMap<Span> spans = new Int2ObjectLinkedOpenHashMap<>();
 
   private long from;
-  private boolean limited;
+  private Limit limit = Limit.NONE;
   private long restUntilMillis;
+
+  /** What its pages are held to. */
+  enum Limit {
+    NONE,
+    /** Their log's {@link Intake}, and on top of that its {@link HistoryBudget}. */
+    HISTORY,
+    INTAKE
+  }
 
   /** Page numbers, both included. */
   record Span(long from, long to) {}
@@ -60,13 +68,12 @@ final class MissingRange {
     return vouchedFor;
   }
 
-  /** Whether its pages are held to their log's {@link Intake}. */
-  boolean isLimited() {
-    return limited || !vouchedFor;
+  Limit limit() {
+    return vouchedFor ? limit : Limit.INTAKE;
   }
 
-  void limit() {
-    limited = true;
+  void limitTo(Limit stricter) {
+    limit = stricter;
   }
 
   /** As of the last {@link #trim}. */

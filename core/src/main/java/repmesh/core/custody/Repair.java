@@ -66,8 +66,9 @@ public final class Repair {
     this.witness = witness;
     this.heads = heads;
     this.condition = condition;
-    this.inventories = new Inventories(self, vault);
-    this.backfill = new Backfill(self, vault, fetcher);
+    var age = new MeshAge(self, vault);
+    this.inventories = new Inventories(self, vault, age);
+    this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
   }
 
@@ -81,7 +82,7 @@ public final class Repair {
 
   /**
    * Whether this node has found the end of its own log. Until it has, the seats that it cannot
-   * reach could be all that hold its last pages, so it warns of that log.
+   * reach could be all that hold its last pages, so it is not repaired, and warns of that log.
    */
   public void setRecovered(boolean recovered) {
     if (recovered && !isRecovered) {
@@ -111,16 +112,22 @@ public final class Repair {
   }
 
   public RepairStatus status() {
-    int logsLeft = (int) owed.intStream().filter(log -> !repairOf(log).isRepaired()).count();
-    boolean repaired = logsLeft == 0 && hasReviewedTheRoster() && canWork();
+    boolean isChecked = hasReviewedTheRoster() && canWork();
+    boolean lacksOnlyItsEnd =
+        !isRecovered && isChecked && owed.intStream().allMatch(log -> repairOf(log).isRepaired());
+    int logsLeft =
+        (int)
+            owed.intStream()
+                .filter(
+                    log -> !repairOf(log).isRepaired() || (!isRecovered && log == self.number()))
+                .count();
     List<Integer> shortOfCopies =
         owed.intStream()
-            .filter(log ->
-                repairOf(log).isShortOfCopies()
-                    || (repaired && !isRecovered && log == self.number()))
+            .filter(
+                log -> repairOf(log).isShortOfCopies() || (lacksOnlyItsEnd && log == self.number()))
             .boxed()
             .toList();
-    return new RepairStatus(repaired, logsLeft, shortOfCopies);
+    return new RepairStatus(isChecked && isRecovered && logsLeft == 0, logsLeft, shortOfCopies);
   }
 
   private void unverify() {

@@ -65,8 +65,13 @@ public sealed interface Message {
   /** Asks how much of each of these logs is held. */
   record AskInventory(long request, List<Integer> reporters) implements Message {}
 
-  /** Answers an {@link AskInventory}. Logs of which no page is held are left out. */
-  record Inventory(long request, List<Holding> holdings) implements Message {}
+  /**
+   * Answers an {@link AskInventory}. Logs of which no page is held are left out.
+   *
+   * @param firstStampMillis of the first page that the sender holds of its own log, or 0
+   */
+  record Inventory(long request, List<Holding> holdings, long firstStampMillis)
+      implements Message {}
 
   /**
    * The pages of one log on one disk: some from {@code first} to {@code last}. Every page up to

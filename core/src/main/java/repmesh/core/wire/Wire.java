@@ -264,10 +264,11 @@ public final class Wire {
               }),
           new Form<>(
               Inventory.class,
-              in -> new Inventory(in.fixed64(), in.list(MAX_PAGES, Wire::readHolding)),
+              in -> new Inventory(in.fixed64(), in.list(MAX_PAGES, Wire::readHolding), in.number()),
               (m, out) -> {
                 out.fixed64(m.request());
                 out.list(m.holdings(), Wire::writeHolding);
+                out.number(m.firstStampMillis());
               }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();

@@ -224,7 +224,7 @@ class BackfillTest {
       int peer = node.addressees.get(i);
       Message message = node.sent.get(i);
       if (message instanceof AskInventory ask && !down.contains(peer)) {
-        repair.inventory(peer, new Inventory(ask.request(), holdings(peer, ask)));
+        repair.inventory(peer, new Inventory(ask.request(), holdings(peer, ask), 0));
       } else if (message instanceof Fetch fetch && !ignoringFetches.contains(peer)) {
         fetches.add(fetch);
         fetchesByPeer.merge(peer, 1, Integer::sum);

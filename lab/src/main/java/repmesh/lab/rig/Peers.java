@@ -98,7 +98,7 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Message.Fetch fetch ->
           line.send(new Message.Fetched(fetch.request(), library.fetch(fetch)));
       case Message.AskInventory ask ->
-          line.send(new Message.Inventory(ask.request(), library.holdings(ask.reporters())));
+          line.send(new Message.Inventory(ask.request(), library.holdings(ask.reporters()), 0));
       case Message.Follow follow -> relays.follow(line, follow);
       case Message.Relay relay -> relay.pages().forEach(this::timeRelay);
       case Pull pull -> serve(line, pull);

@@ -71,7 +71,8 @@ class DiskReplacementTest {
       Machine witness =
           world.witnessesOf(author).stream().filter(Machine::isUp).findFirst().orElseThrow();
       wipe(witness);
-      await(world, () -> isRepaired(witness), 40_000);
+      // Of six seats, too few are left for the witness to be sure where its own log ends.
+      await(world, () -> seats == 6 ? lacksOnlyItsEnd(witness) : isRepaired(witness), 40_000);
       assertKeeps(witness, author, pages.get(i));
     }
   }
@@ -135,7 +136,8 @@ class DiskReplacementTest {
     BooleanSupplier isAllClear = () -> isRepaired(author) && shortOfCopies(author).isEmpty();
 
     await(world, () -> author.node().condition() == Condition.FRESH, 20_000);
-    assertThat(world.timeline().runUntil(isAllClear, 20_000)).isFalse();
+    assertThat(world.timeline().runUntil(() -> isRepaired(author), 20_000)).isFalse();
+    assertThat(shortOfCopies(author)).contains(author.number());
     heal.run();
     await(world, isAllClear, 20_000);
 
@@ -214,6 +216,12 @@ class DiskReplacementTest {
 
   private static long lastPage(Machine author) {
     return author.disk().vault().highest(author.number());
+  }
+
+  private static boolean lacksOnlyItsEnd(Machine machine) {
+    return !isRepaired(machine)
+        && machine.node().status().repair().logsLeft() == 1
+        && shortOfCopies(machine).contains(machine.number());
   }
 
   private static void wipe(Machine machine) {
