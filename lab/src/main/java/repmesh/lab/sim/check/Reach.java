@@ -160,7 +160,7 @@ final class Reach {
     List<Machine> counting = reached.stream().filter(seat -> newest.has(seat.number())).toList();
     long informed = counting.stream().filter(isFounder.or(everFresh::contains)).count();
     return !isFresh(machine)
-        && informed <= 2 * newest.liarsAtMost()
+        && informed <= 2L * newest.liarsAtMost()
         && world.seats().stream()
             .anyMatch(seat -> isFounder.test(seat) && seat.isHonest() && !reached.contains(seat));
   }
