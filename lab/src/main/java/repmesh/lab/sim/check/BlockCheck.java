@@ -116,7 +116,7 @@ final class BlockCheck implements Watcher {
     }
     if (blockers > 0
         && blockers < connected.size()
-        && reference.spansARosterChange(prefix)
+        && (reference.spansARosterChange(prefix) || reach.tooFewHaveEverCaughtUp())
         && (isStranded(prefix, true, connected) || isStranded(prefix, false, connected))) {
       strandedMillis.put(prefix, world.nowMillis());
     }
