@@ -79,7 +79,8 @@ final class Reach {
 
   /** An agreement takes 2f + 1 seats, and one that has never caught up takes no part. */
   boolean tooFewHaveEverCaughtUp() {
-    return world.seats().stream().filter(everFresh::contains).count() <= 2L * rosters.newest().liarsAtMost();
+    return world.seats().stream().filter(everFresh::contains).count()
+        <= 2L * rosters.newest().liarsAtMost();
   }
 
   /** For the last 10 s, or for as much of that as the node has been up. */
