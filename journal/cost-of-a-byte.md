@@ -54,6 +54,28 @@ three runs each in turn on a busy machine; "after" includes other changes to the
 | count a twin's fork against the place | It would brand a key that did nothing |
 | **hold the proof with its invitation, against that key alone** | Chosen |
 
+Nodes that knew a guest by different keys then kept charging each other 64 kB for each relayed page that did not
+fit, and kept pulling it. A failed proof of a fork now counts as a failed seal, and after either the peer's pages
+of that guest are neither checked nor asked for until its link is new. A page of a guest that does not fit costs one
+signature, the price at which a liar could already buy one. With 56 twins among 40 seats for 12 s (simulated), 1,449
+frames of honest peers were dropped before and none after, and the most used of an honest ration fell from 32 MB to 7 kB.
+
+## Work that a node does for itself
+
+Pages were charged only if they were read while a message was being handled. A witness that saw a gap pulled from
+itself a moment later, and searched its vault for free: 100 replayed seals a second took 8,963 ms of CPU in 5 s.
+They now take 61 ms, where an idle mesh takes 56 (simulated, six nodes in one thread).
+
+| option | |
+|---|---|
+| pull from the author instead | The pages may be on this disk alone |
+| only charge the author for the search | An honest peer's pull could still be led into it, and would pay 2 MB |
+| **search the vault only at a start, and charge the author for what a node asks of itself** | Chosen. A node claims only pages that it has followed, so a pull needs no more of the vault than the page that it names |
+
+Reads for relayed pages that waited their turn, and for an answer that waited for a sync, are charged too. So is the
+draft that follows the answer to a `Lack`: 5,000 of those got 268 MB before. A reviewer found these, and the search
+did not: it knows neither sparse page numbers nor twins, and does not look at what honest peers are charged.
+
 ## The search for cost
 
 [docs/model.md](../docs/model.md#cost) says how it works. It counts calls and branches, by rewriting the core's
@@ -82,6 +104,9 @@ An element of an array copy first counted an eighth of a step, which hid the ran
   that only its author holds looks the same as the last copy of an honest one. One budget for new pages
   and such repairs would close it, but would slow the repair of last copies threefold or more. Checking stamps
   does not close it: a seat that has used a tenth of its allowance for a year has the rest to make up.
+- An honest peer still pays the size of a page that it relays in vain: one that a liar sent first, or a twin's.
+  Allowances bound that, but in a mesh of hundreds the liars' allowances together are more than rations refill by (arithmetic).
+- It also pays for a twin's pages that it sends to a repair, and for the search when its client reads a liar's sparse log.
 - Evidence that has gone to the scratch files is filed as it came, so reading one prefix back costs as
   much as all that was said of it, repeats included. That is linear, and bounded by allowances.
 - An item costs the same allowance whatever it does. The dearest ones cost several times the usual.

@@ -21,7 +21,6 @@ import repmesh.core.gossip.Registry;
 import repmesh.core.host.Every;
 import repmesh.core.host.Host;
 import repmesh.core.host.Inbox;
-import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Inquiries;
@@ -186,10 +185,7 @@ public final class MeshNode implements Inbox {
   @Override
   public void receive(int peer, Message message) {
     freshness.lapse();
-    long readBeforeBytes = recent.bytesRead();
-    dispatcher.dispatch(peer, message);
-    self.rations()
-        .charge(peer, (recent.bytesRead() - readBeforeBytes) / Rations.READ_BYTES_PER_BYTE);
+    recent.chargeReads(self.rations(), peer, () -> dispatcher.dispatch(peer, message));
   }
 
   /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */

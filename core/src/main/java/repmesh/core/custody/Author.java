@@ -218,6 +218,7 @@ public final class Author {
       self.rations().charge(peer, page.weight());
       self.send(peer, new Keep(page));
       if (drafting != null && number == last.number()) {
+        self.rations().charge(peer, drafting.draft().page().weight());
         drafting.round().sendTo(peer);
       }
     } else if (number == last.number() && number > 0 && !vault.has(self.number(), number)) {

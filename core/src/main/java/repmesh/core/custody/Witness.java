@@ -97,7 +97,8 @@ public final class Witness {
       self.disk().save(claimName(author), ByteWriter.encode(claim::write));
     }
     self.rations().charge(author, SYNC_BYTES);
-    self.disk().sync(() -> tellTail(author, claim.incarnation()));
+    Runnable answer = () -> tellTail(author, claim.incarnation());
+    self.disk().sync(() -> recent.chargeReads(self.rations(), author, answer));
   }
 
   public void hold(int author, Draft draft) {

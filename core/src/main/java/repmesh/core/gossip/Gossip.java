@@ -32,7 +32,10 @@ public final class Gossip {
   /** A page younger than this may still be wanted by followers, so it keeps its own seal. */
   private static final long YOUNG_MILLIS = 5_000;
 
-  /** An honest peer causes one for each log that forks, and a liar as many as it likes. */
+  /**
+   * An honest peer causes one for each seat that forks, and a liar as many as it likes. For a guest
+   * the price is one signature, since the peer may know it by another key.
+   */
   private static final int ILL_FITTING_BYTES = 64 * Rations.SIGNATURE_BYTES;
 
   /** About 2 ms of work, after which the node reads its links again. */
@@ -97,7 +100,10 @@ public final class Gossip {
 
   public void relay(int peer, Relay relay) {
     for (Relayed page : relay.pages()) {
-      if (mayOffer(peer) && logs.counts(page.reporter()) && !arrivals.add(peer, page)) {
+      if (mayOffer(peer)
+          && logs.counts(page.reporter())
+          && !pulls.shuns(peer, page.reporter())
+          && !arrivals.add(peer, page)) {
         take(arrivals.take(peer, page.reporter()));
       }
     }
@@ -114,14 +120,12 @@ public final class Gossip {
     long takenBytes = 0;
     int log = -1;
     for (Run run : Run.among(pulled.bulletins(), this::keepsItsSeal)) {
-      Logs.Result result = mayOffer(peer) ? logs.offer(run, peer) : Logs.Result.REFUSED;
-      if (result == Logs.Result.FORGED && Reporter.isGuest(run.first().reporter())) {
-        pulls.shun(peer, run.first().reporter());
-      }
+      Logs.Result result = mayOffer(peer) ? offer(run, peer) : Logs.Result.REFUSED;
       if (result != Logs.Result.ACCEPTED) {
         continue;
       }
       takenBytes += run.weight();
+      self.rations().refund(self.payerFor(peer, run.first().reporter()), run.weight());
       self.count("pages_pulled", run.pages().size());
       Header last = run.last().header();
       if (isYoungerThan(YOUNG_MILLIS, last)) {
@@ -132,7 +136,6 @@ public final class Gossip {
       }
       log = last.reporter();
     }
-    self.rations().refund(peer, takenBytes);
     if (awaited) {
       pulls.answered(peer, pulled.served(), takenBytes);
     }
@@ -148,7 +151,6 @@ public final class Gossip {
 
   public void directoryChanged() {
     sources.reconsider();
-    pulls.directoryChanged();
     lateness.resize(self.roster().seatCount());
   }
 
@@ -166,7 +168,8 @@ public final class Gossip {
   /** Sends what is due, and returns the uptime at which more will be. */
   public long poll() {
     for (int i = 0; i < BATCHES_PER_POLL && !arrivals.isEmpty(); i++) {
-      take(arrivals.takeNext());
+      Arrivals.Batch batch = arrivals.takeNext();
+      recent.chargeReads(self.rations(), batch.peer, () -> take(batch));
     }
     // Swaps bring the roster too, without which a node may know too few seats to learn the time.
     long nextSwap = swaps.poll();
@@ -236,7 +239,7 @@ public final class Gossip {
         switch (page) {
           case Sequel sequel -> logs.offer(List.of(sequel), peer);
           case Bulletin whole ->
-              whole.isSealed() ? logs.offer(Run.of(whole), peer) : Logs.Result.REFUSED;
+              whole.isSealed() ? offer(Run.of(whole), peer) : Logs.Result.REFUSED;
         };
     if (result == Logs.Result.ACCEPTED) {
       self.rations().refund(peer, page.weight());
@@ -249,11 +252,25 @@ public final class Gossip {
       cameTooLate(page, peer);
     }
     if (result == Logs.Result.ILL_FITTING) {
-      self.rations().charge(peer, ILL_FITTING_BYTES);
+      self.rations()
+          .charge(
+              peer,
+              Reporter.isGuest(page.reporter()) ? Rations.SIGNATURE_BYTES : ILL_FITTING_BYTES);
+      // Asked for even if this node gets a page of that number meanwhile, so that it is settled.
+      pulls.suspect(peer, page.reporter(), page.number());
     }
-    if (result == Logs.Result.AFTER_A_GAP || result == Logs.Result.ILL_FITTING) {
+    if (result == Logs.Result.AFTER_A_GAP) {
       want(peer, page.reporter(), page.number());
     }
+  }
+
+  private Logs.Result offer(Run run, int peer) {
+    Logs.Result result = logs.offer(run, peer);
+    int log = run.first().reporter();
+    if (result == Logs.Result.FORGED && Reporter.isGuest(log) && peer != self.number()) {
+      pulls.shun(peer, log);
+    }
+    return result;
   }
 
   private boolean mayOffer(int peer) {
@@ -292,7 +309,8 @@ public final class Gossip {
   /** Follows the log a little further from this node's own disk, and tells whether it could. */
   private boolean replayStep(int log) {
     long before = logs.reached(log);
-    Run.among(recent.run(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
+    Run.among(
+            recent.runToReplay(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
         .forEach(run -> logs.offer(run, self.number()));
     return logs.reached(log) > before;
   }

@@ -36,7 +36,7 @@ public final class Logs {
     AFTER_A_GAP,
     /** A sequel whose seal fails. The whole page will tell a fork from a forgery. */
     ILL_FITTING,
-    /** Whole pages whose seal fails. */
+    /** Whole pages whose seal fails, by itself or in the proof of a fork. */
     FORGED,
     REFUSED
   }
@@ -138,8 +138,8 @@ public final class Logs {
     }
     Header head = head(last.reporter());
     if (last.number() <= head.number()) {
-      compare(run.last().sealed(), run.hashes().getLast(), from);
-      return Result.KNOWN;
+      ForkProof fork = forkWithKnown(run.last().sealed(), run.hashes().getLast());
+      return fork == null || registry.accuse(fork, from) ? Result.KNOWN : Result.FORGED;
     }
     long horizon = Math.min(horizonMillis(), last.stampMillis());
     Run rest = run.from(page -> page.number() > head.number() && page.stampMillis() >= horizon);
@@ -149,10 +149,10 @@ public final class Logs {
         return Result.AFTER_A_GAP;
       }
     } else if (!next.follows(head, tracks.headHash(head.reporter()))) {
-      if (head.number() > 0) {
-        registry.accuse(rest.against(tracks.sealedHead(head.reporter())), from);
-      }
-      return Result.REFUSED;
+      return head.number() == 0
+              || registry.accuse(rest.against(tracks.sealedHead(head.reporter())), from)
+          ? Result.REFUSED
+          : Result.FORGED;
     }
     return self.isGenuine(rest.last().sealed(), from) ? open(head, rest, from) : Result.FORGED;
   }
@@ -207,7 +207,7 @@ public final class Logs {
       News news = paidNews(before, page);
       if (news == null) {
         // No allowance pays for this, and it could be sent again and again.
-        self.rations().charge(from, workBytes);
+        self.rations().charge(self.payerFor(from, page.reporter()), workBytes);
         return Result.REFUSED;
       }
       all.add(news);
@@ -245,15 +245,19 @@ public final class Logs {
     return Result.ACCEPTED;
   }
 
-  private void compare(SealedHeader other, Hash otherHash, int from) {
+  private @Nullable ForkProof forkWithKnown(SealedHeader other, Hash otherHash) {
     Header header = other.header();
     Hash known = hash(header.reporter(), header.number());
     if (known == null && ForkProof.conflict(header, head(header.reporter()))) {
-      registry.accuse(new ForkProof(other, tracks.sealedHead(header.reporter())), from);
-    } else if (known != null && !known.equals(otherHash)) {
-      Run.among(recent.run(header.reporter(), header.number(), 0, 0), _ -> true).stream()
-          .filter(ours -> ours.first().number() == header.number() && !ours.first().equals(header))
-          .forEach(ours -> registry.accuse(ours.against(other), from));
+      return new ForkProof(other, tracks.sealedHead(header.reporter()));
     }
+    if (known == null || known.equals(otherHash)) {
+      return null;
+    }
+    return Run.among(recent.run(header.reporter(), header.number(), 0, 0), _ -> true).stream()
+        .filter(ours -> ours.first().number() == header.number() && !ours.first().equals(header))
+        .findFirst()
+        .map(ours -> ours.against(other))
+        .orElse(null);
   }
 }

@@ -3,13 +3,16 @@ package repmesh.core.gossip;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Header;
+import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
@@ -42,16 +45,14 @@ final class Pulls {
   /** A long pull takes up a place no longer than this, so slow peers cannot hold up the rest. */
   private static final long PLACE_MILLIS = 150;
 
-  private static final int MOST_SHUNNED = 4_096;
-
   private final Self self;
   private final Logs logs;
   private final RecentNews recent;
   private final Int2ObjectLinkedOpenHashMap<Wants> byPeer = new Int2ObjectLinkedOpenHashMap<>();
   private final List<LongPull> longPulls = new ArrayList<>();
 
-  /** Pairs of a peer and a guest, the oldest first. */
-  private final LongLinkedOpenHashSet shunned = new LongLinkedOpenHashSet();
+  /** By peer, a bit for each guest's place. A peer learns another key only if it starts anew. */
+  private final Int2ObjectMap<BitSet> shunned = new Int2ObjectOpenHashMap<>();
 
   /** An open request, and the log that its answer begins with. */
   private record LongPull(int peer, int log, long untilMillis) {}
@@ -76,29 +77,31 @@ final class Pulls {
   }
 
   void want(int peer, int log, long number) {
-    if (!shunned.contains(pair(peer, log))) {
+    if (!shuns(peer, log)) {
       wants(peer).claimed.mergeLong(log, number, Math::max);
     }
   }
 
   /** The peer lies, or knows the guest by another key. Either way, asking again would not help. */
   void shun(int peer, int guest) {
-    shunned.add(pair(peer, guest));
-    if (shunned.size() > MOST_SHUNNED) {
-      shunned.removeFirstLong();
-    }
+    shunned.computeIfAbsent(peer, _ -> new BitSet()).set(guest - Reporter.FIRST_GUEST);
   }
 
-  void directoryChanged() {
-    shunned.clear();
+  boolean shuns(int peer, int log) {
+    return Reporter.isGuest(log)
+        && shunned.containsKey(peer)
+        && shunned.get(peer).get(log - Reporter.FIRST_GUEST);
   }
 
   void suspect(int peer, int log, long number) {
-    wants(peer).suspect.put(log, number);
+    if (!shuns(peer, log)) {
+      wants(peer).suspect.put(log, number);
+    }
   }
 
   void linkDown(int peer) {
     byPeer.remove(peer);
+    shunned.remove(peer);
   }
 
   /** Sends to each peer that has no request open. Long pulls take turns. */
@@ -150,14 +153,20 @@ final class Pulls {
             && recent.bytesRead() < readUpToBytes;
         served++) {
       Position from = pull.from().get(served);
-      for (Bulletin bulletin :
-          recent.run(
-              from.reporter(), from.number(), pull.sinceMillis(), MAX_ANSWER_BYTES - bytes)) {
-        bulletins.add(bulletin);
-        bytes += bulletin.weight();
-      }
+      int payer = self.payerFor(peer, from.reporter());
+      int first = bulletins.size();
+      int room = MAX_ANSWER_BYTES - bytes;
+      recent.chargeReads(
+          self.rations(),
+          payer,
+          () ->
+              bulletins.addAll(
+                  recent.run(from.reporter(), from.number(), pull.sinceMillis(), room)));
+      int added =
+          bulletins.subList(first, bulletins.size()).stream().mapToInt(Bulletin::weight).sum();
+      self.rations().charge(payer, added + 200L);
+      bytes += added;
     }
-    self.rations().charge(peer, bytes + 200L * served);
     self.send(peer, new Pulled(bulletins, served));
   }
 
@@ -213,10 +222,6 @@ final class Pulls {
       }
     }
     return (nowMillis - head.stampMillis()) / FAR_MILLIS;
-  }
-
-  private static long pair(int peer, int log) {
-    return (long) peer << Integer.SIZE | log;
   }
 
   private Wants wants(int peer) {

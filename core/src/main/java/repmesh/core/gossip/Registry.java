@@ -195,10 +195,11 @@ public final class Registry {
     return !forks.isEmpty() && forks.containsKey(reporter);
   }
 
-  void accuse(ForkProof proof, int from) {
+  /** Returns false if the proof was checked, and does not hold. */
+  boolean accuse(ForkProof proof, int from) {
     Reporter reporter = self.directory().find(proof.reporter());
     if (reporter == null || hasForked(reporter.number()) || !self.rations().hasAny(from)) {
-      return;
+      return true;
     }
     if (proof.holds(self.directory(), self.verifier())) {
       forks.put(reporter.number(), proof);
@@ -209,9 +210,12 @@ public final class Registry {
               .filter(it -> it.number() == reporter.number())
               .toList();
       changed(new Papers(null, itsOwn, List.of(proof)));
-    } else if (from != self.number()) {
+      return true;
+    }
+    if (from != self.number()) {
       self.caughtForging(from, reporter.number());
     }
+    return false;
   }
 
   private void accuseTwin(Invitation twin, ForkProof proof, int from) {

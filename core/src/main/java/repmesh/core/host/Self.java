@@ -162,6 +162,14 @@ public final class Self {
     return peer == number || (!host.links().isCongested(peer) && rations.hasPlenty(peer));
   }
 
+  /**
+   * Who pays for work on pages of a log that {@code peer} has prompted. This node prompts itself
+   * only because of what the log's author has left with it.
+   */
+  public int payerFor(int peer, int log) {
+    return peer == number ? log : peer;
+  }
+
   /** Checks a seal that came from {@code peer}. No honest node passes on a forgery. */
   public boolean isGenuine(SealedHeader sealed, int peer) {
     if (peer == number || sealed.isGenuine(directory, host.verifier())) {

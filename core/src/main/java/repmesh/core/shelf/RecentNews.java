@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Rations;
 import repmesh.core.host.Shelf;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
@@ -21,6 +22,7 @@ public final class RecentNews {
   private final Shelf shelf;
   private final Vault vault;
   private long bytesRead;
+  private long bytesCharged;
 
   public RecentNews(Disk disk, Vault vault) {
     this.shelf = disk.recent();
@@ -37,6 +39,17 @@ public final class RecentNews {
   /** Only grows: the pages read from here and from the vault, those passed over in a search too. */
   public long bytesRead() {
     return bytesRead + vault.bytesRead();
+  }
+
+  /** Does the work, and charges the payer for the pages that it reads and nobody else pays for. */
+  public void chargeReads(Rations rations, int payer, Runnable work) {
+    long unpaidBefore = bytesRead() - bytesCharged;
+    work.run();
+    long unpaid = bytesRead() - bytesCharged - unpaidBefore;
+    if (unpaid > 0) {
+      bytesCharged += unpaid;
+      rations.charge(payer, unpaid / Rations.READ_BYTES_PER_BYTE);
+    }
   }
 
   public boolean has(int reporter, long number) {
@@ -67,10 +80,20 @@ public final class RecentNews {
    * The pages in a row from {@code from}, less those stamped before {@code sinceMillis}, until they
    * pass {@code maxBytes} and reach a seal. Empty if the first of them is not here.
    *
-   * <p>The vault is searched apart, and second: a liar can leave pages there whose stamps are out
-   * of order, and those must not hide what this node has followed.
+   * <p>The vault comes second, and is not searched: a liar can leave large pages there at any
+   * numbers and stamps, and those must neither hide what this node has followed nor cost the asker.
    */
   public List<Bulletin> run(int reporter, long from, long sinceMillis, int maxBytes) {
+    return run(reporter, from, sinceMillis, maxBytes, from);
+  }
+
+  /** As {@link #run}, but it searches the vault too. That is dear, and no peer may prompt it. */
+  public List<Bulletin> runToReplay(int reporter, long from, long sinceMillis, int maxBytes) {
+    return run(reporter, from, sinceMillis, maxBytes, vault.highest(reporter));
+  }
+
+  private List<Bulletin> run(
+      int reporter, long from, long sinceMillis, int maxBytes, long searchVaultUpTo) {
     var followed =
         new Source(
             shelf.highest(reporter), n -> shelf.ceiling(reporter, n), n -> followed(reporter, n));
@@ -79,8 +102,7 @@ public final class RecentNews {
       return run;
     }
     var witnessed =
-        new Source(
-            vault.highest(reporter), n -> vault.ceiling(reporter, n), n -> witnessed(reporter, n));
+        new Source(searchVaultUpTo, n -> vault.ceiling(reporter, n), n -> witnessed(reporter, n));
     return witnessed.run(from, sinceMillis, maxBytes);
   }
 

@@ -2,12 +2,22 @@ package repmesh.node.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.MeshNode;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Wire;
 
 /** The everyday slice of the search for cost. It counts steps and bytes, and never time. */
 class CostRegressionTest {
@@ -38,6 +48,45 @@ class CostRegressionTest {
     assertIsPaidFor(
         "message=" + message + " frames=4 count=3000 pages=4 items=100 reporters=known");
     assertIsPaidFor("message=" + message + " from=guest frames=64 fresh=no items=100 seed=1");
+  }
+
+  @Test
+  void aPeerThatAsksForADraftAgainAndAgainGetsNoMoreThanItsRation() {
+    var mesh = new MemoryMesh(false);
+    mesh.run(30);
+    MeshNode author = mesh.nodes.getFirst();
+    List<Entry> entries =
+        new SplittableRandom(1)
+            .ints(MeshNode.MAX_REQUEST)
+            .mapToObj(address -> new Entry(Kind.ATTACK, Prefix.v4(address, 32), Category.SCAN, 50))
+            .toList();
+    author.post(entries, null, _ -> {});
+    author.poll();
+    long lastSealed = author.status().counts().getOrDefault("pages_sealed", 0L);
+    long before = mesh.bytesToOthers;
+
+    for (int i = 0; i < 5_000; i++) {
+      mesh.deliver(Cast.LIAR, 0, Wire.encode(new Message.Lack(lastSealed)));
+    }
+
+    assertThat(mesh.bytesToOthers - before).isBetween(8L << 20, 32L << 20);
+  }
+
+  /** The questions alone would not use up the ration. */
+  @Test
+  void theLastPageThatIsReadAfterASyncToAnswerARecoveryIsPaidFor() {
+    var mesh = new MemoryMesh(false);
+    mesh.run(30);
+    var frames = new HostileFrames(Recipe.parse("items=10000 prefixes=long"));
+    mesh.deliver(Cast.LIAR, 0, frames.next("Keep", mesh.wallMillis(), 0));
+    byte[] ask = frames.next("AskTail", mesh.wallMillis(), 0);
+
+    for (int step = 0; step < 25; step++) {
+      IntStream.range(0, 200).forEach(_ -> mesh.deliver(Cast.LIAR, 0, ask));
+      mesh.run(1);
+    }
+
+    assertThat(mesh.nodes.getFirst().status().counts()).containsKey("messages_ignored");
   }
 
   /** Or every recipe would pass. */

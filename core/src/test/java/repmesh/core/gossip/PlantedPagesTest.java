@@ -1,0 +1,82 @@
+package repmesh.core.gossip;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Header;
+import repmesh.core.log.Page;
+import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Message.Pull;
+import repmesh.core.wire.Message.Pulled;
+
+/** A liar leaves large pages with its witness, at numbers that make a search read them all. */
+class PlantedPagesTest {
+  private static final int LIAR = 1;
+  private static final int HONEST = 5;
+  private static final int LARGE_BYTES = 200_000;
+
+  private final Follower node = new Follower();
+
+  @Test
+  void aWitnessThatLooksForTheGapOnItsOwnDiskDoesSoAtTheAuthorsExpense() {
+    plant();
+
+    for (int i = 0; i < 4_000 && !node.blames(LIAR); i++) {
+      node.gossip.witnessed(page(1L << 41, Follower.START_MILLIS, 2));
+      node.gossip.poll();
+      answerItself();
+    }
+
+    assertThat(node.blames(LIAR)).isTrue();
+    assertThat(node.blames(node.self.number())).isFalse();
+  }
+
+  @Test
+  void anHonestPeersPullDoesNotSearchThem() {
+    plant();
+    long before = node.recent.bytesRead();
+
+    node.gossip.pull(HONEST, new Pull(List.of(new Position(LIAR, 1)), Follower.START_MILLIS));
+
+    assertThat(node.recent.bytesRead() - before).isLessThan(2L * LARGE_BYTES);
+  }
+
+  private void plant() {
+    for (int power = 0; power <= 40; power++) {
+      node.vault.put(page(1L << power, 1, LARGE_BYTES));
+    }
+  }
+
+  private void answerItself() {
+    while (node.self.hasMailForItself()) {
+      for (var message : node.self.takeMailForItself()) {
+        if (message instanceof Pull pull) {
+          node.gossip.pull(node.self.number(), pull);
+        } else if (message instanceof Pulled pulled) {
+          node.gossip.pulled(node.self.number(), pulled);
+        }
+      }
+    }
+  }
+
+  private static Page page(long number, long stampMillis, int newsBytes) {
+    byte[] news = new byte[newsBytes];
+    byte[] body = new byte[2];
+    var header =
+        new Header(
+            LIAR,
+            number,
+            stampMillis,
+            stampMillis,
+            stampMillis,
+            1,
+            0,
+            Hash.NONE,
+            Hash.of(body),
+            Hash.of(news));
+    return new Page(header, news, body, new byte[Signer.SIGNATURE_BYTES]);
+  }
+}
