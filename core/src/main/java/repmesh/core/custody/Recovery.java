@@ -229,6 +229,7 @@ public final class Recovery {
         sealingRoster == null
             ? SealingRoster.earliestFor(self.reporter(), self.roster())
             : sealingRoster,
+        last().stampMillis(),
         diskIsBehind(),
         this::hasAnswered,
         answered::containsKey);

@@ -23,6 +23,12 @@ import repmesh.core.roster.Roster;
 final class RecoveryQuorum {
   private static final int MOST_NAMES = 10;
 
+  /** How long an author may go on writing without the newest roster while its pages are heard. */
+  private static final long ROSTER_LAG_MILLIS = 60_000;
+
+  /** Each is more work for every tick, and another group of seats to depend on. */
+  private static final int MOST_EARLIER_ROSTERS = 8;
+
   private RecoveryQuorum() {}
 
   /** A group of seats of which too few have answered. */
@@ -50,6 +56,7 @@ final class RecoveryQuorum {
   /**
    * Null if enough have answered.
    *
+   * @param lastStampMillis of the last page that has been found
    * @param counts whether a seat has answered, and names no roster newer than this one
    * @param answered whether it has answered at all
    */
@@ -57,6 +64,7 @@ final class RecoveryQuorum {
       Directory directory,
       Reporter author,
       SealingRoster since,
+      long lastStampMillis,
       boolean diskIsBehind,
       IntPredicate counts,
       IntPredicate answered) {
@@ -68,7 +76,45 @@ final class RecoveryQuorum {
       return new Shortfall("the seats", silent);
     }
     Shortfall earlier = ofEarlierRosters(roster, author, since, answered);
-    return earlier == null ? ofWitnesses(directory, author, diskIsBehind, answered) : earlier;
+    if (earlier != null) {
+      return earlier;
+    }
+    Shortfall witnesses = ofWitnesses(roster, directory.cells(), author, diskIsBehind, answered);
+    long sinceMillis = Math.max(since.newestSeatMillis(), lastStampMillis - ROSTER_LAG_MILLIS);
+    return witnesses == null
+        ? ofEarlierWitnesses(roster, sinceMillis, author, diskIsBehind, answered)
+        : witnesses;
+  }
+
+  /** A new seat moves the cells, and a hidden page is with those who were its witnesses then. */
+  private static @Nullable Shortfall ofEarlierWitnesses(
+      Roster roster,
+      long sinceMillis,
+      Reporter author,
+      boolean diskIsBehind,
+      IntPredicate answered) {
+    long[] changes =
+        roster.seats().stream()
+            .mapToLong(Reporter::countsFromMillis)
+            .filter(millis -> millis > sinceMillis)
+            .sorted()
+            .distinct()
+            .limit(MOST_EARLIER_ROSTERS)
+            .toArray();
+    for (long millis : changes) {
+      Roster then = roster.at(millis - 1);
+      var cells = new Cells(then);
+      Reporter authorThen = author.isGuest() ? author : then.rows().get(author.number());
+      // Where every seat was a witness, the count of answers has settled it.
+      Shortfall shortfall =
+          cells.count() < then.seatCount()
+              ? ofWitnesses(then, cells, authorThen, diskIsBehind, answered)
+              : null;
+      if (shortfall != null) {
+        return new Shortfall("its log's witnesses in an earlier roster", shortfall.silent());
+      }
+    }
+    return null;
   }
 
   /**
@@ -114,14 +160,13 @@ final class RecoveryQuorum {
    * ones must be too few for that even with liars among the others, wherever those weigh most.
    */
   private static @Nullable Shortfall ofWitnesses(
-      Directory directory, Reporter author, boolean diskIsBehind, IntPredicate answered) {
-    Cells cells = directory.cells();
+      Roster roster, Cells cells, Reporter author, boolean diskIsBehind, IntPredicate answered) {
     IntUnaryOperator witnessOf = cell -> cells.witness(cell, author.number());
     List<Reporter> silent =
         IntStream.range(0, cells.count())
             .map(witnessOf)
             .filter(witness -> witness != author.number() && !answered.test(witness))
-            .mapToObj(directory::get)
+            .mapToObj(roster.rows()::get)
             .toList();
     Set<Integer> liars =
         IntStream.range(0, cells.count())
@@ -129,7 +174,7 @@ final class RecoveryQuorum {
             .filter(cell -> answered.test(witnessOf.applyAsInt(cell)))
             .boxed()
             .sorted(Comparator.comparingInt(cell -> -cells.members(cell).size()))
-            .limit(liarsAllowedFor(directory, silent.size(), diskIsBehind))
+            .limit(liarsAllowedFor(roster, cells.count(), silent.size(), diskIsBehind))
             .map(witnessOf::applyAsInt)
             .collect(Collectors.toSet());
     return cells.areMostWitnesses(author, answered.negate().or(liars::contains))
@@ -142,9 +187,9 @@ final class RecoveryQuorum {
    * hold up too many plain restarts, so that is for a disk which is known to have lost pages. And
    * even that one must get past a quarter who are dead, or who lie by saying nothing.
    */
-  private static int liarsAllowedFor(Directory directory, int silent, boolean diskIsBehind) {
-    int witnesses = directory.cells().count();
+  private static int liarsAllowedFor(
+      Roster roster, int witnesses, int silent, boolean diskIsBehind) {
     int wanted = diskIsBehind && 4 * silent > witnesses ? Roster.liarsAmong(witnesses) : 1;
-    return Math.min(wanted, directory.roster().liarsAtMost());
+    return Math.min(wanted, roster.liarsAtMost());
   }
 }

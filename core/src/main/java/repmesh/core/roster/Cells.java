@@ -21,7 +21,7 @@ public final class Cells {
   private final List<IntList> cells = new ArrayList<>();
   private final int[] cellOfRow;
 
-  Cells(Roster roster) {
+  public Cells(Roster roster) {
     int seats = roster.seatCount();
     int wanted =
         Math.min(seats, Math.clamp((long) Math.ceil(0.75 * Math.sqrt(seats)), FEWEST, MOST));

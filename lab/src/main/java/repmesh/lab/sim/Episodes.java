@@ -81,7 +81,7 @@ final class Episodes {
       return;
     }
     assumptions.lostDisk(author);
-    List<Machine> witnesses = fewestWitnessesToAcknowledge(author);
+    List<Machine> witnesses = fewestWitnessesToSeal(author);
     var island = new ArrayList<>(witnesses);
     island.add(author);
     int wipeMillis = random.nextInt(1_500, 7_000);
@@ -150,7 +150,7 @@ final class Episodes {
   }
 
   /** Those of the largest cells, until their cells and the author's have most of the seats. */
-  private List<Machine> fewestWitnessesToAcknowledge(Machine author) {
+  private List<Machine> fewestWitnessesToSeal(Machine author) {
     Cells cells = world.cells();
     int own = cells.cellOf(world.roster().roster().rows().get(author.number()));
     var others =

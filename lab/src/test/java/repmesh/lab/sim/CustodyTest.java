@@ -18,6 +18,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
+import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
@@ -143,12 +144,12 @@ class CustodyTest {
   }
 
   @Test
-  void aWipedAuthorWaitsForTheIslandThatAcknowledgedItsLastPage() {
+  void aWipedAuthorWaitsForTheIslandThatHoldsItsLastPage() {
     World world = started(40);
     Machine author = world.machine(0);
     List<Machine> island = withAuthor(author, world.witnessesOf(author).stream());
     Runnable healIsland = world.network().cut(island, Way.BOTH);
-    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    sealsEntryOne(world, author);
 
     author.kill();
     author.disk().damage(1);
@@ -175,6 +176,12 @@ class CustodyTest {
                 <= directory.roster().seatCount())
         .forEach(it -> byCell.putIfAbsent(cells.cellOf(directory.get(it.number())), it));
     return List.copyOf(byCell.values());
+  }
+
+  /** An island may be large enough to seal a page, and too small to prove three copies of it. */
+  static void sealsEntryOne(World world, Machine author) {
+    post(world, author);
+    assertThat(new Vault(author.disk()).pagesWithEntries(author.number(), 1, 1)).hasSize(1);
   }
 
   static World unstarted(int seats) {

@@ -2,10 +2,12 @@ package repmesh.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.CustodyTest.post;
+import static repmesh.lab.sim.CustodyTest.sealsEntryOne;
 import static repmesh.lab.sim.CustodyTest.started;
 import static repmesh.lab.sim.CustodyTest.withAuthor;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -26,15 +28,15 @@ import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
 /**
- * An author has entry 1 acknowledged by a few seats, loses its disk, and starts where those cannot
- * be heard. It must take no entry until they can, and the next one must be entry 2.
+ * An author has entry 1 sealed by a few seats, loses its disk, and starts where those cannot be
+ * heard. It must take no entry until they can, and the next one must be entry 2.
  */
 class LostDiskTest {
   @Test
   void aWipedAuthorWaitsForItsIslandAfterAnyNumberOfRestarts() {
     World world = started(40);
     Machine author = world.machine(0);
-    Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
+    Runnable heal = sealOnAnIsland(world, author, witnessIsland(world, author));
 
     author.disk().damage(1);
     for (int life = 0; life < 3; life++) {
@@ -51,7 +53,7 @@ class LostDiskTest {
     World world = started(40);
     Machine author = world.machine(0);
     Runnable restore = author.disk().backUp();
-    Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
+    Runnable heal = sealOnAnIsland(world, author, witnessIsland(world, author));
 
     restore.run();
     startsAndWaits(world, author);
@@ -65,7 +67,7 @@ class LostDiskTest {
     Machine author = world.machine(0);
     world.members().forEach(Machine::start);
     world.timeline().runUntil(() -> author.node().status().writable(), 4_000);
-    Runnable heal = acknowledgeOnAnIsland(world, author, witnessIsland(world, author));
+    Runnable heal = sealOnAnIsland(world, author, witnessIsland(world, author));
 
     author.disk().damage(1);
     startsAndWaits(world, author);
@@ -122,7 +124,7 @@ class LostDiskTest {
     Machine author = world.machine(0);
     Runnable restore = author.disk().backUp();
     List<Machine> island = world.members().subList(0, 3);
-    Runnable healFounders = acknowledgeOnAnIsland(world, author, island);
+    Runnable healFounders = sealOnAnIsland(world, author, island);
     List<Machine> added = IntStream.range(0, 25).mapToObj(n -> world.addSeat(n % 4)).toList();
     Runnable healAll = world.network().cut(island.subList(1, 3), Way.BOTH);
     healFounders.run();
@@ -138,6 +140,31 @@ class LostDiskTest {
     startsAndWaits(world, author);
 
     goesOnAfter(healAll, world, author);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anAuthorWaitsForThoseWhoWereItsWitnessesBeforeTheCellsMoved(boolean isWiped) {
+    World world = started(64);
+    Machine author = world.machine(0);
+    Runnable restore = author.disk().backUp();
+    List<Machine> island = witnessIsland(world, author);
+    Runnable heal = sealOnAnIsland(world, author, island);
+    Machine outside =
+        world.members().stream().filter(it -> !island.contains(it)).toList().getFirst();
+    List<Machine> added = world.addSeats(Collections.nCopies(24, 0), world.nowMillis());
+    added.forEach(Machine::start);
+    outside.call(node -> node.enrol(world.roster(), _ -> {}));
+    world.timeline().runFor(6_000);
+
+    if (isWiped) {
+      author.disk().damage(1);
+    } else {
+      restore.run();
+    }
+    startsAndWaits(world, author);
+
+    goesOnAfter(heal, world, author);
   }
 
   @Test
@@ -160,7 +187,7 @@ class LostDiskTest {
     World world = started(9);
     Machine author = world.machine(0);
     List<Machine> island = world.members().subList(0, 5);
-    Runnable heal = acknowledgeOnAnIsland(world, author, island);
+    Runnable heal = sealOnAnIsland(world, author, island);
     for (Machine retired : List.of(island.get(2), island.get(3), island.get(4), world.machine(8))) {
       retired.kill();
       world.retire(retired);
@@ -186,7 +213,7 @@ class LostDiskTest {
     world.timeline().runFor(6_000);
     Runnable restore = author.disk().backUp();
     Runnable healIsland = world.network().cut(island, Way.BOTH);
-    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    sealsEntryOne(world, author);
     author.kill();
     // The liars forget the page, so that their gossip does not give it away.
     lying.forEach(Machine::kill);
@@ -245,9 +272,9 @@ class LostDiskTest {
   }
 
   /** Leaves the author dead, and on the far side of a cut from the rest of the island. */
-  private static Runnable acknowledgeOnAnIsland(World world, Machine author, List<Machine> island) {
+  private static Runnable sealOnAnIsland(World world, Machine author, List<Machine> island) {
     Runnable healIsland = world.network().cut(island, Way.BOTH);
-    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    sealsEntryOne(world, author);
     author.kill();
     world.timeline().runFor(5_000);
     Runnable heal = world.network().cut(island.subList(1, island.size()), Way.BOTH);
