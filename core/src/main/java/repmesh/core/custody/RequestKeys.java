@@ -43,12 +43,16 @@ final class RequestKeys {
   private long unread;
 
   private long unreadStampMillis;
+  private long unreadNextSeq;
   private int attempt;
   private boolean fetching;
   private long patienceMillis = FIRST_PATIENCE_MILLIS;
 
   /** Whether a witness has given a whole step since the first of them was last asked. */
   private boolean hasSource;
+
+  /** Whether all the witnesses have once been asked in vain. */
+  private boolean witnessesFailed;
 
   /** {@code last} is the end of the log. */
   RequestKeys(Self self, Vault vault, Fetcher fetcher, Telling telling, Header last) {
@@ -59,6 +63,7 @@ final class RequestKeys {
     this.fetcher = fetcher;
     this.unread = last.number();
     this.unreadStampMillis = last.stampMillis();
+    this.unreadNextSeq = last.nextSeq();
   }
 
   boolean isComplete() {
@@ -131,6 +136,8 @@ final class RequestKeys {
       Page page = vault.get(self.number(), unread);
       if (unreadStampMillis < self.nowMillis() - READ_BACK_MILLIS || pageByKey.size() >= MAX_KEYS) {
         unread = 0;
+      } else if (page == null && witnessesFailed && unreadHasNoEntries()) {
+        unread--;
       } else if (page == null) {
         fetchUpTo(unread);
         return;
@@ -143,8 +150,15 @@ final class RequestKeys {
         }
         unread = page.header().firstSeq() == 1 ? 0 : unread - 1;
         unreadStampMillis = page.header().previousStampMillis();
+        unreadNextSeq = page.header().firstSeq();
       }
     }
+  }
+
+  /** Such a page goes to the witnesses alone, who may all be liars. It holds no key. */
+  private boolean unreadHasNoEntries() {
+    return unreadNextSeq == 1
+        || !vault.pagesWithEntries(self.number(), unreadNextSeq - 1, 1).isEmpty();
   }
 
   /** Gets this node's own pages back, from the last gap before {@code number} up to it. */
@@ -186,6 +200,7 @@ final class RequestKeys {
       return;
     }
     attempt = attempt % fetcher.allSources() + 1;
+    witnessesFailed |= !hasSource && attempt == fetcher.likelySources();
     if (hasSource && attempt == fetcher.likelySources()) {
       attempt = 1;
       hasSource = false;

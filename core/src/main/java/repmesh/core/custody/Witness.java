@@ -12,6 +12,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
+import repmesh.core.log.Body;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
@@ -64,6 +65,9 @@ public final class Witness {
     /** The highest page that this node was found to lack, while it fetches those before it. */
     long wanted;
 
+    /** The page that was last seen to be synced to the vault. */
+    long synced;
+
     void remember(@Nullable Draft draft) {
       hasLargeDraft = draft != null && draft.page().weight() > LARGEST_DRAFT_IN_MEMORY_BYTES;
       smallDraft = hasLargeDraft ? null : draft;
@@ -111,13 +115,32 @@ public final class Witness {
   }
 
   private void hold(int author, Draft draft, boolean isCopy) {
-    long number = draft.header().number();
-    Service service = service(author);
-    Draft held = draftOf(author);
     self.rations()
         .charge(
             author,
             SYNC_BYTES + (long) Rations.ITEM_BYTES * News.claimedItems(draft.page().news()));
+    if (author == self.number()) {
+      rebuildOwnPage(draft.header().number() - 1);
+    }
+    saveOrRefuse(author, draft, isCopy);
+  }
+
+  /**
+   * A page with no entries has no keepers, so after a lost disk only liars may have it whole. But
+   * its news is all there is to it.
+   */
+  private void rebuildOwnPage(long number) {
+    Bulletin last = vault.has(self.number(), number) ? null : recent.last(self.number());
+    if (last != null && last.number() == number && last.header().entryCount() == 0) {
+      byte[] noEntries = ByteWriter.encode(new Body(List.of(), List.of())::write);
+      vault.put(new Page(last.header(), last.news(), noEntries, last.seal()));
+    }
+  }
+
+  private void saveOrRefuse(int author, Draft draft, boolean isCopy) {
+    long number = draft.header().number();
+    Service service = service(author);
+    Draft held = draftOf(author);
     boolean fenced =
         (service.claim != null && service.claim.incarnation() > draft.incarnation())
             || isOfALaterLife(held, draft.incarnation());
@@ -131,6 +154,16 @@ public final class Witness {
       tellTail(author, draft.incarnation());
     } else if (!isCopy && number > 1 && !vault.has(author, number - 1)) {
       askFor(author, number - 1);
+    } else if (held != null
+        && held.header().number() == number - 1
+        && service.synced != number - 1
+        && vault.has(author, number - 1)) {
+      // A power loss could keep the new draft and drop the page, leaving nothing of the old one.
+      self.disk()
+          .sync(() -> {
+            service.synced = number - 1;
+            saveOrRefuse(author, draft, isCopy);
+          });
     } else {
       if (!isCopy) {
         noteService(service);
@@ -257,8 +290,16 @@ public final class Witness {
     }
     onSealed.accept(page);
     if (held == null || held.header().equals(header)) {
-      self.disk().syncSoon(() -> self.send(header.reporter(), new Kept(header.number())));
+      self.disk().syncSoon(() -> giveReceipt(header));
     }
+  }
+
+  private void giveReceipt(Header page) {
+    Service service = services.get(page.reporter());
+    if (service != null) {
+      service.synced = page.number();
+    }
+    self.send(page.reporter(), new Kept(page.number()));
   }
 
   private void tellTail(int author, long asked) {

@@ -69,6 +69,23 @@ class WitnessTest {
         .isEqualTo(large.header());
   }
 
+  /** Writes that no sync has covered may outlive a power loss in any combination. */
+  @Test
+  void aDraftIsNotOverwrittenBeforeItsPageIsSynced() {
+    List<Page> log = log(2, 0);
+    witness.hold(AUTHOR, draft(log.getFirst()));
+    node.disk.completeSyncs();
+
+    witness.seal(AUTHOR, 1, log.getFirst().signature());
+    witness.hold(AUTHOR, draft(log.getLast()));
+    assertThat(Witness.lastDraftOn(node.disk, AUTHOR)).isEqualTo(1);
+
+    node.disk.completeSyncs();
+    node.disk.completeSyncs();
+    assertThat(Witness.lastDraftOn(node.disk, AUTHOR)).isEqualTo(2);
+    assertThat(node.sent(Held.class)).extracting(Held::number).containsExactly(1L, 2L);
+  }
+
   @Test
   void largePagesWithFewEntriesCannotFillTheVault() {
     log(500, 100_000).forEach(page -> witness.keep(AUTHOR, page));
