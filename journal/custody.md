@@ -44,7 +44,8 @@ These were weighed on paper. Only the chosen one was built.
   of 98 seats gave receipts and stored nothing, and a page was acknowledged on two disks. The first
   guess, that a witness without a link was being skipped, was wrong: the seed failed just the same. Now
   each page with entries also goes to up to 15 *keepers* that the author draws in private, enough to
-  make *f* + 3 holders where that is affordable. Meshes under about 70 seats need none.
+  make *f* + 3 holders where that is affordable. Meshes under about 70 seats need none while all answer.
+  That still left a timer in place of the copies: see [what proves three copies](three-copies.md).
 - **A read of a silent log ended early.** It trusted the last head heard by gossip, and a retired key's
   last page had never been gossiped. The simulator found it in its first 40 seeds. A log that has been
   silent for 3 s is now asked for at all its witnesses.

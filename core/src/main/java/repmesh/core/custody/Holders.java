@@ -1,6 +1,6 @@
 package repmesh.core.custody;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -19,11 +19,10 @@ import repmesh.core.roster.Roster;
 final class Holders {
   private static final long STAND_IN_MILLIS = 10_000;
   private static final long DISTRUST_MILLIS = 600_000;
-  private static final int MOST_KEEPERS = 15;
 
   private final Self self;
   private final List<Line> lines = new ArrayList<>();
-  private final IntSet keepers = new IntLinkedOpenHashSet();
+  private @Nullable Keepers keepers;
   private @Nullable Cells cells;
   private @Nullable Roster sealedUnder;
 
@@ -86,31 +85,23 @@ final class Holders {
     this.self = self;
   }
 
-  /**
-   * Seats that are sent each sealed page with entries, besides the witnesses. Everyone knows who
-   * the witnesses are, so in a large mesh liars can be all of them. These are drawn in private:
-   * enough to outnumber the liars, or for two to be honest but for odds of about one in a billion.
-   */
-  IntSet keepers() {
+  /** Drawn anew for each roster. */
+  Keepers keepers() {
     List<Line> witnessed = lines();
-    List<Reporter> seats = self.roster().seats();
-    int wanted =
-        Math.clamp(
-            (long) Round.COPIES + self.roster().liarsAtMost() - witnessed.size(), 0, MOST_KEEPERS);
-    while (keepers.size() < wanted) {
-      int seat = seats.get(self.random().nextInt(seats.size())).number();
-      if (seat != self.number() && witnessed.stream().noneMatch(line -> line.witness == seat)) {
-        keepers.add(seat);
-      }
+    if (keepers == null) {
+      IntSet witnesses = IntOpenHashSet.toSet(witnessed.stream().mapToInt(Line::witness));
+      IntStream candidates =
+          self.roster().seats().stream()
+              .mapToInt(Reporter::number)
+              .filter(seat -> seat != self.number() && !witnesses.contains(seat));
+      keepers =
+          new Keepers(
+              IntArrayList.toList(candidates),
+              self.roster().liarsAtMost(),
+              witnesses.size(),
+              self.random());
     }
     return keepers;
-  }
-
-  /** One that is only slow stays, or in time the liars, who need no disk, would be all of them. */
-  void keeperFailed(int seat) {
-    if (!self.isLinked(seat)) {
-      keepers.remove(seat);
-    }
   }
 
   /** Has the disk say among which seats the holders of this node's later pages will be. */
@@ -132,7 +123,7 @@ final class Holders {
     if (cells != self.directory().cells()) {
       cells = self.directory().cells();
       lines.clear();
-      keepers.clear();
+      keepers = null;
       IntStream.range(0, cells.count()).forEach(cell -> lines.add(new Line(cell)));
     }
     return lines;

@@ -1,6 +1,5 @@
 package repmesh.core.custody;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -26,7 +25,7 @@ final class Round {
   private final Message message;
   private final IntSet receipts = new IntOpenHashSet();
   private final List<Ask> asks = new ArrayList<>();
-  private IntList keepers = IntList.of();
+  private int keepersAsked;
   private @Nullable Message forKeepers;
   private long judgeAtMillis;
   private boolean judged;
@@ -101,14 +100,13 @@ final class Round {
   }
 
   /**
-   * In a large mesh liars can be most of one log's witnesses, and a receipt for nothing comes
-   * first. So unless the receipts are too many to be theirs, every holder gets its time to answer.
+   * Liars give receipts for nothing, and a cut can leave them the only ones to answer. So this
+   * takes more receipts than can be theirs, however long the rest have been silent.
    */
   boolean isDurable() {
-    long count = seatedHolders().count();
-    return count >= COPIES
+    return seatedHolders().count() >= COPIES
         && hasMajority()
-        && (count >= COPIES + self.roster().liarsAtMost() || judged || allHaveAnswered());
+        && holders.keepers().proveCopies(otherSeatedHolders(), keepersAsked);
   }
 
   boolean isOverdue() {
@@ -118,7 +116,10 @@ final class Round {
   /** Passes over those who have not answered. That a majority did is no reason to keep them. */
   void judge() {
     judged = true;
-    keepers.intStream().filter(seat -> !receipts.contains(seat)).forEach(holders::keeperFailed);
+    // Without a majority the fault is an overload or this node's own, and more keepers add to it.
+    if (forKeepers != null && hasMajority()) {
+      holders.keepers().resize(otherSeatedHolders(), keepersAsked);
+    }
     for (Ask ask : asks) {
       if (!receipts.contains(ask.line().witness())) {
         ask.line().witnessFailed();
@@ -155,19 +156,17 @@ final class Round {
   }
 
   private void sendToKeepers(Message keep) {
-    keepers = new IntArrayList(holders.keepers());
+    IntList keepers = holders.keepers().seats();
+    keepersAsked = Math.max(keepersAsked, keepers.size());
     keepers
         .intStream()
         .filter(seat -> !receipts.contains(seat))
         .forEach(seat -> self.send(seat, keep));
   }
 
-  private boolean allHaveAnswered() {
-    return receipts.containsAll(keepers)
-        && asks.stream()
-            .allMatch(ask ->
-                receipts.contains(ask.line().witness())
-                    || (!self.isLinked(ask.line().witness()) && receipts.contains(ask.standIn())));
+  private IntSet otherSeatedHolders() {
+    return IntOpenHashSet.toSet(
+        seatedHolders().mapToInt(Reporter::number).filter(seat -> seat != self.number()));
   }
 
   private Stream<Reporter> seatedHolders() {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import repmesh.core.host.Self;
+import repmesh.core.quorum.Draws;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
@@ -39,29 +40,6 @@ record Sample(IntList seats, int liarsAtMost) {
 
   /** The number of liars that a draw exceeds with odds below one in a billion. */
   static int liarsAmong(int drawn, int seats, int liars) {
-    int most = Math.min(drawn, liars);
-    if (drawn == seats) {
-      return most;
-    }
-    double tail = 0;
-    for (int count = most; count > 0; count--) {
-      tail +=
-          Math.exp(
-              logChoose(liars, count)
-                  + logChoose(seats - liars, drawn - count)
-                  - logChoose(seats, drawn));
-      if (tail >= ODDS) {
-        return count;
-      }
-    }
-    return 0;
-  }
-
-  private static double logChoose(int n, int k) {
-    double sum = 0;
-    for (int i = 1; i <= k; i++) {
-      sum += Math.log((double) (n - k + i) / i);
-    }
-    return sum;
+    return Draws.liarsAmong(drawn, seats, liars, ODDS);
   }
 }

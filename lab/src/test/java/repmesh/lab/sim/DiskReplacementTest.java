@@ -127,7 +127,7 @@ class DiskReplacementTest {
     var island = new ArrayList<>(hidden);
     island.add(author);
     Runnable heal = world.network().cut(island, Way.BOTH);
-    post(world, author, 10);
+    CustodyTest.sealsEntryOne(world, author);
     long pages = lastPage(author);
     world.timeline().runFor(4_500);
     heal.run();
