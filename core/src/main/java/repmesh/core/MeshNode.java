@@ -12,6 +12,7 @@ import repmesh.core.custody.Author;
 import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.LogRead;
 import repmesh.core.custody.Outcome;
+import repmesh.core.custody.ReadChecks;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.Recovery;
 import repmesh.core.custody.Repair;
@@ -80,6 +81,7 @@ public final class MeshNode implements Inbox {
   private final Freshness freshness;
   private final Canvass canvass;
   private final Fetcher fetcher;
+  private final ReadChecks readChecks;
   private final Teller teller;
   private final Author author;
   private final OwnVerdicts ownVerdicts;
@@ -113,9 +115,17 @@ public final class MeshNode implements Inbox {
     this.freshness = new Freshness(self, gossip, probes, judgement, listener::conditionChanged);
     var tutor = new Tutor(self, registry, gossip, judgement);
     this.canvass = new Canvass(self, probes, judgement.pool().doubts());
-    this.fetcher = new Fetcher(self, vault);
+    this.fetcher = new Fetcher(self, vault, gossip.forkCheck());
+    this.readChecks = new ReadChecks(self, vault, fetcher, gossip.forkCheck());
     var witness =
-        new Witness(self, vault, recent, fetcher, gossip::witnessed, gossip.logs()::counts);
+        new Witness(
+            self,
+            vault,
+            recent,
+            fetcher,
+            gossip.forkCheck(),
+            gossip::witnessed,
+            gossip.logs()::counts);
     this.teller =
         new Teller(
             judgement.pool(),
@@ -199,7 +209,7 @@ public final class MeshNode implements Inbox {
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
   public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
     var query = new LogRead.Query(Math.min(fromSeq, ByteReader.MAX_NUMBER), limit, local);
-    new LogRead(self, fetcher, gossip.logs().head(reporter), query, done).start();
+    new LogRead(self, fetcher, readChecks, gossip.logs().head(reporter), query, done).start();
   }
 
   /** The number of the last entry of a log that this node has heard of, or 0. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.Consumer;
+import repmesh.core.gossip.ForkCheck;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
@@ -24,14 +25,16 @@ public final class Fetcher {
 
   private final Self self;
   private final Vault vault;
+  private final ForkCheck forkCheck;
   private final Long2ObjectMap<Asked> asked = new Long2ObjectLinkedOpenHashMap<>();
 
   private record Asked(
       int peer, Fetch fetch, long deadlineMillis, Consumer<List<Page>> done, Runnable silence) {}
 
-  public Fetcher(Self self, Vault vault) {
+  public Fetcher(Self self, Vault vault, ForkCheck forkCheck) {
     this.self = self;
     this.vault = vault;
+    this.forkCheck = forkCheck;
   }
 
   public void serve(int peer, Fetch fetch) {
@@ -48,19 +51,30 @@ public final class Fetcher {
     self.send(peer, new Fetched(fetch.request(), pages));
   }
 
+  /**
+   * The peer pays for each page, unless a client asked for it or it has been added to the vault.
+   */
   public void fetched(int peer, Fetched answer) {
     Asked ask = asked.get(answer.request());
-    if (ask != null && ask.peer() == peer) {
-      asked.remove(answer.request());
-      List<Page> genuine =
-          answer.pages().stream()
-              .limit(Vault.MAX_RUN_PAGES)
-              .takeWhile(page ->
-                  answers(ask.fetch(), page.header()) && self.isGenuine(page.sealed(), peer))
-              .toList();
-      genuine.forEach(page -> self.rations().refund(peer, page.weight()));
-      ask.done().accept(genuine);
+    if (ask == null || ask.peer() != peer) {
+      return;
     }
+    asked.remove(answer.request());
+    if (peer == self.number()) {
+      ask.done().accept(answer.pages());
+      return;
+    }
+    List<Page> genuine =
+        fitting(ask.fetch(), answer.pages()).stream()
+            .takeWhile(page -> self.isGenuine(page.sealed(), peer))
+            .toList();
+    List<Page> lacking = genuine.stream().filter(page -> !isStored(page)).toList();
+    forkCheck.check(genuine);
+    ask.done().accept(genuine);
+    List<Page> wanted =
+        ask.fetch().bySeq() ? genuine : lacking.stream().filter(this::isStored).toList();
+    wanted.forEach(page -> self.rations().refund(peer, page.weight()));
+    self.rations().charge(peer, (long) Rations.SIGNATURE_BYTES * (genuine.size() - wanted.size()));
   }
 
   public void tick() {
@@ -124,6 +138,28 @@ public final class Fetcher {
     asked.put(
         fetch.request(), new Asked(peer, fetch, self.uptimeMillis() + timeout, done, silence));
     self.send(peer, fetch);
+  }
+
+  private boolean isStored(Page page) {
+    return vault.has(page.header().reporter(), page.header().number());
+  }
+
+  /** As much as an honest answer could be: pages that were asked for, in order, and few enough. */
+  private static List<Page> fitting(Fetch fetch, List<Page> pages) {
+    int count = 0;
+    long last = 0;
+    long bytes = 0;
+    for (Page page : pages) {
+      if (Vault.isFull(count, bytes)
+          || page.header().number() <= last
+          || !answers(fetch, page.header())) {
+        break;
+      }
+      count++;
+      last = page.header().number();
+      bytes += page.weight();
+    }
+    return pages.subList(0, count);
   }
 
   private static boolean answers(Fetch fetch, Header header) {

@@ -19,6 +19,7 @@ public final class LogRead {
 
   private final Self self;
   private final Fetcher fetcher;
+  private final ReadChecks checks;
   private final Header head;
   private final Query query;
   private final Consumer<Reading> done;
@@ -32,9 +33,16 @@ public final class LogRead {
   public record Query(long fromSeq, int limit, boolean local) {}
 
   /** {@code head} is the last page heard of the log, or its origin. */
-  public LogRead(Self self, Fetcher fetcher, Header head, Query query, Consumer<Reading> done) {
+  public LogRead(
+      Self self,
+      Fetcher fetcher,
+      ReadChecks checks,
+      Header head,
+      Query query,
+      Consumer<Reading> done) {
     this.self = self;
     this.fetcher = fetcher;
+    this.checks = checks;
     this.head = head;
     this.query = query;
     this.done = done;
@@ -54,6 +62,7 @@ public final class LogRead {
         pages -> {
           int before = entries.size();
           pages.forEach(this::append);
+          checks.check(source, pages, head);
           proceed(source, entries.size() > before);
         });
   }

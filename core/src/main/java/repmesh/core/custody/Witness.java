@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.gossip.ForkCheck;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
@@ -49,6 +50,7 @@ public final class Witness {
   private final Vault vault;
   private final RecentNews recent;
   private final Fetcher fetcher;
+  private final ForkCheck forkCheck;
   private final Consumer<Page> onSealed;
   private final IntPredicate counts;
   private final Intake intake;
@@ -83,6 +85,7 @@ public final class Witness {
       Vault vault,
       RecentNews recent,
       Fetcher fetcher,
+      ForkCheck forkCheck,
       Consumer<Page> onSealed,
       IntPredicate counts) {
     this.counts = counts;
@@ -90,6 +93,7 @@ public final class Witness {
     this.vault = vault;
     this.recent = recent;
     this.fetcher = fetcher;
+    this.forkCheck = forkCheck;
     this.onSealed = onSealed;
     this.intake = Intake.ofNewPages(self);
   }
@@ -281,6 +285,9 @@ public final class Witness {
   private void store(Page page) {
     Header header = page.header();
     Page held = vault.get(header.reporter(), header.number());
+    if (held == null || !held.header().equals(header)) {
+      forkCheck.check(List.of(page));
+    }
     if (held == null && (isBarred(header.reporter()) || !intake.admits(page))) {
       return;
     }

@@ -53,6 +53,7 @@ public final class Gossip {
   private final RecentNews recent;
   private final Listener listener;
   private final Logs logs;
+  private final ForkCheck forkCheck;
   private final Followers followers;
   private final Sources sources;
   private final Pulls pulls;
@@ -67,7 +68,8 @@ public final class Gossip {
     this.self = self;
     this.recent = recent;
     this.listener = listener;
-    this.logs = new Logs(self, recent, registry, memoryMillis, this::accepted);
+    this.logs = new Logs(self, recent, registry, memoryMillis, new LogsListener());
+    this.forkCheck = new ForkCheck(self.number(), logs, recent, registry);
     this.followers = new Followers(self);
     this.sources = new Sources(self);
     this.pulls = new Pulls(self, logs, recent);
@@ -78,6 +80,10 @@ public final class Gossip {
 
   public Logs logs() {
     return logs;
+  }
+
+  public ForkCheck forkCheck() {
+    return forkCheck;
   }
 
   public boolean isFollowing() {
@@ -287,16 +293,6 @@ public final class Gossip {
     return page.stampMillis() > self.nowMillis() - ageMillis;
   }
 
-  private void accepted(Bulletin bulletin, News news) {
-    // What is replayed is there already, unless it came from the vault.
-    if (isFollowing() || !recent.has(bulletin.reporter(), bulletin.number())) {
-      recent.put(bulletin);
-    }
-    self.count("pages_followed");
-    self.count("news_items", news.size());
-    listener.heard(bulletin.header(), news);
-  }
-
   private long replaySome() {
     int log = unreplayed.getFirst().number();
     logs.vouchFor(log, self.disk().recent().highest(log));
@@ -313,5 +309,26 @@ public final class Gossip {
             recent.runToReplay(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
         .forEach(run -> logs.offer(run, self.number()));
     return logs.reached(log) > before;
+  }
+
+  private final class LogsListener implements Logs.Listener {
+    @Override
+    public void accepted(Bulletin bulletin, News news) {
+      // What is replayed is there already, unless it came from the vault.
+      if (isFollowing() || !recent.has(bulletin.reporter(), bulletin.number())) {
+        recent.put(bulletin);
+      }
+      self.count("pages_followed");
+      self.count("news_items", news.size());
+      listener.heard(bulletin.header(), news);
+    }
+
+    @Override
+    public void followed(Run run) {
+      // What is replayed was compared when it came.
+      if (isFollowing()) {
+        forkCheck.followed(run);
+      }
+    }
   }
 }

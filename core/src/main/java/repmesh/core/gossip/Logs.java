@@ -44,6 +44,9 @@ public final class Logs {
   /** Hears of each page once, in its log's order. */
   interface Listener {
     void accepted(Bulletin bulletin, News news);
+
+    /** After each of its pages has been {@link #accepted}. */
+    void followed(Run run);
   }
 
   private final Self self;
@@ -67,6 +70,11 @@ public final class Logs {
   /** The last page followed, or the log's origin. */
   public Header head(int reporter) {
     return tracks.head(reporter);
+  }
+
+  /** Only for a log of which a page has been followed. */
+  SealedHeader sealedHead(int reporter) {
+    return tracks.sealedHead(reporter);
   }
 
   /** The number of the {@link #head}. */
@@ -242,6 +250,7 @@ public final class Logs {
       boolean counts = isWithinItsEnd(reporter, page.number());
       listener.accepted(page, counts ? news.get(i) : News.NONE);
     }
+    listener.followed(run);
     return Result.ACCEPTED;
   }
 
@@ -251,11 +260,14 @@ public final class Logs {
     if (known == null && ForkProof.conflict(header, head(header.reporter()))) {
       return new ForkProof(other, tracks.sealedHead(header.reporter()));
     }
-    if (known == null || known.equals(otherHash)) {
-      return null;
-    }
-    return Run.among(recent.run(header.reporter(), header.number(), 0, 0), _ -> true).stream()
-        .filter(ours -> ours.first().number() == header.number() && !ours.first().equals(header))
+    return known == null || known.equals(otherHash) ? null : forkWithNews(other, header.number());
+  }
+
+  /** Null unless the page followed at {@code number} conflicts with {@code other}. */
+  @Nullable ForkProof forkWithNews(SealedHeader other, long number) {
+    return Run.among(recent.run(other.header().reporter(), number, 0, 0), _ -> true).stream()
+        .filter(ours -> ours.first().number() == number)
+        .filter(ours -> ForkProof.conflict(other.header(), ours.first()))
         .findFirst()
         .map(ours -> ours.against(other))
         .orElse(null);

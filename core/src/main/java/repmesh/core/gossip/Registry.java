@@ -198,7 +198,9 @@ public final class Registry {
   /** Returns false if the proof was checked, and does not hold. */
   boolean accuse(ForkProof proof, int from) {
     Reporter reporter = self.directory().find(proof.reporter());
-    if (reporter == null || hasForked(reporter.number()) || !self.rations().hasAny(from)) {
+    if (reporter == null
+        || hasForked(reporter.number())
+        || (from != self.number() && !self.rations().hasAny(from))) {
       return true;
     }
     if (proof.holds(self.directory(), self.verifier())) {

@@ -29,6 +29,10 @@ public final class RecentNews {
     this.vault = vault;
   }
 
+  public Vault vault() {
+    return vault;
+  }
+
   public void put(Bulletin bulletin) {
     shelf.put(
         bulletin.header().reporter(),
@@ -162,7 +166,8 @@ public final class RecentNews {
     return followed == null ? witnessed(reporter, number) : followed;
   }
 
-  private @Nullable Bulletin followed(int reporter, long number) {
+  /** Null unless the page is in the news itself. */
+  public @Nullable Bulletin followed(int reporter, long number) {
     byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
     bytesRead += bytes == null ? 0 : bytes.length;
     return bytes == null ? null : ByteReader.decode(bytes, Bulletin::read);

@@ -83,7 +83,7 @@ public final class Vault {
     int bytes = 0;
     long number = ceiling(reporter, Math.max(1, from));
     for (;
-        number != 0 && number < from + limit && !isFull(run, bytes);
+        number != 0 && number < from + limit && !isFull(run.size(), bytes);
         number = ceiling(reporter, number + 1)) {
       Page page = get(reporter, number);
       if (page != null) {
@@ -99,7 +99,7 @@ public final class Vault {
     var run = new ArrayList<Page>();
     int bytes = 0;
     long after = 0;
-    for (long seq = fromSeq; seq < fromSeq + limit && !isFull(run, bytes); ) {
+    for (long seq = fromSeq; seq < fromSeq + limit && !isFull(run.size(), bytes); ) {
       Page page = withEntry(reporter, seq, after);
       if (page == null) {
         break;
@@ -128,10 +128,11 @@ public final class Vault {
 
   /** Whether an answer has no room for more than these pages. */
   public static boolean isFull(List<Page> run) {
-    return isFull(run, run.stream().mapToInt(Page::weight).sum());
+    return isFull(run.size(), run.stream().mapToInt(Page::weight).sum());
   }
 
-  private static boolean isFull(List<Page> run, int bytes) {
-    return run.size() >= MAX_RUN_PAGES || bytes >= MAX_RUN_BYTES;
+  /** The same, for so many pages of that weight. */
+  public static boolean isFull(int pages, long bytes) {
+    return pages >= MAX_RUN_PAGES || bytes >= MAX_RUN_BYTES;
   }
 }

@@ -33,13 +33,20 @@ class BackfillTest {
   private static final long MADE_UP_PAGES = 1L << 40;
 
   private final Follower node = new Follower();
-  private final Fetcher fetcher = new Fetcher(node.self, node.vault);
+  private final Fetcher fetcher = new Fetcher(node.self, node.vault, node.gossip.forkCheck());
   private final Repair repair =
       new Repair(
           node.self,
           node.vault,
           fetcher,
-          new Witness(node.self, node.vault, node.recent, fetcher, _ -> {}, _ -> true),
+          new Witness(
+              node.self,
+              node.vault,
+              node.recent,
+              fetcher,
+              node.gossip.forkCheck(),
+              _ -> {},
+              _ -> true),
           Header::origin,
           () -> Condition.FRESH);
   private final Map<Integer, Vault> vaults = new HashMap<>();

@@ -42,7 +42,7 @@ class HistoryBudgetTest {
               IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, log)))
           .boxed()
           .toList();
-  private final Fetcher fetcher = new Fetcher(node.self, node.vault);
+  private final Fetcher fetcher = new Fetcher(node.self, node.vault, node.gossip.forkCheck());
   private Repair repair = start();
   private long claimed = ENDLESS;
   private boolean servesPages = true;
@@ -86,7 +86,15 @@ class HistoryBudgetTest {
   }
 
   private Repair start() {
-    var witness = new Witness(node.self, node.vault, node.recent, fetcher, _ -> {}, _ -> true);
+    var witness =
+        new Witness(
+            node.self,
+            node.vault,
+            node.recent,
+            fetcher,
+            node.gossip.forkCheck(),
+            _ -> {},
+            _ -> true);
     return new Repair(
         node.self, node.vault, fetcher, witness, Header::origin, () -> Condition.FRESH);
   }

@@ -22,14 +22,15 @@ class RepairTest {
           node.self,
           node.vault,
           node.recent,
-          new Fetcher(node.self, node.vault),
+          new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
+          node.gossip.forkCheck(),
           _ -> {},
           node.gossip.logs()::counts);
   private final Repair repair =
       new Repair(
           node.self,
           node.vault,
-          new Fetcher(node.self, node.vault),
+          new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
           witness,
           node.gossip.logs()::head,
           () -> Condition.FRESH);

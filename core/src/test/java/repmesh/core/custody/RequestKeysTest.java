@@ -26,7 +26,7 @@ class RequestKeysTest {
 
   private final Follower node = new Follower(Seats.roster(10, 10, 10, 10, 10));
   private final Cells cells = node.self.directory().cells();
-  private final Fetcher fetcher = new Fetcher(node.self, node.vault);
+  private final Fetcher fetcher = new Fetcher(node.self, node.vault, node.gossip.forkCheck());
 
   @Test
   void deadSeatsAreNotAskedWhileAWitnessGivesAllThatFitsInAnAnswer() {

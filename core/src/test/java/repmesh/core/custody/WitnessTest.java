@@ -25,7 +25,8 @@ class WitnessTest {
           node.self,
           node.vault,
           node.recent,
-          new Fetcher(node.self, node.vault),
+          new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
+          node.gossip.forkCheck(),
           _ -> {},
           node.gossip.logs()::counts);
 

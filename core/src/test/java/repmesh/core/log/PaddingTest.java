@@ -33,7 +33,8 @@ class PaddingTest {
           node.self,
           node.vault,
           node.recent,
-          new Fetcher(node.self, node.vault),
+          new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
+          node.gossip.forkCheck(),
           _ -> {},
           node.gossip.logs()::counts);
 
