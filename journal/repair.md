@@ -61,9 +61,21 @@ pages, for which checking seals is the limit.
   read back for its idempotency keys were not. It now syncs once after the last check, whoever put the pages.
 - When patience with an endless log ran out, it said `repaired` with no warning for up to 20 minutes, since there was
   no gap below the highest page held.
+- In 6 of 10,000 seeds a new seat said `repaired` with nothing of an old log. The mesh had grown threefold or more, the old seats
+  in reach had not yet got the roster and so admitted no new key, and the new seats were enough answers by themselves. The count must
+  now be met in each earlier roster too. Waiting for the old seats for ever was rejected, since liars can be most of the founders.
+- An answer was opened whole, and refunded whole, before anything asked whether its pages were wanted. Now it ends at the first
+  page out of order, a page is opened only once it is paid for, and only what is stored is refunded.
+- Pages too old to be followed were stored without being compared with anything, so a liar could have each node serve other entries
+  under one number. Chaining every read to the head was rejected: a read of an old entry would fetch the whole log after it. Pages
+  are compared as they come, and a read that cannot be chained on this disk is spot-checked at a witness.
 
 ## What is left
 
 Above 80 seats a log has fewer witnesses than there can be liars, so most of its witnesses must do for vouching.
 That is [bounded by the age of the mesh](lying-witnesses.md#made-up-history). A claim is not proved, so liars can also
 hide that a log is short of copies.
+
+A liar can leave pages on any node, not only on its witnesses. Keepers are drawn in private and any member of a cell can stand in, so
+the receiver cannot tell, and one budget for all such pages would let a liar use up that of honest authors. It can also have four times its
+allowance repaired through made-up gaps. Those look just like the last copy of an honest log, which must gain on an author at full speed.

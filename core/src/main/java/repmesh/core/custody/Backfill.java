@@ -196,7 +196,7 @@ final class Backfill {
         transfer.range.log(),
         span.from(),
         Math.clamp(span.to() - span.from() + 1, 1, Integer.MAX_VALUE),
-        pages -> answered(transfer, pages.stream().takeWhile(Page::isWellFormed).toList()),
+        pages -> answered(transfer, pages),
         () -> timedOut(transfer));
   }
 
@@ -250,10 +250,11 @@ final class Backfill {
     return gained;
   }
 
+  /** A page is opened last, since a few bytes can stand for thousands of items. */
   private boolean admits(Limit limit, Page page) {
     return switch (limit) {
-      case NONE -> true;
-      case HISTORY -> intake.admits(page) || budget.admits(page);
+      case NONE -> page.isWellFormed();
+      case HISTORY -> intake.admits(page) || (budget.admits(page) && page.isWellFormed());
       case INTAKE -> intake.admits(page);
     };
   }

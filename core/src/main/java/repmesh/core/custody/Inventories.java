@@ -181,7 +181,12 @@ final class Inventories {
     }
     long needed = Math.min(others, others / 2 + 1 + poll.directory.roster().liarsAtMost());
     return new LogCopies(
-        poll.directory, poll.log, poll.holdings, spokenFor >= needed, allWereAsked);
+        poll.directory,
+        poll.log,
+        poll.holdings,
+        peer -> peer == self.number() || poll.answered.contains(peer),
+        spokenFor >= needed,
+        allWereAsked);
   }
 
   private IntStream otherMembers(Cells cells, int cell) {

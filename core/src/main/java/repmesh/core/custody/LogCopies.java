@@ -22,6 +22,7 @@ final class LogCopies {
   private final Directory directory;
   private final Reporter author;
   private final Int2ObjectMap<Holding> holdings;
+  private final IntPredicate answered;
   private final boolean enoughAnswered;
   private final boolean allWereAsked;
 
@@ -34,11 +35,13 @@ final class LogCopies {
       Directory directory,
       int log,
       Int2ObjectMap<Holding> holdings,
+      IntPredicate answered,
       boolean enoughAnswered,
       boolean allWereAsked) {
     this.directory = directory;
     this.author = directory.get(log);
     this.holdings = holdings;
+    this.answered = answered;
     this.enoughAnswered = enoughAnswered;
     this.allWereAsked = allWereAsked;
     this.gapFree = seats().mapToLong(seat -> holdings.get(seat).gapFreeUpTo()).sorted().toArray();
@@ -49,6 +52,11 @@ final class LogCopies {
   /** Whether so many answered that one of them holds each page that was acknowledged. */
   boolean enoughAnswered() {
     return enoughAnswered;
+  }
+
+  /** {@link #enoughAnswered} goes by the present roster. This is the doubt that it leaves. */
+  boolean mayMissPagesAfter(long stampMillis) {
+    return EarlierRosters.mayHidePages(directory.roster(), author, stampMillis, answered);
   }
 
   /** Whether every seat was asked. Until then, a former witness may hold what the others lack. */

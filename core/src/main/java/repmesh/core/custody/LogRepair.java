@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.MissingRange.Limit;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
+import repmesh.core.log.Page;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Holding;
 
@@ -62,6 +63,11 @@ final class LogRepair {
   /** The last page heard of, at the last review and at the one before. */
   private long heard = -1;
 
+  private long heardStampMillis;
+
+  /** The seats of an earlier roster have not said where the log ends, and patience has run out. */
+  private boolean isEndDoubted;
+
   /** Later pages than this may be on their way. */
   private long due;
 
@@ -100,7 +106,8 @@ final class LogRepair {
   }
 
   boolean isShortOfCopies() {
-    return pollsShortOfCopies == POLLS_TO_WARN
+    return isEndDoubted
+        || pollsShortOfCopies == POLLS_TO_WARN
         || (!believesWitnesses() && ranges.stream().anyMatch(this::isOnlyWitnessed));
   }
 
@@ -132,6 +139,8 @@ final class LogRepair {
     isSilent = silent || isRetired;
     due = heard < 0 ? head.number() : heard;
     heard = head.number();
+    heardStampMillis = head.stampMillis();
+    isEndDoubted &= isSilent;
     noteNewGap();
     ranges.forEach(range -> range.trim(vault));
     if (ranges.stream().anyMatch(this::isOnlyWitnessed)) {
@@ -201,6 +210,7 @@ final class LogRepair {
     boolean hasDoubt =
         hasGap
             || !isEndKnown()
+            || isEndDoubted
             || pollsShortOfCopies > 0
             || !ranges.stream().allMatch(MissingRange::isDone);
     pollRestMillis = hasDoubt ? pollRestMillis : 0;
@@ -218,7 +228,7 @@ final class LogRepair {
     // lies can make a gap at any time, which must not have every seat asked each time.
     boolean everySeat =
         isRepaired
-            ? asksAgain && hasGap && now - polledAllMillis >= auditMillis
+            ? asksAgain && (hasGap || isEndDoubted) && now - polledAllMillis >= auditMillis
             : asksAgain || (!wasRepaired && (heard == 0 || isRetired));
     polledAllMillis = everySeat ? now : polledAllMillis;
     polledMillis = now;
@@ -234,7 +244,7 @@ final class LogRepair {
     copies = found;
     polledUpTo = upTo;
     if (found.enoughAnswered()) {
-      endCheckedAt = heardThen;
+      checkEnd(found, heardThen);
     }
     pollsShortOfCopies = areTooFew(found) ? Math.min(POLLS_TO_WARN, pollsShortOfCopies + 1) : 0;
     for (MissingRange range : found.ranges(upTo)) {
@@ -245,6 +255,19 @@ final class LogRepair {
       }
       ranges.add(range);
       backfill.add(range);
+    }
+  }
+
+  /** Liars can be most of an earlier roster, so its seats are not waited for for ever. */
+  private void checkEnd(LogCopies found, long heardThen) {
+    Page last = isSilent ? vault.get(log, vault.highest(log)) : null;
+    long stampMillis = Math.max(heardStampMillis, last == null ? 0 : last.header().stampMillis());
+    if (!isSilent || !found.mayMissPagesAfter(stampMillis)) {
+      endCheckedAt = heardThen;
+      isEndDoubted = false;
+    } else if (found.allWereAsked() && self.uptimeMillis() >= patientUntilMillis && !isRepaired) {
+      endCheckedAt = heardThen;
+      isEndDoubted = true;
     }
   }
 

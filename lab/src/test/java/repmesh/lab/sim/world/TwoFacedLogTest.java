@@ -118,7 +118,8 @@ class TwoFacedLogTest {
   }
 
   private Page page(Header before, long stampMillis, int address) {
-    var entry = new Entry(Kind.ATTACK, Prefix.parse("192.0.2." + address), Category.SCAN, 80);
+    var entry =
+        new Entry(Kind.ATTACK, Prefix.parse("192.0.2." + address + "/32"), Category.SCAN, 80);
     byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
     byte[] news = ByteWriter.encode(News.NONE::write);
     var header =
