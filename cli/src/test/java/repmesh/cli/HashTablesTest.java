@@ -57,10 +57,11 @@ class HashTablesTest {
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """
-          core.custody.Inventories core.gossip.Pulls core.gossip.Registry core.custody.Round
+          core.custody.Inventories core.gossip.Registry core.custody.Round
           core.inquiry.Exhibits core.inquiry.Explanation core.inquiry.Sweep core.quorum.Seats
           core.roster.Directory node.api.StatusRoutes node.monitor.Chronicle node.monitor.Survey
           node.monitor.BlockOutlook node.proof.ProofCheck
+          core.custody.RecoveryQuorum core.sync.InformedQuorum
           """,
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
