@@ -4,7 +4,9 @@ import static repmesh.lab.sim.check.Invariant.A_CONNECTED_NODE_IS_FRESH;
 import static repmesh.lab.sim.check.Invariant.A_CUT_OFF_NODE_IS_STALE;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_FRESH_NODE_CONFIRMS;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import repmesh.core.custody.Outcome;
 import repmesh.core.log.Header;
@@ -25,6 +27,7 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
 
   private final Reach reach;
   private final Set<Header> sealedWhileNotFresh = new HashSet<>();
+  private final Map<Machine, Long> lastSealed = new HashMap<>();
 
   FreshnessCheck(Reach reach) {
     this.reach = reach;
@@ -59,7 +62,10 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
 
   @Override
   public void sealed(Machine author, Header header) {
-    if (author.isHonest() && !author.saysFresh()) {
+    // A recovery may sign again a seal that a power loss took. What counts is the first time.
+    boolean isNew = header.number() > lastSealed.getOrDefault(author, 0L);
+    lastSealed.merge(author, header.number(), Math::max);
+    if (isNew && author.isHonest() && !author.saysFresh()) {
       sealedWhileNotFresh.add(header);
     }
   }
