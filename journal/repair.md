@@ -63,7 +63,8 @@ pages, for which checking seals is the limit.
   no gap below the highest page held.
 - In 6 of 10,000 seeds a new seat said `repaired` with nothing of an old log. The mesh had grown threefold or more, the old seats
   in reach had not yet got the roster and so admitted no new key, and the new seats were enough answers by themselves. The count must
-  now be met in each earlier roster too. Waiting for the old seats for ever was rejected, since liars can be most of the founders.
+  now be met in each earlier roster too. The first version waited an hour for the old seats, and a seed in which two of six founders
+  lied kept a whole mesh from saying `repaired`. It now waits 20 s, and then warns of the log.
 - An answer was opened whole, and refunded whole, before anything asked whether its pages were wanted. Now it ends at the first
   page out of order, a page is opened only once it is paid for, and only what is stored is refunded.
 - Pages too old to be followed were stored without being compared with anything, so a liar could have each node serve other entries

@@ -33,6 +33,9 @@ final class LogRepair {
    */
   static final long PATIENCE_MILLIS = 3_600_000;
 
+  /** After this, silent seats of an earlier roster are warned of and no longer waited for. */
+  private static final long EARLIER_SEATS_MILLIS = 20_000;
+
   private static final long LEAST_AUDIT_MILLIS = 10_000;
 
   /** An inventory opens links, so a larger mesh takes them more seldom: 10 minutes at 3,000. */
@@ -67,6 +70,8 @@ final class LogRepair {
 
   /** The seats of an earlier roster have not said where the log ends, and patience has run out. */
   private boolean isEndDoubted;
+
+  private long doubtEndFromMillis = Long.MAX_VALUE;
 
   /** Later pages than this may be on their way. */
   private long due;
@@ -118,6 +123,7 @@ final class LogRepair {
     copies = null;
     heard = -1;
     endCheckedAt = -1;
+    doubtEndFromMillis = Long.MAX_VALUE;
     waitedOnWitnessesMillis = 0;
     pollRestMillis = 0;
   }
@@ -258,16 +264,19 @@ final class LogRepair {
     }
   }
 
-  /** Liars can be most of an earlier roster, so its seats are not waited for for ever. */
+  /** Liars can be most of an earlier roster, so its seats are not waited for for long. */
   private void checkEnd(LogCopies found, long heardThen) {
     Page last = isSilent ? vault.get(log, vault.highest(log)) : null;
     long stampMillis = Math.max(heardStampMillis, last == null ? 0 : last.header().stampMillis());
     if (!isSilent || !found.mayMissPagesAfter(stampMillis)) {
       endCheckedAt = heardThen;
       isEndDoubted = false;
-    } else if (found.allWereAsked() && self.uptimeMillis() >= patientUntilMillis && !isRepaired) {
-      endCheckedAt = heardThen;
-      isEndDoubted = true;
+    } else if (found.allWereAsked() && !isRepaired) {
+      doubtEndFromMillis = Math.min(doubtEndFromMillis, self.uptimeMillis() + EARLIER_SEATS_MILLIS);
+      if (self.uptimeMillis() >= doubtEndFromMillis) {
+        endCheckedAt = heardThen;
+        isEndDoubted = true;
+      }
     }
   }
 

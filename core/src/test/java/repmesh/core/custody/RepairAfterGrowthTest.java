@@ -45,8 +45,11 @@ class RepairAfterGrowthTest {
 
   @Test
   void newSeatsCannotSayThatAnOldLogIsEmpty() {
-    runFor(60_000);
-    assertThat(repair.status().repaired()).isFalse();
+    for (int step = 0; step < 1_200; step++) {
+      runFor(50);
+      RepairStatus status = repair.status();
+      assertThat(status.repaired() && !status.shortOfCopies().contains(LOG)).isFalse();
+    }
 
     foundersAnswer = true;
     runFor(15_000);
@@ -57,9 +60,9 @@ class RepairAfterGrowthTest {
 
   @Test
   void foundersThatStaySilentAreWarnedOfUntilTheyAnswer() {
-    runFor(10_000);
-    node.uptimeMillis += LogRepair.PATIENCE_MILLIS;
-    runFor(30_000);
+    runFor(15_000);
+    assertThat(repair.status().repaired()).isFalse();
+    runFor(25_000);
     assertThat(repair.status().repaired()).isTrue();
     assertThat(repair.status().shortOfCopies()).contains(LOG);
 
