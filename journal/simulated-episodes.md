@@ -38,5 +38,5 @@ Replacing disks did not fail there: a simulated log is so short that it is repai
 **Wrong guesses.** A majority always has a node that stored an acknowledged verdict: not if that node is the one that was wiped. And
 a block of an old roster always spreads or is withdrawn: not if half the seats have only just started. Both are now stated exceptions.
 
-**Cost.** Runs of a quarter of an hour were one seed in eight and 45% of the time, most of it the core's sweeps over old evidence. They
-are now one in thirteen, and begin stories only near a fault. `--scenario long-random` still makes every seed long.
+**Cost.** Runs of a quarter of an hour were one seed in eight and 45% of the time, most of it the core's sweeps over old evidence. We cut
+them to one in thirteen, with stories only near a fault. A review counted that as a sixth of their former load, for no reason but cost, so they are as they were.

@@ -18,9 +18,6 @@ final class Faults {
   private static final int FEWEST = 10;
   private static final int OUTLASTING_GAP_MILLIS = 130_000;
 
-  /** For how long before and after each fault stories begin. */
-  private static final int BUSY_MILLIS = 10_000;
-
   private final Run run;
   private final World world;
   private final RandomGenerator random;
@@ -75,7 +72,7 @@ final class Faults {
     int faultsLeft = FEWEST + random.nextInt(8);
     operator.beginRounds();
     while (faultsLeft + planned.size() > 0) {
-      awaitNextFault(random.nextInt(gapMillis));
+      world.timeline().runFor(random.nextInt(gapMillis));
       Machine target = disruptions.pick(Machine::isRunning);
       if (target == null) {
         continue;
@@ -88,16 +85,6 @@ final class Faults {
       }
     }
     world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
-  }
-
-  /** Most of a long run's cost is its evidence, and a story far from any fault tests little. */
-  private void awaitNextFault(int millis) {
-    int restMillis = Math.max(0, millis - 2 * BUSY_MILLIS);
-    world.timeline().runFor((millis - restMillis) / 2);
-    run.stories().setResting(true);
-    world.timeline().runFor(restMillis);
-    run.stories().setResting(false);
-    world.timeline().runFor(Math.ceilDiv(millis - restMillis, 2));
   }
 
   private void injectOne(Machine target) {
@@ -130,10 +117,10 @@ final class Faults {
     }
   }
 
-  /** One seed in thirteen outlasts its early news, and one in six more at least its blocks. */
+  /** One seed in eight outlasts its early news, and as many more at least its blocks. */
   private int drawGapMillis() {
     int luck = random.nextInt(35);
-    if (luck < 3 && world.seats().size() <= 12) {
+    if (luck < 5 && world.seats().size() <= 12) {
       return OUTLASTING_GAP_MILLIS;
     }
     return luck < 9 && world.seats().size() <= 16 ? 20_000 : random.nextInt(500, 8_000);

@@ -34,7 +34,10 @@ record Read(List<Sighting> sightings, List<String> faults) {
 
   List<Flow> flows() {
     assertThat(faults).isEmpty();
-    return sightings.stream().filter(Flow.class::isInstance).map(Flow.class::cast).toList();
+    return sightings.stream()
+        .filter(it -> !(it instanceof HalfSession))
+        .map(Flow.class::cast)
+        .toList();
   }
 
   List<Alert> alerts() {

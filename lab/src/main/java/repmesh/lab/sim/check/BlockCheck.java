@@ -153,7 +153,9 @@ final class BlockCheck implements Watcher {
     }
     return holders <= (seats.size() - 1) / 5
         && 2 * deniers <= seats.size()
-        && (block || reference.mayBeLifted(prefix));
+        && (block
+            ? !reference.mustLift(prefix, world.nowMillis() - PROMISED_MILLIS)
+            : reference.mayBeLifted(prefix));
   }
 
   private List<Prefix> due() {

@@ -52,8 +52,8 @@ final class HoldCheck implements Watcher {
   }
 
   /**
-   * A block that never reached all may be withdrawn: if the roster changed while it spread, or by a
-   * node that showed it from its own disk before it could ask its peers.
+   * A block that never reached most may be withdrawn: if the roster changed while it spread, or by
+   * a node that showed it from its own disk before it could ask its peers.
    */
   @Override
   public void unblocked(Machine machine, Prefix prefix) {
@@ -63,6 +63,11 @@ final class HoldCheck implements Watcher {
     rosters.decidesNow(machine);
     boolean mayWithdraw =
         !established.contains(prefix)
+            && 2
+                    * holders.getOrDefault(prefix, Set.of()).stream()
+                        .filter(honestSeats::contains)
+                        .count()
+                <= world.seats().size()
             && (!machine.saysFresh() || reference.spansARosterChange(prefix));
     if (!mayWithdraw && !reference.mayHaveEnded(prefix)) {
       throw ONLY_EXPIRY_OR_A_QUORUM_LIFTS.broken(machine + " no longer blocks " + prefix);

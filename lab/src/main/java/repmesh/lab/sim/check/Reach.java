@@ -165,10 +165,12 @@ final class Reach {
     Predicate<Machine> isFounder = seat -> rows.get(seat.number()).isFounder();
     List<Machine> counting = reached.stream().filter(seat -> newest.has(seat.number())).toList();
     long informed = counting.stream().filter(isFounder.or(everFresh::contains)).count();
+    long founders = world.seats().stream().filter(isFounder).count();
+    long lying = (founders - 1) / 5;
     return !isFresh(machine)
         && informed <= 2L * newest.liarsAtMost()
-        && world.seats().stream()
-            .anyMatch(seat -> isFounder.test(seat) && seat.isHonest() && !reached.contains(seat));
+        && counting.stream().filter(isFounder).count()
+            < Math.min(founders - lying, newest.liarsAtMost() + 1 + lying);
   }
 
   private static boolean isFresh(Machine machine) {

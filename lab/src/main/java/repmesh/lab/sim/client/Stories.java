@@ -22,7 +22,6 @@ public final class Stories {
   private final RandomGenerator random;
   private int prefixes;
   private boolean stopped;
-  private boolean resting;
 
   public Stories(World world, Clients clients, RandomGenerator random) {
     this.world = world;
@@ -37,11 +36,6 @@ public final class Stories {
 
   public void stop() {
     stopped = true;
-  }
-
-  /** No story begins meanwhile, and those that have begun go on. */
-  public void setResting(boolean resting) {
-    this.resting = resting;
   }
 
   Prefix newPrefix() {
@@ -92,7 +86,7 @@ public final class Stories {
   }
 
   private void beginStory() {
-    if (stopped || resting) {
+    if (stopped) {
       return;
     }
     switch (random.nextInt(12)) {
