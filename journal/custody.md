@@ -97,6 +97,20 @@ again only with a new key. Up to 16 seats neither rule can apply.
 
 Both rules turned out to be too weak, and were [replaced](recovery-quorum.md).
 
+## A forker's history
+
+A proven fork used to stop all repair of that log. In a simulated mesh of 6 seats, replacing the five honest disks in
+turn then took every copy of a verdict that was acknowledged before the seat was captured, with no warning.
+
+| Option | Outcome |
+|---|---|
+| Repair up to the fork | The forker chooses where it forks, and can fork page 1 |
+| Repair it as any other log | The forker alone could go on filling disks at four times its allowance |
+| **Repair the pages that are vouched for, and never from the forker** | Chosen. Pages that too few others offer are not fetched, and the log is shown as short of copies |
+
+Left: an inventory names pages by number alone, so another liar can hand out a different branch under the same numbers.
+In a large mesh, liars who are most of the log's witnesses can still pass off new pages as history to a node that has just started.
+
 ## A stolen key
 
 A fork proof has no trustworthy time, so a thief's fork after a rotation looks like the owner's before

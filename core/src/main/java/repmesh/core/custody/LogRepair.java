@@ -3,6 +3,7 @@ package repmesh.core.custody;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.MissingRange.Limit;
 import repmesh.core.host.Self;
@@ -23,6 +24,9 @@ import repmesh.core.wire.Message.Holding;
  *
  * <p>The news tells where a live log ends, so one without gaps takes no message to verify. A few
  * new pages that are missing are asked of their author. Anything else takes an inventory.
+ *
+ * <p>Of a forker's log, only pages that are vouched for are fetched. They include what was
+ * acknowledged before the fork, and since no honest witness takes more, nothing new.
  */
 final class LogRepair {
   static final long REVIEW_MILLIS = 2_000;
@@ -51,6 +55,7 @@ final class LogRepair {
   private final Vault vault;
   private final Inventories inventories;
   private final Backfill backfill;
+  private final IntPredicate isBarred;
   private final int log;
   private final long patientUntilMillis;
   private final List<MissingRange> ranges = new ArrayList<>();
@@ -70,6 +75,9 @@ final class LogRepair {
 
   /** The seats of an earlier roster have not said where the log ends, and patience has run out. */
   private boolean isEndDoubted;
+
+  /** Too few offer some pages of a forker for them to be fetched, yet they may be honest. */
+  private boolean refusesPages;
 
   private long doubtEndFromMillis = Long.MAX_VALUE;
 
@@ -95,11 +103,18 @@ final class LogRepair {
   private long pollRestMillis;
   private long polledAllMillis = Long.MIN_VALUE / 2;
 
-  LogRepair(Self self, Vault vault, Inventories inventories, Backfill backfill, int log) {
+  LogRepair(
+      Self self,
+      Vault vault,
+      Inventories inventories,
+      Backfill backfill,
+      IntPredicate isBarred,
+      int log) {
     this.self = self;
     this.vault = vault;
     this.inventories = inventories;
     this.backfill = backfill;
+    this.isBarred = isBarred;
     this.log = log;
     this.polledMillis = self.uptimeMillis();
     this.patientUntilMillis = polledMillis + PATIENCE_MILLIS;
@@ -112,6 +127,7 @@ final class LogRepair {
 
   boolean isShortOfCopies() {
     return isEndDoubted
+        || refusesPages
         || pollsShortOfCopies == POLLS_TO_WARN
         || (!believesWitnesses() && ranges.stream().anyMatch(this::isOnlyWitnessed));
   }
@@ -142,12 +158,16 @@ final class LogRepair {
       isRetired = true;
       unverify();
     }
-    isSilent = silent || isRetired;
+    isSilent = silent || isRetired || isBarred.test(log);
     due = heard < 0 ? head.number() : heard;
     heard = head.number();
     heardStampMillis = head.stampMillis();
     isEndDoubted &= isSilent;
     noteNewGap();
+    if (isBarred.test(log)) {
+      askAuthorFor(null);
+      ranges.forEach(this::restrictForFork);
+    }
     ranges.forEach(range -> range.trim(vault));
     if (ranges.stream().anyMatch(this::isOnlyWitnessed)) {
       waitedOnWitnessesMillis += self.uptimeMillis() - reviewedMillis;
@@ -247,6 +267,7 @@ final class LogRepair {
   private void take(LogCopies found, long heardThen, long upTo) {
     ranges.forEach(MissingRange::cancel);
     ranges.clear();
+    refusesPages = false;
     copies = found;
     polledUpTo = upTo;
     if (found.enoughAnswered()) {
@@ -259,8 +280,21 @@ final class LogRepair {
       if (!found.isSurelyHeldUpTo(range.to())) {
         range.limitTo(wasRepaired ? Limit.INTAKE : Limit.HISTORY);
       }
+      if (isBarred.test(log)) {
+        restrictForFork(range);
+      }
       ranges.add(range);
       backfill.add(range);
+    }
+  }
+
+  /** A forker is no source, since it would hand out another branch under the same numbers. */
+  private void restrictForFork(MissingRange range) {
+    range.dropSources(isBarred);
+    if (range.limit() == Limit.INTAKE) {
+      range.trim(vault);
+      refusesPages |= !range.isDone();
+      range.cancel();
     }
   }
 

@@ -3,6 +3,7 @@ package repmesh.core.custody;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.IntPredicate;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Holding;
 
@@ -119,6 +120,10 @@ final class MissingRange {
 
   boolean isResting(long uptimeMillis) {
     return uptimeMillis < restUntilMillis;
+  }
+
+  void dropSources(IntPredicate unwanted) {
+    spans.keySet().removeIf(unwanted);
   }
 
   void cancel() {

@@ -165,11 +165,12 @@ public final class Repair {
               || cells.firstInLine(
                       cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
                   == self.number();
-      if ((isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS) && !witness.isBarred(log)) {
+      if (isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS) {
         if (isOwed) {
           owed.add(log);
         }
-        Header head = heads.apply(log);
+        // A forker's news may be of a branch that nobody holds, so only the holders tell its end.
+        Header head = witness.isBarred(log) ? Header.origin(log) : heads.apply(log);
         if (head.number() > vault.highest(log)) {
           witness.sealFromNews(log);
         }
@@ -182,6 +183,6 @@ public final class Repair {
 
   private LogRepair repairOf(int log) {
     return repairs.computeIfAbsent(
-        log, _ -> new LogRepair(self, vault, inventories, backfill, log));
+        log, _ -> new LogRepair(self, vault, inventories, backfill, witness::isBarred, log));
   }
 }

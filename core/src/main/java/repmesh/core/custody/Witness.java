@@ -230,8 +230,8 @@ public final class Witness {
   }
 
   /**
-   * A forker and its guests get no more of this disk. A retired key's log is still its seat's
-   * history, whoever has forked it.
+   * A forker and its guests get no new pages onto this disk. A retired key's log is still its
+   * seat's history, whoever has forked it.
    */
   boolean isBarred(int log) {
     Reporter author = self.directory().get(log);

@@ -19,6 +19,8 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Physics;
@@ -74,6 +76,31 @@ class DiskReplacementTest {
       // Of six seats, too few are left for the witness to be sure where its own log ends.
       await(world, () -> seats == 6 ? lacksOnlyItsEnd(witness) : isRepaired(witness), 40_000);
       assertKeeps(witness, author, pages.get(i));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 24})
+  void whatWasAcknowledgedBeforeASeatForkedOutlivesEveryHonestDisk(int seats) {
+    World world = started(seats);
+    Machine forker = world.machine(0);
+    post(world, forker, 10);
+    long pages = lastPage(forker);
+    world.timeline().runFor(1_000);
+    forker.kill();
+    forker.corrupt(
+        List.of(Trick.FORK), new Pact(1, World.EPOCH_MILLIS, 0, 0, SHORT_LIVED.memoryMillis()));
+    forker.start();
+    List<Machine> honest = world.witnessesOf(forker).stream().filter(Machine::isHonest).toList();
+    await(world, () -> honest.stream().allMatch(it -> knowsOfAFork(it, forker)), 30_000);
+    world.timeline().runFor(SHORT_LIVED.keepNewsMillis() + 10_000);
+
+    for (Machine witness : honest) {
+      wipe(witness);
+      await(world, () -> isRepaired(witness), 60_000);
+      assertThat(knowsOfAFork(witness, forker)).isTrue();
+      assertKeeps(witness, forker, pages);
+      assertThat(shortOfCopies(witness)).isEmpty();
     }
   }
 
@@ -196,6 +223,10 @@ class DiskReplacementTest {
 
   private static boolean isRepaired(Machine machine) {
     return machine.node().status().repair().repaired();
+  }
+
+  private static boolean knowsOfAFork(Machine judge, Machine forker) {
+    return judge.node().status().forked().contains(forker.number());
   }
 
   private static List<Integer> shortOfCopies(Machine machine) {

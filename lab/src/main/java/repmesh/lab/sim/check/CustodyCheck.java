@@ -93,6 +93,11 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   @Override
   public void stored(Machine holder, int reporter, long number, byte[] bytes) {
     if (!world.isHonest(reporter)) {
+      logs.keySet().stream()
+          .filter(author -> author.number() == reporter)
+          .flatMap(author -> promised(author).stream())
+          .filter(page -> Arrays.equals(page.bytes, bytes))
+          .forEach(page -> page.holders.put(holder, world.nowMillis()));
       return;
     }
     Machine author = world.machine(reporter);
@@ -157,8 +162,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     int cell = directory.cells().cellOf(directory.get(holder.number()));
     logs.forEach((author, log) -> {
       int number = author.number();
-      if (!author.isHonest()
-          || directory.find(number) == null
+      if (directory.find(number) == null
           || (number != holder.number()
               && directory.cells().witness(cell, number) != holder.number())) {
         return;
@@ -200,12 +204,12 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   }
 
   List<Machine> authors() {
-    return logs.keySet().stream().filter(Machine::isHonest).toList();
+    return List.copyOf(logs.keySet());
   }
 
   /** The entries of a log, up to the first page that is on no disk yet. */
   List<Entry> entries(Machine author) {
-    return log(author).stream()
+    return promised(author).stream()
         .takeWhile(page -> page.bytes != null && !leftWithItsKey(author, page))
         .flatMap(page -> page.entries.stream())
         .toList();
@@ -220,7 +224,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     for (Machine author : authors()) {
       long wanted =
           world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
-      for (Sealed page : log(author)) {
+      for (Sealed page : promised(author)) {
         if (page.entries.isEmpty() || leftWithItsKey(author, page)) {
           continue;
         }
@@ -293,6 +297,16 @@ final class CustodyCheck implements Watcher, Clients.Listener {
 
   private Sealed page(Machine author, long number) {
     return log(author).get((int) number - 1);
+  }
+
+  /** All of an honest log, and a captured seat's up to the last page that was acknowledged. */
+  private List<Sealed> promised(Machine author) {
+    List<Sealed> log = log(author);
+    int end = log.size();
+    while (!author.isHonest() && end > 0 && log.get(end - 1).acknowledgedMillis == Long.MAX_VALUE) {
+      end--;
+    }
+    return log.subList(0, end);
   }
 
   private List<Sealed> log(Machine author) {
