@@ -3,6 +3,7 @@ package repmesh.lab.sim.check;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import repmesh.core.custody.Outcome;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
@@ -70,7 +71,12 @@ final class VerdictReach implements Clients.Listener {
         delayedUntilMillis.replace(request, NOT_YET, now);
       }
     });
-    spreading.keySet().removeIf(request -> sinceMillis(request) < now - BlockCheck.PROMISED_MILLIS);
+    // While its author is cut off from some, a change of seats can yet make those the majority.
+    spreading
+        .keySet()
+        .removeIf(request ->
+            sinceMillis(request) < now - BlockCheck.PROMISED_MILLIS
+                && !hasBeenCutOffFromSome(request, seats));
   }
 
   private boolean isOutOfReach(Request request, Stored stored, List<Machine> seats) {
@@ -86,6 +92,12 @@ final class VerdictReach implements Clients.Listener {
     return (seats.stream().anyMatch(it -> it.disk().lostMillis() >= request.postedMillis())
             || !stored.seats.equals(seats))
         && holders.stream().noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
+  }
+
+  private boolean hasBeenCutOffFromSome(Request request, List<Machine> seats) {
+    List<Machine> reached = Objects.requireNonNull(spreading.get(request)).reached;
+    return seats.stream()
+        .anyMatch(it -> !reached.contains(it) && !world.network().joins(request.machine(), it));
   }
 
   private boolean lacksTheRoster(Machine author) {
