@@ -69,7 +69,11 @@ At 3,000 seats, from `--study promise,attacks` with two seeds, against ten seeds
   100 errors of its own raised the sum of the weights there from 81.4 to 99.2, and took that back with 1,600 right verdicts. A node that hears
   both at once never sees the rise. The same trick with the liars' own weights gives 3.8 points, under the old rule too. Either is enough to make
   one node block alone. These two figures are from one node's credibility in a unit test; the block was not played out. The pool now uses a
-  higher weight only once it has lasted 3 s (`Scales`), which leaves the trick only a node that is also cut off. A block that a real rise completes is 3 s later.
+  higher weight only once it has lasted 7 s (`Scales`), which leaves the trick only a node that is also cut off. A block that a real rise completes is 7 s later.
+- **A node's own opinions can do the same, with no liar.** A harsher opinion used to be on the safe side. Now it can raise the shared debt, and so
+  excuse another seat. Five long seeds in about 7,000 ended with one node blocking alone. In two, a node that had just caught up heard old
+  confirmations again in another order, and lifted a seat from 0.82 to 0.99, or from 0.74 to 0.85. A replay now adds nothing to the charges that it adopted.
+  In another the rise lasted 5.5 s, until the next comparison, so our first wait of 3 s was too short.
 
 ## What went wrong
 

@@ -18,10 +18,11 @@ public final class Scales {
   private static final long PERIOD_MILLIS = 15_000;
 
   /**
-   * Liars can lift weights at one node for as long as a page takes to reach the others. So a rise
-   * counts only once it has lasted longer than that.
+   * Liars can lift weights at one node for as long as a page takes to reach the others, and its own
+   * opinions can until it next compares them. So a rise counts only once it has lasted longer than
+   * that.
    */
-  private static final long RISE_MILLIS = 3_000;
+  private static final long RISE_MILLIS = 7_000;
 
   private final Rules rules;
   private final BitSet forkers = new BitSet();

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 
 /**
@@ -72,6 +73,12 @@ final class Backlog {
   /** The node holds all the news up to now, so old confirmations have no verdicts to wait for. */
   void caughtUp(long nowMillis) {
     caughtUpMillis = nowMillis;
+  }
+
+  /** Whether any from before the last catch-up have yet to be heard. */
+  boolean hasOld() {
+    return Stream.concat(Stream.of(inHand), bySeat.values().stream())
+        .anyMatch(queue -> !queue.isEmpty() && queue.element().stampMillis() <= caughtUpMillis);
   }
 
   /** Hands over those that are due, until {@code hear} returns false. */

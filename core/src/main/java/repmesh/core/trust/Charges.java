@@ -36,7 +36,18 @@ final class Charges {
 
   void raise(int seat, long errors) {
     opined[seat] = Math.clamp(errors, 0, Debt.MOST);
+    lastingExcess[seat] = Math.min(lastingExcess[seat], opined[seat]);
     bySeat[seat] = Math.max(bySeat[seat], opined[seat] - lastingExcess[seat]);
+  }
+
+  /**
+   * Stands in for {@link #raise} while old confirmations are heard again, which the peers' charges
+   * include already. A higher charge on one seat can excuse another, so it is not on the safe side.
+   */
+  void discount(int seat, long errors) {
+    opined[seat] = Math.clamp(errors, 0, Debt.MOST);
+    lastExcess[seat] = Math.max(0, opined[seat] - bySeat[seat]);
+    lastingExcess[seat] = lastExcess[seat];
   }
 
   /**

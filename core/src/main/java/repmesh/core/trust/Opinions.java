@@ -93,6 +93,10 @@ final class Opinions {
     transcripts.forget();
   }
 
+  boolean isReplaying() {
+    return backlog.hasOld();
+  }
+
   void tick(Say say, long nowMillis) {
     sweep(nowMillis);
     work = 0;

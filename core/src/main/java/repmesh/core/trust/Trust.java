@@ -55,6 +55,9 @@ public final class Trust {
   /** From a catch-up until all that it brought has been heard. */
   private boolean isEndingReplay;
 
+  /** While opinions are formed anew from confirmations that the adopted charges include. */
+  private boolean isRehearing;
+
   /** A peer's {@link #snapshot}. */
   private record Shown(
       int[] verdicts,
@@ -154,8 +157,13 @@ public final class Trust {
     isInTick = false;
     if (isTimeToPublish(nowMillis)) {
       for (int seat = 0; seat < rows(); seat++) {
-        charges.raise(seat, opinions.errors(seat, say));
+        if (isRehearing) {
+          charges.discount(seat, opinions.errors(seat, say));
+        } else {
+          charges.raise(seat, opinions.errors(seat, say));
+        }
       }
+      isRehearing = isRehearing && opinions.isReplaying();
       publish();
     }
   }
@@ -280,6 +288,7 @@ public final class Trust {
     isInformed = true;
     isEndingReplay = true;
     opinions.caughtUp(nowMillis);
+    isRehearing = peers.size() > liarsAtMost && opinions.isReplaying();
     // The replay ends under the say that was adopted, not the one from the disk.
     publish();
     outcomes.rehearAll(nowMillis);

@@ -280,7 +280,7 @@ class CabinetTest {
     node.pass(1_000);
     assertThat(node.blocks()).isEmpty();
     node.reweigh(TestNode.fullWeights(400));
-    node.pass(3_000 + 2_000);
+    node.pass(7_000 + 2_000);
     assertThat(node.blocks()).hasSize(1_000);
   }
 

@@ -162,7 +162,7 @@ class PoolTest {
   }
 
   @Test
-  void aWeightThatRisesForThreeSecondsBlocksAndOneThatFallsLiftsNothing() {
+  void aWeightThatRisesForSevenSecondsBlocksAndOneThatFallsLiftsNothing() {
     int[] weights = TestNode.fullWeights(100);
     Arrays.fill(weights, 0, 10, Weights.FULL / 2);
     node.reweigh(weights);
@@ -170,12 +170,12 @@ class PoolTest {
     node.pass(1_000);
     assertThat(node.heard()).isEqualTo(WATCH);
     node.reweigh(TestNode.fullWeights(100));
-    node.pass(2_900);
+    node.pass(6_900);
     node.reweigh(weights);
-    node.pass(5_000);
+    node.pass(9_000);
     assertThat(node.history()).as("a rise that other nodes may never see").doesNotContain(BLOCK);
     node.reweigh(TestNode.fullWeights(100));
-    node.pass(3_100);
+    node.pass(7_100);
     assertThat(node.heard()).isEqualTo(BLOCK);
     node.reweigh(new int[100]);
     node.pass(20_000);

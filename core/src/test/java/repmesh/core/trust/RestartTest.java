@@ -181,6 +181,19 @@ class RestartTest {
   }
 
   @Test
+  void aReplayThatComesOutHarsherAddsNothingToWhatThePeersCharge() {
+    List<byte[]> milder = Collections.nCopies(9, peer.trust.snapshot());
+    Observer node = caughtUp();
+    node.tell(0, ATTACK, 0, 160);
+    for (int confirmer = 12; confirmer < 20; confirmer++) {
+      node.tell(confirmer, CONFIRM_BENIGN, 20 * (confirmer - 12), 20);
+    }
+    node.trust.adopt(milder, LIARS, node.nowMillis);
+    node.passSeconds(4);
+    assertThat(node.credibility(0)).isEqualTo(1);
+  }
+
+  @Test
   void aLateOutcomeIsNotUndoneByPeersWhoHaveYetToHearIt() {
     Observer node = caughtUp();
     List<byte[]> unaware = Collections.nCopies(9, peer.trust.snapshot());
