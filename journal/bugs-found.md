@@ -378,3 +378,7 @@ command passed, with acknowledgements back within 0.74 s.
 | bug | fix | test |
 |---|---|---|
 | The launcher replaced `cluster.json` without a sync, so after a loss of power it was empty and no node could be started. Roster, invitation and proof files were written the same way. | They are synced before they replace the old file. | None in the suite. [The same faults](../docs/real-machines.md) then passed |
+
+## From outside
+
+What outside tests found in `52a0110`, why each was missed, and what reviews then found in the fixes, has [a page of its own](bugs-found-from-outside.md).

@@ -1,0 +1,151 @@
+# Bugs found from outside
+
+`52a0110` passed its 10,000 seeds and its hour on real processes. New clients and hostile peers then broke all four promises.
+[Earlier bugs](bugs-found.md) are listed apart. Three habits account for most of these:
+
+- **We wrote a bug down as a limit,** and stopped looking at it. Some tests even demanded the wrong behaviour.
+- **The checks asked that nothing wrong appear,** and excused a mesh that had stopped, or had sunk its own seats.
+- **Nothing measured work,** so a frame could cost minutes and break no invariant.
+
+## The roster
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| Retiring a liar handed it a block and a lift | The simulator retired only honest seats, and two tests demanded that a call be judged by the old roster | [One roster, one sum](roster-in-force.md) | `RosterInForceTest.retiringLiarsGivesThemNeitherABlockNorALift` |
+| A mesh that grew could never block again | Seeds added one seat at a time, and a block was due only at the weights that nodes showed | A seat waits for a stated time, then weighs like a founder | `RosterInForceTest.aMeshThatGrowsSixfold...`, `ClusterCommandIT` |
+
+## Logs and their copies
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| A second restart of a wiped node forked its log: gossip had put its old pages on the disk, which then no longer looked behind | The island test restarted the author once, seeds rarely draw an island of witnesses, and the Spin model had no islands | Most witnesses must answer after every start, whatever the disk or the links look like | `LostDiskTest.aWipedAuthorWaitsForItsIslandAfterAnyNumberOfRestarts`; `scripts/model` |
+| The same with a copy of the disk from the moment of the cut, or with a log that nobody in reach had heard of | The first was written down as a limit, not as a bug. Every test began after some heartbeats had spread | The same rule | `LostDiskTest.soDoes...` (two); `scripts/model` |
+| A page sealed on stand-ins that were cut away at that moment was forked after a wipe | Written down as a limit; no seed cuts at a seal | The sample stores a copy of the draft before the seal | `LostDiskTest.aPageWhoseStandInsAreCutAwayAsItIsSealedIsSealedAgain`; `scripts/model` |
+| After growth from 5 seats to 30, or a shrinking from 9 to 5, enough answers included no holder of the last page | Seeds changed the roster by one seat, and the model has one roster | The count is met in each roster under which the node may have sealed; the seats that are left make up for retired ones | `LostDiskTest.anAuthorWaitsForThoseWhoWereAMajorityBeforeTheMeshGrew`, `...AfterTheMeshShrank` |
+| With 5 of 7 back nobody could write, only the enrolment keys helped, and the README said 70% | Every restart drill brought all nodes back, and no test held the README's number | `repmesh recover --disk-is-current`; the status names the silent seats; true numbers. Writing by itself with 5 of 7 is shown to be unsafe | `RecoverIT`, `AttestedDiskTest`, `RecoveryTest.aStartingNodeNeedsThisManySeatsUpWithItself`; `scripts/model` |
+| In a mesh of 3, entries were acknowledged on top of pages that had two copies, so two lost disks left a gap | Seen by an audit and written down as a limit; the checks count only an acknowledged page's own copies | The third node takes missed pages in order, and a seal waits for it while it has a link | `ThreeSeatsTest` |
+| Brought in by the new repair: A recovery that found a draft waited for ever for the seal before it, if only its damaged disk had held that | Found by seed 246 at 3 nodes | A later draft proves the page before it, which is signed again | `RecoveryTest.aPageWhoseSealIsLostIsFoundByTheDraftAfterIt` |
+| Replacing disks one by one lost history: a wiped node looked well long before it was repaired | The simulator waited for repair by looking at the disks, which no operator can, and its logs came back in one fetch | `repaired` in the status, a warning, metrics, an alert, the console and the runbook ([repair](repair.md)) | `DiskReplacementTest`, `DiskStateTest`; the invariant `REPAIRED_MEANS_ON_THE_DISK` |
+| Repair of honest logs was held to a limit meant for made-up ones, 57,000 entries a second | No test had a log longer than the limit's burst | Pages that more seats claim than can be liars are fetched from all holders at once, fewest copies first | `DiskReplacementTest.everyDiskIsReplacedInTurnWithinSecondsAndNothingIsLost`, `BackfillTest` |
+| New witnesses asked only each other for a retired log, and took it to be empty | The simulator added one seat at a time, so some old witness always stayed | A log with no news is asked for at every seat | `DiskReplacementTest.newWitnessesGetARetiredLogFromFormerOnesBeforeTheySayRepaired` |
+| A log with too few copies, or a lost stretch, showed nowhere | Only the checks counted copies; no node did | `short_of_copies`, a warning, a metric and an alert | `DiskReplacementTest.aLostStretchIsShownForGoodAndWhatFollowsItIsStillRepaired`, `DiskStateTest` |
+| `node --check` passed a key with no seat, a retired key, another seat's key, a data folder of another mesh or format or that is no folder, a broken allowlist, an address that the machine lacks, and one port used twice | It was tested only with good files | It goes by the start's own rules, with the roster in the data folder | `StartCheckTest` puts each case to both the check and a start |
+| `/readyz` stayed 200 on a full disk | The probe's tests varied only the condition and the core's silence | It fails while the disk cannot be written | `DiskStateTest.aFreshNodeIsNotReadyWhileItsDiskIsFull` |
+
+## Staying fresh
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| A seat that could not write had no heartbeat and looked dead, so restarts during an outage made every node stale and stopped all blocks. | The simulator called a node connected only if it reached a majority that could write, which excused exactly this. | When most logs are silent, a node asks their authors where they end ([more](silent-seats.md)). | `SeatsThatCannotWriteTest`, `SilentSeatsTest` |
+| A starved or repeatedly paused node said `fresh` while it lacked a block for 12 to 18 s. | It was known and listed as a limit. The simulator owes a block only to a node that has run for 10 s on end, and never asked a paused one. | A node whose ticks are late says `stale` once its decisions are 8 s old, from its first answer ([more](freshness.md#a-starved-node)). | `StarvedNodeTest` |
+| A confirmation whose retry was refused with "Nothing was logged" was sealed after a restart, while its author was syncing. | The simulator excused every draft from before a restart, looked only at `stale` and not at `syncing`, and held a refusal only against its own try. | The draft is replaced as the node turns stale. A recovered one waits until it is fresh. "Nothing was logged" is said only if it holds for every try ([more](refused-confirmations.md)). | `StaleConfirmationTest`; `ONLY_A_FRESH_NODE_CONFIRMS` has no exception now |
+| A retry got 429, "Nothing was logged", while its first try was waiting to be logged. | The same: a refusal was held only against its own try. | It gets the 503 that says the outcome is unknown. | `StaleConfirmationTest` |
+| Large snapshots from one liar, asked for or not, put off a small mesh's comparison of blocks for up to an hour. | The comparison only mends rare splits, so no invariant notices that it has stopped, and the simulated liars sent only small snapshots. | The pause follows the size that more answers reach than can be lies. | `JunkSnapshotTest` |
+| A restarted node dropped a real block if the peers that answered had lost their disks and an accuser had since been discredited or retired. The lift that a replay once reported was not reproduced, and may have another cause. | No seed joined lost disks at most of the answering peers with a block that the news could not make again. | A block from the disk is given up only if its votes are gone ([more](restored-blocks.md)). | `RestartKeepsBlocksTest` |
+
+## Credibility
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| One honest confirmation of spoofed prefixes, echoed by the liars, took every fooled seat to 0.001 for good. So did a bad rule that honest nodes put right. | The arena showed bait sinking seats to 0.65, and it was written down as a limit. Its attackers were seen so widely that they were still blocked. The simulator asked for blocks only at the weights that nodes showed. | The debt that more seats share than can be liars is written off each minute, and comes off once more where weights are made. An alert says so ([shared mistakes](shared-mistakes.md)). | `SharedMistakeTest`, `FooledFleetTest`, `LiarsCannotSteerIT`, `THE_MESH_KEEPS_ITS_WEIGHT`, the arena's `fooled` |
+| Liars with one honest seat could take every lone confirmer's say, after which nobody could be caught. | The checks looked at credibility, never at say. | The same write-off for confirmers. | `SharedMistakeTest.liarsWithOneHonestSeatCannotTakeEveryConfirmersSay` |
+| New seats started at 0.17 and together weighed at most 2%, while each raised the bar in full. | A test demanded just that, and `LIARS_SINK_NOBODY` left out all but founders. | A seat that counts weighs by its record alone. The invariant covers every honest seat. | `TrustTest.newSeatsWeighLikeFoundersHoweverManyTheyAre` |
+| Retiring a slanderer in the middle of a tick shrank the trim before its opinions went, which charged an honest seat. | No test of credibility retired a confirmer. | They go in the same call. | `SharedMistakeTest.aRetiredSlanderersOpinionsGoInTheInstantInWhichTheTrimShrinks` |
+| A retired seat's confirmations used up the errors that others could find, which hid a liar. | The same. | Only seats that count form opinions. | `SharedMistakeTest.retiredSeatsConfirmationsNeitherConvictNorUseUpWhatOthersFind` |
+
+## Sensors and enforcers
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| After a lift, nodes whose own sensor had accused stayed `local` and kept dropping packets | The enforcing node in `NftablesIT` reported nothing itself, and the simulator checks only `block` | An own verdict stands only until a newer quorum of clears. A retry is as old as its first try. Replayed verdicts count once the node is fresh or stale | `LocalDecisionTest`, `NftablesIT`, `EnforcingApiTest` |
+| `blocks` and the console did not list local blocks | Every test of the lists made a pooled block | `?local=true` adds a second list, which both show | `ConsoleTest`, `NftablesIT`, `EnforcingApiTest` |
+| One forged nfdump record gave 0.95 and a confirmation | The tests' forger sent only the client's packets, and a reader test asserted the wrong rule | A visit to a honeypot needs both directions of one connection | `ForgedPacketsTest` |
+| Zeek's `resp_bytes`, notices on requests, alerts resting on the accused's own packets, and conversations between two strangers all passed for proof of a handshake. Found by reading | Nobody had asked, for each field, who sent the bytes behind it | Only data or a FIN from our own end gets 0.8 or more | `ForgedPacketsTest` |
+| Decoy watches delayed a partner's confirmation by 980 s | Decoys were tried on the second look only | Blocks have their own queue, and among watches prefix lengths take turns | `DetectorsTest` |
+| A partner confirmed for a watch was not confirmed again when it was blocked within five minutes. Found by reading | The sensor did not tell a block from a watch, so no unit test could | A block is always confirmed afresh | `DetectorsTest` |
+| Forged scans could fill the outbox, which paused the log and all confirmations. Found by reading | A full outbox was tested as backpressure, with one kind of entry | Weak verdicts give way, and a live log drops the oldest | the sensor's `OutboxTest` |
+
+## The cost of a frame
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| One unsigned roster with colliding keys stopped a node for minutes | The fuzzers looked for crashes in small inputs, and the simulator does not see CPU time. A frame was decoded before anyone was charged | A frame is paid for by size before it is decoded; rows are checked after the signatures, in ordered sets | `CostRegressionTest`, `SignedRosterTest.rowsAreLookedAtOnlyOnceTheyAreKnownToBeSigned`, `HostilePeerTest.aFrameThatIsNotPaidForIsNeverDecoded` |
+| One prefix at many ages stalled the mesh | The test of a seat that repeats itself told its verdicts only in the order of time | Redundant verdicts are dropped in any order of arrival | `PoolPropertiesTest.aSeatThatTellsOnePrefixAtManyAgesIsHeldAsAFewVerdicts`, `CostRegressionTest` |
+| A page of one item could be padded to 479 kB, and was relayed and stored | The fuzzer checked that a value survives being written again, not that the bytes do. Tests themselves padded pages with junk | One valid encoding, checked by followers and witnesses; the allowance counts bytes | `PaddingTest`, `CostRegressionTest` |
+| News was decoded before its seal was checked, and a refused page cost its sender only its size, at as little as a bit an item | No check measured work | Seal first; the sender of a refused page pays for its items | none of its own |
+| A twin guest that forked left honest nodes swapping papers for ever | The simulator's twins never forked, and nothing checked that papers settle | The proof travels with its invitation, and counts only against that key | `TwinGuestsTest` |
+| Confirmations of IPv6 prefixes with one hash code made credibility's tables quadratic; the enforcers' tables were open to the same | No test chose prefixes that collide | Salted tables, and a list of the classes that may make any other | `CostRegressionTest`, `HashTablesTest`, `SaltedMapTest` |
+| Called prefixes with one rank made a row of the docket quadratic | The same | A long row becomes a tree | `CostRegressionTest`, `DocketTest` |
+| A pull could have a node read its large pages hundreds of times and pay only for an empty answer | Only answers were charged, not the search for them | Reads are charged to the peer, and a pull stops after 1 MiB | `CostRegressionTest` |
+| Relayed pages and heads of unknown reporters were put in tables and queues | Nothing measured what waits | Pages of unknown logs are dropped first; waiting heads are no more than the logs known | none of its own |
+
+## Found in the mended code
+
+Three independent reviewers, told only the promises and the threat model, then attacked it: two with the source and the liars' keys, in
+the simulator, and one from outside, on real processes. The simulator's new episodes found the rest.
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| A cut of 11 minutes that healed in two steps left the island fresh without a block, for good | Above 32 seats no seed was that long, and smaller meshes compare all the time | A new comparison when a fifth of the seats come back into touch | `LongCutTest` |
+| A twin guest's call, which one node alone could read, kept that node from calling its block | No trick joined twins with notices | Only seats that count are heard | `AgreementTest.aGuestsCall...` |
+| A replaced key could vote until its successor's first page, or fork with no grant made for it | Only honest keys were rotated, and their successors started at once | Verdicts are filed under their key | `JudgementTest`, `RetirementsTest` |
+| A founder that restarted after a growth held its older blocks against the new floor | No test restarted a node after a growth | It asks its sample instead | `RosterInForceTest.aFounderThatRestarts...` |
+| Seats that counted before they had started caught up from each other, and said fresh with no blocks | Three seeds in 10,000 | A catch-up needs the oldest seats, or seats that have caught up | `RosterInForceTest.seatsThatCountBefore...` |
+| New seats took a block without its lift, since the two times were merged apart | It needs few holders: about one seed in 1,300 | A quorum leads only if it leads at enough peers | `SnapshotTest.aQuorumThatPeersHoldOnlyAsOvertaken...` |
+| A retired majority never heard of it, and went on acknowledging | The simulator killed whom it retired | They are handed the roster first | `RosterInForceTest.aRetiredMajority...` |
+| With one of three seats down and one clock wrong, a node that restarted never learned the time | A node counted as connected only through seats that could write | It takes the time from peers that have kept it | `WrongClockTest` |
+| Brought in by the shared debt: a liar, or a node's own replay, could lift other seats' weights at one node, which then blocked alone | It takes a long run and a verdict near 21% | A rise waits 7 s, and a replay adds nothing to adopted charges | `PoolTest.aWeightThatRises...`, `RestartTest.aReplayThat...` |
+| The simulator could not find retiring liars, a second restart, restarts in an outage, growth or echoed confirmations | Its faults were single, and the roster changed by one honest seat in a settled mesh. "Connected" counted only seats that could write, and a block was due only at the lowest weights shown, so a stopped or sunken mesh owed nothing | Episodes in ordinary seeds, and checks that follow from the rules ([how](simulated-episodes.md)) | `SimulationTest`; planted: `count-retired-seats`, `count-only-writers`, `forget-the-hold` |
+| A new key for a forked seat brought the forked key's verdicts back, and one node blocked alone | Only honest keys were ever rotated | Verdicts are filed under their key | `JudgementTest.whatAKeyHasSaidCountsForNothingOnceItIsReplaced` |
+| A node's own opinions undid each alignment of credibility; it stayed up to 18% off on a seat and blocked alone | The tests of alignment used outcomes with a quorum, never opinions, and it takes a verdict at exactly 21% to show | An excess over the peers' median that shows twice running is discounted (up to 32 seats) | `RestartTest.aNodeWhoseOpinionsStayHarsherThanItsPeersComesBackInLine` |
+| A wiped node said `repaired`, with no warning, while a cut hid the last pages of its log | No test wiped a node and moved it across a cut | It names its own log as short of copies until it can write, and then checks every log again | `DiskReplacementTest.aWipedNodeWarnsWhileACutHidesTheLastPagesOfItsLog` |
+| Above 16 seats, one liar in a bare majority of witnesses forked a log whose author had a lost or old disk | It was written down as a limit. The island tests and the model's islands had no liars | The silent witnesses and one liar must be too few to have sealed; a fifth of the witnesses may lie if the disk is known to be behind. [Narrowed, not closed](lying-witnesses.md) | `LostDiskTest.liarsAmongABareMajorityOfWitnessesCannotHideThePage` |
+| Brought in by the new repair: Above 80 seats, a lying author with most of its witnesses could fill a disk at repair's speed, or keep a node unrepaired for good | Repair met liars only in small meshes, where witnesses outnumber them | A budget of the log's allowance times the age of the mesh, kept on the disk; an hour's wait at most, then a warning | `HistoryBudgetTest` |
+| Brought in by the new repair: A node said `repaired` while it could not find the end of its own log | The test accepted a warning in its place | Its own log counts as left until then | `DiskReplacementTest.aWipedNodeWarnsWhileACutHidesTheLastPagesOfItsLog` |
+| Liars who were most of a log's witnesses had requests acknowledged on one disk, once the honest seats had been silent for 400 ms. | It was written down as an assumption, and one seed in 10,000 broke it | Receipts must outnumber the liars, of the mesh or of a private sample that only widens ([three copies](three-copies.md)) | `CapturedWitnessesTest`, `KeepersTest` |
+| A new seat gave a log other witnesses while its last pages were on an island, and the wiped author forked. | It was a documented limit, and needs a wipe, a cut and a new seat at once: one seed in 10,000 | A start also waits for the witnesses of recent rosters | `LostDiskTest.anAuthorWaitsForThoseWhoWereItsWitnessesBeforeTheCellsMoved` |
+| A draft overwrote the one before while that page was not synced. Power losses and a wipe left no record of the page, and the author never wrote again. | Two disks must each keep a later write and drop an earlier one: one seed in 10,000 | A holder syncs the page first | `WitnessTest.aDraftIsNotOverwrittenBeforeItsPageIsSynced` |
+| A wiped author whose witnesses were all liars waited for ever for its own heartbeats, and took no request with a key. | It needs over 80 seats, the wipe of the victim and liars who withhold pages: one seed in 10,000 | Pages without entries are passed over, and the last is rebuilt from its news | `CapturedWitnessesTest.aWipedAuthorKnowsARetryThoughItsWitnessesKeepItsHeartbeatsFromIt` |
+| After a large growth, new seats told each other that an old log was empty, and said `repaired` | It needs old seats that are in reach and lack the new roster: 6 seeds in 10,000 | The end of a silent log needs the count in each earlier roster too; after 20 s the node warns instead ([repair](repair.md)) | `RepairAfterGrowthTest` |
+| A liar could have each node serve other entries under one number, with no proof of a fork | Only timely news was compared, and the simulator's forkers stamped their pages truthfully | Every whole page is compared with the news and its stored neighbours; a read that cannot be chained is spot-checked at a witness | `TwoFacedLogTest`, `FetcherTest` |
+| Repair answers full of duplicates took most of a core, and were refunded | No test answered a fetch with more than was wanted | An answer ends where an honest one would, pages are opened once paid for, and only stored pages are refunded | `FetcherTest` |
+| The documents said that a liar can fill only its witnesses' disks | Nothing compared them with the rule for keepers | They now say: any node's, at 1.25 times its allowance | none: a limit |
+| The simulator took a seal that a recovery signed again for a confirmation by a node that was not fresh | It needs a power loss between a seal and its first sync | The check goes by a page's first seal | seed 707 at the time |
+| A replayed 72-byte seal made a witness search its vault for itself, 20 ms each and unpaid | Reads were charged only while a peer's message was handled, and the search for cost knows no sparse page numbers | Only a start searches the vault. What a node reads for itself is charged to the log's author | `PlantedPagesTest` |
+| The last page read after a sync, to answer a recovery, was unpaid; so were reads for relayed pages that had waited their turn | The same | Both are charged | `CostRegressionTest.theLastPageThatIsReadAfterASyncToAnswerARecoveryIsPaidFor` (the first only) |
+| Twin guests made honest nodes use up each other's rations and drop each other's frames | The twins in the test wrote no pages, and nothing looked at what honest peers are charged | After a failed seal or proof, a peer's pages of that guest are neither checked nor pulled. A guest's page that does not fit costs one signature | `TwinLogsTest` |
+| A `Lack` of a few bytes fetched the current draft for free: 268 MB for 5,000 | The search for cost counts answers as paid | The draft is charged | `CostRegressionTest.aPeerThatAsksForADraftAgainAndAgainGetsNoMoreThanItsRation` |
+| A proven fork stopped all repair of that log, so replacing the honest disks in turn lost verdicts that were acknowledged before the seat was captured, with no warning. | The simulator stopped checking a log once its seat was captured. | Pages of a forker that are vouched for are repaired, never from the forker. Others are refused and shown as short of copies. `CustodyCheck` follows a captured log up to its last acknowledged page. | `DiskReplacementTest.whatWasAcknowledgedBeforeASeatForkedOutlivesEveryHonestDisk` |
+
+## Not mended
+
+- **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
+- **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).
+- **A second liar can hand a wiped node a forker's other branch,** in place of pages acknowledged before the capture. Inventories would need hashes. From reading.
+- **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.
+- **A vote dated a verdict life back can tip a prefix and is never scored.** That needs evidence kept for longer.
+- **Seats that count before they have caught up** can lack older blocks and debts, or wait for the founders.
+- **The lift that a replay once reported was never reproduced,** in 76 simulated runs. A narrower case of it is mended.
+
+## Changes to existing tests
+
+A reviewer who wrote none of them read each, and planted bugs to try the excuses.
+
+| change | verdict |
+|---|---|
+| Custody checks skipped a seat once it was captured | Wrongly loosened: it hid the loss of a forker's acknowledged pages. Both are mended |
+| `CONNECTED_NODES_AGREE` excuses a block that can neither spread nor be withdrawn | Too wide: a node that never lifts passed. Narrowed. It still covers any change of roster since the first vote |
+| The new hold check let a block be withdrawn if one seat had lacked it | Too wide. Now only if at most half held it |
+| A node is not connected while newcomers alone make its majority | Needed, but too wide. Narrowed to the count that the core needs |
+| Long runs were cut to a sixth of their stories | No rule required it. Restored |
+| A verdict is due late after a lost disk, a change of seats, or on an island with an old roster | Looser, since no majority can reach it |
+| Seats that cannot write connect their peers; a block is due whatever weights nodes show; no confirmation is sealed unless fresh | Stricter |
+| `AgreementTest`: blocks of an old roster are withdrawn. `RetirementsTest`: three tests deleted, others tightened | Reversed, as one roster and one sum require |
+| `TrustTest`, `RosterChangeIT`, `SurveyTest`: no weight on probation | Required by the rule for new seats |
+| `PoolTest`, `CabinetTest`: a higher weight blocks later | Looser in time, with a new assertion that a brief rise blocks nothing |
+| `CustodyTest`, `LostDiskTest`: a small island seals, where it acknowledged | Required by promise 1. The waiting is as strict |
+| `WitnessTest`: real items replace junk | Required by one valid encoding |
+| `RecoveryTest`, the sensor's readers, the arena, the model | Stricter |
+
+It also named narrowings that we have not made: `REPAIRED_MEANS_ON_THE_DISK` does not look again at a claim that it excused,
+`ONLY_A_QUORUM_BLOCKS` checks only a prefix's first block, and the arena's `fooled` study demands no share of blocks.
