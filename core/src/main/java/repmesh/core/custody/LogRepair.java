@@ -96,6 +96,9 @@ final class LogRepair {
   /** How long this log has waited on the word of its witnesses alone, in all. */
   private long waitedOnWitnessesMillis;
 
+  /** Inventories in a row, while unverified, that asked every seat and found the log's end. */
+  private int fullPolls;
+
   private long reviewedMillis;
   private int reviewsWithVouchedMissing;
   private int pollsShortOfCopies;
@@ -139,6 +142,7 @@ final class LogRepair {
     copies = null;
     heard = -1;
     endCheckedAt = -1;
+    fullPolls = 0;
     doubtEndFromMillis = Long.MAX_VALUE;
     waitedOnWitnessesMillis = 0;
     pollRestMillis = 0;
@@ -184,7 +188,7 @@ final class LogRepair {
 
   /** Says that the log is repaired if it now is. */
   void verify() {
-    if (isRepaired || heard < 0 || !isEndKnown()) {
+    if (isRepaired || heard < 0 || !(isEndKnown() || hasPolledEnough())) {
       return;
     }
     ranges.forEach(range -> range.trim(vault));
@@ -192,10 +196,11 @@ final class LogRepair {
       return;
     }
     boolean hasGap = lacksUpTo(end());
-    if (hasGap && !hasAskedEveryoneForTheGaps()) {
+    if (hasGap && !hasPolledEnough() && !hasAskedEveryoneForTheGaps()) {
       return;
     }
     isRepaired = true;
+    fullPolls = 0;
     unfinishedSyncs++;
     self.disk().syncSoon(() -> unfinishedSyncs--);
     wasRepaired = true;
@@ -273,6 +278,8 @@ final class LogRepair {
     if (found.enoughAnswered()) {
       checkEnd(found, heardThen);
     }
+    boolean isFull = found.enoughAnswered() && found.allWereAsked() && endCheckedAt == heardThen;
+    fullPolls = isFull && !isRepaired ? fullPolls + 1 : 0;
     pollsShortOfCopies = areTooFew(found) ? Math.min(POLLS_TO_WARN, pollsShortOfCopies + 1) : 0;
     for (MissingRange range : found.ranges(upTo)) {
       range.trim(vault);
@@ -367,6 +374,14 @@ final class LogRepair {
         && copies.enoughAnswered()
         && copies.allWereAsked()
         && (polledUpTo >= end() || vault.firstMissing(log, polledUpTo + 1) > end());
+  }
+
+  /**
+   * A lying author can move the end and leave a gap during every inventory, but what it seals after
+   * a full one is no copy that this disk lost. A log that can still become whole gets a second.
+   */
+  private boolean hasPolledEnough() {
+    return fullPolls >= (lacksUpTo(endCheckedAt) ? 1 : 2);
   }
 
   private boolean isEndKnown() {

@@ -194,6 +194,31 @@ class DiskReplacementTest {
   }
 
   @Test
+  void aLogThatKeepsGainingGapsDoesNotKeepANodeUnrepaired() {
+    World world = started(5);
+    Machine author = world.machine(0);
+    Machine wiped = world.machine(1);
+    Runnable writeAndLose =
+        () -> {
+          post(world, author, 1);
+          long lost = lastPage(author) - 3;
+          if (lost > 0 && lost % 2 == 0) {
+            world.members().forEach(machine -> machine.disk().lose(author.number(), lost));
+          }
+        };
+    IntStream.range(0, 60).forEach(_ -> writeAndLose.run());
+
+    wipe(wiped);
+    for (int page = 0; page < 600 && !isRepaired(wiped); page++) {
+      writeAndLose.run();
+    }
+
+    assertThat(isRepaired(wiped)).isTrue();
+    assertThat(shortOfCopies(wiped)).contains(author.number());
+    assertThat(missing(wiped, author, 50)).isEqualTo(missing(author, author, 50));
+  }
+
+  @Test
   void aLogIsShortOfCopiesOnlyWhileTooFewHoldersAreInReach() {
     World world = started(3);
     Machine author = world.machine(0);
