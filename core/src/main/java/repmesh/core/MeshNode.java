@@ -103,7 +103,7 @@ public final class MeshNode implements Inbox {
       Listener listener) {
     Papers papers =
         Registry.atStart(host.disk().load(Registry.NAME), host.verifier(), roster, invitation);
-    Directory directory = Registry.directoryOf(papers, host.clock().wallMillis());
+    Directory directory = Registry.directoryOf(papers, rules.profile(), host.clock().wallMillis());
     var vault = new Vault(host.disk());
     this.recent = new RecentNews(host.disk(), vault);
     this.self =
@@ -127,11 +127,7 @@ public final class MeshNode implements Inbox {
             gossip::witnessed,
             gossip.logs()::counts);
     this.teller =
-        new Teller(
-            judgement.pool(),
-            rules.lifeMillis(),
-            self.roster().seatCount(),
-            Salt.draw(self.random()));
+        new Teller(judgement.pool(), rules, self.roster().seatCount(), Salt.draw(self.random()));
     judgement.pool().onWanted(teller::wanted);
     this.author = new Author(self, vault, fetcher, teller, freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());

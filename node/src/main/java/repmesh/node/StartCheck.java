@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import repmesh.core.gossip.Registry;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
@@ -32,7 +33,8 @@ public final class StartCheck {
     byte[] saved = DataFolder.readValue(config.dataDir(), Registry.NAME);
     try {
       var papers = Registry.atStart(saved, verifier, own.roster(), own.invitation());
-      Directory directory = Registry.directoryOf(papers, System.currentTimeMillis());
+      Directory directory =
+          Registry.directoryOf(papers, Profile.STANDARD, System.currentTimeMillis());
       Reporter self = directory.placeOf(own.key().key());
       Whereabouts.of(config.peerListen()).checkKey(self, directory.roster().listed());
     } catch (RefusedException e) {

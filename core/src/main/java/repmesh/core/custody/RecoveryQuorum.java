@@ -82,17 +82,18 @@ final class RecoveryQuorum {
     Shortfall witnesses = ofWitnesses(roster, directory.cells(), author, diskIsBehind, answered);
     long sinceMillis = Math.max(since.newestSeatMillis(), lastStampMillis - ROSTER_LAG_MILLIS);
     return witnesses == null
-        ? ofEarlierWitnesses(roster, sinceMillis, author, diskIsBehind, answered)
+        ? ofEarlierWitnesses(directory, sinceMillis, author, diskIsBehind, answered)
         : witnesses;
   }
 
   /** A new seat moves the cells, and a hidden page is with those who were its witnesses then. */
   private static @Nullable Shortfall ofEarlierWitnesses(
-      Roster roster,
+      Directory directory,
       long sinceMillis,
       Reporter author,
       boolean diskIsBehind,
       IntPredicate answered) {
+    Roster roster = directory.roster();
     long[] changes =
         roster.seats().stream()
             .mapToLong(Reporter::countsFromMillis)
@@ -103,7 +104,7 @@ final class RecoveryQuorum {
             .toArray();
     for (long millis : changes) {
       Roster then = roster.at(millis - 1);
-      var cells = new Cells(then);
+      var cells = new Cells(then, directory.profile());
       Reporter authorThen = author.isGuest() ? author : then.rows().get(author.number());
       // Where every seat was a witness, the count of answers has settled it.
       Shortfall shortfall =

@@ -20,9 +20,6 @@ import repmesh.core.table.SaltedMap;
  * warm or were just read. Those that do not fit on the {@link Desk} are shelved.
  */
 public final class Cabinet {
-  /** A mesh of this size would fill the memory within minutes, so it starts with cellars. */
-  private static final int MANY_SEATS = 300;
-
   /** Past this much reading, bounds that near the threshold are left to their cases to recount. */
   private static final int RECOUNT_WORK_PER_TICK = 200_000;
 
@@ -58,7 +55,10 @@ public final class Cabinet {
     watches = new Watches(scales, tally, listener);
     desk = new Desk(shared, spares, watches);
     int seats = scales.seats().count();
-    cellars = seats >= MANY_SEATS && seats > layout.memoryBytes() >> 20 ? drawers.length : 0;
+    cellars =
+        seats >= rules.profile().fewestSeatsToSpill() && seats > layout.memoryBytes() >> 20
+            ? drawers.length
+            : 0;
   }
 
   /** Makes these items quicker to file. */

@@ -12,6 +12,7 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.Sequel;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Relay;
@@ -118,9 +119,12 @@ public final class Followers {
     }
     bundles.forEach(this::send);
     bundles.clear();
-    flushAtMillis =
-        self.uptimeMillis() + bundleMillis(self.directory().cells().members(self.cell()).size());
+    flushAtMillis = self.uptimeMillis() + bundleMillis(self.directory(), self.cell());
     return Long.MAX_VALUE;
+  }
+
+  static long bundleMillis(Directory directory, int cell) {
+    return bundleMillis(directory.profile().loadOf(directory.cells().members(cell).size()));
   }
 
   /**

@@ -16,6 +16,7 @@ import repmesh.core.log.ForkProof;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -103,8 +104,8 @@ public final class Registry {
   }
 
   /** {@code papers} are from {@link #atStart}. */
-  public static Directory directoryOf(Papers papers, long nowMillis) {
-    return new Directory(Objects.requireNonNull(papers.roster()).roster().at(nowMillis))
+  public static Directory directoryOf(Papers papers, Profile profile, long nowMillis) {
+    return new Directory(Objects.requireNonNull(papers.roster()).roster().at(nowMillis), profile)
         .with(papers.invitations());
   }
 

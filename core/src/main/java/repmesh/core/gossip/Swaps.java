@@ -96,7 +96,7 @@ public final class Swaps {
   static long graceMillis(Self self) {
     return GRACE_MILLIS
         + 2 * self.queueing().millis()
-        + Followers.bundleMillis(self.directory().cells().members(self.cell()).size());
+        + Followers.bundleMillis(self.directory(), self.cell());
   }
 
   void linkDown(int peer) {

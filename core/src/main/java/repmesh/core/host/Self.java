@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Signer;
@@ -55,6 +56,10 @@ public final class Self {
 
   public Roster roster() {
     return directory.roster();
+  }
+
+  public Profile profile() {
+    return directory.profile();
   }
 
   public int cell() {

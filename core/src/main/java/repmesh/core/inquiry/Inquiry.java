@@ -123,7 +123,9 @@ final class Inquiry {
     long sinceMillis = quorumMillis - Statement.ROUNDING_MILLIS;
     long untilMillis = Math.min(atMillis, quorumMillis + lifeMillis - 1);
     long lookBackMillis =
-        Math.min(lifeMillis, lifeMillis * SEATS_FOR_A_WHOLE_LIFE / roster.seatCount());
+        Math.min(
+            lifeMillis,
+            lifeMillis * SEATS_FOR_A_WHOLE_LIFE / rules.profile().loadOf(roster.seatCount()));
     // A key that has been replaced since may have been part of the quorum.
     var seated = new BitSet();
     roster.seats().forEach(seat -> seated.set(seat.seat()));

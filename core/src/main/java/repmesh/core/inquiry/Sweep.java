@@ -26,9 +26,6 @@ final class Sweep {
 
   private static final int BEGUN_PER_TICK = 128;
 
-  /** Up to so many seats, dialling them all is cheap, and they share a long search. */
-  private static final int SEATS_TO_SPREAD_OVER = 200;
-
   /** Hears of each statement, once its seal has been checked. */
   interface Finder {
     void found(Lead lead, Statement said, Page page);
@@ -91,7 +88,7 @@ final class Sweep {
     int log = lead.log().number();
     int stride = Math.max(1, cells.count() / ROUNDS);
     int step = round * stride;
-    if (!lead.counted() && self.roster().seatCount() <= SEATS_TO_SPREAD_OVER) {
+    if (!lead.counted() && self.roster().seatCount() <= self.profile().mostSeatsToDial()) {
       // The node's own cell is last, for when no other is within reach.
       step = round == ROUNDS - 1 ? 0 : step + log;
     }

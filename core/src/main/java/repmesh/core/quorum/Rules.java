@@ -1,5 +1,6 @@
 package repmesh.core.quorum;
 
+import repmesh.core.roster.Profile;
 import repmesh.core.trust.Trust;
 
 /**
@@ -8,9 +9,18 @@ import repmesh.core.trust.Trust;
  * @param threshold the support at which a prefix is always blocked; it never is a point below
  * @param lifeMillis how long a verdict counts
  * @param holdMillis how long a block is held after its support was last there
+ * @param profile the standard one, except in a test
  */
-public record Rules(double threshold, long lifeMillis, long holdMillis) {
+public record Rules(double threshold, long lifeMillis, long holdMillis, Profile profile) {
   public static final Rules DEFAULT = new Rules(0.21, 600_000, 3_600_000);
+
+  public Rules(double threshold, long lifeMillis, long holdMillis) {
+    this(threshold, lifeMillis, holdMillis, Profile.STANDARD);
+  }
+
+  public Rules with(Profile other) {
+    return new Rules(threshold, lifeMillis, holdMillis, other);
+  }
 
   /**
    * How far back news matters: the life, and a while longer for judging what came late. A short

@@ -13,19 +13,12 @@ import java.util.function.IntPredicate;
  * works out the same from the same roster.
  */
 public final class Cells {
-  /** Up to this many seats, each is a cell, so that everyone witnesses everything. */
-  private static final int FEWEST = 16;
-
-  private static final int MOST = 40;
-
   private final List<IntList> cells = new ArrayList<>();
   private final int[] cellOfRow;
 
-  public Cells(Roster roster) {
+  public Cells(Roster roster, Profile profile) {
     int seats = roster.seatCount();
-    int wanted =
-        Math.min(seats, Math.clamp((long) Math.ceil(0.75 * Math.sqrt(seats)), FEWEST, MOST));
-    double size = (double) seats / wanted;
+    double size = (double) seats / profile.cellsFor(seats);
     var sites = new TreeMap<String, IntList>();
     roster
         .seats()

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Everyone a node knows of: a roster, and the guests of its seats. Immutable. */
 public final class Directory {
   private final Roster roster;
+  private final Profile profile;
   private final Cells cells;
 
   /** In the order in which they came. */
@@ -29,11 +30,17 @@ public final class Directory {
   private final Map<Key, Reporter> byKey = new TreeMap<>();
 
   public Directory(Roster roster) {
-    this(roster, new Cells(roster), Map.of());
+    this(roster, Profile.STANDARD);
   }
 
-  private Directory(Roster roster, Cells cells, Map<Integer, Invitation> invitations) {
+  public Directory(Roster roster, Profile profile) {
+    this(roster, profile, new Cells(roster, profile), Map.of());
+  }
+
+  private Directory(
+      Roster roster, Profile profile, Cells cells, Map<Integer, Invitation> invitations) {
     this.roster = roster;
+    this.profile = profile;
     this.cells = cells;
     this.invitations = invitations;
     roster.rows().forEach(this::list);
@@ -50,7 +57,7 @@ public final class Directory {
   }
 
   public Directory with(Roster next) {
-    return new Directory(next, new Cells(next), invitations);
+    return new Directory(next, profile, new Cells(next, profile), invitations);
   }
 
   /**
@@ -60,7 +67,7 @@ public final class Directory {
   public Directory with(List<Invitation> more) {
     var next = new LinkedHashMap<>(invitations);
     more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
-    return new Directory(roster, cells, next);
+    return new Directory(roster, profile, cells, next);
   }
 
   /** Signs an invitation for the sponsor's next free place, or repeats the one the key has. */
@@ -88,6 +95,10 @@ public final class Directory {
 
   public Roster roster() {
     return roster;
+  }
+
+  public Profile profile() {
+    return profile;
   }
 
   public Cells cells() {

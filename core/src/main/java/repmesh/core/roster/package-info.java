@@ -1,5 +1,5 @@
 /**
- * Who exists: keys, the signed roster, guests, and the split into cells. It never says who is
- * believed. Pure values.
+ * Who exists: keys, the signed roster, guests, the split into cells, and the numbers that depend on
+ * the size of the mesh. It never says who is believed. Pure values.
  */
 package repmesh.core.roster;

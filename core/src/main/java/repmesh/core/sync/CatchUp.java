@@ -115,7 +115,7 @@ public final class CatchUp {
     this.self = self;
     this.gossip = gossip;
     this.learner = learner;
-    this.sample = Sample.draw(self, Sample.USUAL_SIZE);
+    this.sample = Sample.draw(self, self.profile().sampleSize());
     this.expected = sample.seats().size();
     begin(HEADS, 1);
   }

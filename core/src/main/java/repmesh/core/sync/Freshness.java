@@ -34,7 +34,6 @@ public final class Freshness {
   private static final long STARVED_MILLIS = OVERDUE_MILLIS - 2_000;
 
   private static final long SPREAD_MILLIS = 1_500;
-  private static final int MOST_SEATS_TO_COMPARE = 32;
   private static final long COMPARE_MILLIS = 4_000;
   private static final long LONGEST_PAUSE_MILLIS = 3_600_000;
   private static final int COMPARED_BYTES_PER_MILLI = 20;
@@ -250,7 +249,7 @@ public final class Freshness {
    * mend. Such a mesh is also small enough to compare its blocks again and again.
    */
   private boolean comparesBlocks() {
-    return self.roster().seatCount() <= MOST_SEATS_TO_COMPARE;
+    return self.roster().seatCount() <= self.profile().mostSeatsToCompare();
   }
 
   private long nextCheckMillis(long snapshotBytes, long now) {

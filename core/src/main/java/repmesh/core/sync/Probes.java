@@ -196,13 +196,13 @@ public final class Probes {
 
   private void draw() {
     sampled = self.roster();
-    sample = Sample.draw(self, Sample.USUAL_SIZE);
+    sample = Sample.draw(self, self.profile().sampleSize());
     boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
     fill(contacts, sample);
     fill(
         listedContacts,
         anyWait
-            ? Sample.draw(self, self.roster().at(Long.MAX_VALUE), Sample.USUAL_SIZE)
+            ? Sample.draw(self, self.roster().at(Long.MAX_VALUE), self.profile().sampleSize())
             : Sample.NOBODY);
     allContacts
         .keySet()
@@ -301,6 +301,6 @@ public final class Probes {
   }
 
   private long periodMillis() {
-    return contacts.size() < 32 ? 1_000 : 3_000;
+    return contacts.size() < self.profile().mostSeatsToCompare() ? 1_000 : 3_000;
   }
 }

@@ -13,9 +13,6 @@ import repmesh.core.roster.Roster;
  * Seats other than this node's, drawn in private, so that liars cannot arrange to be most of it.
  */
 record Sample(IntList seats, int liarsAtMost) {
-  /** In a mesh up to this size, the sample is everyone. */
-  static final int USUAL_SIZE = 128;
-
   static final Sample NOBODY = new Sample(IntList.of(), 0);
 
   private static final double ODDS = 1e-9;

@@ -5,6 +5,7 @@ import java.util.List;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Demand;
+import repmesh.core.roster.Profile;
 
 /**
  * Decides when the next page is due. A verdict that may be among the last that its prefix needs
@@ -33,6 +34,7 @@ final class Hurry {
   private static final long NOTICE_MILLIS = 250;
 
   private final Demand demand;
+  private final Profile profile;
   private final List<Waiting> waiting = new ArrayList<>();
   private Pace pace;
   private int seats;
@@ -44,19 +46,20 @@ final class Hurry {
   /** An accusation that is not told yet, and how its prefix stood when it was posted. */
   private record Waiting(Prefix prefix, int headroom, long sinceMillis) {}
 
-  Hurry(Demand demand, int seats) {
+  Hurry(Demand demand, Profile profile, int seats) {
+    this.profile = profile;
     this.demand = demand;
     this.seats = seats;
-    this.pace = Pace.of(seats);
+    this.pace = Pace.of(profile.loadOf(seats));
   }
 
   void resize(int seats) {
     this.seats = seats;
-    pace = Pace.of(seats);
+    pace = Pace.of(profile.loadOf(seats));
   }
 
   void queueing(long millis) {
-    pace = Pace.of(seats).slowedBy(millis);
+    pace = Pace.of(profile.loadOf(seats)).slowedBy(millis);
   }
 
   void posted(Prefix prefix, long uptimeMillis) {

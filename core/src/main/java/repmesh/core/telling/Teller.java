@@ -14,6 +14,8 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Demand;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedSet;
 
@@ -23,11 +25,9 @@ import repmesh.core.table.SaltedSet;
  * that has died since, only how long it is held.
  */
 public final class Teller implements Telling {
-  /** A smaller mesh can afford to hear everything, and then every tally is exact. */
-  public static final int FEWEST_SEATS_TO_HOLD_BACK = 200;
-
   private final Demand demand;
 
+  private final Profile profile;
   private final long lifeMillis;
   private final Salt salt;
   private final Hurry hurry;
@@ -36,13 +36,14 @@ public final class Teller implements Telling {
   private final Every forget = new Every(60_000);
   private int seats;
 
-  public Teller(Demand demand, long lifeMillis, int seats, Salt salt) {
+  public Teller(Demand demand, Rules rules, int seats, Salt salt) {
     this.salt = salt;
     this.wanted = new SaltedSet<>(salt);
     this.demand = demand;
 
-    this.lifeMillis = lifeMillis;
-    this.hurry = new Hurry(demand, seats);
+    this.profile = rules.profile();
+    this.lifeMillis = rules.lifeMillis();
+    this.hurry = new Hurry(demand, profile, seats);
     this.heldBack = new HeldBack(lifeMillis, salt);
     this.seats = seats;
   }
@@ -93,7 +94,7 @@ public final class Teller implements Telling {
     var items = new ArrayList<News.Item>();
     for (Entry entry : entries) {
       if (entry.kind() == Kind.ATTACK
-          && seats >= FEWEST_SEATS_TO_HOLD_BACK
+          && seats >= profile.fewestSeatsToHoldBack()
           && demand.isSated(entry.prefix())) {
         heldBack.add(entry.prefix(), entry.confidence(), stampMillis);
       } else {

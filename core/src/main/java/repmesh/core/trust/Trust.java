@@ -27,9 +27,6 @@ public final class Trust {
   /** More than two honest nodes' mesh times differ. */
   private static final long SKEW_MILLIS = 2_000;
 
-  /** Larger meshes compare too seldom for open minutes, and one seat weighs little in them. */
-  private static final int MOST_SEATS_TO_ALIGN_OPEN = 32;
-
   /** Long enough for a confirmation that one node has heard to be heard by the others. */
   private static final long SETTLING_MILLIS = 3_000;
 
@@ -324,7 +321,7 @@ public final class Trust {
   /** The counts that a catch-up adopts may be from peers who had yet to hear some outcomes. */
   private void alignOpen(List<Shown> peers, int liarsAtMost, long nowMillis) {
     if (isEndingReplay
-        || directory.roster().seatCount() > MOST_SEATS_TO_ALIGN_OPEN
+        || directory.roster().seatCount() > directory.profile().mostSeatsToCompare()
         || Math.abs(nowMillis - alignedOpenMillis) < SETTLING_MILLIS) {
       return;
     }

@@ -57,7 +57,8 @@ class RequestKeysTest {
     var theirs = new Vault(new MemoryDisk());
     log.forEach(theirs::put);
     var pool = new Pool(Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});
-    var teller = new Teller(pool, 0, node.self.roster().seatCount(), new Salt(0));
+    var teller =
+        new Teller(pool, new Rules(0.21, 0, 0), node.self.roster().seatCount(), new Salt(0));
     var keys = new RequestKeys(node.self, node.vault, fetcher, teller, log.getLast().header());
     node.sent.clear();
     while (!keys.isComplete() && node.uptimeMillis < 100_000) {

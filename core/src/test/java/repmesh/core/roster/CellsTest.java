@@ -16,7 +16,7 @@ class CellsTest {
   void everySeatIsInOneCellAndCellsAreOfLikeSize(
       @ForAll @Size(min = 4, max = 60) List<@IntRange(min = 1, max = 150) Integer> sites) {
     Roster roster = Seats.roster(sites.stream().mapToInt(size -> size).toArray()).retire("s0");
-    var cells = new Cells(roster);
+    var cells = new Cells(roster, Profile.STANDARD);
 
     var placed = new ArrayList<Integer>();
     for (int cell = 0; cell < cells.count(); cell++) {
@@ -32,20 +32,27 @@ class CellsTest {
 
   @Example
   void inASmallMeshEveryoneIsACell() {
-    assertThat(new Cells(Seats.roster(3)).count()).isEqualTo(3);
-    assertThat(new Cells(Seats.roster(10, 5, 1)).count()).isEqualTo(16);
+    assertThat(new Cells(Seats.roster(3), Profile.STANDARD).count()).isEqualTo(3);
+    assertThat(new Cells(Seats.roster(10, 5, 1), Profile.STANDARD).count()).isEqualTo(16);
+  }
+
+  @Example
+  void aScaledDownProfileGivesASmallMeshCellsOfManyMembersInEveryRoster() {
+    var directory = new Directory(Seats.roster(12), Profile.scaledDown(7, 3, 1));
+    assertThat(directory.cells().members(0).size()).isEqualTo(4);
+    assertThat(directory.with(Seats.roster(18)).cells().members(0).size()).isEqualTo(6);
   }
 
   @Example
   void aLargeMeshHasAboutFortyCells() {
     int[] uneven = IntStream.rangeClosed(1, 40).map(rank -> 700 / rank).toArray();
 
-    assertThat(new Cells(Seats.roster(uneven)).count()).isBetween(35, 45);
+    assertThat(new Cells(Seats.roster(uneven), Profile.STANDARD).count()).isBetween(35, 45);
   }
 
   @Example
   void membersShareTheLogsEvenlyAndNoneWitnessesItsOwn() {
-    var cells = new Cells(Seats.roster(160));
+    var cells = new Cells(Seats.roster(160), Profile.STANDARD);
     int[] logs = new int[160];
     for (int log = 0; log < 10_000; log++) {
       int witness = cells.witness(0, log);
@@ -60,7 +67,7 @@ class CellsTest {
 
   @Example
   void standInsComeInTurnWithTheAuthorLast() {
-    var cells = new Cells(Seats.roster(160));
+    var cells = new Cells(Seats.roster(160), Profile.STANDARD);
     var line = new ArrayList<Integer>();
     for (int i = 0; i <= cells.members(0).size(); i++) {
       line.add(cells.firstInLine(0, 3, member -> !line.contains(member)));

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.LastPage;
@@ -65,7 +66,7 @@ class SilentSeatsTest {
   void aLargeMeshIsAskedAsAWholeOnlyOnceTheSampleHasAnswered() {
     silentSeats = start(1_000);
     ask();
-    assertThat(node.sent(AskLastPage.class)).hasSize(Sample.USUAL_SIZE);
+    assertThat(node.sent(AskLastPage.class)).hasSize(Profile.STANDARD.sampleSize());
 
     answer(1, 1_000, 0);
     ask();

@@ -16,6 +16,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Demand;
+import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 
 class TellerTest {
@@ -25,7 +26,8 @@ class TellerTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
 
   private final View view = new View();
-  private final Teller teller = new Teller(view, LIFE_MILLIS, SEATS, new Salt(0));
+  private final Teller teller =
+      new Teller(view, new Rules(0.21, LIFE_MILLIS, 0), SEATS, new Salt(0));
 
   private static final class View implements Demand {
     boolean sated;

@@ -63,7 +63,7 @@ public final class PaceModel implements Demand {
     this.seats = seats;
     this.lagMillis = lagMillis;
     for (int seat = 0; seat < seats; seat++) {
-      var teller = new Teller(this, Rules.DEFAULT.lifeMillis(), seats, new Salt(0));
+      var teller = new Teller(this, Rules.DEFAULT, seats, new Salt(0));
       teller.tell(List.of(), 0, -random.nextLong(Pace.of(seats).idleMillis()), 0);
       scribes.add(new Scribe(teller, new ArrayList<>()));
     }

@@ -55,7 +55,7 @@ final class Scribe implements Demand {
     this.view = view;
     this.pulse = pulse;
     custodyMillis = cast.custodyMillis(seat);
-    teller = new Teller(this, Rules.DEFAULT.lifeMillis(), cast.seats(), new Salt(0));
+    teller = new Teller(this, Rules.DEFAULT, cast.seats(), new Salt(0));
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
     random = new SplittableRandom(seat);
     last = Header.origin(seat);

@@ -144,7 +144,7 @@ public final class World {
   }
 
   public Cells cells() {
-    return new Directory(roster.roster().at(wallMillis())).cells();
+    return new Directory(roster.roster().at(wallMillis()), rules.profile()).cells();
   }
 
   /** One for each cell, by the newest roster. */

@@ -1,0 +1,57 @@
+package repmesh.core.roster;
+
+/**
+ * Every number by which a large mesh behaves unlike a small one. Real nodes all run {@link
+ * #STANDARD}, and no operator can change it. A test scales it down, so that a few seats take the
+ * paths of thousands.
+ *
+ * <p>What follows from the liars' 20% is arithmetic and is not here: the size of a quorum, and the
+ * most liars that a sample can hold.
+ *
+ * @param sampleSize how many seats a node asks in private; in a mesh no larger, that is everyone
+ * @param fewestCells up to this many seats each is a cell, so that everyone witnesses everything
+ * @param mostCells beyond this many, cells only get larger
+ * @param mostSeatsToCompare up to this many seats, nodes compare blocks and credibility all the
+ *     time, and probe each other more often
+ * @param mostSeatsToDial up to this many seats, dialling them all for one search is cheap
+ * @param fewestSeatsToHoldBack a smaller mesh can afford to hear every verdict
+ * @param fewestSeatsToSpill a mesh of this size starts with its evidence on the disk
+ * @param loadFactor each seat stands for this many in the budgets that pace pages and messages
+ */
+public record Profile(
+    int sampleSize,
+    int fewestCells,
+    int mostCells,
+    int mostSeatsToCompare,
+    int mostSeatsToDial,
+    int fewestSeatsToHoldBack,
+    int fewestSeatsToSpill,
+    int loadFactor) {
+  public static final Profile STANDARD = new Profile(128, 16, 40, 32, 200, 200, 300, 1);
+
+  /**
+   * The modes of the largest mesh, at any size. The sample must be over twice the liars that it can
+   * hold, which in a mesh of tens is all the liars.
+   */
+  public static Profile scaledDown(int sampleSize, int cells, int loadFactor) {
+    return new Profile(sampleSize, cells, cells, 0, 0, 0, 0, loadFactor);
+  }
+
+  /** How many cells to aim for. Uneven sites can make it a few more or fewer. */
+  public int cellsFor(int seats) {
+    long balanced = (long) Math.ceil(0.75 * Math.sqrt(seats));
+    return Math.min(seats, Math.clamp(balanced, fewestCells, mostCells));
+  }
+
+  /** The number of seats to budget for, where there are so many. Never for counting a quorum. */
+  public int loadOf(int seats) {
+    return seats * loadFactor;
+  }
+
+  @Override
+  public String toString() {
+    return equals(STANDARD)
+        ? "standard"
+        : "samples of %d, %d cells, load x%d".formatted(sampleSize, fewestCells, loadFactor);
+  }
+}
