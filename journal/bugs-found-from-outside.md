@@ -116,6 +116,7 @@ the simulator, and one from outside, on real processes. The simulator's new epis
 | Twin guests made honest nodes use up each other's rations and drop each other's frames | The twins in the test wrote no pages, and nothing looked at what honest peers are charged | After a failed seal or proof, a peer's pages of that guest are neither checked nor pulled. A guest's page that does not fit costs one signature | `TwinLogsTest` |
 | A `Lack` of a few bytes fetched the current draft for free: 268 MB for 5,000 | The search for cost counts answers as paid | The draft is charged | `CostRegressionTest.aPeerThatAsksForADraftAgainAndAgainGetsNoMoreThanItsRation` |
 | A proven fork stopped all repair of that log, so replacing the honest disks in turn lost verdicts that were acknowledged before the seat was captured, with no warning. | The simulator stopped checking a log once its seat was captured. | Pages of a forker that are vouched for are repaired, never from the forker. Others are refused and shown as short of copies. `CustodyCheck` follows a captured log up to its last acknowledged page. | `DiskReplacementTest.whatWasAcknowledgedBeforeASeatForkedOutlivesEveryHonestDisk` |
+| A retirement gave a prefix a quorum, and nodes with their evidence on the disk missed it | It needs a prefix that has lost its place in memory and gets no further verdict: one seed in 10,000 | Such prefixes are named on the disk, and searched when the floor falls | `PoolTest.aRosterThatShrinksBlocksAll...` |
 
 ## Not mended
 

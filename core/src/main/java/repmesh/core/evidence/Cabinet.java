@@ -224,12 +224,12 @@ public final class Cabinet {
   }
 
   /** Visits the warm prefixes of one drawer's cellar, and returns how many tabs it looked at. */
-  public int forEachWarm(int index, Consumer<Prefix> visitor) {
+  public int forEachWarm(int index, long nowMillis, Consumer<Prefix> visitor) {
     Drawer drawer = drawers[index];
     if (drawer == null || drawer.cellar == null) {
       return 0;
     }
-    drawer.cellar.forEachWarm(visitor);
+    drawer.cellar.forEachWarm(visitor, nowMillis);
     return layout.tabSets() * 8;
   }
 

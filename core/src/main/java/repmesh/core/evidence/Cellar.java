@@ -35,10 +35,14 @@ final class Cellar {
   private final Spill spill;
   private final Tabs tabs;
   private final Overflow overflow;
+  private final EvictedPrefixes evicted;
   private final Tab tab = new Tab();
 
   /** How many hundredths make one unit of a tab's bound. */
   private final int unit;
+
+  /** The highest floor under which a prefix lost its tab, since those were last searched. */
+  private long evictionFloor;
 
   private long agedMillis;
   private int visits;
@@ -60,6 +64,7 @@ final class Cellar {
     spill = new Spill(shared.spool, shared.layout);
     tabs = new Tabs(shared.layout.tabSets());
     overflow = new Overflow(shared.layout.overflowCells(), shared.layout.tabSets());
+    evicted = new EvictedPrefixes(shared.spool, shared.layout);
     unit = 1 + (int) (seats().threshold() / Weights.FULL / Tab.MAX_BOUND);
     agedMillis = nowMillis;
   }
@@ -81,7 +86,7 @@ final class Cellar {
       if (!tabs.isFree(slot)) {
         shared.flooders.evicted(seat, nowMillis);
       }
-      replace(slot, prefix);
+      replace(slot, prefix, nowMillis);
     }
     tab.unpack(tabs.get(slot));
     tab.idle = 0;
@@ -111,7 +116,7 @@ final class Cellar {
     for (int i = 0; i < dossier.size(); i++) {
       spill.append(key, dossier.mark(i), nowMillis);
     }
-    int slot = claim(prefix, key);
+    int slot = claim(prefix, key, nowMillis);
     tab.unpack(0).watched = dossier.watched;
     tabs.set(slot, tab.pack());
     dossier.spilled = true;
@@ -139,7 +144,7 @@ final class Cellar {
     if (dossier.size() == 0 && tabs.find(prefix, key) == NO_SLOT && !isDue(tab.unpack(0), key)) {
       return;
     }
-    int slot = claim(prefix, key);
+    int slot = claim(prefix, key, nowMillis);
     boolean wasWatched = tab.unpack(tabs.get(slot)).watched;
     int notices = Math.max(dossier.notices(ATTACK).size(), dossier.notices(CLEAR).size());
     int bound =
@@ -187,8 +192,19 @@ final class Cellar {
     }
   }
 
-  /** Visits the prefixes with a tab that are warm. A bar that has fallen can add to them. */
-  void forEachWarm(Consumer<Prefix> visitor) {
+  /** Visits the prefixes that are warm. A bar that has fallen can add to them. */
+  void forEachWarm(Consumer<Prefix> visitor, long nowMillis) {
+    if (seats().floor() < evictionFloor
+        && (long) bound(tab.unpack(0), overflow.highest()) * Weights.FULL >= seats().floor()) {
+      evicted.forEach(
+          prefix -> {
+            if (isWarm(prefix, Drawer.keyOf(prefix, shared.salt))) {
+              visitor.accept(prefix);
+            }
+          },
+          nowMillis);
+      evictionFloor = seats().floor();
+    }
     for (int slot = 0; slot < tabs.slots(); slot++) {
       if (!tabs.isFree(slot)) {
         Prefix prefix = tabs.prefix(slot);
@@ -262,18 +278,20 @@ final class Cellar {
         || (of.noticed && shared.scales.highestSince(Stance.NEVER).granted() >= missing);
   }
 
-  private int claim(Prefix prefix, long key) {
+  private int claim(Prefix prefix, long key, long nowMillis) {
     int slot = tabs.find(prefix, key);
     if (slot == NO_SLOT) {
       slot = tabs.weakest(key);
-      replace(slot, prefix);
+      replace(slot, prefix, nowMillis);
     }
     return slot;
   }
 
-  private void replace(int slot, Prefix prefix) {
+  private void replace(int slot, Prefix prefix, long nowMillis) {
     if (!tabs.isFree(slot)) {
       overflow.add(Drawer.keyOf(tabs.prefix(slot), shared.salt), tab.unpack(tabs.get(slot)).bound);
+      evicted.add(tabs.prefix(slot), nowMillis);
+      evictionFloor = Math.max(evictionFloor, seats().floor());
       store(slot, false);
     }
     tabs.take(slot, prefix);

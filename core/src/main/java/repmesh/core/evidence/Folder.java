@@ -11,7 +11,7 @@ import repmesh.core.host.Scratch;
  * before, and then the time and length of that one.
  */
 final class Folder {
-  private static final int LINK_WORDS = 2;
+  static final int LINK_WORDS = 2;
   private static final int LENGTH_BITS = 11;
 
   /** With more short chunks than this, writing the dossier afresh pays for itself. */

@@ -263,6 +263,7 @@ final class Rounds {
       looked +=
           cabinet.forEachWarm(
               nextToSearch,
+              nowMillis,
               prefix -> {
                 if (cabinet.find(prefix) == null || docket.find(prefix) == null) {
                   docket.hasten(docket.open(prefix), nowMillis);

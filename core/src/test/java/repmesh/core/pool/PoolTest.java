@@ -22,6 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.host.MemoryScratch;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
@@ -331,5 +332,24 @@ class PoolTest {
     small.pool.admit(TestNode.roster(11).retire("seat-5").retire("seat-6"), small.nowMillis);
     small.pass(2_000);
     assertThat(small.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void aRosterThatShrinksBlocksAllThatNowHaveAQuorumHoweverLittleMemoryThereIs() {
+    TestNode small = TestNode.open(Rules.DEFAULT, 11, new MemoryScratch(4 << 10));
+    var accused = new ArrayList<Prefix>();
+    for (int n = 0; n < 100; n++) {
+      accused.add(Prefix.v4(n << 8, 24));
+      accused.add(new Prefix(true, 0x2001L << 48, n, 128));
+    }
+    accused.forEach(prefix -> small.tell(ATTACK, prefix, 0, 2, small.nowMillis));
+    small.pass(30_000);
+    assertThat(small.blocks()).isEmpty();
+
+    small.pool.admit(TestNode.roster(11).retire("seat-5").retire("seat-6"), small.nowMillis);
+    small.pass(2_000);
+
+    assertThat(small.blocks().stream().map(Block::prefix))
+        .containsExactlyInAnyOrderElementsOf(accused);
   }
 }
