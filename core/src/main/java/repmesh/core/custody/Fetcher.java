@@ -109,13 +109,13 @@ public final class Fetcher {
 
   /** Whom to ask for a log: its author, its witnesses from the nearest on, then every seat. */
   int source(int reporter, int attempt) {
-    Cells cells = self.directory().cells();
+    Cells cells = self.directory().witnessGroups();
     int turn = attempt % allSources();
     if (turn == 0) {
       return reporter;
     }
     return turn < likelySources()
-        ? cells.witness((self.cell() + turn - 1) % cells.count(), reporter)
+        ? cells.witness((self.witnessGroup() + turn - 1) % cells.count(), reporter)
         : self.roster().seats().get(turn - likelySources()).number();
   }
 
@@ -125,12 +125,12 @@ public final class Fetcher {
   }
 
   int likelySources() {
-    return 1 + self.directory().cells().count();
+    return 1 + self.directory().witnessGroups().count();
   }
 
   int allSources() {
     int seats = self.roster().seatCount();
-    return likelySources() + (seats > self.directory().cells().count() ? seats : 0);
+    return likelySources() + (seats > self.directory().witnessGroups().count() ? seats : 0);
   }
 
   private void ask(int peer, Fetch fetch, Consumer<List<Page>> done, Runnable silence) {

@@ -36,7 +36,7 @@ final class Holders {
 
     private Line(int cell) {
       this.cell = cell;
-      this.witness = self.directory().cells().witness(cell, self.number());
+      this.witness = self.directory().witnessGroups().witness(cell, self.number());
     }
 
     int witness() {
@@ -52,7 +52,8 @@ final class Holders {
         passedOver.clear();
         standIn = -1;
       } else if (standIn < 0) {
-        standIn = self.directory().cells().firstInLine(cell, self.number(), this::canStandIn);
+        standIn =
+            self.directory().witnessGroups().firstInLine(cell, self.number(), this::canStandIn);
         if (standIn < 0) {
           passedOver.clear();
         }
@@ -120,8 +121,8 @@ final class Holders {
   /** One line for each cell. */
   @SuppressWarnings("ReferenceEquality")
   List<Line> lines() {
-    if (cells != self.directory().cells()) {
-      cells = self.directory().cells();
+    if (cells != self.directory().witnessGroups()) {
+      cells = self.directory().witnessGroups();
       lines.clear();
       keepers = null;
       IntStream.range(0, cells.count()).forEach(cell -> lines.add(new Line(cell)));

@@ -89,7 +89,7 @@ final class Inventories {
   /** Asks the log's author and witnesses, or else every seat, at the next {@link #tick}. */
   void poll(int log, boolean everySeat, Consumer<LogCopies> done) {
     Directory directory = self.directory();
-    Cells cells = directory.cells();
+    Cells cells = directory.witnessGroups();
     var asked = new IntLinkedOpenHashSet();
     for (int cell = 0; cell < cells.count(); cell++) {
       asked.addAll(everySeat ? cells.members(cell) : IntSet.of(cells.witness(cell, log)));
@@ -164,7 +164,7 @@ final class Inventories {
    * liars. A witness speaks for its cell, unless everyone was asked.
    */
   private LogCopies resultOf(Poll poll) {
-    Cells cells = poll.directory.cells();
+    Cells cells = poll.directory.witnessGroups();
     boolean allWereAsked =
         IntStream.range(0, cells.count())
             .flatMap(cell -> otherMembers(cells, cell))

@@ -84,7 +84,7 @@ final class LogCopies {
 
   /** In a large mesh a log has fewer witnesses than there can be liars, so most must often do. */
   boolean areMostWitnesses(IntPredicate among) {
-    return directory.cells().areMostWitnesses(author, among);
+    return directory.witnessGroups().areMostWitnesses(author, among);
   }
 
   /** Splits the pages up to {@code end} by how many hold them, and whether they are vouched for. */
@@ -112,7 +112,7 @@ final class LogCopies {
   }
 
   private long heldByMostWitnessesUpTo() {
-    Cells cells = directory.cells();
+    Cells cells = directory.witnessGroups();
     return IntStream.range(0, cells.count())
         .mapToObj(cell -> holdings.get(cells.witness(cell, author.number())))
         .filter(Objects::nonNull)

@@ -33,7 +33,7 @@ public final class ReadChecks {
     if (unchained.isEmpty() || log == self.number()) {
       return;
     }
-    Cells cells = self.directory().cells();
+    Cells cells = self.directory().witnessGroups();
     int[] witnesses =
         IntStream.range(0, cells.count())
             .map(cell -> cells.witness(cell, log))

@@ -79,7 +79,8 @@ final class RecoveryQuorum {
     if (earlier != null) {
       return earlier;
     }
-    Shortfall witnesses = ofWitnesses(roster, directory.cells(), author, diskIsBehind, answered);
+    Shortfall witnesses =
+        ofWitnesses(roster, directory.witnessGroups(), author, diskIsBehind, answered);
     long sinceMillis = Math.max(since.newestSeatMillis(), lastStampMillis - ROSTER_LAG_MILLIS);
     return witnesses == null
         ? ofEarlierWitnesses(directory, sinceMillis, author, diskIsBehind, answered)

@@ -144,14 +144,14 @@ public final class Repair {
   /** New guests can wait for the next review, or a liar could have one made at every tick. */
   @SuppressWarnings("ReferenceEquality")
   private boolean hasReviewedTheRoster() {
-    return reviewed != null && reviewed.cells() == self.directory().cells();
+    return reviewed != null && reviewed.witnessGroups() == self.directory().witnessGroups();
   }
 
   private void review() {
     long now = self.uptimeMillis();
     reviewed = self.directory();
-    int cell = self.cell();
-    Cells cells = reviewed.cells();
+    int cell = self.witnessGroup();
+    Cells cells = reviewed.witnessGroups();
     cells
         .members(cell)
         .intStream()

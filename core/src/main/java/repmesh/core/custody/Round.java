@@ -57,7 +57,7 @@ final class Round {
    * too. So a crash that spares its disk can fork nothing, whoever the others are.
    */
   boolean hasMajority() {
-    Cells cells = self.directory().cells();
+    Cells cells = self.directory().witnessGroups();
     int seats =
         seatedHolders()
             .map(cells::cellOf)
@@ -79,7 +79,7 @@ final class Round {
 
   /** Whether the majority is one only with stand-ins, who can be found on any island. */
   boolean restsOnStandIns() {
-    return !self.directory().cells().areMostWitnesses(self.reporter(), receipts::contains);
+    return !self.directory().witnessGroups().areMostWitnesses(self.reporter(), receipts::contains);
   }
 
   boolean hasReceipt(int peer) {
@@ -93,7 +93,9 @@ final class Round {
   void alsoAsk(IntList seats, Message copy) {
     if (!hasSentCopies
         && (judged
-            || !self.directory().cells().areMostWitnesses(self.reporter(), self::isLinked))) {
+            || !self.directory()
+                .witnessGroups()
+                .areMostWitnesses(self.reporter(), self::isLinked))) {
       hasSentCopies = true;
       seats.intStream().filter(seat -> !hasReceipt(seat)).forEach(seat -> self.send(seat, copy));
     }

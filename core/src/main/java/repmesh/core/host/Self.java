@@ -62,6 +62,10 @@ public final class Self {
     return directory.profile();
   }
 
+  public int witnessGroup() {
+    return directory.witnessGroups().cellOf(reporter());
+  }
+
   public int cell() {
     return directory.cells().cellOf(reporter());
   }

@@ -84,7 +84,7 @@ final class Sweep {
 
   /** Cells that are next to each other share a site, and so its outage or its capture. */
   private int witness(Lead lead) {
-    Cells cells = self.directory().cells();
+    Cells cells = self.directory().witnessGroups();
     int log = lead.log().number();
     int stride = Math.max(1, cells.count() / ROUNDS);
     int step = round * stride;
@@ -92,7 +92,7 @@ final class Sweep {
       // The node's own cell is last, for when no other is within reach.
       step = round == ROUNDS - 1 ? 0 : step + log;
     }
-    return cells.witness((self.cell() + step) % cells.count(), log);
+    return cells.witness((self.witnessGroup() + step) % cells.count(), log);
   }
 
   /** One lead being followed: through its own stretch, and then, if that is empty, further back. */

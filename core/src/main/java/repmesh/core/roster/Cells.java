@@ -3,7 +3,9 @@ package repmesh.core.roster;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntLists;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -18,7 +20,7 @@ public final class Cells {
 
   public Cells(Roster roster, Profile profile) {
     int seats = roster.seatCount();
-    double size = (double) seats / profile.cellsFor(seats);
+    double size = (double) seats / profile.witnessesFor(seats);
     var sites = new TreeMap<String, IntList>();
     roster
         .seats()
@@ -48,6 +50,30 @@ public final class Cells {
                 : cellOfRow[near.getInt(seat.number() % near.size())];
       }
     }
+  }
+
+  private Cells(Cells parts, int count) {
+    int[] joined = new int[parts.count()];
+    int seats = parts.cells.stream().mapToInt(IntList::size).sum();
+    int placed = 0;
+    for (int part = 0; part < parts.count(); part++) {
+      if (placed * count >= cells.size() * seats) {
+        cells.add(new IntArrayList());
+      }
+      cells.getLast().addAll(parts.members(part));
+      joined[part] = cells.size() - 1;
+      placed += parts.members(part).size();
+    }
+    cells.replaceAll(IntLists::unmodifiable);
+    cellOfRow = Arrays.stream(parts.cellOfRow).map(part -> joined[part]).toArray();
+  }
+
+  /**
+   * Joins neighbours until there are at most so many. The first in line of a joined cell is also
+   * the first of its own part, so it is still a witness.
+   */
+  Cells joinedInto(int count) {
+    return count >= count() ? this : new Cells(this, count);
   }
 
   public int count() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class Directory {
   private final Roster roster;
   private final Profile profile;
+  private final Cells witnessGroups;
   private final Cells cells;
 
   /** In the order in which they came. */
@@ -38,10 +39,11 @@ public final class Directory {
   }
 
   private Directory(
-      Roster roster, Profile profile, Cells cells, Map<Integer, Invitation> invitations) {
+      Roster roster, Profile profile, Cells witnessGroups, Map<Integer, Invitation> invitations) {
     this.roster = roster;
     this.profile = profile;
-    this.cells = cells;
+    this.witnessGroups = witnessGroups;
+    this.cells = witnessGroups.joinedInto(profile.mostCells());
     this.invitations = invitations;
     roster.rows().forEach(this::list);
     Set<String> seatNames =
@@ -67,7 +69,7 @@ public final class Directory {
   public Directory with(List<Invitation> more) {
     var next = new LinkedHashMap<>(invitations);
     more.forEach(invitation -> next.putIfAbsent(invitation.number(), invitation));
-    return new Directory(roster, profile, cells, next);
+    return new Directory(roster, profile, witnessGroups, next);
   }
 
   /** Signs an invitation for the sponsor's next free place, or repeats the one the key has. */
@@ -101,6 +103,15 @@ public final class Directory {
     return profile;
   }
 
+  /**
+   * Each has one witness of each log. They are the cells, unless a scaled-down profile has joined
+   * several into each cell.
+   */
+  public Cells witnessGroups() {
+    return witnessGroups;
+  }
+
+  /** Those who relay news to each other. */
   public Cells cells() {
     return cells;
   }

@@ -9,8 +9,9 @@ package repmesh.core.roster;
  * most liars that a sample can hold.
  *
  * @param sampleSize how many seats a node asks in private; in a mesh no larger, that is everyone
- * @param fewestCells up to this many seats each is a cell, so that everyone witnesses everything
- * @param mostCells beyond this many, cells only get larger
+ * @param fewestWitnesses of each log; up to this many seats, everyone witnesses everything
+ * @param mostWitnesses beyond this many, each only stands for more seats
+ * @param mostCells there is a cell for each of a log's witnesses, unless that makes more than this
  * @param mostSeatsToCompare up to this many seats, nodes compare blocks and credibility all the
  *     time, and probe each other more often
  * @param mostSeatsToDial up to this many seats, dialling them all for one search is cheap
@@ -20,27 +21,39 @@ package repmesh.core.roster;
  */
 public record Profile(
     int sampleSize,
-    int fewestCells,
+    int fewestWitnesses,
+    int mostWitnesses,
     int mostCells,
     int mostSeatsToCompare,
     int mostSeatsToDial,
     int fewestSeatsToHoldBack,
     int fewestSeatsToSpill,
     int loadFactor) {
-  public static final Profile STANDARD = new Profile(128, 16, 40, 32, 200, 200, 300, 1);
+  public static final Profile STANDARD =
+      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 300, 1);
 
   /**
    * The modes of the largest mesh, at any size. The sample must be over twice the liars that it can
-   * hold, which in a mesh of tens is all the liars.
+   * hold, which in a mesh of tens is all the liars. The witnesses stay as many as they are: fewer
+   * could neither outlast the lost disks nor outvote the liars that the promises allow for.
    */
   public static Profile scaledDown(int sampleSize, int cells, int loadFactor) {
-    return new Profile(sampleSize, cells, cells, 0, 0, 0, 0, loadFactor);
+    return new Profile(
+        sampleSize,
+        STANDARD.fewestWitnesses,
+        STANDARD.mostWitnesses,
+        cells,
+        0,
+        0,
+        0,
+        0,
+        loadFactor);
   }
 
-  /** How many cells to aim for. Uneven sites can make it a few more or fewer. */
-  public int cellsFor(int seats) {
+  /** How many witnesses to aim for. Uneven sites can make it a few more or fewer. */
+  public int witnessesFor(int seats) {
     long balanced = (long) Math.ceil(0.75 * Math.sqrt(seats));
-    return Math.min(seats, Math.clamp(balanced, fewestCells, mostCells));
+    return Math.min(seats, Math.clamp(balanced, fewestWitnesses, mostWitnesses));
   }
 
   /** The number of seats to budget for, where there are so many. Never for counting a quorum. */
@@ -52,6 +65,6 @@ public record Profile(
   public String toString() {
     return equals(STANDARD)
         ? "standard"
-        : "samples of %d, %d cells, load x%d".formatted(sampleSize, fewestCells, loadFactor);
+        : "samples of %d, %d cells, load x%d".formatted(sampleSize, mostCells, loadFactor);
   }
 }

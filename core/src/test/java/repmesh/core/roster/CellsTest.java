@@ -40,7 +40,30 @@ class CellsTest {
   void aScaledDownProfileGivesASmallMeshCellsOfManyMembersInEveryRoster() {
     var directory = new Directory(Seats.roster(12), Profile.scaledDown(7, 3, 1));
     assertThat(directory.cells().members(0).size()).isEqualTo(4);
-    assertThat(directory.with(Seats.roster(18)).cells().members(0).size()).isEqualTo(6);
+    assertThat(directory.witnessGroups().count()).isEqualTo(12);
+    assertThat(directory.with(Seats.roster(18)).cells().members(0).size()).isBetween(6, 7);
+  }
+
+  @Property(tries = 50)
+  void aJoinedCellHasItsSeatsOnceAndRelaysEachLogThroughAWitness(
+      @ForAll @Size(min = 3, max = 8) List<@IntRange(min = 1, max = 9) Integer> sites,
+      @ForAll @IntRange(min = 1, max = 5) int count) {
+    Roster roster = Seats.roster(sites.stream().mapToInt(size -> size).toArray());
+    var directory = new Directory(roster, Profile.scaledDown(7, count, 1));
+    Cells cells = directory.cells();
+    Cells groups = directory.witnessGroups();
+
+    assertThat(cells.count()).isBetween(1, count);
+    assertThat(IntStream.range(0, cells.count()).map(cell -> cells.members(cell).size()).sum())
+        .isEqualTo(roster.seatCount());
+    for (Reporter seat : roster.seats()) {
+      assertThat(cells.members(cells.cellOf(seat)).contains(seat.number())).isTrue();
+      for (int cell = 0; cell < cells.count(); cell++) {
+        int relay = cells.witness(cell, seat.number());
+        assertThat(groups.witness(groups.cellOf(directory.get(relay)), seat.number()))
+            .isEqualTo(relay);
+      }
+    }
   }
 
   @Example

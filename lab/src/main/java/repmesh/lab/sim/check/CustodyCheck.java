@@ -159,12 +159,12 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       return;
     }
     checkedClaims.put(holder, claim);
-    int cell = directory.cells().cellOf(directory.get(holder.number()));
+    int cell = directory.witnessGroups().cellOf(directory.get(holder.number()));
     logs.forEach((author, log) -> {
       int number = author.number();
       if (directory.find(number) == null
           || (number != holder.number()
-              && directory.cells().witness(cell, number) != holder.number())) {
+              && directory.witnessGroups().witness(cell, number) != holder.number())) {
         return;
       }
       for (Sealed page : log) {

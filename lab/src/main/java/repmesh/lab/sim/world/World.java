@@ -143,8 +143,9 @@ public final class World {
     return captured.get(seat);
   }
 
+  /** As they are for custody, whatever the profile joins. */
   public Cells cells() {
-    return new Directory(roster.roster().at(wallMillis()), rules.profile()).cells();
+    return new Directory(roster.roster().at(wallMillis()), rules.profile()).witnessGroups();
   }
 
   /** One for each cell, by the newest roster. */
