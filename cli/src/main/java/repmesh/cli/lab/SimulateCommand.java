@@ -12,6 +12,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
+import repmesh.lab.sim.ProfileChoice;
 import repmesh.lab.sim.Result;
 import repmesh.lab.sim.Scenario;
 import repmesh.lab.sim.Seeds;
@@ -26,7 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
     name = "simulate",
     description = "Runs the real core under seeded faults and hostile peers, and checks it.")
 public final class SimulateCommand implements Callable<Integer> {
-  private static final int MOST_NODES = 200;
+  private static final int MOST_NODES = 500;
 
   enum Detail {
     EVENTS,
@@ -56,6 +57,14 @@ public final class SimulateCommand implements Callable<Integer> {
   Scenario scenario;
 
   @Option(
+      names = "--profile",
+      paramLabel = "NAME",
+      description =
+          "One of ${COMPLETION-CANDIDATES}. A scaled mesh of 9 to 30 seats has the samples and"
+              + " cells of a large one. Mixed scales every third seed (default: ${DEFAULT-VALUE}).")
+  ProfileChoice profiles = ProfileChoice.USUAL;
+
+  @Option(
       names = "--trace",
       paramLabel = "events|messages",
       arity = "0..1",
@@ -81,6 +90,7 @@ public final class SimulateCommand implements Callable<Integer> {
         new Simulation(
             scenario,
             nodes == null ? OptionalInt.empty() : OptionalInt.of(nodes),
+            profiles,
             detail == null ? Trace.NONE : new Trace(out::println, detail == Detail.MESSAGES),
             new Watchdog(Duration.ofSeconds(cpuSeconds)));
     List<Result> results;
@@ -105,8 +115,11 @@ public final class SimulateCommand implements Callable<Integer> {
     out.println(summary.describe());
     if (!summary.failures().isEmpty() && detail == null) {
       out.printf(
-          "To replay one: repmesh simulate --scenario %s%s --seeds %d --trace%n",
-          scenario, nodes == null ? "" : " --nodes " + nodes, summary.failures().getFirst().seed());
+          "To replay one: repmesh simulate --scenario %s --profile %s%s --seeds %d --trace%n",
+          scenario,
+          profiles,
+          nodes == null ? "" : " --nodes " + nodes,
+          summary.failures().getFirst().seed());
     }
     if (json) {
       out.println(

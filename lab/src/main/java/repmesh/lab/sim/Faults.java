@@ -206,7 +206,7 @@ final class Faults {
               && isCalm()
               && target.node().status().self().isSeated()
               && hasRoomForAGuest();
-      case NEW_SEAT -> hasty || isCalm();
+      case NEW_SEAT -> assumptions.roomForSeats() > 0 && (hasty || isCalm());
       case NEW_KEY -> isHonestSeat && assumptions.hasRoomToGiveUp() && (hasty || isCalm());
       case RETIRED_SEAT -> isFair(Fault.NEW_KEY, target) && assumptions.mayRetire(target);
       case CAPTURED_SEAT -> isCalm() && rosterChanges.mayCapture(target);

@@ -5,17 +5,20 @@ import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
+import repmesh.core.roster.Roster;
 import repmesh.lab.sim.world.Physics;
 
 /** The mesh of one run, with the site of each founding seat. */
 record Plan(List<Integer> sites, Rules rules, Physics physics) {
+  /** A smaller mesh has no room for a sample that outvotes its liars and still leaves seats out. */
+  static final int FEWEST_TO_SCALE = 9;
+
+  private static final int TARGET_SEATS = 3_000;
+
   /** Mostly small meshes: a run's cost grows with the square of its size. */
-  static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario) {
-    int luck = random.nextInt(100);
-    int drawn =
-        luck < 88
-            ? random.nextInt(3, 13)
-            : luck < 99 ? random.nextInt(13, 31) : random.nextInt(31, 101);
+  static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario, boolean scaled) {
+    int drawn = scaled ? random.nextInt(FEWEST_TO_SCALE, 31) : drawSize(random);
     int size = nodes.orElse(drawn);
     int siteCount = random.nextInt(2, Math.min(size, 12) + 1);
     List<Integer> sites =
@@ -31,6 +34,29 @@ record Plan(List<Integer> sites, Rules rules, Physics physics) {
           default -> Rules.DEFAULT;
         };
 
-    return new Plan(sites, rules, Physics.draw(random));
+    Physics physics = Physics.draw(random);
+    return new Plan(
+        sites,
+        scaled && size >= FEWEST_TO_SCALE ? rules.with(drawProfile(random, size)) : rules,
+        physics);
+  }
+
+  private static int drawSize(RandomGenerator random) {
+    int luck = random.nextInt(100);
+    return luck < 88
+        ? random.nextInt(3, 13)
+        : luck < 99 ? random.nextInt(13, 31) : random.nextInt(31, 101);
+  }
+
+  /**
+   * The sample is over twice as large as all the liars of the mesh, so it is sound wherever they
+   * sit. It has room for one more liar than the founders do, so that the mesh can grow.
+   */
+  private static Profile drawProfile(RandomGenerator random, int seats) {
+    int liars = Roster.liarsAmong(seats);
+    int sample = random.nextInt(2 * liars + 3, Math.min(3 * liars + 4, seats - 2) + 1);
+    int cells = random.nextInt(4) == 0 ? random.nextInt(2, seats / 3 + 1) : Math.max(2, seats / 9);
+    int load = random.nextBoolean() ? 1 : random.nextInt(TARGET_SEATS / seats) + 1;
+    return Profile.scaledDown(sample, cells, load);
   }
 }

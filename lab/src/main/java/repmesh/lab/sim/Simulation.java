@@ -14,9 +14,10 @@ import repmesh.lab.sim.world.Timeline;
 import repmesh.lab.sim.world.Trace;
 
 /** Runs seeds, each with {@code nodes} founding seats, or with a number drawn from the seed. */
-public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watchdog watchdog) {
+public record Simulation(
+    Scenario scenario, OptionalInt nodes, ProfileChoice profiles, Trace trace, Watchdog watchdog) {
   public Simulation(Scenario scenario, OptionalInt nodes, Trace trace) {
-    this(scenario, nodes, trace, Watchdog.USUAL);
+    this(scenario, nodes, ProfileChoice.USUAL, trace, Watchdog.USUAL);
   }
 
   /** Runs on every core. Threads take seeds one by one, since some take far longer than others. */
@@ -33,7 +34,7 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watc
 
   public Result run(long seed) {
     var random = new SplittableRandom(seed);
-    Plan plan = Plan.draw(random.split(), nodes, scenario);
+    Plan plan = Plan.draw(random.split(), nodes, scenario, profiles.scales(seed));
     Run run = Run.of(plan, random, trace);
     Result.Failure failure = null;
     try {
@@ -48,6 +49,7 @@ public record Simulation(Scenario scenario, OptionalInt nodes, Trace trace, Watc
     return new Result(
         seed,
         plan.sites().size(),
+        plan.rules().profile().toString(),
         run.faults().size(),
         run.clients().requests().stream().filter(it -> it.acknowledgement() != null).count(),
         timeline.nowMillis(),

@@ -1,0 +1,24 @@
+package repmesh.lab.sim;
+
+import java.util.Locale;
+
+/** Which seeds run the profile of real nodes, and which one that is scaled down to their mesh. */
+public enum ProfileChoice {
+  STANDARD,
+  SCALED,
+  /** Every third seed is scaled, unless its mesh is set to be too small for that. */
+  MIXED;
+
+  /** For the everyday suite, and for a command that names none. */
+  public static final ProfileChoice USUAL = STANDARD;
+
+  /** As it is typed. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  boolean scales(long seed) {
+    return this == SCALED || (this == MIXED && seed % 3 == 0);
+  }
+}
