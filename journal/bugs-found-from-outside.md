@@ -117,12 +117,15 @@ the simulator, and one from outside, on real processes. The simulator's new epis
 | A `Lack` of a few bytes fetched the current draft for free: 268 MB for 5,000 | The search for cost counts answers as paid | The draft is charged | `CostRegressionTest.aPeerThatAsksForADraftAgainAndAgainGetsNoMoreThanItsRation` |
 | A proven fork stopped all repair of that log, so replacing the honest disks in turn lost verdicts that were acknowledged before the seat was captured, with no warning. | The simulator stopped checking a log once its seat was captured. | Pages of a forker that are vouched for are repaired, never from the forker. Others are refused and shown as short of copies. `CustodyCheck` follows a captured log up to its last acknowledged page. | `DiskReplacementTest.whatWasAcknowledgedBeforeASeatForkedOutlivesEveryHonestDisk` |
 | A retirement gave a prefix a quorum, and nodes with their evidence on the disk missed it | It needs a prefix that has lost its place in memory and gets no further verdict: one seed in 10,000 | Such prefixes are named on the disk, and searched when the floor falls | `PoolTest.aRosterThatShrinksBlocksAll...` |
+| A guest's weight for a seat rose by 0.125 for 9 s, at that node only, and it blocked alone for the whole hold | It was a documented limit. Debts were compared, and the shared debt turns a small difference in one seat's into a large one in another's weight: one seed in 10,000 | No weight is used above [what peers attest](attested-weights.md) | `LoneBlockTest.aWeightThatRises...` |
+| A node that started just after a rise used it at once, while its peers waited 7 s. The roster grew before they followed | The wait was tested only on a node that was running: one seed in 10,000 | Peers attest a rise only once it has lasted | `LoneBlockTest.aNodeThatStartsDuringARise...` |
 
 ## Not mended
 
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).
 - **A second liar can hand a wiped node a forker's other branch,** in place of pages acknowledged before the capture. Inventories would need hashes. From reading.
+- **A node that has just caught up is slow to withdraw a block** after a change of roster. It asks about every block that it has adopted, 64 a second.
 - **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.
 - **A vote dated a verdict life back can tip a prefix and is never scored.** That needs evidence kept for longer.
 - **Seats that count before they have caught up** can lack older blocks and debts, or wait for the founders.

@@ -17,19 +17,13 @@ public final class Scales {
   /** How finely the past is kept. */
   private static final long PERIOD_MILLIS = 15_000;
 
-  /**
-   * Liars can lift weights at one node for as long as a page takes to reach the others, and its own
-   * opinions can until it next compares them. So a rise counts only once it has lasted longer than
-   * that.
-   */
-  private static final long RISE_MILLIS = 7_000;
-
   private final Rules rules;
   private final BitSet forkers = new BitSet();
   private final ArrayDeque<Period> periods = new ArrayDeque<>();
   private final ArrayDeque<Replaced> replaced = new ArrayDeque<>();
   private Seats seats;
   private Weights weights = new Weights(new int[0]);
+  private int[] newest = {};
   private Scale current = new Scale(new int[0], 0);
   private long rise;
   private long followedSinceMillis = Long.MAX_VALUE;
@@ -117,7 +111,7 @@ public final class Scales {
     progress.tick(seats, nowMillis);
     rise += isCurrent(nowMillis) && !wasCurrent ? 1 : 0;
     wasCurrent = isCurrent(nowMillis);
-    if (replaced.removeIf(table -> Math.abs(nowMillis - table.atMillis) >= RISE_MILLIS)) {
+    if (replaced.removeIf(table -> Math.abs(nowMillis - table.atMillis) >= Weights.RISE_MILLIS)) {
       update();
     }
     startPeriod(nowMillis);
@@ -174,7 +168,7 @@ public final class Scales {
 
   private void startPeriod(long nowMillis) {
     if (periods.isEmpty() || Math.abs(nowMillis - periods.getLast().startMillis) >= PERIOD_MILLIS) {
-      periods.addLast(new Period(nowMillis, current.bySeat().clone()));
+      periods.addLast(new Period(nowMillis, newest.clone()));
     }
     while (periods.size() > rules.memoryMillis() / PERIOD_MILLIS + 2) {
       periods.removeFirst();
@@ -182,12 +176,12 @@ public final class Scales {
   }
 
   private void update() {
-    var newest = new int[seats.limit()];
+    newest = new int[seats.limit()];
     var lasting = new int[seats.limit()];
     for (Reporter key : seats.roster().seats()) {
       int seat = key.number();
       newest[seat] = hasForked(seat) ? 0 : weights.of(key.seat());
-      lasting[seat] = newest[seat];
+      lasting[seat] = Math.min(newest[seat], weights.attested(key.seat()));
       for (Replaced table : replaced) {
         lasting[seat] = Math.min(lasting[seat], table.weights.of(key.seat()));
       }

@@ -32,6 +32,7 @@ public final class Trust {
 
   private final Ledger verdicts = new Ledger();
   private final Ledger confirmations = new Ledger();
+  private final PeerWeights peerWeights = new PeerWeights();
   private final Docket docket;
   private final Outcomes outcomes;
   private final Opinions opinions;
@@ -61,7 +62,8 @@ public final class Trust {
       int[] confirmations,
       Charges charges,
       ByteReader openVerdicts,
-      ByteReader openConfirmations) {}
+      ByteReader openConfirmations,
+      int[] weights) {}
 
   public Trust(Directory directory, Evidence byKey, Salt salt) {
     this.docket = new Docket(salt);
@@ -179,7 +181,7 @@ public final class Trust {
     }
   }
 
-  /** The same object for as long as no weight has changed. */
+  /** The same object for as long as no weight has changed, nor how much of it is attested. */
   public Weights weights() {
     return weights;
   }
@@ -255,6 +257,7 @@ public final class Trust {
       charges.write(out);
       out.bytes(verdicts.openCounts(rows()));
       out.bytes(confirmations.openCounts(rows()));
+      peerWeights.write(out, rows());
     }
     return out.toBytes();
   }
@@ -266,9 +269,9 @@ public final class Trust {
    */
   public void align(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     advance(nowMillis);
+    List<Shown> peers = readAndLimitWeights(snapshots, liarsAtMost);
     // Peers may have closed a minute that is still open here, and it would count twice.
     if (Minutes.of(nowMillis + SKEW_MILLIS) == Minutes.of(nowMillis)) {
-      List<Shown> peers = read(snapshots);
       adoptClosed(peers, liarsAtMost);
       alignOpen(peers, liarsAtMost, nowMillis);
     }
@@ -277,7 +280,7 @@ public final class Trust {
   /** After catching up on news. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     advance(nowMillis);
-    List<Shown> peers = read(snapshots);
+    List<Shown> peers = readAndLimitWeights(snapshots, liarsAtMost);
     adoptClosed(peers, liarsAtMost);
     verdicts.adoptOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
     confirmations.adoptOpen(
@@ -290,10 +293,11 @@ public final class Trust {
     publish();
     outcomes.rehearAll(nowMillis);
     hearOutcomes(nowMillis);
+    peerWeights.caughtUp();
     publish();
   }
 
-  private List<Shown> read(List<byte[]> snapshots) {
+  private List<Shown> readAndLimitWeights(List<byte[]> snapshots, int liarsAtMost) {
     var peers = new ArrayList<Shown>();
     for (byte[] snapshot : snapshots) {
       try {
@@ -304,11 +308,13 @@ public final class Trust {
                 confirmations.readClosed(in),
                 Charges.read(in),
                 in.section(),
-                in.section()));
+                in.section(),
+                PeerWeights.read(in)));
       } catch (MalformedException _) {
         // The peer knows nothing or is lying. Either way the others decide.
       }
     }
+    peerWeights.adopt(peers.stream().map(Shown::weights).toList(), rows(), liarsAtMost);
     return peers;
   }
 
@@ -360,7 +366,9 @@ public final class Trust {
 
   private void publish() {
     assess();
-    weights = assessment.weights().equals(weights) ? weights : assessment.weights();
+    Weights next =
+        peerWeights.publish(assessment.weights(), shared.seats(), rows(), publishedMillis);
+    weights = next.equals(weights) && next.isAttestedAs(weights) ? weights : next;
     say = new Say(assessment.says(), directory.roster().seatCount());
   }
 

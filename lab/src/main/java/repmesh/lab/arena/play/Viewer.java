@@ -78,7 +78,7 @@ public final class Viewer {
       }
       beat();
       trust.tick(nowMillis);
-      if (!trust.weights().equals(weights)) {
+      if (!trust.weights().equals(weights) || !trust.weights().isAttestedAs(weights)) {
         weights = trust.weights();
         pool.reweigh(weights, nowMillis);
       }

@@ -1,0 +1,89 @@
+package repmesh.core.trust;
+
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+
+/**
+ * The weights that this node attests to its peers, and the ceilings that theirs put on its own.
+ *
+ * <p>A node that weighs a seat higher than its peers do finds quorums that they will not follow.
+ * Comparing debts cannot rule that out, since a small difference in one seat's debt can excuse
+ * another's. So the weights themselves are compared, and the pool uses none above its ceiling.
+ * Being too low only costs time: such a node still follows the others' quorums.
+ */
+final class PeerWeights {
+  /** The tables of the last {@link Weights#RISE_MILLIS}, and the one in force before them. */
+  private final ArrayDeque<Table> recent = new ArrayDeque<>();
+
+  private int[] ceilings = {};
+
+  /** How far each seat was under full weight. */
+  private record Table(int[] deficits, long fromMillis) {}
+
+  /**
+   * Takes this node's newest weights, and returns them with their ceilings.
+   *
+   * @param weighed the seats that weigh by their records. Nothing is attested against the others,
+   *     or a new seat or key would join the count before it joins the sum.
+   */
+  Weights publish(Weights own, int[] weighed, int rows, long nowMillis) {
+    int[] deficits = new int[rows];
+    for (int seat : weighed) {
+      deficits[seat] = Weights.FULL - own.of(seat);
+    }
+    if (recent.isEmpty() || !Arrays.equals(deficits, recent.getFirst().deficits)) {
+      recent.addFirst(new Table(deficits, nowMillis));
+    }
+    long youngTables =
+        recent.stream()
+            .takeWhile(table -> Math.abs(nowMillis - table.fromMillis) < Weights.RISE_MILLIS)
+            .count();
+    while (recent.size() > youngTables + 1) {
+      recent.removeLast();
+    }
+    return own.under(ceilings);
+  }
+
+  /** The tables of a node that was catching up were never those of the mesh. */
+  void caughtUp() {
+    recent.clear();
+  }
+
+  /** Attests a rise only once it has lasted, since a peer that has just started cannot wait. */
+  void write(ByteWriter out, int rows) {
+    int[] deficits = new int[rows];
+    for (Table table : recent) {
+      for (int seat = 0; seat < Math.min(rows, table.deficits.length); seat++) {
+        deficits[seat] = Math.max(deficits[seat], table.deficits[seat]);
+      }
+    }
+    out.number(rows);
+    Arrays.stream(deficits).forEach(out::number);
+  }
+
+  /** A peer's weights by seat. */
+  static int[] read(ByteReader in) {
+    int[] weights = new int[in.upTo(Math.min(Reporter.FIRST_GUEST, in.remaining()))];
+    Arrays.setAll(weights, _ -> Weights.FULL - in.upTo(Weights.FULL));
+    return weights;
+  }
+
+  /** Each ceiling becomes the peers' median. Liars cannot put it under every honest answer. */
+  void adopt(List<int[]> peers, int rows, int liarsAtMost) {
+    if (peers.size() <= liarsAtMost) {
+      return;
+    }
+    var poll = new Poll(peers.size(), liarsAtMost);
+    ceilings = new int[rows];
+    for (int seat = 0; seat < rows; seat++) {
+      for (int[] peer : peers) {
+        poll.add(seat < peer.length ? peer[seat] : Weights.FULL);
+      }
+      ceilings[seat] = poll.close(Weights.FULL);
+    }
+  }
+}
