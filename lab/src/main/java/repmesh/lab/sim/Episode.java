@@ -38,6 +38,10 @@ enum Episode {
     return drawn;
   }
 
+  boolean isBrief() {
+    return this != DISKS_REPLACED && this != FOOLED_SENSORS;
+  }
+
   /** What liars would play if they knew that this was coming. */
   List<Trick> tricks() {
     return switch (this) {

@@ -64,12 +64,22 @@ final class Faults {
     injectAll(drawGapMillis());
   }
 
+  /** For a mesh in which each simulated second takes several real ones. */
+  void injectAFew() {
+    planned.removeIf(episode -> !episode.isBrief());
+    inject(random.nextInt(4, 8), 3_000);
+  }
+
   void outlastTheNews() {
     injectAll(OUTLASTING_GAP_MILLIS);
   }
 
   private void injectAll(int gapMillis) {
-    int faultsLeft = FEWEST + random.nextInt(8);
+    inject(FEWEST + random.nextInt(8), gapMillis);
+  }
+
+  private void inject(int faults, int gapMillis) {
+    int faultsLeft = faults;
     operator.beginRounds();
     while (faultsLeft + planned.size() > 0) {
       world.timeline().runFor(random.nextInt(gapMillis));

@@ -12,6 +12,10 @@ import repmesh.lab.sim.world.World;
 /** Chooses the liars of a run: most often as many as there can be, all playing the same tricks. */
 final class Liars {
   private static final int FLOOD_PER_SECOND = 300;
+
+  /** In a larger mesh each liar floods less, since one process holds it all for every node. */
+  private static final int FULL_FLOOD_SEATS = 128;
+
   private static final int FLOOD_MILLIS = 6_000;
 
   private final World world;
@@ -51,7 +55,7 @@ final class Liars {
         new Pact(
             victim.number(),
             World.EPOCH_MILLIS + world.nowMillis() + strikeAfterMillis,
-            FLOOD_PER_SECOND,
+            FLOOD_PER_SECOND / Math.ceilDiv(world.seats().size(), FULL_FLOOD_SEATS),
             FLOOD_MILLIS,
             world.rules().memoryMillis());
     seats.forEach(liar -> liar.corrupt(alike ? shared : drawTricks(), pact));

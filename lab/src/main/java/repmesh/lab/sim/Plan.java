@@ -17,15 +17,20 @@ record Plan(List<Integer> sites, Rules rules, Physics physics) {
   private static final int TARGET_SEATS = 3_000;
 
   /** Mostly small meshes: a run's cost grows with the square of its size. */
-  static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario, boolean scaled) {
-    int drawn = scaled ? random.nextInt(FEWEST_TO_SCALE, 31) : drawSize(random);
+  static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario, boolean mayScale) {
+    int drawn =
+        scenario == Scenario.LARGE
+            ? random.nextInt(300, 331)
+            : mayScale ? random.nextInt(FEWEST_TO_SCALE, 31) : drawSize(random);
     int size = nodes.orElse(drawn);
+    boolean scaled = mayScale && size >= FEWEST_TO_SCALE;
     int siteCount = random.nextInt(2, Math.min(size, 12) + 1);
     List<Integer> sites =
         IntStream.range(0, size)
             .mapToObj(_ -> (int) (siteCount * Math.pow(random.nextDouble(), 1.5)))
             .toList();
-    long shortLife = random.nextInt(24, 49) * 1_000L;
+    // Nothing is held back unless verdicts outlast a wait that is worth its cost.
+    long shortLife = random.nextInt(24, scaled ? 80 : 49) * 1_000L;
     long shortHold = random.nextInt(15, 40) * 1_000L;
     Rules rules =
         switch (scenario == Scenario.LATE_WIPE ? 2 : random.nextInt(4)) {
@@ -35,10 +40,7 @@ record Plan(List<Integer> sites, Rules rules, Physics physics) {
         };
 
     Physics physics = Physics.draw(random);
-    return new Plan(
-        sites,
-        scaled && size >= FEWEST_TO_SCALE ? rules.with(drawProfile(random, size)) : rules,
-        physics);
+    return new Plan(sites, scaled ? rules.with(drawProfile(random, size)) : rules, physics);
   }
 
   private static int drawSize(RandomGenerator random) {

@@ -6,7 +6,7 @@ import java.util.Locale;
 public enum ProfileChoice {
   STANDARD,
   SCALED,
-  /** Every third seed is scaled, unless its mesh is set to be too small for that. */
+  /** Every third seed is scaled, if its mesh is large enough, and every 2,000th is large. */
   MIXED;
 
   /** For the everyday suite, and for a command that names none. */
@@ -16,6 +16,10 @@ public enum ProfileChoice {
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  boolean enlarges(long seed) {
+    return this == MIXED && seed % 2_000 == 0;
   }
 
   boolean scales(long seed) {

@@ -7,7 +7,12 @@ import repmesh.lab.sim.world.Machine;
 public enum Scenario {
   /** Ten or more faults drawn from the seed, with hostile peers. */
   RANDOM,
-  /** The same, over a quarter of an hour whatever the size of the mesh. The others are scripted. */
+  /** A few of those faults in quick succession, at 300 seats or more and the standard profile. */
+  LARGE,
+  /**
+   * The same as random, over a quarter of an hour whatever the size of the mesh. The others are
+   * scripted.
+   */
   LONG_RANDOM,
   FIFTH_DEAD,
   FIFTH_SILENT,
@@ -28,6 +33,7 @@ public enum Scenario {
     var script = new Script(run);
     return switch (this) {
       case RANDOM -> new Faults(run)::injectAll;
+      case LARGE -> new Faults(run)::injectAFew;
       case LONG_RANDOM -> new Faults(run)::outlastTheNews;
       case FIFTH_DEAD -> () -> script.loseAFifth(Machine::kill, Machine::start);
       case FIFTH_SILENT -> () -> script.loseAFifth(Machine::pause, Machine::resume);

@@ -34,11 +34,14 @@ public record Simulation(
 
   public Result run(long seed) {
     var random = new SplittableRandom(seed);
-    Plan plan = Plan.draw(random.split(), nodes, scenario, profiles.scales(seed));
+    boolean isOrdinary = scenario == Scenario.RANDOM && nodes.isEmpty();
+    Scenario played = isOrdinary && profiles.enlarges(seed) ? Scenario.LARGE : scenario;
+    boolean scaled = played != Scenario.LARGE && profiles.scales(seed);
+    Plan plan = Plan.draw(random.split(), nodes, played, scaled);
     Run run = Run.of(plan, random, trace);
     Result.Failure failure = null;
     try {
-      watchdog.watch(() -> play(run));
+      watchdog.watch(() -> play(played, run));
     } catch (Violation e) {
       failure = new Result.Failure(e.invariant(), String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -59,7 +62,7 @@ public record Simulation(
         failure);
   }
 
-  private void play(Run run) {
+  private static void play(Scenario scenario, Run run) {
     Runnable middle = scenario.prepare(run);
     run.start();
     middle.run();

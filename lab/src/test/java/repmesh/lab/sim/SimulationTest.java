@@ -24,7 +24,7 @@ class SimulationTest {
 
   @ParameterizedTest
   @EnumSource(
-      names = {"RANDOM", "LONG_RANDOM"},
+      names = {"RANDOM", "LARGE", "LONG_RANDOM"},
       mode = EnumSource.Mode.EXCLUDE)
   void theMeshRecoversInTime(Scenario scenario) {
     int nodes = scenario == Scenario.LATE_WIPE ? 6 : 20;

@@ -89,7 +89,8 @@ public final class Stories {
     if (stopped) {
       return;
     }
-    switch (random.nextInt(12)) {
+    boolean samples = world.rules().profile().sampleSize() < world.seats().size();
+    switch (random.nextInt(samples ? 14 : 12)) {
       case 0, 1 -> wideAttack();
       case 2 -> edgeAsAWeightFalls();
       case 3, 4 -> tell(Kind.ATTACK, newPrefix(), random.nextDouble(0.17, 0.24), 0);
@@ -98,6 +99,8 @@ public final class Stories {
       case 7 -> blunder(shuffledSensors().subList(0, 1));
       case 8 -> clients.post(shuffledSensors().getFirst(), List.of());
       case 9, 10 -> lift();
+      case 12 -> slowAttack();
+      case 13 -> lastingAttack();
       default -> bulk();
     }
   }
@@ -106,6 +109,28 @@ public final class Stories {
     Prefix prefix = newPrefix();
     tell(Kind.ATTACK, prefix, random.nextDouble(0.25, 0.6), 0);
     tell(Kind.CONFIRM_ATTACK, prefix, random.nextDouble(0.6), 4_000);
+  }
+
+  /** Its first verdicts may stay untold for long, and their reporters be gone when they matter. */
+  private void slowAttack() {
+    Prefix prefix = newPrefix();
+    List<Machine> sensors = shuffledSensors();
+    int seats = world.seats().size();
+    int count = Math.ceilDiv(21 * seats, 100) + random.nextInt(seats / 4 + 1);
+    int spreadMillis = random.nextInt(5_000, 25_000);
+    for (Machine sensor : sensors.subList(0, Math.min(count, sensors.size()))) {
+      within(0, spreadMillis, () -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
+    }
+  }
+
+  /** The second wave finds the prefix blocked, and yet must renew the hold or answer clears. */
+  private void lastingAttack() {
+    Prefix prefix = newPrefix();
+    tell(Kind.ATTACK, prefix, random.nextDouble(0.45, 0.7), 0);
+    tell(Kind.ATTACK, prefix, random.nextDouble(0.25, 0.6), random.nextInt(6_000, 25_000));
+    if (random.nextBoolean()) {
+      tell(Kind.CLEAR, prefix, random.nextDouble(0.1, 0.4), random.nextInt(5_000, 25_000));
+    }
   }
 
   /** The deciding verdict comes just as nodes learn that one of the accusers has blundered. */
