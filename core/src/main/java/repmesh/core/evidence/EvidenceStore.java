@@ -118,7 +118,7 @@ public final class EvidenceStore {
     return evidence;
   }
 
-  /** It never changes. */
+  /** It only grows. A scan that goes on up to the count as it is then misses no prefix. */
   public int shardCount() {
     return SHARDS;
   }
