@@ -19,6 +19,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -106,7 +107,8 @@ class ArchiveCommandIT {
       for (int n = 1; n <= 4100; n++) {
         var entry = new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + n, 32), Category.SCAN, 80);
         byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
-        var header = new Header(AUTHOR, n, 0, 0, 0, n, 1, Hash.NONE, Hash.of(body), Hash.of(news));
+        var header =
+            new Header(AUTHOR, n, 0, 0, 0, n, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
         byte[] seal = SealedHeader.sign(header, mesh, keys.get(AUTHOR)).seal();
         if (n != LOST_PAGE) {
           new Vault(disk).put(new Page(header, news, body, seal));

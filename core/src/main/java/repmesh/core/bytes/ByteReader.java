@@ -112,6 +112,11 @@ public final class ByteReader {
     return Arrays.copyOfRange(bytes, at - length, at);
   }
 
+  public void skip(int length) {
+    require(length <= remaining(), "cut short");
+    at += length;
+  }
+
   public byte[] bytes() {
     return raw(integer());
   }

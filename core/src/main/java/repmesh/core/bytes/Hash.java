@@ -32,6 +32,12 @@ public record Hash(long a, long b, long c, long d) {
     out.fixed64(d);
   }
 
+  public byte[] toBytes() {
+    var out = new ByteWriter(4 * Long.BYTES);
+    write(out);
+    return out.toBytes();
+  }
+
   @Override
   public String toString() {
     return HexFormat.of().formatHex(ByteWriter.encode(this::write));

@@ -9,6 +9,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
@@ -62,7 +63,7 @@ final class Batch {
             last.nextSeq(),
             entries,
             last.number() == 0 ? Hash.NONE : last.hash(),
-            Hash.of(bodyBytes),
+            EntryTree.hashOf(bodyBytes),
             Hash.of(newsBytes));
     return new Page(header, newsBytes, bodyBytes, new byte[0]);
   }

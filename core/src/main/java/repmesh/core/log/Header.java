@@ -14,6 +14,7 @@ import repmesh.core.roster.Reporter;
  * @param previousStampMillis lets a reader start here and know that it skipped nothing newer
  * @param paidUntilMillis the state of the reporter's {@link Allowance} after this page
  * @param firstSeq the number of the page's first entry, or of the next one if it has none
+ * @param entriesHash the root of the body's {@link EntryTree}
  */
 public record Header(
     int reporter,

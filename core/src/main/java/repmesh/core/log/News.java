@@ -7,12 +7,24 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 
-/** The part of a page that goes to every node. Its time is the page's stamp. */
-public record News(List<Item> items, List<Notice> notices) {
+/**
+ * The part of a page that goes to every node. Its time is the page's stamp.
+ *
+ * @param excerpts what this reporter passes on for others that have fallen silent
+ * @param behind whether it may still owe the mesh something that was due {@link #SETTLE_MILLIS} ago
+ */
+public record News(List<Item> items, List<Notice> notices, List<Excerpt> excerpts, boolean behind) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
   public static final int MAX_ITEMS = 10_000;
+
+  /** Time for a reporter to hear of whatever makes one of its accusations due, and to tell it. */
+  public static final long SETTLE_MILLIS = 5_000;
+
+  public News(List<Item> items, List<Notice> notices) {
+    this(items, notices, List.of(), false);
+  }
 
   /**
    * What the pool needs of an entry. Items have no order.
@@ -36,8 +48,21 @@ public record News(List<Item> items, List<Notice> notices) {
     }
   }
 
+  /** What it counts as against its author's allowance. */
   public int size() {
-    return items.size() + notices.size();
+    int size = items.size() + notices.size();
+    for (Excerpt excerpt : excerpts) {
+      size += excerpt.size();
+    }
+    return size;
+  }
+
+  public News markedBehind() {
+    return new News(items, notices, excerpts, true);
+  }
+
+  public News carrying(List<Excerpt> passedOn) {
+    return new News(items, notices, passedOn, behind);
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -58,11 +83,14 @@ public record News(List<Item> items, List<Notice> notices) {
   }
 
   public static News read(ByteReader in) {
-    return new News(ItemCode.read(in), Notice.readAll(in));
+    return new News(
+        ItemCode.read(in), Notice.readAll(in), in.list(MAX_ITEMS, Excerpt::read), in.flag());
   }
 
   public void write(ByteWriter out) {
     ItemCode.write(items, out);
     Notice.writeAll(notices, out);
+    out.list(excerpts, Excerpt::write);
+    out.flag(behind);
   }
 }

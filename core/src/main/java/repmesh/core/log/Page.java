@@ -2,7 +2,6 @@ package repmesh.core.log;
 
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
 import repmesh.core.bytes.MalformedException;
 
 /**
@@ -52,7 +51,8 @@ public record Page(Header header, byte[] news, byte[] body, byte[] signature) {
     ByteReader.require(front.isSealed(), "a whole page is signed");
     byte[] body = in.raw(in.upTo((front.header().entryCount() + 1) * MAX_BYTES_PER_ENTRY));
     ByteReader.require(
-        Hash.of(body).equals(front.header().entriesHash()), "the entries do not match the header");
+        EntryTree.hashOf(body).equals(front.header().entriesHash()),
+        "the entries do not match the header");
     return new Page(front.header(), front.news(), body, front.seal());
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.Hash;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.roster.Signer;
@@ -75,7 +76,7 @@ class PlantedPagesTest {
             1,
             0,
             Hash.NONE,
-            Hash.of(body),
+            EntryTree.hashOf(body),
             Hash.of(news));
     return new Page(header, news, body, new byte[Signer.SIGNATURE_BYTES]);
   }

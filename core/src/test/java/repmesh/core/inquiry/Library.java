@@ -14,6 +14,7 @@ import repmesh.core.host.Shelf;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -33,7 +34,7 @@ final class Library implements Shelf {
     static Content of(List<Entry> entries, List<News.Item> items) {
       byte[] body = ByteWriter.encode(new Body(entries, List.of())::write);
       byte[] news = ByteWriter.encode(new News(items, List.of())::write);
-      return new Content(body, news, Hash.of(body), Hash.of(news), entries.size());
+      return new Content(body, news, EntryTree.hashOf(body), Hash.of(news), entries.size());
     }
   }
 

@@ -95,7 +95,8 @@ class PaddingTest {
     long stamp = Follower.START_MILLIS;
     long paidUntil = Allowance.toWrite(node.self.roster(), AUTHOR).paidUntil(0, stamp, 2);
     var header =
-        new Header(AUTHOR, 1, 0, stamp, paidUntil, 1, 1, Hash.NONE, Hash.of(body), Hash.of(news));
+        new Header(
+            AUTHOR, 1, 0, stamp, paidUntil, 1, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
     return new Page(
         header,
         news,

@@ -50,7 +50,7 @@ public final class Pages {
               last.nextSeq(),
               1,
               last.number() == 0 ? Hash.NONE : last.hash(),
-              Hash.of(body),
+              EntryTree.hashOf(body),
               Hash.of(news));
       byte[] seal = SealedHeader.sign(last, roster.meshId(), Seats.signer(author)).seal();
       pages.add(new Page(last, news, body, seal));

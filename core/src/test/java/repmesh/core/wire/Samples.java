@@ -10,6 +10,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
@@ -125,7 +126,16 @@ final class Samples {
     var previous = new Hash(5, 6, 7, 8);
     var header =
         new Header(
-            1, 300, 1_500, stampMillis, 2_010, 41, 2, previous, Hash.of(body), Hash.of(news));
+            1,
+            300,
+            1_500,
+            stampMillis,
+            2_010,
+            41,
+            2,
+            previous,
+            EntryTree.hashOf(body),
+            Hash.of(news));
     return new Page(header, news, body, SealedHeader.sign(header, MESH, AUTHOR).seal());
   }
 

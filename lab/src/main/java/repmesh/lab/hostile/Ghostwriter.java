@@ -10,6 +10,7 @@ import repmesh.core.host.Shelf;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -81,7 +82,7 @@ final class Ghostwriter {
             last.nextSeq(),
             0,
             last.number() == 0 ? Hash.NONE : last.hash(),
-            Hash.of(NO_ENTRIES),
+            EntryTree.hashOf(NO_ENTRIES),
             Hash.of(newsBytes));
     return new Page(
         last, newsBytes, NO_ENTRIES, SealedHeader.sign(last, means.mesh(), signer).seal());

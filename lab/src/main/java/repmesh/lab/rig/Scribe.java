@@ -10,6 +10,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -186,7 +187,7 @@ final class Scribe implements Demand {
             last.nextSeq(),
             entries.size(),
             last.number() == 0 ? Hash.NONE : last.hash(),
-            Hash.of(body),
+            EntryTree.hashOf(body),
             Hash.of(newsBytes));
     entries.clear();
     requests.clear();

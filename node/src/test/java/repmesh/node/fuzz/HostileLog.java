@@ -10,6 +10,7 @@ import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -74,7 +75,7 @@ final class HostileLog {
             last.nextSeq(),
             entries,
             last.number() == 0 ? Hash.NONE : last.hash(),
-            Hash.of(body),
+            EntryTree.hashOf(body),
             Hash.of(newsBytes));
     if (allowance.admits(last, header, news.size())) {
       allowedBytes += PAGE_BYTES + (long) ITEM_BYTES * news.size() + (long) ENTRY_BYTES * entries;
@@ -151,6 +152,8 @@ final class HostileLog {
     bits.unary(3_000_000);
     bits.finish();
     out.number(0);
+    out.number(0);
+    out.flag(false);
     return out.toBytes();
   }
 }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Body;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
@@ -62,7 +63,7 @@ class TwinLogsTest {
               1,
               0,
               pages.isEmpty() ? Hash.NONE : last.hash(),
-              Hash.of(body),
+              EntryTree.hashOf(body),
               Hash.of(news));
       byte[] seal = SealedHeader.sign(header, world.roster().roster().meshId(), key).seal();
       pages.add(new Page(header, news, body, seal));

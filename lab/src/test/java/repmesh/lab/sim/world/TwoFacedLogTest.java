@@ -12,6 +12,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -132,7 +133,7 @@ class TwoFacedLogTest {
             before.nextSeq(),
             1,
             before.number() == 0 ? Hash.NONE : before.hash(),
-            Hash.of(body),
+            EntryTree.hashOf(body),
             Hash.of(news));
     Hash mesh = world.roster().roster().meshId();
     return new Page(header, news, body, SealedHeader.sign(header, mesh, liar.signer()).seal());
