@@ -28,6 +28,7 @@ import repmesh.lab.arena.play.Weather;
 /** What becomes of honest sensors. */
 final class Fairness {
   private static final double GOOD_STANDING = 0.95;
+  private static final double LEAST_BLOCKED = 0.95;
   private static final int MOST_MINUTES_TO_RECOVER = 24 * 60;
 
   private record Sky(String name, Weather weather) {}
@@ -118,6 +119,8 @@ final class Fairness {
     List<Cause> causes = List.of(Cause.values());
     var results =
         arena.trials(causes, (cause, seed) -> new Aftermath(arena.nodes(), seed).play(cause));
+    double unfooled =
+        least(results.get(causes.indexOf(Cause.NONE)), Aftermath.Result::attackersBlocked);
     var table =
         new Table(
             "An hour after honest sensors were fooled and put right, in the worst seed",
@@ -129,14 +132,16 @@ final class Fairness {
             "caught liar after 2 s",
             "most gap",
             "seconds over 1 point");
+    table.require(unfooled >= LEAST_BLOCKED, "real attackers went unblocked, with nobody fooled");
     for (int i = 0; i < causes.size(); i++) {
       List<Aftermath.Result> bySeed = results.get(i);
       double underFull = most(bySeed, Aftermath.Result::mostUnderFull);
+      double blocked = least(bySeed, Aftermath.Result::attackersBlocked);
       table.add(
           causes.get(i).toString(),
           (int) underFull,
           (int) most(bySeed, Aftermath.Result::honestHalved),
-          100 * least(bySeed, Aftermath.Result::attackersBlocked),
+          100 * blocked,
           most(bySeed, Aftermath.Result::liarsAfter),
           most(bySeed, Aftermath.Result::caughtLiar),
           most(bySeed, Aftermath.Result::mostGap),
@@ -144,8 +149,19 @@ final class Fairness {
       table.require(
           underFull <= arena.mostLiars(),
           "more seats lost weight than can be liars, by " + causes.get(i));
+      table.require(
+          blocked >= keptShare(causes.get(i)) * unfooled,
+          "real attackers went unblocked, after " + causes.get(i));
     }
     return table;
+  }
+
+  /**
+   * How much of an unfooled mesh's blocking must be left. A shared mistake should cost none. One
+   * that is aimed at the few who see most does sink them, as it would sink liars.
+   */
+  private static double keptShare(Cause cause) {
+    return cause == Cause.AIMED || cause == Cause.IN_TURNS ? 0.85 : 0.98;
   }
 
   static Table recovery(Arena arena) {
