@@ -1,11 +1,14 @@
 package repmesh.lab.sim;
 
+import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import repmesh.core.custody.RepairStatus;
 import repmesh.core.roster.Cells;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
@@ -121,7 +124,10 @@ final class Episodes {
   void replaceDisks() {
     awaitRepair();
     if (!disruptions.areOver() || assumptions.needsRepair()) {
-      return;
+      world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
+      run.demandSettled();
+      run.referee().demandCopies();
+      assumptions.repaired();
     }
     var seats = new ArrayList<>(world.seats().stream().filter(Machine::isHonest).toList());
     Collections.shuffle(seats, random);
@@ -131,17 +137,32 @@ final class Episodes {
           "new disk at " + seat,
           () -> disruptions.restart(seat, Disruptions::wipe, random.nextInt(2_000)));
       if (!world.timeline().runUntil(() -> saysItIsDone(seat), REPLACEMENT_MILLIS)) {
+        checkWarnsOnlyOfLiars(seat);
+        world.note("no more disks are replaced, since " + seat + " warns of a liar's log");
         return;
       }
     }
   }
 
+  /** A liar can keep its own log short of copies, and the runbook then says to stop. */
+  private void checkWarnsOnlyOfLiars(Machine seat) {
+    RepairStatus repair = seat.node().status().repair();
+    if (!isBackAtWork(seat) || repair.shortOfCopies().stream().anyMatch(world::isHonest)) {
+      throw LOST_COPIES_ARE_REPAIRED.broken(
+          "a minute after its new disk, %s is %s with %s"
+              .formatted(seat, seat.node().condition(), repair));
+    }
+  }
+
   private static boolean saysItIsDone(Machine seat) {
+    return isBackAtWork(seat) && seat.node().status().repair().shortOfCopies().isEmpty();
+  }
+
+  private static boolean isBackAtWork(Machine seat) {
     return seat.isUp()
         && seat.node().condition() == Condition.FRESH
         && seat.node().status().writable()
-        && seat.node().status().repair().repaired()
-        && seat.node().status().repair().shortOfCopies().isEmpty();
+        && seat.node().status().repair().repaired();
   }
 
   private boolean awaitCalm() {

@@ -64,12 +64,17 @@ record Run(
     referee.worldChanged();
   }
 
+  /** For when the last fault has just been healed. */
+  void demandSettled() {
+    world.timeline().runFor(REDIAL_MILLIS);
+    referee.demandSettled(SETTLE_MILLIS - REDIAL_MILLIS);
+  }
+
   /** With every fault healed: all must be fresh, write, block, agree and hold every log. */
   void converge() {
     world.note("all is healed");
     referee.worldChanged();
-    world.timeline().runFor(REDIAL_MILLIS);
-    referee.demandSettled(SETTLE_MILLIS - REDIAL_MILLIS);
+    demandSettled();
     stories.stop();
     clients.stopRetrying();
     int before = clients.requests().size();

@@ -4,6 +4,7 @@ import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
 import static repmesh.lab.sim.check.Invariant.A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS;
 import static repmesh.lab.sim.check.Invariant.BLOCKS_END;
 import static repmesh.lab.sim.check.Invariant.CONNECTED_NODES_AGREE;
+import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
 import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
 
 import java.util.HashMap;
@@ -61,10 +62,13 @@ final class BlockCheck implements Watcher {
     holds.measure();
     List<Prefix> due = due();
     List<Prefix> staying = staying();
+    List<Prefix> lifted = lifted();
     connected.forEach((machine, blocks) -> {
+      holds.lists(machine, blocks);
       if (reach.connectedMillis(machine) >= PROMISED_MILLIS) {
         checkHolds(machine, blocks, due, A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS);
         checkHolds(machine, blocks, staying, ONLY_EXPIRY_OR_A_QUORUM_LIFTS);
+        checkLifted(machine, blocks, lifted, ONLY_A_QUORUM_BLOCKS);
       }
     });
     reference.prefixes().forEach(prefix -> checkAgreed(prefix, connected));
@@ -77,11 +81,14 @@ final class BlockCheck implements Watcher {
     Set<Prefix> blocks = blocksOf(machine);
     checkHolds(machine, blocks, due(), A_FRESH_NODE_HOLDS_WHAT_IT_MISSED);
     checkHolds(machine, blocks, staying(), ONLY_EXPIRY_OR_A_QUORUM_LIFTS);
-    for (Prefix prefix : reference.prefixes()) {
-      if (blocks.contains(prefix)
-          && reference.mustLift(prefix, world.nowMillis() - PROMISED_MILLIS)) {
-        throw A_FRESH_NODE_HOLDS_WHAT_IT_MISSED.broken(
-            machine + " has not lifted " + machine.node().decide(prefix));
+    checkLifted(machine, blocks, lifted(), A_FRESH_NODE_HOLDS_WHAT_IT_MISSED);
+    holds.caughtUp(machine, blocks);
+  }
+
+  private void checkLifted(Machine machine, Set<Prefix> blocks, List<Prefix> due, Invariant name) {
+    for (Prefix prefix : due) {
+      if (blocks.contains(prefix)) {
+        throw name.broken(machine + " has not lifted " + machine.node().decide(prefix));
       }
     }
   }
@@ -162,6 +169,13 @@ final class BlockCheck implements Watcher {
     long acknowledgedMillis = world.nowMillis() - PROMISED_MILLIS;
     return reference.prefixes().stream()
         .filter(prefix -> reference.mustBlock(prefix, acknowledgedMillis))
+        .toList();
+  }
+
+  private List<Prefix> lifted() {
+    long acknowledgedMillis = world.nowMillis() - PROMISED_MILLIS;
+    return reference.prefixes().stream()
+        .filter(prefix -> reference.mustLift(prefix, acknowledgedMillis))
         .toList();
   }
 

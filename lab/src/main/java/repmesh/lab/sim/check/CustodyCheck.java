@@ -6,7 +6,6 @@ import static repmesh.lab.sim.check.Invariant.A_REQUEST_IS_LOGGED_WHOLE_AND_ONCE
 import static repmesh.lab.sim.check.Invariant.LOGS_ARE_GAP_FREE_AND_THE_SAME_EVERYWHERE;
 import static repmesh.lab.sim.check.Invariant.NO_HONEST_NODE_FORKS;
 import static repmesh.lab.sim.check.Invariant.NO_HONEST_NODE_IS_BRANDED;
-import static repmesh.lab.sim.check.Invariant.REPAIRED_MEANS_ON_THE_DISK;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +24,6 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
-import repmesh.core.roster.Directory;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
 import repmesh.lab.sim.world.Machine;
@@ -36,6 +34,8 @@ import repmesh.lab.sim.world.World;
 final class CustodyCheck implements Watcher, Clients.Listener {
   static final int COPIES = 3;
   private static final int KEEPERS = 5;
+
+  record AcknowledgedPage(Machine author, long number) {}
 
   /** A sealed page, and every disk that it has ever been durable on. */
   private static final class Sealed {
@@ -57,9 +57,6 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   private final Consumer<Page> onFirstCopy;
   private final Map<Machine, List<Sealed>> logs = new LinkedHashMap<>();
   private final Map<Entry, Request> requestsByMarker = new HashMap<>();
-
-  /** The start and the roster for which each node's claim to be repaired was last checked. */
-  private final Map<Machine, List<Long>> checkedClaims = new HashMap<>();
 
   private final Set<Request> logged = new HashSet<>();
 
@@ -93,11 +90,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   @Override
   public void stored(Machine holder, int reporter, long number, byte[] bytes) {
     if (!world.isHonest(reporter)) {
-      logs.keySet().stream()
-          .filter(author -> author.number() == reporter)
-          .flatMap(author -> promised(author).stream())
-          .filter(page -> Arrays.equals(page.bytes, bytes))
-          .forEach(page -> page.holders.put(holder, world.nowMillis()));
+      storedOfACapturedLog(holder, reporter, number, bytes);
       return;
     }
     Machine author = world.machine(reporter);
@@ -116,6 +109,23 @@ final class CustodyCheck implements Watcher, Clients.Listener {
           holder + " stored a page " + number + " that " + author + " never sealed");
     }
     sealed.holders.put(holder, world.nowMillis());
+  }
+
+  private void storedOfACapturedLog(Machine holder, int reporter, long number, byte[] bytes) {
+    for (Machine author : logs.keySet()) {
+      if (author.number() != reporter || number < 1 || number > promised(author).size()) {
+        continue;
+      }
+      Sealed page = page(author, number);
+      if (Arrays.equals(page.bytes, bytes)) {
+        page.holders.put(holder, world.nowMillis());
+      } else if (holder.isHonest()
+          && !ByteReader.decode(bytes, Page::read).header().equals(page.header)) {
+        throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
+            "%s stored another page %d than %s had sealed before its capture"
+                .formatted(holder, number, author));
+      }
+    }
   }
 
   @Override
@@ -144,57 +154,20 @@ final class CustodyCheck implements Watcher, Clients.Listener {
     }
   }
 
-  /**
-   * A node that says it is repaired has, of each log that it keeps by the roster that it knows, all
-   * that was acknowledged before it started, or else warns of that log.
-   */
-  void checkRepaired(Machine holder, Predicate<Machine> hasBeenInReach) {
-    Directory directory = holder.node().directory();
-    var claim =
-        List.of(
-            holder.startedMillis(),
-            directory.roster().version(),
-            (long) directory.roster().seatCount());
-    if (claim.equals(checkedClaims.get(holder)) || !holder.node().status().repair().repaired()) {
-      return;
-    }
-    checkedClaims.put(holder, claim);
-    int cell = directory.witnessGroups().cellOf(directory.get(holder.number()));
-    logs.forEach((author, log) -> {
-      int number = author.number();
-      if (directory.find(number) == null
-          || (number != holder.number()
-              && directory.witnessGroups().witness(cell, number) != holder.number())) {
-        return;
-      }
-      for (Sealed page : log) {
-        if (page.acknowledgedMillis < holder.startedMillis()
-            && !holder.disk().keeps(number, page.header.number())
-            && !holder.node().status().repair().shortOfCopies().contains(number)
-            && (author.equals(holder) || !isHidden(author, page, holder, hasBeenInReach))) {
-          throw REPAIRED_MEANS_ON_THE_DISK.broken(
-              "%s says repaired without page %d of %s"
-                  .formatted(holder, page.header.number(), author));
-        }
-      }
-    });
+  /** The pages of the wanted logs that were acknowledged before then. */
+  List<AcknowledgedPage> acknowledgedBefore(long millis, Predicate<Machine> isWanted) {
+    return logs.keySet().stream()
+        .filter(isWanted)
+        .flatMap(author ->
+            log(author).stream()
+                .filter(page -> page.acknowledgedMillis < millis)
+                .map(page -> new AcknowledgedPage(author, page.header.number())))
+        .toList();
   }
 
-  /**
-   * Nobody can know of a page while all honest nodes that have had it for a while are out of reach.
-   */
-  private boolean isHidden(
-      Machine author, Sealed page, Machine from, Predicate<Machine> hasBeenInReach) {
-    List<Machine> keepers =
-        world.listedSeats().stream()
-            .filter(it -> it.isHonest() && it.disk().keeps(author.number(), page.header.number()))
-            .toList();
-    long sinceMillis =
-        Math.max(from.startedMillis(), world.nowMillis() - BlockCheck.PROMISED_MILLIS);
-    return !keepers.isEmpty()
-        && keepers.stream()
-            .filter(it -> page.holders.getOrDefault(it, 0L) < sinceMillis)
-            .noneMatch(hasBeenInReach);
+  /** When the holder last stored the page, or 0. */
+  long storedMillis(AcknowledgedPage page, Machine holder) {
+    return page(page.author, page.number).holders.getOrDefault(holder, 0L);
   }
 
   /** After a lost disk, a node can write again only once it has fetched its own last page. */

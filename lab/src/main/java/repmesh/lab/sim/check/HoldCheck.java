@@ -8,21 +8,31 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
+import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Watcher;
 import repmesh.lab.sim.world.World;
 
 /** Promise 3: a block has a reason to begin and a reason to end, and lasts in between. */
 final class HoldCheck implements Watcher {
+  /** Longer than it takes to ask a sample, so that its answers are no older than this. */
+  private static final int ASKING_MILLIS = 3_000;
+
   private final World world;
   private final Reference reference;
   private final RosterHistory rosters;
+  private final Reach reach;
 
-  /**
-   * Blocks that an honest node has rightly made. They may spread, whatever the roster is by then.
-   */
-  private final Set<Prefix> made = new HashSet<>();
+  /** For each block, the nodes that show it or did when they went down, and since when. */
+  private final Map<Prefix, Map<Machine, Long>> showing = new HashMap<>();
+
+  /** For each block, the nodes that have dropped it, and when. An old disk can bring it back. */
+  private final Map<Prefix, Map<Machine, Long>> dropped = new HashMap<>();
+
+  /** When each node last turned fresh. */
+  private final Map<Machine, Long> freshMillis = new HashMap<>();
 
   /** The nodes that have shown a block for long enough to have it on their disks. */
   private final Map<Prefix, Set<Machine>> holders = new HashMap<>();
@@ -33,44 +43,71 @@ final class HoldCheck implements Watcher {
   private final Map<Machine, Long> diskFailedMillis = new HashMap<>();
   private List<Machine> honestSeats = List.of();
 
-  HoldCheck(World world, Reference reference, RosterHistory rosters) {
+  HoldCheck(World world, Reference reference, RosterHistory rosters, Reach reach) {
     this.world = world;
     this.reference = reference;
     this.rosters = rosters;
+    this.reach = reach;
   }
 
-  /** In the instant of a change, a node may follow peers that still go by the roster before it. */
   @Override
-  public void blocked(Machine machine, Prefix prefix) {
-    if (machine.isHonest() && made.add(prefix)) {
-      rosters.decidesNow(machine);
-      if (!reference.mayBlock(prefix, world.nowMillis() - BlockCheck.PROMISED_MILLIS)) {
-        throw ONLY_A_QUORUM_BLOCKS.broken(
-            "%s blocks %s with %d seats".formatted(machine, prefix, rosters.at(machine).count()));
-      }
+  public void conditionChanged(Machine machine, Condition condition) {
+    if (condition == Condition.FRESH) {
+      freshMillis.put(machine, world.nowMillis());
     }
   }
 
-  /**
-   * A block that never reached most may be withdrawn: if the roster changed while it spread, or by
-   * a node that showed it from its own disk before it could ask its peers.
-   */
+  @Override
+  public void blocked(Machine machine, Prefix prefix) {
+    if (!machine.isHonest()) {
+      return;
+    }
+    rosters.decidesNow(machine);
+    if (!mayBeFromItsDisk(machine, prefix) && !reference.mayBlock(prefix, rostersSince(prefix))) {
+      throw ONLY_A_QUORUM_BLOCKS.broken(
+          "%s blocks %s with %d seats".formatted(machine, prefix, rosters.at(machine).count()));
+    }
+    if (isUpToDate(machine) && reference.mustLift(prefix, dueMillis())) {
+      throw ONLY_A_QUORUM_BLOCKS.broken(machine + " blocks " + prefix + " against newer clears");
+    }
+    of(showing, prefix).put(machine, world.nowMillis());
+  }
+
   @Override
   public void unblocked(Machine machine, Prefix prefix) {
     if (!machine.isHonest()) {
       return;
     }
     rosters.decidesNow(machine);
-    boolean mayWithdraw =
-        !established.contains(prefix)
-            && 2
-                    * holders.getOrDefault(prefix, Set.of()).stream()
-                        .filter(honestSeats::contains)
-                        .count()
-                <= world.seats().size()
-            && (!machine.saysFresh() || reference.spansARosterChange(prefix));
-    if (!mayWithdraw && !reference.mayHaveEnded(prefix)) {
+    if ((!mayWithdraw(machine, prefix) && !reference.mayHaveEnded(prefix))
+        || (isUpToDate(machine) && reference.mustBlock(prefix, dueMillis()))) {
       throw ONLY_EXPIRY_OR_A_QUORUM_LIFTS.broken(machine + " no longer blocks " + prefix);
+    }
+    noteDropped(machine, prefix);
+  }
+
+  /**
+   * Takes all the blocks of a node that has just turned fresh, which its disk no longer excuses.
+   */
+  void caughtUp(Machine machine, Set<Prefix> blocks) {
+    for (Prefix prefix : blocks) {
+      if (!reference.mayBlock(prefix, 0)) {
+        throw ONLY_A_QUORUM_BLOCKS.broken(machine + " turns fresh with a block of " + prefix);
+      }
+    }
+    showing.forEach((prefix, machines) -> {
+      if (machines.containsKey(machine) && !blocks.contains(prefix)) {
+        noteDropped(machine, prefix);
+      }
+    });
+  }
+
+  /** A block that a node lists is checked even if the node has told nobody of it. */
+  void lists(Machine machine, Set<Prefix> blocks) {
+    for (Prefix prefix : blocks) {
+      if (!of(showing, prefix).containsKey(machine)) {
+        blocked(machine, prefix);
+      }
     }
   }
 
@@ -101,5 +138,65 @@ final class HoldCheck implements Watcher {
     return established.contains(prefix)
         && holders.getOrDefault(prefix, Set.of()).containsAll(honestSeats)
         && !reference.mayHaveEnded(prefix);
+  }
+
+  /**
+   * A block that honest nodes hold may spread, whatever the roster is by then. Any other needs a
+   * quorum now, or under a roster that peers have only just left.
+   */
+  private long rostersSince(Prefix prefix) {
+    boolean isHeld =
+        !of(showing, prefix).isEmpty()
+            || of(dropped, prefix).values().stream().anyMatch(millis -> millis >= dueMillis());
+    return isHeld ? 0 : dueMillis();
+  }
+
+  /**
+   * A block that never reached most may be withdrawn: if the roster changed while it spread, or by
+   * a node that showed it from its own disk before it could ask its peers.
+   */
+  private boolean mayWithdraw(Machine machine, Prefix prefix) {
+    if (established.contains(prefix) || areMost(holders.getOrDefault(prefix, Set.of()).stream())) {
+      return false;
+    }
+    Stream<Machine> attesting =
+        of(showing, prefix).entrySet().stream()
+            .filter(since -> since.getValue() <= world.nowMillis() - ASKING_MILLIS)
+            .filter(since -> since.getValue() >= since.getKey().startedMillis())
+            .map(Map.Entry::getKey)
+            .filter(this::isUpToDate);
+    return isStarting(machine)
+        || (reference.spansARosterChange(prefix) && !(isUpToDate(machine) && areMost(attesting)));
+  }
+
+  private boolean areMost(Stream<Machine> machines) {
+    return 2 * machines.filter(honestSeats::contains).count() > world.seats().size();
+  }
+
+  /** It may not know the time yet, or what became of the block. */
+  private boolean mayBeFromItsDisk(Machine machine, Prefix prefix) {
+    return isStarting(machine)
+        && (of(showing, prefix).containsKey(machine) || of(dropped, prefix).containsKey(machine));
+  }
+
+  private boolean isStarting(Machine machine) {
+    return freshMillis.getOrDefault(machine, -1L) < machine.startedMillis();
+  }
+
+  private boolean isUpToDate(Machine machine) {
+    return machine.saysFresh() && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
+  }
+
+  private long dueMillis() {
+    return world.nowMillis() - BlockCheck.PROMISED_MILLIS;
+  }
+
+  private void noteDropped(Machine machine, Prefix prefix) {
+    of(showing, prefix).remove(machine);
+    of(dropped, prefix).put(machine, world.nowMillis());
+  }
+
+  private static Map<Machine, Long> of(Map<Prefix, Map<Machine, Long>> times, Prefix prefix) {
+    return times.computeIfAbsent(prefix, _ -> new HashMap<>());
   }
 }

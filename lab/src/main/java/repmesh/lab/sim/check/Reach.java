@@ -170,7 +170,9 @@ final class Reach {
     return !isFresh(machine)
         && informed <= 2L * newest.liarsAtMost()
         && counting.stream().filter(isFounder).count()
-            < Math.min(founders - lying, newest.liarsAtMost() + 1 + lying);
+            < Math.min(founders - lying, newest.liarsAtMost() + 1 + lying)
+        && world.seats().stream()
+            .anyMatch(seat -> isFounder.test(seat) && seat.isHonest() && !reached.contains(seat));
   }
 
   private static boolean isFresh(Machine machine) {

@@ -36,6 +36,7 @@ public final class Referee {
   private final VerdictReach verdictReach;
   private final Reference reference;
   private final CustodyCheck custody;
+  private final RepairClaimCheck repairClaims;
   private final BlockCheck blocks;
   private final FreshnessCheck freshness;
   private int readsUnderWay;
@@ -45,11 +46,12 @@ public final class Referee {
 
     rosters = new RosterHistory(world);
     rosterCheck = new RosterCheck(world);
-    verdictReach = new VerdictReach(world);
-    reference = new Reference(world, rosters, verdictReach);
     custody = new CustodyCheck(world, this::published);
     reach = new Reach(world, custody, rosters);
-    var holds = new HoldCheck(world, reference, rosters);
+    verdictReach = new VerdictReach(world, rosters, reach);
+    reference = new Reference(world, rosters, verdictReach);
+    repairClaims = new RepairClaimCheck(world, custody, reach);
+    var holds = new HoldCheck(world, reference, rosters, reach);
     blocks = new BlockCheck(world, reference, reach, holds);
     freshness = new FreshnessCheck(reach);
     List.of(custody, rosterCheck, holds, blocks, freshness).forEach(world::watch);
@@ -83,11 +85,15 @@ public final class Referee {
     }
   }
 
-  /** Demands the copies back, and then reads every honest log at several nodes. */
-  public void demandLogs() {
+  public void demandCopies() {
     if (!world.timeline().runUntil(this::isRepaired, REPAIR_MILLIS)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(custody.shortOfCopies().orElseThrow());
     }
+  }
+
+  /** Demands the copies back, and then reads every honest log at several nodes. */
+  public void demandLogs() {
+    demandCopies();
     if (!world.timeline().runUntil(() -> sayingUnrepaired().isEmpty(), REPAIR_MILLIS)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(sayingUnrepaired() + " still say they are not");
     }
@@ -145,7 +151,7 @@ public final class Referee {
     for (Machine machine : world.honestMembers()) {
       if (machine.isRunning()) {
         custody.checkNobodyIsBranded(machine);
-        custody.checkRepaired(machine, peer -> reach.hasBeenInReach(machine, peer));
+        repairClaims.check(machine);
         freshness.check(machine);
         List<Standing> standings = machine.node().standings();
         standings.forEach(standing -> checkNotSunk(machine, standing));

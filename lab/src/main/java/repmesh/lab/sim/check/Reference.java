@@ -30,6 +30,8 @@ import repmesh.lab.sim.world.World;
  * joins in. The votes and the count of seats always come from the same roster.
  */
 final class Reference implements Clients.Listener {
+  private static final long NEVER = Long.MIN_VALUE;
+
   private record Vote(Request request, int reporter, boolean attack, double confidence) {}
 
   private final World world;
@@ -111,8 +113,10 @@ final class Reference implements Clients.Listener {
   }
 
   private boolean mustLead(Prefix prefix, boolean attack, long acknowledgedMillis) {
-    long rivalMillis =
-        mayBeQuorum(prefix, !attack, 0) ? latestQuorumMillis(prefix, !attack) : Long.MIN_VALUE;
+    if (votesOn(prefix).stream().noneMatch(vote -> vote.attack == attack)) {
+      return false;
+    }
+    long rivalMillis = latestQuorumMillis(prefix, !attack, 0);
     List<Vote> newer =
         votesOn(prefix).stream()
             .filter(vote -> vote.attack == attack)
@@ -165,20 +169,10 @@ final class Reference implements Clients.Listener {
             >= bar;
   }
 
-  /**
-   * Every quorum has an honest verdict in it, so none is newer than the last of those. One that has
-   * not been acknowledged may yet be logged at any time.
-   */
-  private long latestQuorumMillis(Prefix prefix, boolean attack) {
-    return votesOn(prefix).stream()
-        .filter(vote -> vote.attack == attack && !vote.request.wasRefused())
-        .mapToLong(vote -> vote.request.acknowledgedMillis())
-        .reduce(Long.MIN_VALUE, Math::max);
-  }
-
-  /** Under some roster that has been in force since then. */
+  /** Whether a block can still rest on a quorum of some roster that was in force since then. */
   boolean mayBlock(Prefix prefix, long sinceMillis) {
-    return mayBeQuorum(prefix, true, sinceMillis);
+    return latestQuorumMillis(prefix, true, sinceMillis)
+        > world.nowMillis() - rules.lifeMillis() - rules.holdMillis() - slackMillis();
   }
 
   /** Liars can backdate their part of a quorum by a whole life, so then only the hold is sure. */
@@ -189,7 +183,7 @@ final class Reference implements Clients.Listener {
   }
 
   boolean mayBeLifted(Prefix prefix) {
-    return mayBeQuorum(prefix, false, 0);
+    return latestQuorumMillis(prefix, false, 0) != NEVER;
   }
 
   boolean spansARosterChange(Prefix prefix) {
@@ -207,19 +201,41 @@ final class Reference implements Clients.Listener {
     return all.isEmpty() ? 0 : all.getFirst().request.postedMillis();
   }
 
-  private boolean mayBeQuorum(Prefix prefix, boolean attack, long sinceMillis) {
-    return rosters.since(sinceMillis).stream()
-        .anyMatch(seats -> mayBeQuorum(prefix, attack, seats));
+  /**
+   * The latest time that a quorum can have, under any roster in force since then. Every quorum has
+   * an honest verdict in it, and is no newer than its oldest.
+   */
+  private long latestQuorumMillis(Prefix prefix, boolean attack, long sinceMillis) {
+    List<Vote> cast =
+        votesOn(prefix).stream()
+            .filter(vote -> vote.attack == attack && !vote.request.wasRefused())
+            .toList();
+    long latestMillis = NEVER;
+    for (Vote oldest : cast) {
+      long from = latestLoggedMillis(oldest);
+      if (from > latestMillis
+          && rosters.since(sinceMillis).stream()
+              .anyMatch(seats -> mayBeQuorum(cast, from, seats))) {
+        latestMillis = from;
+      }
+    }
+    return latestMillis;
+  }
+
+  /** One that has not been acknowledged may have been logged just now. */
+  private long latestLoggedMillis(Vote vote) {
+    return Math.min(vote.request.acknowledgedMillis(), world.nowMillis());
   }
 
   /** Seats captured later are no excuse: liars are never a quorum of an earlier, smaller roster. */
-  private boolean mayBeQuorum(Prefix prefix, boolean attack, SeatsInForce seats) {
+  private boolean mayBeQuorum(List<Vote> cast, long fromMillis, SeatsInForce seats) {
+    long untilMillis =
+        Math.min(fromMillis + rules.lifeMillis() + slackMillis(), rosters.lastMillis(seats));
     var support = new HashMap<Integer, Double>();
-    for (Vote vote : votesOn(prefix)) {
-      if (vote.attack == attack
-          && !vote.request.wasRefused()
-          && seats.has(vote.reporter)
-          && vote.request.postedMillis() <= rosters.lastMillis(seats)) {
+    for (Vote vote : cast) {
+      if (seats.has(vote.reporter)
+          && latestLoggedMillis(vote) >= fromMillis
+          && vote.request.postedMillis() <= untilMillis) {
         support.merge(vote.reporter, vote.confidence, Math::max);
       }
     }

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import repmesh.core.custody.Outcome;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
@@ -24,15 +25,27 @@ import repmesh.lab.sim.world.World;
 final class VerdictReach implements Clients.Listener {
   private static final long NOT_YET = Long.MAX_VALUE;
 
-  /** The world as it was when a request was acknowledged. */
-  private record Stored(List<Machine> seats, List<Machine> reached, boolean onAnIsland) {}
+  /**
+   * The world as it was when a request was acknowledged.
+   *
+   * @param informed the seats that have been held to it since, and when they last were
+   */
+  private record Stored(
+      List<Machine> seats,
+      List<Machine> reached,
+      boolean onAnIsland,
+      Map<Machine, Long> informed) {}
 
   private final World world;
+  private final RosterHistory rosters;
+  private final Reach reach;
   private final Map<Request, Stored> spreading = new HashMap<>();
   private final Map<Request, Long> delayedUntilMillis = new HashMap<>();
 
-  VerdictReach(World world) {
+  VerdictReach(World world, RosterHistory rosters, Reach reach) {
     this.world = world;
+    this.rosters = rosters;
+    this.reach = reach;
   }
 
   long sinceMillis(Request request) {
@@ -48,12 +61,13 @@ final class VerdictReach implements Clients.Listener {
         List<Machine> seats = world.seats();
         boolean onAnIsland =
             isOnAnIsland(author, seats)
-                && (world.witnessesOf(author).size() < seats.size() || lacksTheRoster(author));
+                && (world.witnessesOf(author).size() < seats.size()
+                    || isWithMostOfItsOwnSeats(author));
         List<Machine> reached =
             seats.stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
                 .toList();
-        spreading.put(request, new Stored(seats, reached, onAnIsland));
+        spreading.put(request, new Stored(seats, reached, onAnIsland, new HashMap<>()));
         if (onAnIsland) {
           delayedUntilMillis.put(request, NOT_YET);
         }
@@ -70,6 +84,12 @@ final class VerdictReach implements Clients.Listener {
       } else {
         delayedUntilMillis.replace(request, NOT_YET, now);
       }
+      if (sinceMillis(request) < now - BlockCheck.PROMISED_MILLIS) {
+        seats.stream()
+            .filter(seat -> reach.connectedMillis(seat) >= BlockCheck.PROMISED_MILLIS)
+            .filter(Machine::saysFresh)
+            .forEach(seat -> stored.informed.put(seat, now));
+      }
     });
     // While its author is cut off from some, a change of seats can yet make those the majority.
     spreading
@@ -85,23 +105,30 @@ final class VerdictReach implements Clients.Listener {
         && isOnAnIsland(request.machine(), seats)) {
       return true;
     }
-    List<Machine> holders =
-        stored.reached.stream()
-            .filter(it -> it.disk().lostMillis() < request.acknowledgedMillis())
-            .toList();
+    Stream<Machine> holders =
+        Stream.concat(
+            stored.reached.stream()
+                .filter(it -> it.disk().lostMillis() < request.acknowledgedMillis()),
+            stored.informed.entrySet().stream()
+                .filter(it -> it.getKey().isHonest() && it.getKey().startedMillis() < it.getValue())
+                .map(Map.Entry::getKey));
     return (seats.stream().anyMatch(it -> it.disk().lostMillis() >= request.postedMillis())
             || !stored.seats.equals(seats))
-        && holders.stream().noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
+        && holders.noneMatch(it -> it.isRunning() && !isOnAnIsland(it, seats));
   }
 
   private boolean hasBeenCutOffFromSome(Request request, List<Machine> seats) {
-    List<Machine> reached = Objects.requireNonNull(spreading.get(request)).reached;
+    Stored stored = Objects.requireNonNull(spreading.get(request));
     return seats.stream()
-        .anyMatch(it -> !reached.contains(it) && !world.network().joins(request.machine(), it));
+        .filter(it -> !stored.reached.contains(it) && !stored.informed.containsKey(it))
+        .anyMatch(it -> !world.network().joins(request.machine(), it));
   }
 
-  private boolean lacksTheRoster(Machine author) {
-    return author.node().roster().roster().version() < world.roster().roster().version();
+  /** For an author on an island of the newest roster, so it has yet to learn of that one. */
+  private boolean isWithMostOfItsOwnSeats(Machine author) {
+    List<Machine> own = rosters.at(author).seats().stream().mapToObj(world::machine).toList();
+    return !isOnAnIsland(author, own)
+        || own.size() > author.node().directory().witnessGroups().count();
   }
 
   private boolean isOnAnIsland(Machine machine, List<Machine> seats) {
