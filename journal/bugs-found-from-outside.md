@@ -151,5 +151,36 @@ A reviewer who wrote none of them read each, and planted bugs to try the excuses
 | `WitnessTest`: real items replace junk | Required by one valid encoding |
 | `RecoveryTest`, the sensor's readers, the arena, the model | Stricter |
 
-It also named narrowings that we have not made: `REPAIRED_MEANS_ON_THE_DISK` does not look again at a claim that it excused,
-`ONLY_A_QUORUM_BLOCKS` checks only a prefix's first block, and the arena's `fooled` study demands no share of blocks.
+A second reviewer, who wrote none of them either, read the changes from `0b83726` to `e1eff5f`.
+
+| change | verdict |
+|---|---|
+| A request stays excusable while its author is cut off from some seats (`VerdictReach`) | Needed, since a retirement can make the far side of a cut the majority. Too wide, from reading: it knew only who was in reach at the acknowledgement, so it could excuse seats that had long had the verdict. Narrowed |
+| A confirmation is judged by its page's first seal (`FreshnessCheck`) | Sound. The core signs again only what a later draft names as sealed, and any other page in that place is a fork. A planted node that seals a recovered draft before it is fresh is still caught |
+| A stranded block is not excused once its lift is due (`BlockCheck`) | Stricter. But a running node was held to a lift only if others differed. Now every connected node is |
+| A block may be withdrawn only if at most half held it (`HoldCheck`) | Stricter, and still too wide: "held" meant for 10 s, and any stale node was excused. Narrowed to 3 s, and to a node that is starting |
+| Newcomers wait only for as many founders as the core needs (`Reach`) | Stricter, but for one case: it excused a node that reached every honest founder, if a fifth of the founders lied. Both conditions now apply |
+| A captured log is followed up to its last acknowledged page (`CustodyCheck`) | Stricter. But any page under the right number counted as a copy, also one of the forker's other branch. That now fails, so a seed that reaches the second liar's trick above will say so |
+| Long runs have their load back | As before the episodes: the same odds, gaps and stories |
+| `PoolTest`, `CabinetTest`: a rise blocks after 7 s, not 3 | Looser in time, and pinned from both sides to 0.1 s. Promise 3 wins, and 3 s are left of promise 2. The reason given, that a comparison takes less, holds only up to 32 seats with few blocks; [attested weights](attested-weights.md) came later. The simulator does not time a block that only a rise brings about |
+| `RepairAfterGrowthTest`: `repaired` with a warning after 20 s, where it was unrepaired for 60 s | Looser in the word, and as safe: the runbook stops at either, and the test now looks every 50 ms |
+| `HashTablesTest` lists two more classes and one fewer | Right: their keys are from the roster, and `Pulls` has only `int` keys |
+| The sensor's `Read`, `RestartTest`, `DiskReplacementTest` | Stricter, or only new tests |
+| `TwoFacedLogTest` writes `/32`; the custody tests pass a `ForkCheck` | No assertion changed. `lab/planted` and `model` did not change |
+
+It then made the narrowings that the first had asked for. Each planted bug was run on the same seeds before and after (simulated):
+
+| narrowing | planted bug | seeds that caught it, before | after |
+|---|---|---|---|
+| `ONLY_A_QUORUM_BLOCKS` checks every block, and bounds a quorum's time | Any accusation blocks a cleared prefix again (`block-again-on-one-accuser`) | 0 of 16 | 6 |
+| | A lifted block comes back briefly as its clears expire | 0 of 16 | 9 |
+| Every connected node must lift | A lift waits 14 s | 8 of 16 | 14 |
+| Fewer blocks may be withdrawn | A change of roster drops blocks that are 4 to 9 s old | 1 of 20 | 2 |
+| `REPAIRED_MEANS_ON_THE_DISK` looks again at what it excused | `repaired` comes early, with a warning that lasts 0.4 s | 2 of 34 | 15 |
+| A replacement of disks waits for calm, and fails where it gave up | A node warns of its own log for ever | 0 of 34 | 1 |
+| An island with an old roster is excused only as most of that roster, or where that roster has cells | none | | |
+| The arena's `fooled` study demands a share of blocks | none. The limits are set just under what was measured at 30 and 100 seats | | |
+
+The stricter checks found no bug: seeds 1..600 pass with the core of `e1eff5f`, and 601..1000 with that of `10f18a3`.
+Still wide: a stranded block is excused by any change of roster since its first vote, and no story spreads a quorum's verdicts over
+more than a life.
