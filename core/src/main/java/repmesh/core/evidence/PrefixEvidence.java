@@ -8,6 +8,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
 import repmesh.core.trust.Evidence;
+import repmesh.core.trust.Weights;
 
 /**
  * The verdicts on one prefix, as of the time they were read. It adds them up in integers and by
@@ -17,48 +18,27 @@ import repmesh.core.trust.Evidence;
 public final class PrefixEvidence {
   private static final int WATCH_SITES = 3;
 
-  /** A verdict holds a run (its stance, then its reporter), a time and a confidence. */
-  private static final int CONFIDENCE_BITS = 7;
-
-  private static final int TIME_BITS = 35;
-  private static final int REPORTER_BITS = 20;
-  private static final int RUN_SHIFT = CONFIDENCE_BITS + TIME_BITS;
-
   /** A step holds a time, then a change of the tally that is shifted to be positive. */
   private static final int CHANGE_BITS = 25;
 
   private static final long NO_CHANGE = 1L << (CHANGE_BITS - 1);
 
-  /** The time that verdicts and steps give the present, so that every time is positive. */
-  private static final long PRESENT = 1L << (TIME_BITS - 1);
-
   private final long lifeMillis;
+  private final long memoryMillis;
   private final Scales scales;
-  private final LongArrayList verdicts = new LongArrayList();
+  private final VerdictList verdicts;
+  private final RadixSort sorter;
   private final LongArrayList steps = new LongArrayList();
-  private final RadixSort sorter = new RadixSort();
   private final BitSet sites = new BitSet();
   private int[] contenders = {};
-  private int attacks;
-  private long nowMillis;
 
-  PrefixEvidence(Rules rules, Scales scales) {
+  /** A view of whatever the list holds. */
+  PrefixEvidence(Rules rules, Scales scales, VerdictList verdicts, RadixSort sorter) {
     this.lifeMillis = rules.lifeMillis();
+    this.memoryMillis = rules.memoryMillis();
     this.scales = scales;
-  }
-
-  void reset(long atMillis) {
-    nowMillis = atMillis;
-    verdicts.clear();
-    attacks = 0;
-  }
-
-  /** Verdicts must come in order of stance, then reporter, then stamp. */
-  void append(Stance stance, int reporter, int confidence, long stampMillis) {
-    long run = (long) stance.ordinal() << REPORTER_BITS | reporter;
-    verdicts.add(
-        run << RUN_SHIFT | (stampMillis - nowMillis + PRESENT) << CONFIDENCE_BITS | confidence);
-    attacks += stance == Stance.ATTACK ? 1 : 0;
+    this.verdicts = verdicts;
+    this.sorter = sorter;
   }
 
   /** How many verdicts there are, which is what a tally costs. */
@@ -68,22 +48,12 @@ public final class PrefixEvidence {
 
   /** The tally of the verdicts that are alive, on the current weights. */
   public long live(Stance stance) {
-    return since(stance, scales.current(), nowMillis - lifeMillis + 1);
+    return since(stance, scales.current(), aliveSinceMillis());
   }
 
   /** The tally of all verdicts from {@code sinceMillis} on, however far apart they are. */
   public long since(Stance stance, Scale scale, long sinceMillis) {
-    long sum = scale.granted();
-    int lastSeat = -1;
-    int highest = 0;
-    for (int i = start(stance), end = end(stance); i < end; i++) {
-      int seat = reporter(i);
-      int counted = seat == lastSeat ? highest : 0;
-      highest = Math.max(counted, millis(i) >= sinceMillis ? confidence(i) : 0);
-      sum += (long) scale.of(seat) * (highest - counted);
-      lastSeat = seat;
-    }
-    return sum;
+    return sumUpTo(Long.MAX_VALUE, stance, scale, sinceMillis);
   }
 
   /** The highest tally of the verdicts stamped within one life, from any time after that one. */
@@ -93,7 +63,7 @@ public final class PrefixEvidence {
     long peak = sum;
     for (int i = steps.size() - 1; i >= 0; i--) {
       sum += changeOf(sorted[i]);
-      peak = Math.max(peak, sum);
+      peak = isLastOfItsTime(sorted, i) ? Math.max(peak, sum) : peak;
     }
     return peak;
   }
@@ -103,16 +73,15 @@ public final class PrefixEvidence {
    * then reach the bar, or {@link Stance#NEVER}.
    */
   public long quorumMillis(Stance stance, Scale scale, long bar, long afterMillis) {
-    if (since(stance, scale, afterMillis + 1) < bar) {
+    if (sumUpTo(bar, stance, scale, afterMillis + 1) < bar) {
       return NEVER;
     }
     long[] sorted = sortSteps(stance, scale, afterMillis);
     long sum = scale.granted();
     for (int i = steps.size() - 1; i >= 0; i--) {
       sum += changeOf(sorted[i]);
-      long time = sorted[i] >> CHANGE_BITS;
-      if (sum >= bar && (i == 0 || sorted[i - 1] >> CHANGE_BITS != time)) {
-        return nowMillis + time - PRESENT;
+      if (sum >= bar && isLastOfItsTime(sorted, i)) {
+        return firstStepMillis() + (sorted[i] >> CHANGE_BITS);
       }
     }
     return NEVER;
@@ -126,21 +95,39 @@ public final class PrefixEvidence {
   /** Visits guests' verdicts too. A repeat that no tally needs may be left out. */
   public void forEachVerdict(Evidence.Visitor visitor) {
     for (int i = 0; i < size(); i++) {
-      visitor.verdict(reporter(i), i < attacks, confidence(i), millis(i));
+      visitor.verdict(reporter(i), i < verdicts.attacks(), confidence(i), millis(i));
     }
   }
 
   boolean deservesWatch() {
-    return live(Stance.ATTACK) >= scales.seats().onePoint()
+    long bar = scales.seats().onePoint();
+    return verdicts.attacks() >= WATCH_SITES
+        && (long) verdicts.bound(Stance.ATTACK) * Weights.FULL >= bar
+        && sumUpTo(bar, Stance.ATTACK, scales.current(), aliveSinceMillis()) >= bar
         && countLiveSites(WATCH_SITES) == WATCH_SITES;
+  }
+
+  /** As {@link #since}, but it stops once it has enough. */
+  private long sumUpTo(long enough, Stance stance, Scale scale, long sinceMillis) {
+    long sum = scale.granted();
+    int lastSeat = -1;
+    int highest = 0;
+    for (int i = start(stance), end = end(stance); i < end && sum < enough; i++) {
+      int seat = reporter(i);
+      int counted = seat == lastSeat ? highest : 0;
+      highest = Math.max(counted, millis(i) >= sinceMillis ? confidence(i) : 0);
+      sum += (long) scale.of(seat) * (highest - counted);
+      lastSeat = seat;
+    }
+    return sum;
   }
 
   private int countLiveSites(int most) {
     sites.clear();
     int count = 0;
-    for (int i = 0; i < attacks && count < most; i++) {
+    for (int i = 0; i < verdicts.attacks() && count < most; i++) {
       int seat = reporter(i);
-      if (millis(i) > nowMillis - lifeMillis
+      if (millis(i) >= aliveSinceMillis()
           && scales.current().of(seat) * confidence(i) > 0
           && !sites.get(scales.seats().siteOf(seat))) {
         sites.set(scales.seats().siteOf(seat));
@@ -204,8 +191,13 @@ public final class PrefixEvidence {
 
   private void addStep(long millis, long change, long afterMillis) {
     if (millis > afterMillis) {
-      steps.add((millis - nowMillis + PRESENT) << CHANGE_BITS | (change + NO_CHANGE));
+      steps.add((millis - firstStepMillis()) << CHANGE_BITS | (change + NO_CHANGE));
     }
+  }
+
+  /** Steps are taken from the end, and a sum counts only with all the steps of one time in it. */
+  private static boolean isLastOfItsTime(long[] sorted, int index) {
+    return index == 0 || sorted[index - 1] >> CHANGE_BITS != sorted[index] >> CHANGE_BITS;
   }
 
   private static long changeOf(long step) {
@@ -213,23 +205,31 @@ public final class PrefixEvidence {
   }
 
   private int start(Stance stance) {
-    return stance == Stance.ATTACK ? 0 : attacks;
+    return stance == Stance.ATTACK ? 0 : verdicts.attacks();
   }
 
   private int end(Stance stance) {
-    return stance == Stance.ATTACK ? attacks : size();
+    return stance == Stance.ATTACK ? verdicts.attacks() : size();
+  }
+
+  private long aliveSinceMillis() {
+    return verdicts.horizonMillis() + memoryMillis - lifeMillis + 1;
+  }
+
+  /** Steps count their time from here, so that it is never negative. */
+  private long firstStepMillis() {
+    return verdicts.horizonMillis() - lifeMillis;
   }
 
   private int reporter(int index) {
-    return (int) (verdicts.getLong(index) >>> RUN_SHIFT) & ((1 << REPORTER_BITS) - 1);
+    return PackedVerdict.reporter(verdicts.get(index));
   }
 
   private int confidence(int index) {
-    return (int) verdicts.getLong(index) & ((1 << CONFIDENCE_BITS) - 1);
+    return PackedVerdict.confidence(verdicts.get(index));
   }
 
   private long millis(int index) {
-    long time = (verdicts.getLong(index) >>> CONFIDENCE_BITS) & ((1L << TIME_BITS) - 1);
-    return nowMillis + time - PRESENT;
+    return verdicts.stampMillis(index);
   }
 }

@@ -26,7 +26,7 @@ final class Tape implements AutoCloseable {
   static final int TICK_MILLIS = 50;
   static final int TICKS_PER_PAGE = 10;
 
-  /** The pool is full after 660 s. The burst runs from 720 s to 780 s. */
+  /** The store is full after 660 s. The burst runs from 720 s to 780 s. */
   static final int SECONDS = 780;
 
   private static final int WARMUP_SECONDS = 20;

@@ -1,0 +1,151 @@
+package repmesh.core.evidence;
+
+import static repmesh.core.evidence.PackedVerdict.confidence;
+import static repmesh.core.evidence.PackedVerdict.time;
+import static repmesh.core.evidence.PackedVerdict.voter;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
+
+/** The {@link PackedVerdict}s of one prefix, while they are tallied or rewritten. It is reused. */
+final class VerdictList {
+  private final long lifeMillis;
+  private long[] verdicts = new long[16];
+  private long[] spare = {};
+  private int[] stack = {};
+  private int size;
+  private int attacks;
+  private int attackBound;
+  private int clearBound;
+  private long horizonMillis;
+
+  VerdictList(long lifeMillis) {
+    this.lifeMillis = lifeMillis;
+  }
+
+  void reset(long newHorizonMillis) {
+    horizonMillis = newHorizonMillis;
+    size = 0;
+    attacks = 0;
+    attackBound = 0;
+    clearBound = 0;
+  }
+
+  /** Leaves out what has expired. */
+  void add(int voter, int confidence, long stampMillis) {
+    if (PackedVerdict.isInRange(stampMillis - horizonMillis)) {
+      verdicts = size < verdicts.length ? verdicts : Arrays.copyOf(verdicts, 2 * size);
+      verdicts[size++] = PackedVerdict.of(voter, stampMillis - horizonMillis, confidence);
+    }
+  }
+
+  /**
+   * Sorts the verdicts, drops those that no tally needs, and works out the bounds.
+   *
+   * @param unsorted how many came first, in any order. The rest came sorted.
+   */
+  void finish(int unsorted) {
+    if (unsorted > 0 && size > 1) {
+      merge(unsorted);
+    }
+    int kept = 0;
+    for (int from = 0, to; from < size; from = to) {
+      long first = verdicts[from];
+      int bound = PackedVerdict.bound(first);
+      for (to = from + 1; to < size && voter(verdicts[to]) == voter(first); to++) {
+        bound = Math.max(bound, PackedVerdict.bound(verdicts[to]));
+      }
+      if (to - from == 1) {
+        verdicts[kept++] = first;
+      } else {
+        kept = keepNeeded(from, to, kept);
+      }
+      if (PackedVerdict.isAttack(first)) {
+        attacks = kept;
+        attackBound += bound;
+      } else {
+        clearBound += bound;
+      }
+    }
+    size = kept;
+  }
+
+  int size() {
+    return size;
+  }
+
+  /** How many are accusations. They come first. */
+  int attacks() {
+    return attacks;
+  }
+
+  /** Each seat's highest confidence, summed. */
+  int bound(Stance stance) {
+    return stance == Stance.ATTACK ? attackBound : clearBound;
+  }
+
+  long get(int index) {
+    return verdicts[index];
+  }
+
+  long stampMillis(int index) {
+    return horizonMillis + time(verdicts[index]);
+  }
+
+  long horizonMillis() {
+    return horizonMillis;
+  }
+
+  private void merge(int unsorted) {
+    Arrays.sort(verdicts, 0, unsorted);
+    spare = LongArrays.grow(spare, unsorted, 0);
+    System.arraycopy(verdicts, 0, spare, 0, unsorted);
+    int sorted = unsorted;
+    int to = 0;
+    for (int i = 0; i < unsorted; i++) {
+      while (sorted < size && verdicts[sorted] < spare[i]) {
+        verdicts[to++] = verdicts[sorted++];
+      }
+      verdicts[to++] = spare[i];
+    }
+  }
+
+  /**
+   * Moves one voter's verdicts down to {@code start}, and returns where they then end. A verdict is
+   * dropped between two that are as confident and at most a life apart, since any window that holds
+   * it holds one of them. The later one alone will not do: a log that arrives late may complete a
+   * quorum that had ended before it. So at most two of each confidence stay in any one life.
+   */
+  private int keepNeeded(int from, int to, int start) {
+    spare = LongArrays.grow(spare, to - from, 0);
+    stack = IntArrays.grow(stack, to - from, 0);
+    // First the time of the next verdict that is as confident as each.
+    int depth = 0;
+    for (int i = to - 1; i >= from; i--) {
+      depth = popLessConfident(depth, verdicts[i]);
+      spare[i - from] = depth == 0 ? Long.MAX_VALUE : time(verdicts[stack[depth - 1]]);
+      stack[depth++] = i;
+    }
+    int end = start;
+    depth = 0;
+    for (int i = from; i < to; i++) {
+      long verdict = verdicts[i];
+      long nextTime = spare[i - from];
+      depth = popLessConfident(depth, verdict);
+      boolean isCovered = depth > 0 && nextTime - time(verdicts[stack[depth - 1]]) <= lifeMillis;
+      if (!isCovered && nextTime != time(verdict)) {
+        verdicts[end] = verdict;
+        stack[depth++] = end++;
+      }
+    }
+    return end;
+  }
+
+  private int popLessConfident(int depth, long verdict) {
+    while (depth > 0 && confidence(verdicts[stack[depth - 1]]) < confidence(verdict)) {
+      depth--;
+    }
+    return depth;
+  }
+}
