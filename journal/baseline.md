@@ -1,5 +1,27 @@
 # The baseline
 
+## The version to beat: `52a0110`
+
+It is the last of the first design. Later versions are run in turn with it, on like machines:
+
+    ./repmesh bench rig --nodes 3000 --seconds 900 --json
+
+| rig, 8-core AMD EPYC VMs | `52a0110` | to reach |
+|---|---|---|
+| p99 | 0.8 to 2.1 s | 1 s, in every run |
+| cores | 0.83 to 1.05 | 0.35 |
+| memory, with any page cache that it needs to keep up | 511 MiB, and 2.5 GB of scratch files | 512 MiB |
+| traffic, each way | 28 to 39 Mbit/s | 10 |
+| written to disk | 11 MB/s | 0.6 MB/s |
+| restarted or wiped, until `fresh` | 152 s | 15 s, with no wrong answer after it |
+| `--zipf 0.7`; `--flood 1000 --keep-warm` | 1.5 s, 4.7 s; over a core | 2 s, 0.6 core, 1 GiB |
+| held to a twentieth of a core | breaks promise 2 | every block and lift within 10 s, and it recovers by itself |
+
+The column gathers runs of that commit and of those just before it. Its own rig has no `disk_write_mb_s`, `segments_per_s`,
+`--restart-at` or `--throttle-at`.
+
+## The first version
+
 Commit `a9f2c44`, tag `baseline`. It tells every verdict, at a fixed pace. Later versions are timed
 against it, by the definitions in `docs/benchmark.md`.
 
