@@ -29,6 +29,8 @@ class BenchIT {
     assertThat(report.path("timed_blocks").asLong()).isGreaterThanOrEqualTo(1_000);
     assertThat(report.at("/console/searches").asLong()).isPositive();
     assertThat(report.at("/console/refused").asLong()).isZero();
+    // It is 0 where the temporary folder is in memory.
+    assertThat(report.required("disk_write_mb_s").isNumber()).isTrue();
     for (String figure :
         List.of(
             "p50_ms",
@@ -40,6 +42,7 @@ class BenchIT {
             "rss_mib",
             "mbit_in",
             "mbit_out",
+            "segments_per_s",
             "entries_audited")) {
       assertThat(report.path(figure).asDouble()).as(figure).isPositive().isFinite();
     }
@@ -66,6 +69,35 @@ class BenchIT {
     for (String figure :
         List.of("p99_ms", "cores", "mbit_in", "pages_per_s", "relay_p99_ms", "wiped_to_fresh_s")) {
       assertThat(report.path(figure).asDouble()).as(figure).isPositive().isFinite();
+    }
+  }
+
+  @Test
+  void theRigThrottlesAndRestartsItsNodeAndCountsItsMessages() {
+    JsonNode report =
+        json(
+            repmesh(
+                "bench",
+                "rig",
+                "--nodes=50",
+                "--rate=20",
+                "--warmup=5",
+                "--seconds=10",
+                "--throttle-at=1",
+                "--throttle-for=4",
+                "--throttle-to=0.1",
+                "--restart-at=9",
+                "--json"));
+
+    assertThat(report.at("/throttle/cores").asDouble()).isBetween(0.01, 0.12);
+    for (String figure :
+        List.of(
+            "/throttle/blocks/max_ms",
+            "/throttle/recovered_s",
+            "/restarted_to_fresh_s",
+            "/messages/in/relay/mbit",
+            "/messages/out/hold/per_s")) {
+      assertThat(report.at(figure).asDouble()).as(figure).isPositive().isFinite();
     }
   }
 

@@ -9,6 +9,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.lab.bench.RigPlan;
+import repmesh.lab.bench.Throttle;
 import repmesh.lab.rig.Collusion;
 import repmesh.lab.traffic.Scenario;
 
@@ -44,6 +45,24 @@ final class RigOptions {
       description = "Kill and wipe the node this far into the timed seconds.")
   private @Nullable Integer wipeAtSeconds;
 
+  @Option(
+      names = "--restart-at",
+      paramLabel = "S",
+      description = "The same, but the node keeps its disk.")
+  private @Nullable Integer restartAtSeconds;
+
+  @Option(
+      names = "--throttle-at",
+      paramLabel = "S",
+      description = "From this far into the timed seconds, hold the node to a share of a core.")
+  private @Nullable Integer throttleAtSeconds;
+
+  @Option(names = "--throttle-for", paramLabel = "S", description = "For so long. Default: 60.")
+  private int throttleSeconds = 60;
+
+  @Option(names = "--throttle-to", paramLabel = "CORES", description = "That share. Default: 0.05.")
+  private double throttleCores = 0.05;
+
   @Option(names = "--pin", paramLabel = "CORE", description = "Hold the node to this one core.")
   private @Nullable Integer core;
 
@@ -59,6 +78,10 @@ final class RigOptions {
           traffic.workloadOfSeats(scenario),
           new Collusion(flood, keepWarm, withhold ? Collusion.WITHHOLD_MILLIS : relayDelayMillis),
           wipeAtSeconds,
+          restartAtSeconds,
+          throttleAtSeconds == null
+              ? null
+              : new Throttle(throttleAtSeconds, throttleSeconds, throttleCores),
           core,
           jvmFlags,
           console);

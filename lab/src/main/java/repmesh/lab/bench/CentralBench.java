@@ -119,6 +119,7 @@ public final class CentralBench {
         clock.millis(),
         List.of(sightings.view()),
         List.of(),
+        List.of(),
         couriers.stream().flatMap(courier -> courier.setbacks().stream()).toList(),
         List.of(),
         promptAcks,

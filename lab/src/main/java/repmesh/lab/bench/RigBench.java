@@ -20,6 +20,7 @@ import repmesh.lab.bench.drive.RunClock;
 import repmesh.lab.bench.drive.Sockets;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
+import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Terms;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
@@ -42,7 +43,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class RigBench {
   private static final long READY_MILLIS = 180_000;
   private static final long LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-  private static final long WIPED_MILLIS = 1_000;
+
+  /** From the kill, with or without its disk. */
+  private static final long FRESH_WITHIN_MILLIS = 15_000;
 
   /** After the trace: by then the slowest page has come. */
   private static final long QUIET_MILLIS = 4_000;
@@ -105,34 +108,39 @@ public final class RigBench {
             sample::offer);
     CompletableFuture<Timed> timed = started.thenApplyAsync(_ -> time(rig), background);
     CompletableFuture<SupportCheck> support = started.thenApplyAsync(_ -> askSupport(), background);
-    CompletableFuture<Double> wipe = started.thenApplyAsync(_ -> secondsToRecover(), background);
+    CompletableFuture<Optional<Throttle.Outcome>> throttling =
+        started.thenApplyAsync(_ -> throttle(), background);
     var problems = new ArrayList<String>();
     Recording recording;
     Optional<SupportCheck> check;
+    Optional<Throttle.Outcome> throttled;
     var console = new ConsoleTraffic(cluster.api(node.name()));
     try (rig;
         console;
-        var driver = new Driver(withWipe(trace), terms, cluster, List.of(node), progress)) {
+        var driver = new Driver(withKills(trace), terms, cluster, List.of(node), progress)) {
       startNode(rig);
       if (plan.withConsole()) {
         console.open(progress);
       }
       recording = driver.drive(() -> begin(rig));
       check = awaitSupport(support, problems);
+      throttled = throttling.join();
     } finally {
       background.shutdownNow();
     }
     problems.addAll(rig.problems());
     Trace logged =
-        Retold.inParallel(withWipe(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
+        Retold.inParallel(withKills(rig.logged()), event -> check.ifPresent(c -> c.count(event)));
     Timed seen = timed.join();
     return () -> {
       Report report =
           Bench.judge(
               Bench.heading(workload).put("scenario", "rig"), logged, terms, List.of(recording), 0);
       ObjectNode more = figures.of(seen.work(), report, problems).setAll(seen.vitals());
+      Report.put(more, "wiped_to_fresh_s", secondsToFresh(Fault.Action.WIPE, recording, problems));
       Report.put(
-          more, "wiped_to_fresh_s", wipe.exceptionally(_ -> Double.POSITIVE_INFINITY).join());
+          more, "restarted_to_fresh_s", secondsToFresh(Fault.Action.KILL, recording, problems));
+      throttled.ifPresent(outcome -> more.set("throttle", outcome.figures(report, problems)));
       more.setAll(console.figures());
       check.ifPresent(counted -> more.set("support", counted.figures()));
       return report.with(more, problems);
@@ -158,11 +166,7 @@ public final class RigBench {
     var api = cluster.api(node.name());
     boolean ready =
         clock.await(
-            () ->
-                !rig.problems().isEmpty()
-                    || (rig.isPrimed()
-                        && api.condition().equals("fresh")
-                        && api.get("/v1/status").body().path("writable").asBoolean()),
+            () -> !rig.problems().isEmpty() || (rig.isPrimed() && Throttle.isWell(api)),
             READY_MILLIS);
     if (!ready || !rig.problems().isEmpty()) {
       throw new ClusterException("the node did not get ready in the rig " + rig.problems());
@@ -187,32 +191,42 @@ public final class RigBench {
 
   private SupportCheck askSupport() {
     clock.sleepUntil(trace.lengthMillis() + QUIET_MILLIS);
-    if (plan.wipeAtSeconds() != null) {
+    if (!plan.kills(node.number()).isEmpty() || plan.throttle() != null) {
       cluster.awaitFresh(List.of(node.name()));
     }
     return new SupportCheck(sample, cluster.api(node.name()), cluster.members(), clock, terms);
   }
 
-  /** Waits for as long as the run goes on. Not a number if there is no wipe. */
-  private double secondsToRecover() {
-    if (plan.wipeAtSeconds() == null) {
-      return Double.NaN;
+  private Optional<Throttle.Outcome> throttle() {
+    Throttle throttle = plan.throttle();
+    if (throttle == null) {
+      return Optional.empty();
     }
-    long wipedMillis = terms.timedFromMillis() + plan.wipeAtSeconds() * 1000L;
-    long pid = cluster.member(node.name()).pid();
-    clock.sleepUntil(wipedMillis);
-    clock.await(() -> cluster.member(node.name()).pid() != pid, READY_MILLIS);
-    var api = cluster.api(node.name());
-    clock.await(() -> api.probe().equals(Optional.of("fresh")), Integer.MAX_VALUE);
-    return (clock.millis() - wipedMillis) / 1000.0;
+    clock.sleepUntil(plan.millisOf(throttle.atSeconds()));
+    return Optional.of(throttle.apply(cluster.member(node.name()), clock, terms));
   }
 
-  private Trace withWipe(Trace base) {
-    var faults = new ArrayList<>(base.faults());
-    if (plan.wipeAtSeconds() != null) {
-      long atMillis = terms.timedFromMillis() + plan.wipeAtSeconds() * 1000L;
-      faults.add(new Fault(atMillis, Fault.Action.WIPE, List.of(node.number()), WIPED_MILLIS));
+  /** Not a number if the plan has no such kill. Adds to {@code problems} if it took too long. */
+  private double secondsToFresh(Fault.Action action, Recording recording, List<String> problems) {
+    Optional<Fault> kill =
+        plan.kills(node.number()).stream().filter(fault -> fault.action() == action).findAny();
+    if (kill.isEmpty()) {
+      return Double.NaN;
     }
+    Outage outage =
+        recording.outages().stream()
+            .min(Comparator.comparingLong(o -> Math.abs(o.fromMillis() - kill.get().atMillis())))
+            .orElseThrow();
+    long millis = outage.untilMillis() - outage.fromMillis();
+    if (millis > FRESH_WITHIN_MILLIS) {
+      problems.add("the node was not fresh within 15 s of the " + action.word());
+    }
+    return millis / 1000.0;
+  }
+
+  private Trace withKills(Trace base) {
+    var faults = new ArrayList<>(base.faults());
+    faults.addAll(plan.kills(node.number()));
     return Retold.withFaults(base, faults);
   }
 

@@ -2,8 +2,10 @@ package repmesh.lab.bench;
 
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import repmesh.core.roster.Verifier;
 import repmesh.lab.bench.judge.Report;
+import repmesh.lab.rig.MessageCounts.Total;
 import repmesh.lab.rig.Rig;
 import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Workload;
@@ -49,6 +51,10 @@ final class RigFigures {
     json.put("peers_refused", work.refused());
     json.put("relay_p99_ms", work.relays().p99Millis());
 
+    ObjectNode messages = json.putObject("messages");
+    put(messages.putObject("in"), work.toNode(), seconds);
+    put(messages.putObject("out"), work.fromNode(), seconds);
+
     ObjectNode floor = json.putObject("floor");
     Report.put(floor, "verify_us", verifyMicros);
     Report.put(floor, "signature_cores", work.pages() / seconds * verifyMicros / 1e6);
@@ -75,6 +81,14 @@ final class RigFigures {
 
   private static void put(ObjectNode into, String prefix, Rig.Wait wait) {
     into.put(prefix + "p99_ms", wait.p99Millis()).put(prefix + "max_ms", wait.maxMillis());
+  }
+
+  private static void put(ObjectNode into, Map<String, Total> byKind, double seconds) {
+    byKind.forEach((kind, total) -> {
+      ObjectNode row = into.putObject(kind);
+      Report.put(row, "per_s", Math.rint(10 * total.frames() / seconds) / 10);
+      Report.put(row, "mbit", mbit(total.bytes() / seconds));
+    });
   }
 
   private static double mbit(double bytesPerSecond) {

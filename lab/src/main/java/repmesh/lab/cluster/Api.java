@@ -138,8 +138,17 @@ public final class Api {
   }
 
   public Set<String> blocks() {
-    return ok(get("/v1/blocks"))
-        .required("blocks")
+    return prefixesOf(ok(get("/v1/blocks")));
+  }
+
+  /** Nothing if the node marks its list as stale. */
+  public Optional<Set<String>> freshBlocks() {
+    JsonNode list = ok(get("/v1/blocks"));
+    return list.required("stale").asBoolean() ? Optional.empty() : Optional.of(prefixesOf(list));
+  }
+
+  private static Set<String> prefixesOf(JsonNode list) {
+    return list.required("blocks")
         .valueStream()
         .map(block -> block.required("prefix").asString())
         .collect(Collectors.toSet());

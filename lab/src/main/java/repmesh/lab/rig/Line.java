@@ -15,7 +15,7 @@ import repmesh.core.wire.Wire;
 /** A simulated seat's end of one connection to the real node. Messages are delayed both ways. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
-  private static final byte[] KEEP_ALIVE = {};
+  private static final String KEEP_ALIVE = "KeepAlive";
 
   /** A real peer drops what it cannot queue, and so bounds its memory. */
   private static final long MOST_UNSENT_BYTES = 4 << 20;
@@ -53,7 +53,8 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
 
   void send(Message message) {
     byte[] frame = Wire.encode(message);
-    delay(() -> write(frame));
+    String kind = message.getClass().getSimpleName();
+    delay(() -> write(kind, frame));
   }
 
   boolean isUp() {
@@ -86,10 +87,10 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess() && !dialled) {
-      write(KEEP_ALIVE);
+      write(KEEP_ALIVE, new byte[0]);
       comeUp();
     } else if (event instanceof IdleStateEvent && up) {
-      write(KEEP_ALIVE);
+      write(KEEP_ALIVE, new byte[0]);
     }
   }
 
@@ -98,7 +99,9 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
     comeUp();
     if (frame.isReadable()) {
       byte[] bytes = ByteBufUtil.getBytes(frame);
-      delay(() -> listener.receive(this, Wire.decode(bytes)));
+      delay(() -> receive(bytes));
+    } else {
+      wire.pulse().fromNode.add(KEEP_ALIVE, 0);
     }
   }
 
@@ -118,8 +121,15 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
     wire.after(delayMillis, task);
   }
 
-  private void write(byte[] frame) {
+  private void receive(byte[] frame) {
+    Message message = Wire.decode(frame);
+    wire.pulse().fromNode.add(message.getClass().getSimpleName(), frame.length);
+    listener.receive(this, message);
+  }
+
+  private void write(String kind, byte[] frame) {
     if (channel.isActive() && channel.bytesBeforeWritable() < MOST_UNSENT_BYTES) {
+      wire.pulse().toNode.add(kind, frame.length);
       ByteBuf out = channel.alloc().buffer(Integer.BYTES + frame.length);
       channel.writeAndFlush(out.writeInt(frame.length).writeBytes(frame), channel.voidPromise());
     }

@@ -16,6 +16,9 @@ final class Pulse {
   final LongAdder headerBytes = new LongAdder();
   final LongAdder refused = new LongAdder();
 
+  final MessageCounts toNode = new MessageCounts();
+  final MessageCounts fromNode = new MessageCounts();
+
   // All in milliseconds.
   final Recorder scribesLate = new Recorder(3);
   final Recorder wireLate = new Recorder(3);
@@ -55,7 +58,9 @@ final class Pulse {
         take(scribesLate),
         take(wireLate),
         take(viewLate),
-        take(relayWait));
+        take(relayWait),
+        toNode.take(),
+        fromNode.take());
   }
 
   private static Rig.Wait take(Recorder recorder) {

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -45,7 +46,9 @@ public final class Rig implements AutoCloseable {
       Wait scribesLate,
       Wait wireLate,
       Wait viewLate,
-      Wait relays) {}
+      Wait relays,
+      Map<String, MessageCounts.Total> toNode,
+      Map<String, MessageCounts.Total> fromNode) {}
 
   private final Trace trace;
   private final Pulse pulse = new Pulse();

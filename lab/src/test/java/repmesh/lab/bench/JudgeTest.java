@@ -6,8 +6,10 @@ import static repmesh.core.log.Kind.CLEAR;
 import static repmesh.lab.bench.Staged.APART;
 import static repmesh.lab.bench.Staged.LIAR;
 
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Fate;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
@@ -222,6 +224,31 @@ class JudgeTest {
 
     run.outages.removeLast();
     assertBroken("late_blocks");
+  }
+
+  @Test
+  void aNodeThatSaysFreshMayLackOnlyTheBlocksOfTheLastTenSeconds() {
+    accuse();
+    run.showEverywhere(true, 1_030);
+    run.blocksWhenFresh.add(new BlocksWhenFresh(11_000, 11_100, Set.of()));
+    run.blocksWhenFresh.add(new BlocksWhenFresh(20_000, 20_100, Set.of(Staged.PREFIX)));
+    assertKept();
+
+    run.blocksWhenFresh.add(new BlocksWhenFresh(11_001, 11_100, Set.of()));
+    assertBroken("wrong_when_fresh");
+  }
+
+  @Test
+  void aNodeThatSaysFreshMayNotListABlockThatWasLiftedLongAgo() {
+    accuse();
+    run.showEverywhere(true, 1_030);
+    run.say(20_000, CLEAR, 3, 4, 5);
+    run.showEverywhere(false, 20_030);
+    run.blocksWhenFresh.add(new BlocksWhenFresh(29_000, 29_100, Set.of(Staged.PREFIX)));
+    assertKept();
+
+    run.blocksWhenFresh.add(new BlocksWhenFresh(31_000, 31_100, Set.of(Staged.PREFIX)));
+    assertBroken("wrong_when_fresh");
   }
 
   /** Support is 20% at 500 ms and 30% at 1,000 ms. */

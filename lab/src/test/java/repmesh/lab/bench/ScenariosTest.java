@@ -100,6 +100,7 @@ class ScenariosTest {
             List.of(),
             List.of(),
             List.of(),
+            List.of(),
             new Latencies(),
             new Latencies(),
             List.of(),

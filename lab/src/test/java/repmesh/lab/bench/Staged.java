@@ -15,6 +15,7 @@ import repmesh.lab.bench.drive.Sightings;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording;
+import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Recording.Setback;
@@ -38,6 +39,7 @@ public final class Staged implements Trace {
   public static final String PREFIX = "198.51.100.0/24";
 
   final List<Outage> outages = new ArrayList<>();
+  final List<BlocksWhenFresh> blocksWhenFresh = new ArrayList<>();
   final List<Setback> setbacks = new ArrayList<>();
   Label label = new Label("staged", Label.Truth.ATTACKER);
   private final List<Opinion> opinions = new ArrayList<>();
@@ -85,6 +87,7 @@ public final class Staged implements Trace {
             lengthMillis(),
             List.of(together.view(), apart.view()),
             outages,
+            blocksWhenFresh,
             setbacks,
             opinions,
             new Latencies(),

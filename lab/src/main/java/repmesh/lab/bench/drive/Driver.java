@@ -139,6 +139,8 @@ final class Driver implements AutoCloseable {
           endMillis,
           sightings.stream().map(Sightings::view).toList(),
           outages,
+          // In a trace from elsewhere, a cut may keep an acknowledged verdict from a fresh node.
+          terms.benchmark() ? faults.blocksWhenFresh() : List.of(),
           localSeats().stream().flatMap(s -> load.receiptsOf(s).setbacks().stream()).toList(),
           poll.opinions(),
           load.promptAcks(),

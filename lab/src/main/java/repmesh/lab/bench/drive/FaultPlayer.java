@@ -12,7 +12,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import repmesh.lab.bench.recording.Problems;
+import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.Outage;
+import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Cut;
@@ -42,6 +44,7 @@ final class FaultPlayer implements AutoCloseable {
   private final Map<String, OldDisk> oldDisks = new HashMap<>();
   private final List<CompletableFuture<Void>> playing = new ArrayList<>();
   private final Queue<Outage> outages = new ConcurrentLinkedQueue<>();
+  private final Queue<BlocksWhenFresh> blocksWhenFresh = new ConcurrentLinkedQueue<>();
 
   /** Saves the disks that will be restored, as they are before the trace starts. */
   FaultPlayer(Trace trace, List<Sensor> local, Cluster cluster, RunClock clock, Problems problems) {
@@ -79,6 +82,11 @@ final class FaultPlayer implements AutoCloseable {
   List<Outage> finish() {
     playing.forEach(CompletableFuture::join);
     return List.copyOf(outages);
+  }
+
+  /** Once finished. */
+  List<BlocksWhenFresh> blocksWhenFresh() {
+    return List.copyOf(blocksWhenFresh);
   }
 
   @Override
@@ -151,6 +159,20 @@ final class FaultPlayer implements AutoCloseable {
       clock.await(isFresh, Math.max(0, trace.lengthMillis() - clock.millis()));
     }
     outages.add(new Outage(seat.number(), fromMillis, clock.millis()));
+    if (seat.isHonest()) {
+      listBlocksIfFresh(api);
+    }
+  }
+
+  private void listBlocksIfFresh(Api node) {
+    long fromMillis = clock.millis();
+    try {
+      node.freshBlocks()
+          .ifPresent(listed ->
+              blocksWhenFresh.add(new BlocksWhenFresh(fromMillis, clock.millis(), listed)));
+    } catch (ClusterException _) {
+      // It is out again, and claims nothing.
+    }
   }
 
   /** A sybil that has not joined cannot be harmed. */

@@ -22,7 +22,19 @@ public final class Meter {
   private static final long WINDOW_MILLIS = 60_000;
 
   /** Running totals of one node, over all its processes and sockets. */
-  record Totals(long atMillis, long cpuMillis, long in, long out, long peerIn, long peerOut) {}
+  record Totals(
+      long atMillis,
+      long cpuMillis,
+      long in,
+      long out,
+      long peerIn,
+      long peerOut,
+      long segments,
+      long written) {
+    static Totals ofCpu(long atMillis, long cpuMillis) {
+      return new Totals(atMillis, cpuMillis, 0, 0, 0, 0, 0, 0);
+    }
+  }
 
   private static final class Account {
     final List<Totals> history = new ArrayList<>();
@@ -34,6 +46,9 @@ public final class Meter {
     long out;
     long peerIn;
     long peerOut;
+    long segments;
+    long writtenByProcess;
+    long written;
     long peakKib;
   }
 
@@ -64,9 +79,11 @@ public final class Meter {
               account.in,
               account.out,
               account.peerIn,
-              account.peerOut));
+              account.peerOut,
+              account.segments,
+              account.written));
     }
-    ownHistory.add(new Totals(nowMillis, cpuMillis(ProcessHandle.current().pid()), 0, 0, 0, 0));
+    ownHistory.add(Totals.ofCpu(nowMillis, cpuMillis(ProcessHandle.current().pid())));
   }
 
   public synchronized List<Usage> usage() {
@@ -78,7 +95,9 @@ public final class Meter {
                 worstMbit(account.history, Totals::in),
                 worstMbit(account.history, Totals::out),
                 worstMbit(account.history, Totals::peerIn),
-                worstMbit(account.history, Totals::peerOut)))
+                worstMbit(account.history, Totals::peerOut),
+                worstPerMilli(account.history, Totals::segments) * 1000,
+                worstPerMilli(account.history, Totals::written) / 1000))
         .toList();
   }
 
@@ -125,10 +144,14 @@ public final class Meter {
     if (pid != account.pid) {
       account.pid = pid;
       account.cpuOfProcessMillis = 0;
+      account.writtenByProcess = 0;
     }
     long cpuMillis = Math.max(account.cpuOfProcessMillis, cpuMillis(pid));
     account.cpuMillis += cpuMillis - account.cpuOfProcessMillis;
     account.cpuOfProcessMillis = cpuMillis;
+    long written = Math.max(account.writtenByProcess, procField(pid, "io", "write_bytes:"));
+    account.written += written - account.writtenByProcess;
+    account.writtenByProcess = written;
     account.peakKib = Math.max(account.peakKib, statusKib(pid, "VmHWM:"));
   }
 
@@ -142,6 +165,7 @@ public final class Meter {
       long out = now.bytesOut() - (before == null || isNew ? 0 : before.bytesOut());
       account.in += in;
       account.out += out;
+      account.segments += now.segmentsOut() - (before == null || isNew ? 0 : before.segmentsOut());
       if (now.localPort() != node.api().getPort()) {
         account.peerIn += in;
         account.peerOut += out;
@@ -160,8 +184,12 @@ public final class Meter {
 
   /** 0 for a dead process. The kernel keeps the peak itself, so none falls between samples. */
   public static long statusKib(long pid, String field) {
+    return procField(pid, "status", field);
+  }
+
+  private static long procField(long pid, String file, String field) {
     try {
-      return Files.readAllLines(Path.of("/proc/" + pid + "/status")).stream()
+      return Files.readAllLines(Path.of("/proc/" + pid + "/" + file)).stream()
           .filter(line -> line.startsWith(field))
           .mapToLong(line -> Long.parseLong(line.replaceAll("[^0-9]", "")))
           .sum();

@@ -16,7 +16,8 @@ public final class Sockets {
    *
    * @param name tells it from the other sockets of its process
    */
-  record Socket(long pid, String name, int localPort, long bytesIn, long bytesOut) {}
+  record Socket(
+      long pid, String name, int localPort, long bytesIn, long bytesOut, long segmentsOut) {}
 
   private Sockets() {}
 
@@ -47,7 +48,8 @@ public final class Sockets {
             columns[3] + " " + columns[4],
             Integer.parseInt(columns[3].substring(columns[3].lastIndexOf(':') + 1)),
             field(fields, " bytes_received:") + HEADER_BYTES * field(fields, " segs_in:"),
-            field(fields, " bytes_sent:") + HEADER_BYTES * field(fields, " segs_out:")));
+            field(fields, " bytes_sent:") + HEADER_BYTES * field(fields, " segs_out:"),
+            field(fields, " segs_out:")));
   }
 
   /** {@code ss} leaves out a field that is 0. */

@@ -18,6 +18,7 @@ final class Findings {
     FALSE_BLOCKS("a block had no quorum behind it"),
     FALSE_LIFTS("a block was lifted with no quorum of clears"),
     LATE_LIFTS("a lift was missing or took over 10 s"),
+    WRONG_WHEN_FRESH("a node that had come back said fresh while over 10 s out of date"),
     DISAGREEMENTS("the nodes disagreed at the end");
 
     final String words;
@@ -26,6 +27,9 @@ final class Findings {
       this.words = words;
     }
   }
+
+  /** How long a block or a lift that was decided at some time took to be everywhere. */
+  record Delay(long decidedMillis, long millis) {}
 
   private static final int EXAMPLES = 3;
   private static final long STRETCH_SECONDS = 10;
@@ -38,6 +42,9 @@ final class Findings {
 
   final Latencies fromFirstSighting = new Latencies();
   final Latencies toLift = new Latencies();
+
+  final List<Delay> blockDelays = new ArrayList<>();
+  final List<Delay> liftDelays = new ArrayList<>();
 
   /** Of blocks decided in the warm-up or the tail. */
   final Latencies untimed = new Latencies();
@@ -68,8 +75,14 @@ final class Findings {
 
   void timed(long decidedMillis, long millis) {
     toBlock.add(millis);
+    blockDelays.add(new Delay(decidedMillis, millis));
     long second = decidedMillis / 1_000 / STRETCH_SECONDS * STRETCH_SECONDS;
     toBlockByStretch.computeIfAbsent(second, _ -> new Latencies()).add(millis);
+  }
+
+  void timedLift(long decidedMillis, long millis) {
+    toLift.add(millis);
+    liftDelays.add(new Delay(decidedMillis, millis));
   }
 
   void add(Breach breach, String example) {

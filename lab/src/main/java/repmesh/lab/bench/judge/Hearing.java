@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import repmesh.lab.bench.judge.Findings.Breach;
 import repmesh.lab.bench.judge.Outages.Span;
+import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Terms;
 import repmesh.lab.bench.recording.Timeline;
 import repmesh.lab.bench.recording.Timeline.Showing;
@@ -29,7 +30,12 @@ final class Hearing {
    *
    * @param clockErrorMillis how far the drivers' clocks may be apart
    */
-  record Court(Terms terms, Outages outages, long endMillis, long clockErrorMillis) {}
+  record Court(
+      Terms terms,
+      Outages outages,
+      List<BlocksWhenFresh> lists,
+      long endMillis,
+      long clockErrorMillis) {}
 
   /**
    * How long a change took to reach everyone, or {@link #UNSEEN} if there were no such nodes.
@@ -74,6 +80,7 @@ final class Hearing {
       } else if (phase.block() == Block.FORBIDDEN) {
         checkLift(phase, untilMillis);
       }
+      checkLists(phase, untilMillis);
       settled = phase.block() == Block.ALLOWED ? settled : phase.block();
     }
     if (phases.getLast().block() == Block.ALLOWED && !agreeAtEnd()) {
@@ -83,6 +90,19 @@ final class Hearing {
       boolean anywhere = views.stream().anyMatch(v -> v.timeline().first(0, Hearing::any) != NEVER);
       boolean everywhere = views.stream().allMatch(v -> first(v, 0, Showing.ALL) != NEVER);
       tell(found -> found.count(ruling.label().truth(), anywhere, everywhere));
+    }
+  }
+
+  /** A node that says fresh may lack the last 10 s, and nothing older. */
+  private void checkLists(Phase phase, long untilMillis) {
+    for (BlocksWhenFresh list : court.lists()) {
+      if (phase.block() != Block.ALLOWED
+          && phase.fromMillis() + Terms.DEADLINE_MILLIS + court.clockErrorMillis()
+              < list.fromMillis()
+          && list.untilMillis() + court.clockErrorMillis() < untilMillis
+          && list.prefixes().contains(prefix) != (phase.block() == Block.OWED)) {
+        breach(Breach.WRONG_WHEN_FRESH, phase);
+      }
     }
   }
 
@@ -145,7 +165,7 @@ final class Hearing {
       breach(Breach.FALSE_BLOCKS, phase);
     }
     if (spread.connectedMillis() != UNSEEN && court.terms().isTimed(phase.fromMillis())) {
-      tell(found -> found.toLift.add(spread.connectedMillis()));
+      tell(found -> found.timedLift(phase.fromMillis(), spread.connectedMillis()));
     }
   }
 

@@ -13,6 +13,7 @@ import repmesh.lab.bench.judge.Hearing.Court;
 import repmesh.lab.bench.judge.Hearing.Witnessed;
 import repmesh.lab.bench.recording.Problems;
 import repmesh.lab.bench.recording.Recording;
+import repmesh.lab.bench.recording.Recording.BlocksWhenFresh;
 import repmesh.lab.bench.recording.Recording.View;
 import repmesh.lab.bench.recording.Terms;
 import repmesh.lab.bench.recording.Timeline;
@@ -62,7 +63,8 @@ public final class Judge {
     var deliveries = new Deliveries(trace, terms, outages, reference);
     deliveries.play(gather(Recording::setbacks));
     long endMillis = recordings.stream().mapToLong(Recording::endMillis).max().orElseThrow();
-    hear(new Court(terms, outages, endMillis, clockErrorMillis), reference.rulings());
+    List<BlocksWhenFresh> lists = gather(Recording::blocksWhenFresh);
+    hear(new Court(terms, outages, lists, endMillis, clockErrorMillis), reference.rulings());
     return new Judgement(all, byTag, deliveries, credibility, broken(deliveries));
   }
 

@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import repmesh.lab.bench.judge.Findings.Breach;
+import repmesh.lab.bench.judge.Findings.Delay;
 import repmesh.lab.bench.judge.Judge.Judgement;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording;
@@ -30,9 +31,12 @@ public final class Report {
           Map.entry("mbit_in", Usage::mbitIn),
           Map.entry("mbit_out", Usage::mbitOut),
           Map.entry("peer_mbit_in", Usage::peerMbitIn),
-          Map.entry("peer_mbit_out", Usage::peerMbitOut));
+          Map.entry("peer_mbit_out", Usage::peerMbitOut),
+          Map.entry("segments_per_s", Usage::segmentsPerSecond),
+          Map.entry("disk_write_mb_s", Usage::diskWriteMbPerSecond));
 
   private final ObjectNode json = JsonNodeFactory.instance.objectNode();
+  private final Findings all;
 
   /**
    * @param heading says what was run
@@ -41,7 +45,7 @@ public final class Report {
       ObjectNode heading, Trace trace, Terms terms, List<Recording> parts, Judgement judgement) {
     json.setAll(heading);
     json.put("ok", judgement.broken().isEmpty());
-    Findings all = judgement.all();
+    all = judgement.all();
     putFindings(json, all);
     putFindings(
         json.putObject("slow"), judgement.byTag().getOrDefault(Label.SLOW.tag(), new Findings()));
@@ -79,6 +83,22 @@ public final class Report {
 
   public long timedBlocks() {
     return json.path("timed_blocks").asLong();
+  }
+
+  /** The delays of the timed blocks and lifts that were decided in a span. */
+  public ObjectNode delaysBetween(long fromMillis, long untilMillis) {
+    ObjectNode delays = json.objectNode();
+    putLatencies(delays.putObject("blocks"), between(all.blockDelays, fromMillis, untilMillis));
+    putLatencies(delays.putObject("lifts"), between(all.liftDelays, fromMillis, untilMillis));
+    return delays;
+  }
+
+  private static Latencies between(List<Delay> delays, long fromMillis, long untilMillis) {
+    var latencies = new Latencies();
+    delays.stream()
+        .filter(delay -> delay.decidedMillis() >= fromMillis && delay.decidedMillis() < untilMillis)
+        .forEach(delay -> latencies.add(delay.millis()));
+    return latencies;
   }
 
   /** Adds figures, and what was found to be broken along with them. */

@@ -20,9 +20,10 @@ final class Summary {
       {benign_blocked} of {benign} benign
       verdicts                  {verdicts_per_s}/s, acknowledged in {ack_p99_ms} ms at p99, \
       {unacknowledged} never
-      worst node                {cores} cores, {rss_mib} MiB, {mbit_in} Mbit/s in, {mbit_out} out
+      worst node                {cores} cores, {rss_mib} MiB, {mbit_in} Mbit/s in, {mbit_out} out, \
+      {segments_per_s} segments/s sent, {disk_write_mb_s} MB/s to disk
       mean node                 {mean/cores} cores, {mean/rss_mib} MiB, {mean/mbit_in} Mbit/s in, \
-      {mean/mbit_out} out
+      {mean/mbit_out} out, {mean/segments_per_s} segments/s sent, {mean/disk_write_mb_s} MB/s to disk
       credibility               honest at least {honest_credibility_min}, \
       liars {liar_credibility_mean} at the end
       driver                    {driver/late_p99_ms} ms late at p99, {driver/cores} cores
@@ -40,7 +41,9 @@ final class Summary {
       disk                      {disk/gib_per_day} GiB a day, and {disk/rolling_mib} MiB that roll
       resident MiB              {series/rss_mib}
       cores                     {series/cores}
-      from a wipe to fresh      {wiped_to_fresh_s} s
+      from a wipe to fresh      {wiped_to_fresh_s} s (from a restart {restarted_to_fresh_s})
+      throttled                 to {throttle/cores} cores: blocks within {throttle/blocks/max_ms} ms, \
+      lifts within {throttle/lifts/max_ms}; recovered in {throttle/recovered_s} s
       the rig kept up           {rig/kept_up} (late at p99: authors {rig/authors_late_p99_ms} ms, \
       wire {rig/wire_late_p99_ms}, view {rig/view_late_p99_ms})
       All times are those of ONE real node, not of the last among {nodes}.

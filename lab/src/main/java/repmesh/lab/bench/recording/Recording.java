@@ -2,6 +2,7 @@ package repmesh.lab.bench.recording;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What one driver saw. It holds nothing for each verdict, and for each block about two numbers.
@@ -17,6 +18,7 @@ public record Recording(
     long endMillis,
     List<View> views,
     List<Outage> outages,
+    List<BlocksWhenFresh> blocksWhenFresh,
     List<Setback> setbacks,
     List<Opinion> opinions,
     Latencies promptAcks,
@@ -29,6 +31,11 @@ public record Recording(
 
   /** A span in which a node was dead, paused or cut off, or had not yet recovered from that. */
   public record Outage(int sensor, long fromMillis, long untilMillis) {}
+
+  /**
+   * What a restarted node listed at some moment in this span, having first said that it was fresh.
+   */
+  public record BlocksWhenFresh(long fromMillis, long untilMillis, Set<String> prefixes) {}
 
   /**
    * A request that was not acknowledged promptly at the first try.
@@ -73,5 +80,7 @@ public record Recording(
       double mbitIn,
       double mbitOut,
       double peerMbitIn,
-      double peerMbitOut) {}
+      double peerMbitOut,
+      double segmentsPerSecond,
+      double diskWriteMbPerSecond) {}
 }

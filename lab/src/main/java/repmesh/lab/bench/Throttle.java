@@ -1,0 +1,76 @@
+package repmesh.lab.bench;
+
+import java.util.List;
+import repmesh.lab.bench.drive.Meter;
+import repmesh.lab.bench.drive.RunClock;
+import repmesh.lab.bench.judge.Report;
+import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.cluster.Api;
+import repmesh.lab.cluster.ClusterException;
+import repmesh.lab.cluster.CpuLimit;
+import repmesh.lab.cluster.Member;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/**
+ * A stretch of the timed seconds in which the rig's node gets only a share of a core. It is no
+ * outage: the node owes every block and lift within 10 s, as at any other time.
+ */
+public record Throttle(int atSeconds, int seconds, double cores) {
+  /** How long after the trace the node may still take to recover. */
+  private static final long GRACE_MILLIS = 30_000;
+
+  public Throttle {
+    if (seconds <= 0 || !(cores > 0)) {
+      throw new IllegalArgumentException("--throttle-for and --throttle-to must be above 0");
+    }
+  }
+
+  /**
+   * @param cores what the node really used
+   * @param recoveredSeconds from the end of the stretch, and infinite if it never recovered
+   */
+  record Outcome(long fromMillis, long untilMillis, double cores, double recoveredSeconds) {
+    /** Adds to {@code problems} if the node did not recover. */
+    ObjectNode figures(Report report, List<String> problems) {
+      ObjectNode json = report.delaysBetween(fromMillis, untilMillis);
+      json.set("after", report.delaysBetween(untilMillis, Long.MAX_VALUE));
+      Report.put(json, "cores", cores);
+      Report.put(json, "recovered_s", recoveredSeconds);
+      if (Double.isInfinite(recoveredSeconds)) {
+        problems.add("the node did not recover from being throttled");
+      }
+      return json;
+    }
+  }
+
+  /** Returns once the node has recovered, or has had its time. */
+  Outcome apply(Member node, RunClock clock, Terms terms) {
+    long fromMillis = clock.millis();
+    long cpuBeforeMillis = Meter.cpuMillis(node.pid());
+    long cpuMillis;
+    try (var _ = new CpuLimit(node.pid(), cores)) {
+      clock.sleep(seconds * 1000L);
+      cpuMillis = Meter.cpuMillis(node.pid()) - cpuBeforeMillis;
+    }
+    long untilMillis = clock.millis();
+    var api = new Api(node);
+    boolean recovered =
+        clock.await(() -> isWell(api), terms.timedUntilMillis() + GRACE_MILLIS - untilMillis);
+    return new Outcome(
+        fromMillis,
+        untilMillis,
+        cpuMillis / (seconds * 1000.0),
+        recovered ? (clock.millis() - untilMillis) / 1000.0 : Double.POSITIVE_INFINITY);
+  }
+
+  /** Whether the node is fresh and can write. */
+  static boolean isWell(Api node) {
+    try {
+      JsonNode status = node.get("/v1/status").body();
+      return status.path("state").asString().equals("fresh") && status.path("writable").asBoolean();
+    } catch (ClusterException _) {
+      return false;
+    }
+  }
+}
