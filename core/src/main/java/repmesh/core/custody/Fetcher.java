@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
@@ -107,16 +108,24 @@ public final class Fetcher {
         () -> done.accept(List.of()));
   }
 
-  /** Whom to ask for a log: its author, its witnesses from the nearest on, then every seat. */
+  /** Whom to ask for a log: its author, its witnesses from the nearest on, then the other seats. */
   int source(int reporter, int attempt) {
     Cells cells = self.directory().witnessGroups();
     int turn = attempt % allSources();
     if (turn == 0) {
       return reporter;
     }
-    return turn < likelySources()
-        ? cells.witness((self.witnessGroup() + turn - 1) % cells.count(), reporter)
-        : self.roster().seats().get(turn - likelySources()).number();
+    if (turn < likelySources()) {
+      return cells.witness((self.witnessGroup() + turn - 1) % cells.count(), reporter);
+    }
+    int other = turn - likelySources();
+    int cell = 0;
+    while (other >= cells.members(cell).size() - 1) {
+      other -= cells.members(cell++).size() - 1;
+    }
+    IntList members = cells.members(cell);
+    return members.getInt(
+        other < members.indexOf(cells.witness(cell, reporter)) ? other : other + 1);
   }
 
   /** Whether a log has been silent for so long that its end may never have reached this node. */
@@ -129,8 +138,7 @@ public final class Fetcher {
   }
 
   int allSources() {
-    int seats = self.roster().seatCount();
-    return likelySources() + (seats > self.directory().witnessGroups().count() ? seats : 0);
+    return 1 + self.roster().seatCount();
   }
 
   private void ask(int peer, Fetch fetch, Consumer<List<Page>> done, Runnable silence) {

@@ -107,11 +107,7 @@ final class RecoveryQuorum {
       Roster then = roster.at(millis - 1);
       var cells = new Cells(then, directory.profile());
       Reporter authorThen = author.isGuest() ? author : then.rows().get(author.number());
-      // Where every seat was a witness, the count of answers has settled it.
-      Shortfall shortfall =
-          cells.count() < then.seatCount()
-              ? ofWitnesses(then, cells, authorThen, diskIsBehind, answered)
-              : null;
+      Shortfall shortfall = ofWitnesses(then, cells, authorThen, diskIsBehind, answered);
       if (shortfall != null) {
         return new Shortfall("its log's witnesses in an earlier roster", shortfall.silent());
       }

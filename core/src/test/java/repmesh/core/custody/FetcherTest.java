@@ -3,13 +3,19 @@ package repmesh.core.custody;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.gossip.Follower;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Seats;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
@@ -23,6 +29,24 @@ class FetcherTest {
   private final Follower node = new Follower();
   private final Fetcher fetcher = new Fetcher(node.self, node.vault, node.gossip.forkCheck());
   private final List<Page> taken = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 16, 17, 100})
+  void afterTheAuthorEverySeatIsAskedOnceAndTheWitnessesFirst(int seats) {
+    var asker = new Follower(Seats.roster(seats));
+    var sources = new Fetcher(asker.self, asker.vault, asker.gossip.forkCheck());
+    Cells groups = asker.self.directory().witnessGroups();
+
+    int[] asked =
+        IntStream.range(0, sources.allSources()).map(it -> sources.source(2, it)).toArray();
+
+    assertThat(asked[0]).isEqualTo(2);
+    assertThat(Arrays.copyOfRange(asked, 1, sources.likelySources()))
+        .containsExactlyInAnyOrder(
+            IntStream.range(0, groups.count()).map(it -> groups.witness(it, 2)).toArray());
+    assertThat(Arrays.copyOfRange(asked, 1, asked.length))
+        .containsExactlyInAnyOrder(IntStream.range(0, seats).toArray());
+  }
 
   @Test
   void anAnswerEndsAtThePageThatItRepeats() {
