@@ -10,6 +10,7 @@ import repmesh.core.inquiry.Inquiries;
 import repmesh.core.sync.Canvass;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
+import repmesh.core.telling.CellExchange;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.Papers;
@@ -26,7 +27,8 @@ record Dispatcher(
     Probes probes,
     Freshness freshness,
     Tutor tutor,
-    Canvass canvass) {
+    Canvass canvass,
+    CellExchange cell) {
   void dispatch(int peer, Message message) {
     switch (message) {
       case Message.AskTail ask -> witness.askTail(peer, ask.claim());
@@ -51,6 +53,9 @@ record Dispatcher(
       case Message.Pulled pulled -> gossip.pulled(peer, pulled);
       case Message.Heads heads -> gossip.heads(peer, heads);
       case Papers papers -> registry.take(peer, papers);
+      case Message.Accused accused -> cell.accused(peer, accused);
+      case Message.AskAccused _ -> cell.ask(peer);
+      case Message.AllAccused all -> cell.allAccused(peer, all);
       case Message.Probe probe -> probes.probe(peer, probe);
       case Message.Echo echo -> probes.echo(peer, echo);
       case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);

@@ -47,6 +47,8 @@ import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
 import repmesh.core.table.Salt;
+import repmesh.core.telling.CellExchange;
+import repmesh.core.telling.Cellmates;
 import repmesh.core.telling.Teller;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
@@ -82,7 +84,9 @@ public final class MeshNode implements Inbox {
   private final Canvass canvass;
   private final Fetcher fetcher;
   private final ReadChecks readChecks;
+  private final Cellmates cellmates;
   private final Teller teller;
+  private final CellExchange cellExchange;
   private final Author author;
   private final OwnVerdicts ownVerdicts;
   private final Repair repair;
@@ -126,9 +130,18 @@ public final class MeshNode implements Inbox {
             gossip.forkCheck(),
             gossip::witnessed,
             gossip.logs()::counts);
+    this.cellmates =
+        new Cellmates(
+            self, rules, gossip.logs()::stampMillis, () -> condition() == Condition.FRESH);
     this.teller =
-        new Teller(judgement.pool(), rules, self.roster().seatCount(), Salt.draw(self.random()));
-    judgement.pool().onWanted(teller::wanted);
+        new Teller(
+            judgement.pool(),
+            cellmates,
+            rules,
+            self.roster().seatCount(),
+            Salt.draw(self.random()));
+    judgement.pool().onWanted(prefix -> teller.wanted(prefix, self.uptimeMillis()));
+    this.cellExchange = new CellExchange(self, cellmates, teller);
     this.author = new Author(self, vault, fetcher, teller, freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head, this::condition);
@@ -137,8 +150,18 @@ public final class MeshNode implements Inbox {
             self, rules, vault, judgement.pool(), judgement.trust()::weights, gossip.logs()::head);
     this.dispatcher =
         new Dispatcher(
-            witness, author, fetcher, repair, inquiries, gossip, registry, probes, freshness, tutor,
-            canvass);
+            witness,
+            author,
+            fetcher,
+            repair,
+            inquiries,
+            gossip,
+            registry,
+            probes,
+            freshness,
+            tutor,
+            canvass,
+            cellExchange);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     self.lastRanAt(self.roster().reachedByMost(recent::lastStampMillis));
@@ -155,6 +178,7 @@ public final class MeshNode implements Inbox {
     }
     boolean hasMore = judgement.step();
     long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
+    due = Math.min(due, cellExchange.poll(gossip.bundledAtMillis()));
     boolean isBusy = hasMore || self.hasMailForItself() || due <= self.uptimeMillis();
     return isBusy ? self.uptimeMillis() : Math.min(due, repair.pollWhileIdle());
   }
@@ -355,6 +379,7 @@ public final class MeshNode implements Inbox {
     freshness.tick();
     fetcher.tick();
     inquiries.tick();
+    teller.sweep(self.nowMillis(), self.uptimeMillis());
     author.tick();
     repair.setRecovered(author.isWritable());
     repair.tick();
@@ -368,6 +393,7 @@ public final class MeshNode implements Inbox {
     public void directoryChanged() {
       judgement.directoryChanged();
       gossip.directoryChanged();
+      cellmates.directoryChanged();
       teller.resize(self.roster().seatCount());
       if (self.reporter().retired()) {
         self.warn("this node's key has been retired, so the mesh no longer listens to it");

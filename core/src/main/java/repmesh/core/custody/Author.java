@@ -253,7 +253,7 @@ public final class Author {
     Page unsettled = found.unsettled();
     if (unsettled != null && foundAll) {
       self.count("drafts_recovered");
-      telling.recall(unsettled);
+      telling.recall(unsettled, self.uptimeMillis());
       propose(unsettled, List.of());
     }
   }
@@ -354,6 +354,7 @@ public final class Author {
     vault.put(page);
     holders.noteSeal();
     keys.sealed(page);
+    telling.sealed(last.stampMillis(), self.uptimeMillis());
     acknowledgements.await(page, held.posts());
     self.count("pages_sealed");
     self.count("entries_sealed", last.entryCount());

@@ -132,6 +132,13 @@ final class RequestKeys {
   }
 
   void readBack() {
+    readSomePages();
+    if (isComplete() || unreadStampMillis <= self.nowMillis() - telling.recallMillis()) {
+      telling.recalledAll();
+    }
+  }
+
+  private void readSomePages() {
     for (int step = 0; step < PAGES_PER_STEP && unread > 0; step++) {
       Page page = vault.get(self.number(), unread);
       if (unreadStampMillis < self.nowMillis() - READ_BACK_MILLIS || pageByKey.size() >= MAX_KEYS) {
@@ -146,7 +153,7 @@ final class RequestKeys {
             .requests()
             .forEach(request -> pageByKey.putAndMoveToFirst(keyOf(request.key()), unread));
         if (unreadStampMillis > self.nowMillis() - telling.recallMillis()) {
-          telling.recall(page);
+          telling.recall(page, self.uptimeMillis());
         }
         unread = page.header().firstSeq() == 1 ? 0 : unread - 1;
         unreadStampMillis = page.header().previousStampMillis();

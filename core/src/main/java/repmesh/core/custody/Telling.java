@@ -22,8 +22,14 @@ public interface Telling {
   /** The news for a page with these entries, of at most {@code room} items and notices. */
   News tell(List<Entry> entries, long stampMillis, long uptimeMillis, int room);
 
+  /** The page with this stamp is sealed. Until then nothing in it is logged, nor told. */
+  void sealed(long stampMillis, long uptimeMillis);
+
   /** A page from before this node started, which may hold entries that were never told. */
-  void recall(Page page);
+  void recall(Page page, long uptimeMillis);
+
+  /** Every such page has been recalled, from the newest back. */
+  void recalledAll();
 
   /** How far back pages are worth recalling. */
   long recallMillis();

@@ -39,6 +39,7 @@ public final class Followers {
   private final Int2ObjectMap<Bundle> bundles = new Int2ObjectLinkedOpenHashMap<>();
 
   private long flushAtMillis;
+  private long flushedAtMillis;
 
   /** Most followers get the same pages, and one message for them all is encoded only once. */
   private Relay lastSent = new Relay(List.of());
@@ -119,8 +120,13 @@ public final class Followers {
     }
     bundles.forEach(this::send);
     bundles.clear();
+    flushedAtMillis = self.uptimeMillis();
     flushAtMillis = self.uptimeMillis() + bundleMillis(self.directory(), self.cell());
     return Long.MAX_VALUE;
+  }
+
+  long flushedAtMillis() {
+    return flushedAtMillis;
   }
 
   static long bundleMillis(Directory directory, int cell) {

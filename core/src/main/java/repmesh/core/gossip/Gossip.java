@@ -191,6 +191,11 @@ public final class Gossip {
     return arrivals.isEmpty() ? due : now;
   }
 
+  /** The uptime at which the followers were last sent their bundles. */
+  public long bundledAtMillis() {
+    return followers.flushedAtMillis();
+  }
+
   public void tick() {
     if (isFollowing()) {
       sources.tick();

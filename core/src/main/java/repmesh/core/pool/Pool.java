@@ -388,7 +388,12 @@ public final class Pool implements Evidence, Demand {
     if (isReplay) {
       trays.add(item.prefix(), mark, nowMillis);
     } else {
+      int warm = rules.profile().warmHeadroom(scales.seats().count());
+      boolean wasCold = headroom(item.prefix()) > warm;
       intake.verdict(item.prefix(), mark, nowMillis);
+      if (wasCold && headroom(item.prefix()) <= warm) {
+        judge.satiety().wanted(item.prefix());
+      }
     }
   }
 

@@ -42,6 +42,10 @@ final class Satiety {
     onWanted = listener;
   }
 
+  void wanted(Prefix prefix) {
+    onWanted.accept(prefix);
+  }
+
   /** Whether a bound that has just risen from {@code before} is worth a review. */
   boolean isWorthReview(Dossier dossier, int before) {
     long bound = (long) dossier.bound(ATTACK) * Weights.FULL;

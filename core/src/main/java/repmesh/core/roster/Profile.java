@@ -16,6 +16,7 @@ package repmesh.core.roster;
  *     time, and probe each other more often
  * @param mostSeatsToDial up to this many seats, dialling them all for one search is cheap
  * @param fewestSeatsToHoldBack a smaller mesh can afford to hear every verdict
+ * @param untoldPercent under this share of a cell may leave a cold prefix untold
  * @param fewestSeatsToSpill a mesh of this size starts with its evidence on the disk
  * @param loadFactor each seat stands for this many in the budgets that pace pages and messages
  */
@@ -27,10 +28,11 @@ public record Profile(
     int mostSeatsToCompare,
     int mostSeatsToDial,
     int fewestSeatsToHoldBack,
+    int untoldPercent,
     int fewestSeatsToSpill,
     int loadFactor) {
   public static final Profile STANDARD =
-      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 300, 1);
+      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 0, 300, 1);
 
   /**
    * The modes of the largest mesh, at any size. The sample must be over twice the liars that it can
@@ -46,7 +48,23 @@ public record Profile(
         0,
         0,
         0,
+        STANDARD.untoldPercent,
         0,
+        loadFactor);
+  }
+
+  /** For comparing the rule with others. At 0, every cold verdict is told. */
+  public Profile leavingUntold(int percent) {
+    return new Profile(
+        sampleSize,
+        fewestWitnesses,
+        mostWitnesses,
+        mostCells,
+        mostSeatsToCompare,
+        mostSeatsToDial,
+        fewestSeatsToHoldBack,
+        percent,
+        fewestSeatsToSpill,
         loadFactor);
   }
 
@@ -54,6 +72,19 @@ public record Profile(
   public int witnessesFor(int seats) {
     long balanced = (long) Math.ceil(0.75 * Math.sqrt(seats));
     return Math.min(seats, Math.clamp(balanced, fewestWitnesses, mostWitnesses));
+  }
+
+  /** Whether a cell of that size may leave even one accusation of a cold prefix untold. */
+  public boolean leavesUntold(int seats, int cellSize) {
+    return seats >= fewestSeatsToHoldBack && cellSize * untoldPercent > 100;
+  }
+
+  /**
+   * A prefix is warm, and all is told of it, once it lacks no more than this of the threshold, in
+   * hundredths of a seat: what the cells may leave untold, and a point by which weights may differ.
+   */
+  public int warmHeadroom(int seats) {
+    return (untoldPercent + 1) * seats;
   }
 
   /** The number of seats to budget for, where there are so many. Never for counting a quorum. */

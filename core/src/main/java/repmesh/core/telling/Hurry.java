@@ -39,6 +39,7 @@ final class Hurry {
   private Pace pace;
   private int seats;
   private long urgentAtMillis = NEVER;
+  private long urgedAtMillis = NEVER;
   private long lookAtMillis;
   private long toldAtMillis = Long.MIN_VALUE / 2;
   private long spentUntilMillis;
@@ -75,6 +76,12 @@ final class Hurry {
     urgentAtMillis = Math.min(urgentAtMillis, dueMillis);
   }
 
+  /** Something is urgent, whatever becomes of its prefix while it waits. */
+  void urge(long uptimeMillis) {
+    urgedAtMillis = Math.min(urgedAtMillis, uptimeMillis + patienceMillis(uptimeMillis));
+    urgentAtMillis = Math.min(urgentAtMillis, urgedAtMillis);
+  }
+
   /** The uptime at which a page is due, which may move as the pool hears more. */
   long dueMillis(long uptimeMillis, boolean hasWork, boolean hasNotices) {
     long earliestMillis = toldAtMillis + pace.leastMillis();
@@ -92,13 +99,14 @@ final class Hurry {
     spentUntilMillis = Math.max(spentUntilMillis, uptimeMillis) + pace.hurryMillis();
     toldAtMillis = uptimeMillis;
     urgentAtMillis = NEVER;
+    urgedAtMillis = NEVER;
     waiting.clear();
   }
 
   /** A verdict stops being urgent once others' have blocked its prefix. */
   private void look(long uptimeMillis) {
     lookAtMillis = uptimeMillis + Math.max(5, pace.hurryMillis() / LOOKS_PER_GAP);
-    urgentAtMillis = NEVER;
+    urgentAtMillis = urgedAtMillis;
     for (int i = 0; i < waiting.size() && urgentAtMillis > uptimeMillis; i++) {
       Waiting one = waiting.get(i);
       urgentAtMillis =
@@ -111,14 +119,22 @@ final class Hurry {
    * The less credit is left, the better the reason has to be.
    */
   private long dueMillis(Waiting one, long headroom, long uptimeMillis) {
-    long owedMillis = Math.clamp(spentUntilMillis - uptimeMillis, 0, CREDIT_MILLIS);
+    long owedMillis = owedMillis(uptimeMillis);
     long gained = Math.max(0, one.headroom() - headroom);
     long untold =
         gained * CREDIT_MILLIS / (2 * owedMillis + CREDIT_MILLIS / MOST_UNTOLD_PER_GAINED);
     // In hundredths of a seat, a point of support is the number of seats.
     long near = NEAR_POINTS * seats + Entry.CERTAIN / 2;
     return headroom != Demand.BLOCKED && headroom <= near + untold
-        ? one.sinceMillis() + pace.hurryMillis() * owedMillis / CREDIT_MILLIS
+        ? one.sinceMillis() + patienceMillis(uptimeMillis)
         : NEVER;
+  }
+
+  private long patienceMillis(long uptimeMillis) {
+    return pace.hurryMillis() * owedMillis(uptimeMillis) / CREDIT_MILLIS;
+  }
+
+  private long owedMillis(long uptimeMillis) {
+    return Math.clamp(spentUntilMillis - uptimeMillis, 0, CREDIT_MILLIS);
   }
 }

@@ -1,12 +1,16 @@
 package repmesh.core.telling;
 
+import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.custody.Telling;
-import repmesh.core.host.Every;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -17,35 +21,78 @@ import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
 import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
+import repmesh.core.telling.HeldBack.Accusation;
 
 /**
- * Tells every entry in the page that logs it, but for accusations of a prefix that is sated. Those
- * wait here until the prefix needs them, so whether a prefix is blocked never rests on a reporter
- * that has died since, only how long it is held.
+ * Tells every entry in the page that logs it, but for accusations that can change nothing yet.
+ * Those are held back, and told with their age if that changes.
+ *
+ * <pre>
+ * held back as   while                                           and
+ * quiet          the prefix is blocked, and needs no more
+ * cold           told support is over 13 points from a block     under 12% of the cell accuse it
+ * </pre>
+ *
+ * <p>So under 12 points of a cold prefix's support are untold, and one that has reached the
+ * threshold cannot look cold to anyone. Cellmates accuse at the same moment, so each checks again a
+ * little later. The last to accuse has then heard all the others, or counts them as accusers.
  */
 public final class Teller implements Telling {
-  private final Demand demand;
+  /** How long after a cold accusation is logged it is checked against the cellmates'. */
+  static final long CHECK_MILLIS = 3_000;
 
+  /** All that is held back is looked at this often, whatever events were missed. */
+  private static final long SWEEP_MILLIS = 4_000;
+
+  /** Whole seconds pack better, and only recent verdicts can decide which quorum is newer. */
+  private static final long EXACT_AGE_MILLIS = 10_000;
+
+  /** Hears of one accusation that is not told. */
+  interface Visitor {
+    void untold(int fingerprint, long ageMillis);
+  }
+
+  /** What a page changes here once it is sealed. A draft that is withdrawn changes nothing. */
+  private record Unsealed(
+      long stampMillis, List<Entry> quiet, List<Entry> cold, IntSet kept, List<Prefix> released) {}
+
+  private record Unchecked(long stampMillis, int[] fingerprints) {}
+
+  private final Demand demand;
+  private final Cell cell;
   private final Profile profile;
   private final long lifeMillis;
   private final Salt salt;
   private final Hurry hurry;
   private final HeldBack heldBack;
   private final Set<Prefix> wanted;
-  private final Every forget = new Every(60_000);
+  private final Queue<Unchecked> unchecked = new ArrayDeque<>();
+
+  /** While pages are recalled: when each prefix was last told late, with all before it. */
+  private @Nullable Map<Prefix, Long> releasedMillis;
+
+  /** What has been posted since the last draft, and the cell has room for. */
+  private IntSet kept;
+
+  private @Nullable Unsealed unsealed;
+  private long newestRecalledMillis;
+  private long sweptBuckets;
   private int seats;
 
-  public Teller(Demand demand, Rules rules, int seats, Salt salt) {
-    this.salt = salt;
-    this.wanted = new SaltedSet<>(salt);
+  public Teller(Demand demand, Cell cell, Rules rules, int seats, Salt salt) {
     this.demand = demand;
-
+    this.cell = cell;
     this.profile = rules.profile();
     this.lifeMillis = rules.lifeMillis();
+    this.seats = seats;
+    this.salt = salt;
     this.hurry = new Hurry(demand, profile, seats);
     this.heldBack = new HeldBack(lifeMillis, salt);
-    this.seats = seats;
+    this.wanted = new SaltedSet<>(salt);
+    this.releasedMillis = new SaltedMap<>(salt);
+    this.kept = new IntRBTreeSet();
   }
 
   /** The roster has this many seats now. */
@@ -54,18 +101,72 @@ public final class Teller implements Telling {
     hurry.resize(seats);
   }
 
-  /** The prefix is no longer sated. */
-  public void wanted(Prefix prefix) {
-    if (heldBack.has(prefix)) {
-      wanted.add(prefix);
+  /** Whether the mesh needs to hear every accusation of the prefix. */
+  public boolean isWanted(Prefix prefix) {
+    return !isQuiet(prefix) && !isCold(prefix);
+  }
+
+  /** The prefix is no longer quiet, or no longer cold. */
+  public void wanted(Prefix prefix, long uptimeMillis) {
+    if (!heldBack.of(prefix).isEmpty() && wanted.add(prefix)) {
+      hurry.urge(uptimeMillis);
     }
+  }
+
+  /** Whether an accusation with that fingerprint is untold, logged or not. */
+  public boolean holds(int fingerprint) {
+    return kept.contains(fingerprint)
+        || (unsealed != null && unsealed.kept().contains(fingerprint))
+        || !heldBack.withFingerprint(fingerprint).isEmpty();
+  }
+
+  /** Too many of the cell accuse it for this reporter to leave it untold. */
+  public void crowded(int fingerprint, long uptimeMillis) {
+    if (kept.remove(fingerprint)) {
+      hurry.urge(uptimeMillis);
+    }
+    if (unsealed != null) {
+      unsealed.kept().remove(fingerprint);
+    }
+    for (Accusation held : heldBack.withFingerprint(fingerprint)) {
+      if (!isQuiet(held.prefix())) {
+        wanted(held.prefix(), uptimeMillis);
+      }
+    }
+  }
+
+  /**
+   * Goes on through what is held back. Weights and rosters can warm a prefix with no news of it.
+   */
+  public void sweep(long nowMillis, long uptimeMillis) {
+    long due = uptimeMillis * HeldBack.BUCKETS / SWEEP_MILLIS;
+    for (long next = Math.max(sweptBuckets, due - HeldBack.BUCKETS); next < due; next++) {
+      heldBack.visit(
+          (int) (next % HeldBack.BUCKETS),
+          nowMillis,
+          held -> {
+            if (isWanted(held.prefix())) {
+              wanted(held.prefix(), uptimeMillis);
+            }
+          });
+    }
+    sweptBuckets = due;
   }
 
   @Override
   public void posted(List<Entry> entries, long uptimeMillis) {
     for (Entry entry : entries) {
-      if (entry.kind() == Kind.ATTACK) {
-        hurry.posted(entry.prefix(), uptimeMillis);
+      if (entry.kind() != Kind.ATTACK) {
+        continue;
+      }
+      hurry.posted(entry.prefix(), uptimeMillis);
+      if (hasRecalled() && isCold(entry.prefix())) {
+        int fingerprint = Fingerprint.of(entry.prefix());
+        if (cell.announce(fingerprint)) {
+          kept.add(fingerprint);
+        } else {
+          crowded(fingerprint, uptimeMillis);
+        }
       }
     }
   }
@@ -87,40 +188,78 @@ public final class Teller implements Telling {
 
   @Override
   public News tell(List<Entry> entries, long stampMillis, long uptimeMillis, int room) {
+    checkUpTo(stampMillis - CHECK_MILLIS, uptimeMillis);
     hurry.told(uptimeMillis);
-    if (forget.isDue(uptimeMillis)) {
-      heldBack.forgetExpired(stampMillis);
-    }
+    var page =
+        new Unsealed(stampMillis, new ArrayList<>(), new ArrayList<>(), kept, new ArrayList<>());
+    unsealed = page;
+    kept = new IntRBTreeSet();
     var items = new ArrayList<News.Item>();
     for (Entry entry : entries) {
-      if (entry.kind() == Kind.ATTACK
-          && seats >= profile.fewestSeatsToHoldBack()
-          && demand.isSated(entry.prefix())) {
-        heldBack.add(entry.prefix(), entry.confidence(), stampMillis);
+      Prefix prefix = entry.prefix();
+      boolean mayWait = entry.kind() == Kind.ATTACK && heldBack.hasRoomFor(prefix);
+      if (mayWait && isQuiet(prefix)) {
+        page.quiet().add(entry);
+      } else if (mayWait && page.kept().contains(Fingerprint.of(prefix)) && isCold(prefix)) {
+        page.cold().add(entry);
       } else {
         items.add(News.Item.of(entry));
       }
     }
-    List<Notice> told = demand.takeNotices(room - items.size());
-    release(items, stampMillis, room - told.size());
-    return new News(items, told);
+    List<Notice> notices = demand.takeNotices(room - items.size());
+    release(page, items, room - notices.size());
+    var news = new News(items, notices);
+    boolean isBehind = page.released().size() < wanted.size() || (holdsBack() && !hasRecalled());
+    return isBehind ? news.markedBehind() : news;
   }
 
   @Override
-  public void recall(Page page) {
-    long stampMillis = page.header().stampMillis();
-    if (page.header().entryCount() == 0) {
+  public void sealed(long stampMillis, long uptimeMillis) {
+    Unsealed page = unsealed;
+    unsealed = null;
+    if (page == null || page.stampMillis() != stampMillis) {
       return;
     }
+    page.released().forEach(heldBack::remove);
+    page.released().forEach(wanted::remove);
+    page.quiet().forEach(entry -> hold(entry, stampMillis, !isQuiet(entry.prefix()), uptimeMillis));
+    int[] fingerprints = new int[page.cold().size()];
+    for (int i = 0; i < fingerprints.length; i++) {
+      Entry entry = page.cold().get(i);
+      fingerprints[i] = Fingerprint.of(entry.prefix());
+      boolean isDue = !page.kept().contains(fingerprints[i]) || isWanted(entry.prefix());
+      hold(entry, stampMillis, isDue, uptimeMillis);
+    }
+    unchecked.add(new Unchecked(stampMillis, fingerprints));
+  }
+
+  @Override
+  public void recall(Page page, long uptimeMillis) {
+    long stampMillis = page.header().stampMillis();
+    newestRecalledMillis = Math.max(newestRecalledMillis, stampMillis);
+    if (releasedMillis == null) {
+      releasedMillis = new SaltedMap<>(salt);
+    }
     var told = new SaltedSet<>(ByteReader.decode(page.news(), News::read).items(), salt);
-    for (Entry entry : page.openBody().entries()) {
-      if (!told.contains(News.Item.of(entry))) {
-        heldBack.add(entry.prefix(), entry.confidence(), stampMillis);
-        if (!demand.isSated(entry.prefix())) {
-          wanted.add(entry.prefix());
-        }
+    boolean wasChecked = stampMillis <= newestRecalledMillis - CHECK_MILLIS;
+    for (Entry entry :
+        page.header().entryCount() == 0 ? List.<Entry>of() : page.openBody().entries()) {
+      Prefix prefix = entry.prefix();
+      if (!told.contains(News.Item.of(entry))
+          && releasedMillis.getOrDefault(prefix, 0L) <= stampMillis) {
+        hold(entry, stampMillis, wasChecked ? isWanted(prefix) : !isQuiet(prefix), uptimeMillis);
       }
     }
+    for (News.Item item : told) {
+      if (item.ageMillis() > 0) {
+        releasedMillis.merge(item.prefix(), stampMillis, Math::max);
+      }
+    }
+  }
+
+  @Override
+  public void recalledAll() {
+    releasedMillis = null;
   }
 
   @Override
@@ -128,12 +267,72 @@ public final class Teller implements Telling {
     return lifeMillis;
   }
 
-  /** A prefix has at most one step for each confidence. */
-  private void release(List<News.Item> items, long stampMillis, int room) {
-    for (Iterator<Prefix> next = wanted.iterator();
-        next.hasNext() && items.size() + Entry.CERTAIN < room;
-        next.remove()) {
-      items.addAll(heldBack.take(next.next(), stampMillis));
+  /** Whether it knows all that earlier lives of this node have left untold. */
+  boolean hasRecalled() {
+    return releasedMillis == null;
+  }
+
+  void forEachUntold(long nowMillis, Visitor visitor) {
+    kept.forEach((int fingerprint) -> visitor.untold(fingerprint, 0));
+    if (unsealed != null) {
+      unsealed.kept().forEach((int fingerprint) -> visitor.untold(fingerprint, 0));
+    }
+    for (int bucket = 0; bucket < HeldBack.BUCKETS; bucket++) {
+      heldBack.visit(
+          bucket,
+          nowMillis,
+          held ->
+              visitor.untold(
+                  Fingerprint.of(held.prefix()), Math.max(0, nowMillis - held.stampMillis())));
+    }
+  }
+
+  private boolean holdsBack() {
+    return seats >= profile.fewestSeatsToHoldBack();
+  }
+
+  private boolean isQuiet(Prefix prefix) {
+    return holdsBack() && demand.isSated(prefix);
+  }
+
+  private boolean isCold(Prefix prefix) {
+    int headroom = demand.headroom(prefix);
+    return headroom != Demand.BLOCKED && headroom > profile.warmHeadroom(seats);
+  }
+
+  private void hold(Entry entry, long stampMillis, boolean isDue, long uptimeMillis) {
+    heldBack.add(new Accusation(entry.prefix(), entry.confidence(), stampMillis));
+    if (isDue) {
+      wanted(entry.prefix(), uptimeMillis);
+    }
+  }
+
+  private void checkUpTo(long stampMillis, long uptimeMillis) {
+    while (!unchecked.isEmpty() && unchecked.element().stampMillis() <= stampMillis) {
+      Unchecked page = unchecked.remove();
+      for (int fingerprint : page.fingerprints()) {
+        if (!cell.isWithinBound(fingerprint, page.stampMillis())) {
+          crowded(fingerprint, uptimeMillis);
+        }
+      }
+    }
+  }
+
+  /** A prefix is told whole or not at all. It has at most one accusation for each confidence. */
+  private void release(Unsealed page, List<News.Item> items, int room) {
+    for (Prefix prefix : wanted) {
+      List<Accusation> all = heldBack.of(prefix);
+      if (items.size() + all.size() > room) {
+        break;
+      }
+      page.released().add(prefix);
+      for (Accusation held : all) {
+        long age = Math.max(0, page.stampMillis() - held.stampMillis());
+        if (age < lifeMillis) {
+          int told = (int) (age < EXACT_AGE_MILLIS ? age : age / 1_000 * 1_000);
+          items.add(new News.Item(Kind.ATTACK, prefix, held.confidence(), told));
+        }
+      }
     }
   }
 }

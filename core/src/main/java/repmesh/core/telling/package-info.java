@@ -1,5 +1,6 @@
 /**
- * What a reporter tells the mesh, and when. This is policy on the sending side: it sets cost and
- * speed, and no reader's safety depends on it. Touches nothing but the pool's view of prefixes.
+ * What a reporter tells the mesh, and when. This is policy on the sending side: promise 2 rests on
+ * it, but no false block can come of it. It touches the pool's view of prefixes, and the links to
+ * its cellmates. Start at {@link repmesh.core.telling.Teller}.
  */
 package repmesh.core.telling;

@@ -1,5 +1,6 @@
 package repmesh.core.wire;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Bulletin;
@@ -112,6 +113,24 @@ public sealed interface Message {
   /** What proves itself, and spreads to everyone. */
   record Papers(@Nullable SignedRoster roster, List<Invitation> invitations, List<ForkProof> forks)
       implements Message {}
+
+  // Telling: the members of one cell.
+
+  /**
+   * The fingerprints of the cold prefixes that the sender has accused since its last such message,
+   * which it sent {@code gapMillis} before this one.
+   */
+  record Accused(long sentMillis, long gapMillis, IntList fingerprints) implements Message {}
+
+  /** From a cellmate that has missed an {@link Accused}. */
+  record AskAccused() implements Message {}
+
+  /**
+   * Answers an {@link AskAccused}, in place of the next {@link Accused}, with all that is untold.
+   */
+  record AllAccused(long sentMillis, IntList fingerprints, IntList ageSeconds) implements Message {
+    public static final int MOST = 500_000;
+  }
 
   // Freshness: a node, and its private sample of the seats.
 

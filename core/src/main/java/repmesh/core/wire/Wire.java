@@ -19,6 +19,9 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.roster.Signer;
+import repmesh.core.wire.Message.Accused;
+import repmesh.core.wire.Message.AllAccused;
+import repmesh.core.wire.Message.AskAccused;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
@@ -55,7 +58,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/7";
+  public static final String PROTOCOL = "repmesh/8";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -269,7 +272,10 @@ public final class Wire {
                 out.fixed64(m.request());
                 out.list(m.holdings(), Wire::writeHolding);
                 out.number(m.firstStampMillis());
-              }));
+              }),
+          new Form<>(Accused.class, AccusedCode::read, AccusedCode::write),
+          new Form<>(AskAccused.class, _ -> new AskAccused(), (_, _) -> {}),
+          new Form<>(AllAccused.class, AccusedCode::readAll, AccusedCode::writeAll));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 

@@ -15,6 +15,7 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Seats;
 import repmesh.core.shelf.Vault;
 import repmesh.core.table.Salt;
+import repmesh.core.telling.NoCell;
 import repmesh.core.telling.Teller;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
@@ -58,7 +59,8 @@ class RequestKeysTest {
     log.forEach(theirs::put);
     var pool = new Pool(Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});
     var teller =
-        new Teller(pool, new Rules(0.21, 0, 0), node.self.roster().seatCount(), new Salt(0));
+        new Teller(
+            pool, new NoCell(), new Rules(0.21, 0, 0), node.self.roster().seatCount(), new Salt(0));
     var keys = new RequestKeys(node.self, node.vault, fetcher, teller, log.getLast().header());
     node.sent.clear();
     while (!keys.isComplete() && node.uptimeMillis < 100_000) {

@@ -12,10 +12,8 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
-import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 
@@ -25,34 +23,9 @@ class TellerTest {
   private static final Pace PACE = Pace.of(SEATS);
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
 
-  private final View view = new View();
+  private final FixedDemand view = new FixedDemand(SEATS);
   private final Teller teller =
-      new Teller(view, new Rules(0.21, LIFE_MILLIS, 0), SEATS, new Salt(0));
-
-  private static final class View implements Demand {
-    boolean sated;
-    int headroom = 21 * SEATS;
-
-    @Override
-    public boolean isSated(Prefix prefix) {
-      return sated;
-    }
-
-    @Override
-    public int headroom(Prefix prefix) {
-      return sated ? BLOCKED : headroom;
-    }
-
-    @Override
-    public boolean hasNotices() {
-      return false;
-    }
-
-    @Override
-    public List<Notice> takeNotices(int max) {
-      return List.of();
-    }
-  }
+      new Teller(view, new NoCell(), new Rules(0.21, LIFE_MILLIS, 0), SEATS, new Salt(0));
 
   @Test
   void aColdVerdictWaitsForTheIdlePace() {
@@ -141,7 +114,7 @@ class TellerTest {
     assertThat(tell(200_000, attack(90))).isEmpty();
     assertThat(tell(300_000, attack(60))).isEmpty();
     view.sated = false;
-    teller.wanted(PREFIX);
+    teller.wanted(PREFIX, 400_000);
 
     assertThat(teller.hasNews()).isTrue();
     assertThat(tell(400_000))
@@ -158,9 +131,23 @@ class TellerTest {
     var header = new Header(0, 1, 0, 100_000, 100_000, 1, 2, Hash.NONE, Hash.NONE, Hash.NONE);
     teller.recall(
         new Page(
-            header, ByteWriter.encode(news::write), ByteWriter.encode(body::write), new byte[0]));
+            header, ByteWriter.encode(news::write), ByteWriter.encode(body::write), new byte[0]),
+        0);
 
     assertThat(tell(150_000)).containsExactly(new News.Item(Kind.ATTACK, PREFIX, 90, 50_000));
+  }
+
+  @Test
+  void aPageSaysThatItIsBehindUntilAllIsRecalledAndHasFoundRoom() {
+    assertThat(teller.tell(List.of(), 1_000, 1_000, 10).behind()).isTrue();
+    teller.recalledAll();
+    view.sated = true;
+    tell(2_000, attack(70));
+    view.sated = false;
+    teller.wanted(PREFIX, 3_000);
+
+    assertThat(teller.tell(List.of(), 3_000, 3_000, 0).behind()).isTrue();
+    assertThat(teller.tell(List.of(), 4_000, 4_000, 1).behind()).isFalse();
   }
 
   @Test
@@ -183,7 +170,9 @@ class TellerTest {
   }
 
   private List<News.Item> tell(long millis, Entry... entries) {
-    return teller.tell(List.of(entries), millis, millis, News.MAX_ITEMS).items();
+    News news = teller.tell(List.of(entries), millis, millis, News.MAX_ITEMS);
+    teller.sealed(millis, millis);
+    return news.items();
   }
 
   private static Entry attack(int confidence) {

@@ -1,5 +1,6 @@
 package repmesh.core.wire;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -109,6 +110,9 @@ final class Samples {
             List.of(new Directory(ROSTER).invite(AUTHOR, new HashSigner(8).key(), "guest")),
             List.of(
                 new ForkProof(page.sealed(), List.of(page(2_002).header()), page(2_001).sealed()))),
+        new Message.Accused(2_000, 75, IntList.of(-1, 7)),
+        new Message.AskAccused(),
+        new Message.AllAccused(2_000, IntList.of(-1, 7), IntList.of(0, 599)),
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000, 1),
         new Message.AskLastPage(5_000),

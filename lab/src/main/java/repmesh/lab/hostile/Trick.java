@@ -47,6 +47,12 @@ public enum Trick {
   FAKE_TIME,
   /** Claims heads that no log has, answers probes never sent, and lies about where its log ends. */
   FAKE_HEARTBEATS,
+  /** Keeps from its cellmates what it accuses. */
+  HIDE_FROM_CELL,
+  /**
+   * Tells cellmates of accusations that it never logs, and asks for all of theirs again and again.
+   */
+  CROWD_CELL,
   READ_SLOWLY,
   FLOOD_PAGES,
   FLOOD_PREFIXES,
@@ -86,6 +92,8 @@ public enum Trick {
       case MISDATE -> Ghostwriting.misdate(means);
       case FAKE_TIME -> Faking.clock(means);
       case FAKE_HEARTBEATS -> Faking.heartbeats(means);
+      case HIDE_FROM_CELL -> FalseCellmate.hide(means);
+      case CROWD_CELL -> FalseCellmate.crowd(means);
       case READ_SLOWLY -> Flooding.readSlowly(means);
       case FLOOD_PAGES -> Ghostwriting.flood(means);
       case FLOOD_PREFIXES -> Flooding.prefixes(means);

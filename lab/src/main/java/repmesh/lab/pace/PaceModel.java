@@ -1,6 +1,7 @@
 package repmesh.lab.pace;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,71 +11,119 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.Notice;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Charter;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Profile;
+import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.telling.Pace;
 import repmesh.core.telling.Teller;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Generator;
 import repmesh.lab.traffic.Scenario;
+import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Workload;
 
 /**
- * Times blocks when all honest seats share one tally, which hears a page after about a fixed lag.
- * Run it with {@code scripts/pace-model}.
+ * Times blocks and counts what is told, when all honest seats share one tally, which hears a page
+ * after about a fixed lag. Liars say nothing. Run it with {@code scripts/pace-model}.
  */
-public final class PaceModel implements Demand {
-  private static final int WARMUP_SECONDS = 40;
+public final class PaceModel {
   private static final int TIMED_SECONDS = 60;
   private static final int STEP_MILLIS = 5;
-  private static final int THRESHOLD_POINTS = 21;
 
-  private final int seats;
+  private final Generator trace;
+  private final long timedFromMillis;
   private final int lagMillis;
-  private final Map<Prefix, Count> counts = new HashMap<>();
-  private final List<Scribe> scribes = new ArrayList<>();
-  private final Queue<Page> onTheirWay =
-      new PriorityQueue<>(Comparator.comparingLong(Page::heardAtMillis));
+  private final SharedTally tally;
+  private final List<SimulatedCell> cells;
+  private final List<Sender> reporters = new ArrayList<>();
+  private final Queue<Sent> onTheirWay =
+      new PriorityQueue<>(Comparator.comparingLong(Sent::heardAtMillis));
+  private final Map<Prefix, SharedTally.Support> posted = new HashMap<>();
+  private final Map<Prefix, Event> deciding = new HashMap<>();
   private final Map<String, LongArrayList> waitsByTag = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(0);
+  private long nowMillis;
   private long timedPages;
+  private long timedEntries;
+  private long timedItems;
 
-  /** One prefix's support, in hundredths of a seat. Liars weigh nothing. */
-  private static final class Count {
-    final Map<Integer, Integer> highestBySeat = new HashMap<>(1);
-    int posted;
-    int heard;
-    @Nullable Event deciding;
-  }
+  private record Sent(long heardAtMillis, int seat, List<News.Item> items) {}
 
-  private record Gain(Count count, int hundredths) {}
+  private record Sender(int seat, Teller teller, List<Entry> waiting) {}
 
-  private record Page(long heardAtMillis, List<Gain> gains) {}
-
-  private record Scribe(Teller teller, List<Gain> untold) {}
-
-  private PaceModel(int seats, int lagMillis) {
-    this.seats = seats;
+  private PaceModel(Workload workload, Rules rules, int lagMillis) {
+    this.trace = new Generator(workload);
+    this.timedFromMillis = workload.timedFromMillis();
     this.lagMillis = lagMillis;
+    int seats = workload.nodes();
+    tally = new SharedTally(rules, seats, this::wanted, this::blocked);
+    var directory = new Directory(rosterOf(trace.sensors()));
+    cells =
+        IntStream.range(0, directory.cells().count())
+            .mapToObj(cell -> new SimulatedCell(directory, cell, rules))
+            .toList();
     for (int seat = 0; seat < seats; seat++) {
-      var teller = new Teller(this, Rules.DEFAULT, seats, new Salt(0));
+      SimulatedCell cell = cells.get(directory.cells().cellOf(directory.get(seat)));
+      var teller = new Teller(tally, cell.seenBy(seat), rules, seats, new Salt(seat));
+      cell.join(seat, teller, _ -> {});
+      teller.recalledAll();
       teller.tell(List.of(), 0, -random.nextLong(Pace.of(seats).idleMillis()), 0);
-      scribes.add(new Scribe(teller, new ArrayList<>()));
+      reporters.add(new Sender(seat, teller, new ArrayList<>()));
     }
   }
 
-  /** Arguments: the seats, the lag in ms, one in how many prefixes to keep, and the seed. */
+  /** The arguments are those of the script. */
   static void main(String[] args) {
-    var model = new PaceModel(Integer.parseInt(args[0]), Integer.parseInt(args[1]));
-    model.play(Integer.parseInt(args[2]), Long.parseLong(args[3]));
-    System.out.println("pages/s " + model.timedPages / TIMED_SECONDS);
-    model.waitsByTag.forEach((tag, waits) -> {
+    var workload =
+        new Workload(
+            args.length > 6 ? Scenario.STEADY : Scenario.BURST,
+            Integer.parseInt(args[0]),
+            args.length > 5 ? Integer.parseInt(args[5]) : 40,
+            TIMED_SECONDS,
+            Long.parseLong(args[3]),
+            Workload.DEFAULT_RATE,
+            args.length > 6 ? Double.parseDouble(args[6]) : Workload.DEFAULT_ZIPF,
+            Workload.DEFAULT_LIAR_SHARE,
+            0,
+            0);
+    Profile profile =
+        args.length > 4
+            ? Profile.STANDARD.leavingUntold(Integer.parseInt(args[4]))
+            : Profile.STANDARD;
+    var model = new PaceModel(workload, Rules.DEFAULT.with(profile), Integer.parseInt(args[1]));
+    model.play(Integer.parseInt(args[2]));
+    model.print();
+  }
+
+  private void play(int oneIn) {
+    for (var events = trace.events(seat -> trace.sensors().get(seat).isHonest());
+        events.hasNext(); ) {
+      Event event = events.next();
+      for (; nowMillis < event.atMillis(); nowMillis += STEP_MILLIS) {
+        step();
+      }
+      Entry entry = event.entry();
+      if (entry.kind() == Kind.ATTACK
+          && new SplittableRandom(entry.prefix().high()).nextInt(oneIn) == 0) {
+        post(event);
+      }
+    }
+  }
+
+  private void print() {
+    System.out.printf(
+        "pages/s %d, accusations/s %d, of them told %d%n",
+        timedPages / TIMED_SECONDS, timedEntries / TIMED_SECONDS, timedItems / TIMED_SECONDS);
+    waitsByTag.forEach((tag, waits) -> {
       waits.sort(null);
       System.out.printf(
           "%-12s %6d blocks, p50 %5d ms, p99 %5d ms%n",
@@ -85,110 +134,74 @@ public final class PaceModel implements Demand {
     });
   }
 
-  @Override
-  public int headroom(Prefix prefix) {
-    Count count = counts.get(prefix);
-    int left = threshold() - (count == null ? 0 : count.heard);
-    return left > 0 ? left : BLOCKED;
-  }
-
-  @Override
-  public boolean isSated(Prefix prefix) {
-    return false;
-  }
-
-  @Override
-  public boolean hasNotices() {
-    return false;
-  }
-
-  @Override
-  public List<Notice> takeNotices(int max) {
-    return List.of();
-  }
-
-  private void play(int oneIn, long seed) {
-    var trace =
-        new Generator(
-            new Workload(
-                Scenario.BURST,
-                seats,
-                WARMUP_SECONDS,
-                TIMED_SECONDS,
-                seed,
-                Workload.DEFAULT_RATE,
-                Workload.DEFAULT_ZIPF,
-                Workload.DEFAULT_LIAR_SHARE,
-                0,
-                0));
-    long nowMillis = 0;
-    for (var events = trace.events(seat -> trace.sensors().get(seat).isHonest());
-        events.hasNext(); ) {
-      Event event = events.next();
-      for (; nowMillis < event.atMillis(); nowMillis += STEP_MILLIS) {
-        step(nowMillis);
-      }
-      Entry entry = event.entry();
-      if (entry.kind() == Kind.ATTACK
-          && new SplittableRandom(entry.prefix().high()).nextInt(oneIn) == 0
-          && headroom(entry.prefix()) != BLOCKED) {
-        post(event);
-      }
-    }
-  }
-
   private void post(Event event) {
     Entry entry = event.entry();
-    Count count = counts.computeIfAbsent(entry.prefix(), _ -> new Count());
-    int before = count.highestBySeat.getOrDefault(event.sensor(), 0);
-    int gain = count.highestBySeat.merge(event.sensor(), entry.confidence(), Math::max) - before;
-    count.posted += gain;
-    if (count.deciding == null && count.posted >= threshold()) {
-      count.deciding = event;
+    if (!deciding.containsKey(entry.prefix())) {
+      var support = posted.computeIfAbsent(entry.prefix(), _ -> new SharedTally.Support());
+      support.add(event.sensor(), entry.confidence());
+      if (support.sum >= tally.threshold()) {
+        deciding.put(entry.prefix(), event);
+        posted.remove(entry.prefix());
+      }
     }
-    Scribe scribe = scribes.get(event.sensor());
-    scribe.untold.add(new Gain(count, gain));
-    scribe.teller.posted(List.of(entry), event.atMillis());
+    Sender reporter = reporters.get(event.sensor());
+    reporter.waiting.add(entry);
+    reporter.teller.posted(List.of(entry), event.atMillis());
   }
 
-  private void step(long nowMillis) {
+  private void step() {
     while (!onTheirWay.isEmpty() && onTheirWay.element().heardAtMillis <= nowMillis) {
-      onTheirWay.remove().gains.forEach(gain -> hear(gain, nowMillis));
+      Sent page = onTheirWay.remove();
+      page.items.forEach(item -> tally.count(page.seat, item));
     }
-    for (Scribe scribe : scribes) {
-      if (scribe.teller.dueMillis(nowMillis, true) <= nowMillis) {
-        scribe.teller.tell(List.of(), nowMillis, nowMillis, 0);
-        long heardAtMillis = nowMillis + lagMillis * 3 / 4 + random.nextInt(lagMillis / 2);
-        onTheirWay.add(new Page(heardAtMillis, List.copyOf(scribe.untold)));
-        scribe.untold.clear();
-        timedPages += isTimed(nowMillis) ? 1 : 0;
+    cells.forEach(cell -> cell.advanceTo(nowMillis));
+    for (Sender reporter : reporters) {
+      if (reporter.teller.dueMillis(nowMillis, true) <= nowMillis) {
+        seal(reporter);
       }
     }
   }
 
-  private void hear(Gain gain, long nowMillis) {
-    Count count = gain.count;
-    boolean wasBlocked = count.heard >= threshold();
-    count.heard += gain.hundredths;
-    Event deciding = count.deciding;
-    if (!wasBlocked
-        && count.heard >= threshold()
-        && deciding != null
-        && isTimed(deciding.atMillis())) {
-      for (String tag : List.of("all", deciding.label().tag())) {
-        waitsByTag
-            .computeIfAbsent(tag, _ -> new LongArrayList())
-            .add(nowMillis - deciding.atMillis());
+  private void seal(Sender reporter) {
+    News news = reporter.teller.tell(reporter.waiting, nowMillis, nowMillis, News.MAX_ITEMS);
+    reporter.teller.sealed(nowMillis, nowMillis);
+    long heardAtMillis = nowMillis + lagMillis * 3 / 4 + random.nextInt(lagMillis / 2);
+    onTheirWay.add(new Sent(heardAtMillis, reporter.seat, news.items()));
+    if (isTimed(nowMillis)) {
+      timedPages++;
+      timedEntries += reporter.waiting.size();
+      timedItems += news.items().size();
+    }
+    reporter.waiting.clear();
+  }
+
+  private void wanted(Prefix prefix) {
+    reporters.forEach(reporter -> reporter.teller.wanted(prefix, nowMillis));
+  }
+
+  private void blocked(Prefix prefix) {
+    Event event = deciding.get(prefix);
+    if (event != null && isTimed(event.atMillis())) {
+      for (String tag : List.of("all", event.label().tag())) {
+        waitsByTag.computeIfAbsent(tag, _ -> new LongArrayList()).add(nowMillis - event.atMillis());
       }
-      count.highestBySeat.clear();
     }
   }
 
-  private int threshold() {
-    return THRESHOLD_POINTS * seats;
+  private boolean isTimed(long millis) {
+    return millis >= timedFromMillis && millis < timedFromMillis + TIMED_SECONDS * 1_000;
   }
 
-  private static boolean isTimed(long millis) {
-    return millis >= WARMUP_SECONDS * 1_000 && millis < (WARMUP_SECONDS + TIMED_SECONDS) * 1_000;
+  private static Roster rosterOf(List<Sensor> sensors) {
+    return Roster.found(
+        new Charter("model", List.of(key(-1)), 1),
+        sensors.stream()
+            .map(
+                seat -> new Roster.Applicant(key(seat.number()), seat.name(), seat.site(), "model"))
+            .toList());
+  }
+
+  private static Key key(int number) {
+    return new Key(ByteBuffer.allocate(Key.BYTES).putInt(number).array());
   }
 }

@@ -103,6 +103,11 @@ final class Cast {
     return isHonest(seat) ? 0 : collusion.floodPerSecond();
   }
 
+  /** Colluders that are out to cost the mesh something tell their cold verdicts too. */
+  boolean tellsEverything(int seat) {
+    return !isHonest(seat) && (collusion.keepsWarm() || collusion.floodPerSecond() > 0);
+  }
+
   boolean nodeWitnesses(int log) {
     return witnesses[cellOf(node)][log] == node;
   }

@@ -33,20 +33,31 @@ final class Peers implements Line.Listener, AutoCloseable {
   private final Strand wire;
   private final Exchange exchange;
   private final Library library;
+  private final CellStreams streams;
+  private final Cellmate cellmate;
   private final Relays relays;
   private final Custody custody;
   private final Holders holders;
   private final Partners partners;
   private final Callers callers;
 
-  Peers(Cast cast, View view, Pulse pulse) {
+  /** Hears what the real node says to a member of its cell. */
+  interface Cellmate {
+    void accused(Message.Accused message);
+
+    void askAccused(int seat);
+  }
+
+  Peers(Cast cast, View view, Cellmate cellmate, Pulse pulse) {
+    this.cellmate = cellmate;
     this.cast = cast;
     this.view = view;
     EventLoop loop = group.next();
     wire = new Strand(loop, pulse.wireLate, pulse);
     exchange = new Exchange(cast, loop, wire, handshakes, this);
     library = new Library(cast);
-    relays = new Relays(cast, wire, view.disk());
+    streams = new CellStreams(cast, wire, exchange);
+    relays = new Relays(cast, wire, view.disk(), streams);
     custody = new Custody(cast, wire, exchange, library, this::sealed);
     holders = new Holders(cast, wire, library, this::sealed);
     partners = new Partners(cast, library);
@@ -56,6 +67,11 @@ final class Peers implements Line.Listener, AutoCloseable {
   void start() {
     wire.after(0, () -> cast.simulated().forEach(exchange::listen));
     wire.after(0, callers::start);
+    streams.start();
+  }
+
+  CellStreams streams() {
+    return streams;
   }
 
   Custody custody() {
@@ -110,7 +126,10 @@ final class Peers implements Line.Listener, AutoCloseable {
           view.compare(
               compare.rows(),
               rows -> wire.after(0, () -> line.send(new Message.Compare(rows, false))));
+      case Message.Accused accused -> cellmate.accused(accused);
+      case Message.AskAccused _ -> cellmate.askAccused(line.seat);
       case Message.Tail _,
+          Message.AllAccused _,
           Message.AskRoster _,
           Message.Held _,
           Message.Kept _,

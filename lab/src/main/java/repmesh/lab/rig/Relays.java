@@ -15,6 +15,7 @@ final class Relays {
   private final Cast cast;
   private final Strand wire;
   private final Disk disk;
+  private final CellStreams streams;
   private final Map<Line, Source> sources = new HashMap<>();
 
   /** By log, those whom the node has asked for it. */
@@ -42,11 +43,14 @@ final class Relays {
       flushIsDue = dueMillis != Long.MAX_VALUE;
       if (flushIsDue) {
         wire.after(dueMillis - cast.clock.uptimeMillis(), this::flush);
+      } else {
+        streams.bundled(line.seat);
       }
     }
   }
 
-  Relays(Cast cast, Strand wire, Disk disk) {
+  Relays(Cast cast, Strand wire, Disk disk, CellStreams streams) {
+    this.streams = streams;
     this.cast = cast;
     this.wire = wire;
     this.disk = disk;

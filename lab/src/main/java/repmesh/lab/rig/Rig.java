@@ -9,10 +9,14 @@ import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
+import repmesh.core.wire.Message;
 import repmesh.lab.cluster.Folder;
+import repmesh.lab.pace.SimulatedCell;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Fault;
 import repmesh.lab.traffic.Trace;
@@ -56,6 +60,7 @@ public final class Rig implements AutoCloseable {
   private final View view;
   private final Peers peers;
   private final List<Shift> shifts = new ArrayList<>();
+  private final List<SimulatedCell> cells;
   private final BitSet[] refused;
 
   /**
@@ -81,14 +86,18 @@ public final class Rig implements AutoCloseable {
             node,
             collusion);
     view = new View(cast, folder.dir().resolve("view"), pulse);
-    peers = new Peers(cast, view, pulse);
+    peers = new Peers(cast, view, new NodesCell(), pulse);
+    cells =
+        IntStream.range(0, cast.directory.cells().count())
+            .mapToObj(cell -> new SimulatedCell(cast.directory, cell, Rules.DEFAULT))
+            .toList();
     refused = new BitSet[cast.seats()];
     refused[node] = new BitSet();
     int count =
         Math.clamp(Math.round(verdictsPerSecond / VERDICTS_PER_SECOND_PER_SHIFT), 1, MOST_SHIFTS);
     for (int i = 0; i < count; i++) {
       int shift = i;
-      shifts.add(newShift(seat -> seat != node && seat % count == shift, tap));
+      shifts.add(newShift(cell -> cell % count == shift, tap));
     }
     peers.start();
     view.start(new Prompter());
@@ -134,12 +143,41 @@ public final class Rig implements AutoCloseable {
     peers.close();
   }
 
-  private Shift newShift(IntPredicate seats, Consumer<Event> tap) {
+  private Shift shiftOf(int seat) {
+    return shifts.get(cast.cellOf(seat) % shifts.size());
+  }
+
+  private Shift newShift(IntPredicate hasCell, Consumer<Event> tap) {
+    IntPredicate seats = seat -> seat != cast.node && hasCell.test(cast.cellOf(seat));
     List<Scribe> scribes =
-        cast.simulated().filter(seats).mapToObj(s -> new Scribe(s, cast, view, pulse)).toList();
+        cast.simulated()
+            .filter(seats)
+            .mapToObj(
+                s -> new Scribe(s, cast, view, cells.get(cast.cellOf(s)), peers.streams(), pulse))
+            .toList();
     scribes.forEach(scribe -> refused[scribe.seat] = scribe.refused());
     var feed = new Feed(trace.events(seats), tap, pulse);
-    return new Shift(cast, scribes, feed, peers.custody(), pulse);
+    List<SimulatedCell> own =
+        IntStream.range(0, cells.size()).filter(hasCell).mapToObj(cells::get).toList();
+    return new Shift(cast, scribes, own, feed, peers.custody(), pulse);
+  }
+
+  private final class NodesCell implements Peers.Cellmate {
+    private long heardMillis;
+
+    /** Every cellmate gets the same message, and they share one tally. */
+    @Override
+    public void accused(Message.Accused message) {
+      if (message.sentMillis() > heardMillis) {
+        heardMillis = message.sentMillis();
+        shiftOf(cast.node).heardFromNode(cells.get(cast.cellOf(cast.node)), message.fingerprints());
+      }
+    }
+
+    @Override
+    public void askAccused(int seat) {
+      shiftOf(seat).allAccused(seat, all -> peers.streams().answer(seat, all));
+    }
   }
 
   private final class Prompter implements View.Listener {
@@ -156,7 +194,7 @@ public final class Rig implements AutoCloseable {
     public void noticed(Notice notice) {
       for (int i = 0; i < (notice.second() ? 1 : CALLERS); i++) {
         int seat = notice.second() ? view.seat : honest[random.nextInt(honest.length)];
-        shifts.get(seat % shifts.size()).notice(seat, notice);
+        shiftOf(seat).notice(seat, notice);
       }
     }
   }

@@ -23,7 +23,11 @@ import repmesh.core.log.Sequel;
 import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
+import repmesh.core.telling.Cell;
+import repmesh.core.telling.CellExchange;
 import repmesh.core.telling.Teller;
+import repmesh.core.wire.Message.AllAccused;
+import repmesh.lab.pace.SimulatedCell;
 
 /** Writes one simulated seat's log, at the pace and within the allowance of a real author. */
 final class Scribe implements Demand {
@@ -50,13 +54,17 @@ final class Scribe implements Demand {
   private long freeAtMillis;
   private long floodedAtMillis;
 
-  Scribe(int seat, Cast cast, View view, Pulse pulse) {
+  Scribe(int seat, Cast cast, View view, SimulatedCell cell, CellStreams streams, Pulse pulse) {
     this.seat = seat;
     this.cast = cast;
     this.view = view;
     this.pulse = pulse;
     custodyMillis = cast.custodyMillis(seat);
-    teller = new Teller(this, Rules.DEFAULT, cast.seats(), new Salt(0));
+    Cell cellmates = cast.tellsEverything(seat) ? new NoRoom() : cell.seenBy(seat);
+    teller = new Teller(this, cellmates, Rules.DEFAULT, cast.seats(), new Salt(seat));
+    teller.recalledAll();
+    boolean isHeard = cast.cellOf(seat) == cast.cellOf(cast.node);
+    cell.join(seat, teller, isHeard ? one -> streams.announced(seat, one) : _ -> {});
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
     random = new SplittableRandom(seat);
     last = Header.origin(seat);
@@ -72,8 +80,12 @@ final class Scribe implements Demand {
     request.add(entry);
   }
 
-  void wanted(Prefix prefix) {
-    teller.wanted(prefix);
+  void wanted(Prefix prefix, long uptimeMillis) {
+    teller.wanted(prefix, uptimeMillis);
+  }
+
+  AllAccused allAccused() {
+    return CellExchange.allHeld(teller, cast.clock.wallMillis());
   }
 
   void notice(Notice notice) {
@@ -171,6 +183,7 @@ final class Scribe implements Demand {
   /** Only a witness ever sees the entries, so those of other logs are not written out. */
   private Page draft(long uptimeMillis, long stampMillis, int room) {
     News news = teller.tell(entries, stampMillis, uptimeMillis, Math.min(room, News.MAX_ITEMS));
+    teller.sealed(stampMillis, uptimeMillis);
     byte[] newsBytes = ByteWriter.encode(news::write);
     byte[] body =
         cast.nodeWitnesses(seat)
@@ -202,5 +215,18 @@ final class Scribe implements Demand {
     pulse.headerBytes.add(
         ByteWriter.encode(out -> Relayed.write(relayed, out)).length - newsBytes.length);
     return page;
+  }
+
+  /** A colluder that ignores the rule, and leaves nothing cold untold. */
+  private static final class NoRoom implements Cell {
+    @Override
+    public boolean announce(int fingerprint) {
+      return false;
+    }
+
+    @Override
+    public boolean isWithinBound(int fingerprint, long stampMillis) {
+      return false;
+    }
   }
 }

@@ -2,22 +2,27 @@ package repmesh.lab.rig;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.telling.Pace;
+import repmesh.core.wire.Message.AllAccused;
+import repmesh.lab.pace.SimulatedCell;
 
-/** One thread that plays the trace to some of the scribes. */
+/** One thread that plays the trace to the scribes of some cells. */
 final class Shift implements AutoCloseable {
   /** The same batching as the benchmark's own requests. */
   private static final long TICK_MILLIS = 5;
 
   private final Cast cast;
   private final Int2ObjectMap<Scribe> scribes = new Int2ObjectLinkedOpenHashMap<>();
+  private final List<SimulatedCell> cells;
   private final Feed feed;
   private final Custody custody;
   private final Pulse pulse;
@@ -26,9 +31,16 @@ final class Shift implements AutoCloseable {
   private volatile long fromMillis = Long.MAX_VALUE;
   private volatile long untilMillis;
 
-  Shift(Cast cast, List<Scribe> scribes, Feed feed, Custody custody, Pulse pulse) {
+  Shift(
+      Cast cast,
+      List<Scribe> scribes,
+      List<SimulatedCell> cells,
+      Feed feed,
+      Custody custody,
+      Pulse pulse) {
     this.cast = cast;
     scribes.forEach(scribe -> this.scribes.put(scribe.seat, scribe));
+    this.cells = cells;
     this.feed = feed;
     this.custody = custody;
     this.pulse = pulse;
@@ -54,7 +66,19 @@ final class Shift implements AutoCloseable {
   }
 
   void wanted(Prefix prefix) {
-    thread.execute(() -> scribes.values().forEach(scribe -> scribe.wanted(prefix)));
+    thread.execute(() -> {
+      long now = cast.clock.uptimeMillis();
+      scribes.values().forEach(scribe -> scribe.wanted(prefix, now));
+    });
+  }
+
+  /** The real node, whose cell is here, has announced these. */
+  void heardFromNode(SimulatedCell cell, IntList fingerprints) {
+    thread.execute(() -> cell.hear(cast.node, fingerprints));
+  }
+
+  void allAccused(int seat, Consumer<AllAccused> done) {
+    thread.execute(() -> done.accept(scribes.get(seat).allAccused()));
   }
 
   void notice(int seat, Notice notice) {
@@ -69,6 +93,7 @@ final class Shift implements AutoCloseable {
 
   private void tick() {
     long now = cast.clock.uptimeMillis();
+    cells.forEach(cell -> cell.advanceTo(now));
     boolean playing = now >= fromMillis;
     long lateMillis =
         playing

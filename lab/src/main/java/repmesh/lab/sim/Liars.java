@@ -41,7 +41,9 @@ final class Liars {
   /** Corrupts founders, before the first start. */
   void recruit() {
     if (random.nextBoolean()) {
-      moveWitnessesFirst();
+      moveFirst(world.witnessesOf(victim));
+    } else if (random.nextBoolean()) {
+      moveFirst(world.cellmatesOf(victim));
     }
     int most = (world.seats().size() - 1) / 5;
     int count = random.nextInt(3) == 0 ? random.nextInt(most + 1) : most;
@@ -65,11 +67,11 @@ final class Liars {
     return victim;
   }
 
-  /** Liars are any nodes that the attacker likes, and it likes those who hold the victim's log. */
-  private void moveWitnessesFirst() {
-    for (Machine witness : world.witnessesOf(victim)) {
-      if (candidates.remove(witness)) {
-        candidates.addFirst(witness);
+  /** Liars are any nodes that the attacker likes, and it likes those that the victim relies on. */
+  private void moveFirst(List<Machine> liked) {
+    for (Machine seat : liked) {
+      if (candidates.remove(seat)) {
+        candidates.addFirst(seat);
       }
     }
   }

@@ -156,6 +156,17 @@ public final class World {
         .toList();
   }
 
+  /** With the seat itself. */
+  public List<Machine> cellmatesOf(Machine seat) {
+    var directory = new Directory(roster.roster().at(wallMillis()), rules.profile());
+    Cells cells = directory.cells();
+    return cells
+        .members(cells.cellOf(directory.get(seat.number())))
+        .intStream()
+        .mapToObj(this::machine)
+        .toList();
+  }
+
   /** False too for a guest that a liar has made up. */
   public boolean isHonest(int reporter) {
     return machines.containsKey(reporter) && machine(reporter).isHonest();

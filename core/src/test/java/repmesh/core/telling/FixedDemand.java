@@ -1,0 +1,36 @@
+package repmesh.core.telling;
+
+import java.util.List;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Demand;
+
+/** Says the same of every prefix. */
+final class FixedDemand implements Demand {
+  boolean sated;
+  int headroom;
+
+  FixedDemand(int seats) {
+    headroom = 21 * seats;
+  }
+
+  @Override
+  public boolean isSated(Prefix prefix) {
+    return sated;
+  }
+
+  @Override
+  public int headroom(Prefix prefix) {
+    return sated ? BLOCKED : headroom;
+  }
+
+  @Override
+  public boolean hasNotices() {
+    return false;
+  }
+
+  @Override
+  public List<Notice> takeNotices(int max) {
+    return List.of();
+  }
+}
