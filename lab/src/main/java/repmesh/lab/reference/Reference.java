@@ -1,13 +1,13 @@
 package repmesh.lab.reference;
 
 import it.unimi.dsi.fastutil.objects.Object2ObjectLinkedOpenHashMap;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.lab.reference.Additions.Addition;
 import repmesh.lab.traffic.Event;
 
 /**
@@ -16,7 +16,9 @@ import repmesh.lab.traffic.Event;
  */
 public final class Reference {
   private static final int SHELVES = 251;
-  private static final int MOST_WAITING = 1 << 20;
+
+  /** In so large a batch most prefixes come again while their rulings are in the cache. */
+  private static final int MOST_WAITING = 1 << 25;
 
   private final Bar certain;
   private final Bar possible;
@@ -28,30 +30,30 @@ public final class Reference {
   /** The shelves work on one batch while the next is added. */
   private CompletableFuture<?> working = CompletableFuture.completedFuture(null);
 
-  private record Addition(Event event, boolean isCertain, long millis) {}
-
   /** Some of the prefixes. Rulings do not depend on each other, so shelves can work at once. */
   private final class Shelf {
     final Map<Prefix, Ruling> rulings = new Object2ObjectLinkedOpenHashMap<>();
-    List<Addition> additions = new ArrayList<>();
+    Additions filling = new Additions();
+    Additions draining = new Additions();
 
     CompletableFuture<Void> startWork() {
-      List<Addition> batch = additions;
-      additions = new ArrayList<>(batch.size());
-      return CompletableFuture.runAsync(() -> work(batch));
+      Additions batch = filling;
+      filling = draining;
+      draining = batch;
+      return CompletableFuture.runAsync(() -> batch.drain(this::work));
     }
 
-    private void work(List<Addition> batch) {
-      for (Addition addition : batch) {
-        Event event = addition.event();
-        Ruling ruling =
-            rulings.computeIfAbsent(
-                event.entry().prefix(), _ -> new Ruling(Reference.this, event.label()));
-        if (addition.isCertain()) {
-          ruling.addCertain(event, addition.millis());
-        } else {
-          ruling.addPossible(event, addition.millis());
-        }
+    private void work(Addition addition) {
+      Event event = addition.event();
+      Ruling ruling = rulings.get(event.entry().prefix());
+      if (ruling == null) {
+        ruling = new Ruling(Reference.this, event.label());
+        rulings.put(event.entry().prefix(), ruling);
+      }
+      if (addition.isCertain()) {
+        ruling.addCertain(event, addition.millis());
+      } else {
+        ruling.addPossible(event, addition.millis());
       }
     }
   }
@@ -68,19 +70,21 @@ public final class Reference {
 
   /** An event that a node may have logged, at some time from when it was due to the given one. */
   public void addPossible(Event event, long latestStampMillis) {
-    add(new Addition(event, false, latestStampMillis));
+    add(event, false, latestStampMillis);
   }
 
   /** An event that was acknowledged, and that every node is to count from the given time. */
   public void addCertain(Event event, long fromMillis) {
-    add(new Addition(event, true, fromMillis));
+    add(event, true, fromMillis);
   }
 
   /** On all that has been added so far. */
   public Map<Prefix, Ruling> rulings() {
     startWork();
     working.join();
-    var all = new Object2ObjectLinkedOpenHashMap<Prefix, Ruling>();
+    var all =
+        new Object2ObjectLinkedOpenHashMap<Prefix, Ruling>(
+            shelves.stream().mapToInt(shelf -> shelf.rulings.size()).sum());
     shelves.forEach(shelf -> all.putAll(shelf.rulings));
     return all;
   }
@@ -102,10 +106,10 @@ public final class Reference {
     return event.entry().kind() != Kind.CONFIRM_ATTACK;
   }
 
-  private void add(Addition addition) {
-    if (counts(addition.event())) {
-      int shelf = Math.floorMod(addition.event().entry().prefix().hashCode(), SHELVES);
-      shelves.get(shelf).additions.add(addition);
+  private void add(Event event, boolean isCertain, long millis) {
+    if (counts(event)) {
+      int shelf = Math.floorMod(event.entry().prefix().hashCode(), SHELVES);
+      shelves.get(shelf).filling.add(event, isCertain, millis);
       if (++waiting == MOST_WAITING) {
         startWork();
       }

@@ -1,7 +1,6 @@
 package repmesh.lab.traffic;
 
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -102,9 +101,8 @@ public final class Generator implements Trace {
       for (int seat : seats) {
         background.fill(slice, seat, left);
       }
-      List<Event> events = agenda.take(slice++);
-      events.sort(Comparator.comparingLong(Event::atMillis));
-      return events;
+      return TimeOrder.sort(
+          agenda.take(slice++), untilMillis - Agenda.SLICE_MILLIS, Agenda.SLICE_MILLIS);
     }
   }
 }

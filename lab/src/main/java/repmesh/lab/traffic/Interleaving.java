@@ -2,7 +2,6 @@ package repmesh.lab.traffic;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
@@ -11,12 +10,13 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A trace's events, generated on several cores: a second at a time, for a share of the sensors. */
+/** A trace's events, generated on several cores: a moment at a time, for a share of the sensors. */
 public final class Interleaving implements Iterator<Event> {
-  private static final long STEP_MILLIS = 1_000;
+  /** So short that the events of a step are still in the cache when they are read. */
+  private static final int STEP_MILLIS = 100;
 
   /** Each share plans all the stories again, so more would gain little. */
-  private static final int MOST_SHARES = 8;
+  private static final int MOST_SHARES = 4;
 
   private static final class Share {
     final Iterator<Event> events;
@@ -61,8 +61,10 @@ public final class Interleaving implements Iterator<Event> {
   public boolean hasNext() {
     while (!current.hasNext() && untilMillis < lengthMillis) {
       untilMillis += STEP_MILLIS;
-      current = next.join().iterator();
+      List<Event> step = next.join();
       next = generateNext();
+      // Sorting here brings the events into this core's cache, many at a time.
+      current = TimeOrder.sort(step, untilMillis - STEP_MILLIS, STEP_MILLIS).iterator();
     }
     return current.hasNext();
   }
@@ -85,7 +87,6 @@ public final class Interleaving implements Iterator<Event> {
   private List<Event> before(long millis) {
     var events = new ArrayList<Event>();
     shares.parallelStream().map(share -> share.before(millis)).toList().forEach(events::addAll);
-    events.sort(Comparator.comparingLong(Event::atMillis));
     return events;
   }
 }

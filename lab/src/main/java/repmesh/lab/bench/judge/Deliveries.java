@@ -1,10 +1,11 @@
 package repmesh.lab.bench.judge;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.PriorityQueue;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.bench.recording.Latencies;
 import repmesh.lab.bench.recording.Recording.Fate;
@@ -46,7 +47,10 @@ final class Deliveries {
   private final Terms terms;
   private final Outages outages;
   private final Reference reference;
-  private final List<Lane> lanes;
+
+  /** Only those with setbacks, which are few. */
+  private final Int2ObjectMap<Lane> lanes = new Int2ObjectOpenHashMap<>();
+
   private final PriorityQueue<Postponed> postponed =
       new PriorityQueue<>(Comparator.comparingLong(Postponed::fromMillis));
   private final Latencies slowAcks = new Latencies();
@@ -60,16 +64,21 @@ final class Deliveries {
     this.terms = terms;
     this.outages = outages;
     this.reference = reference;
-    lanes = Stream.generate(Lane::new).limit(2L * sensors.size()).toList();
   }
 
   /** Guests weigh nothing, so they are left out. */
   void play(List<Setback> setbacks) {
-    setbacks.forEach(setback -> lane(setback.sensor(), setback.verdicts()).setbacks.add(setback));
+    for (Setback setback : setbacks) {
+      lanes
+          .computeIfAbsent(laneOf(setback.sensor(), setback.verdicts()), _ -> new Lane())
+          .setbacks
+          .add(setback);
+    }
     for (Iterator<Event> events = trace.events(s -> sensors.get(s).isSeat()); events.hasNext(); ) {
       Event event = events.next();
       releaseUntil(event.atMillis());
-      Setback setback = lane(event.sensor(), event.entry().kind().isVerdict()).setbackOfNext();
+      Lane lane = lanes.get(laneOf(event.sensor(), event.entry().kind().isVerdict()));
+      Setback setback = lane == null ? null : lane.setbackOfNext();
       if (setback == null) {
         acknowledged(event, event.atMillis() + Setback.PROMPT_MILLIS, event.atMillis());
       } else {
@@ -153,7 +162,7 @@ final class Deliveries {
     return event.entry().kind().isVerdict() && terms.isTimed(event.atMillis());
   }
 
-  private Lane lane(int sensor, boolean verdicts) {
-    return lanes.get(2 * sensor + (verdicts ? 0 : 1));
+  private static int laneOf(int sensor, boolean verdicts) {
+    return 2 * sensor + (verdicts ? 0 : 1);
   }
 }
