@@ -14,4 +14,4 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 | Enforcing | [leases, restarts and caps](enforcing.md), [nftables](nftables.md), [BIRD](bird.md) |
 | Installing | [the package, tokens and TLS](package.md) |
 | Operating | [answering why](why.md), [the console](console.md) |
-| Faults | [the bugs that the checks found](bugs-found.md), [those that they missed](bugs-found-from-outside.md), [episodes in the simulator](simulated-episodes.md), [the checker](checker.md), [fuzzing](fuzzing.md), [the cost of a byte](cost-of-a-byte.md) |
+| Faults | [the bugs that the checks found](bugs-found.md), [those that they missed](bugs-found-from-outside.md), [episodes in the simulator](simulated-episodes.md), [one profile](one-profile.md), [the checker](checker.md), [fuzzing](fuzzing.md), [the cost of a byte](cost-of-a-byte.md) |
