@@ -81,7 +81,7 @@ public final class PrefixEvidence {
     for (int i = steps.size() - 1; i >= 0; i--) {
       sum += changeOf(sorted[i]);
       if (sum >= bar && isLastOfItsTime(sorted, i)) {
-        return firstStepMillis() + (sorted[i] >> CHANGE_BITS);
+        return verdicts.horizonMillis() + (sorted[i] >> CHANGE_BITS);
       }
     }
     return NEVER;
@@ -137,7 +137,9 @@ public final class PrefixEvidence {
     return count;
   }
 
-  private long[] sortSteps(Stance stance, Scale scale, long afterMillis) {
+  private long[] sortSteps(Stance stance, Scale scale, long wantedAfterMillis) {
+    // A window that starts before the oldest verdict holds no more than the one that starts there.
+    long afterMillis = Math.max(wantedAfterMillis, verdicts.horizonMillis() - 1);
     steps.clear();
     for (int from = start(stance), end = end(stance), to; from < end; from = to) {
       to = from + 1;
@@ -191,7 +193,7 @@ public final class PrefixEvidence {
 
   private void addStep(long millis, long change, long afterMillis) {
     if (millis > afterMillis) {
-      steps.add((millis - firstStepMillis()) << CHANGE_BITS | (change + NO_CHANGE));
+      steps.add((millis - verdicts.horizonMillis()) << CHANGE_BITS | (change + NO_CHANGE));
     }
   }
 
@@ -214,11 +216,6 @@ public final class PrefixEvidence {
 
   private long aliveSinceMillis() {
     return verdicts.horizonMillis() + memoryMillis - lifeMillis + 1;
-  }
-
-  /** Steps count their time from here, so that it is never negative. */
-  private long firstStepMillis() {
-    return verdicts.horizonMillis() - lifeMillis;
   }
 
   private int reporter(int index) {

@@ -35,8 +35,9 @@ final class Shard {
   private static final int ROWS_PER_BUCKET = 6;
 
   /** A shard with a few large rows still needs buckets for all that may be appended. */
-  private static final int MOST_BITS_PER_BUCKET = 4_096;
+  private static final int MOST_BITS_PER_BUCKET = 2_048;
 
+  private static final int CACHE_LINE_BITS = 512;
   private static final int LEAST_BUCKETS = 16;
   private static final int LEAST_APPENDED_BITS = 8_192;
 
@@ -209,7 +210,11 @@ final class Shard {
 
   /** Loads the first rows that a search of the bucket with that entry will meet. */
   long touchRows(long entry) {
-    return rows.peek((int) entry) + rows.peek((int) (entry >>> Integer.SIZE)) + log.touch();
+    int packed = (int) entry;
+    return rows.peek(packed)
+        + rows.peek(Math.min(packed + CACHE_LINE_BITS, packedEnd))
+        + rows.peek((int) (entry >>> Integer.SIZE))
+        + log.touch();
   }
 
   int rowCount() {
