@@ -108,7 +108,8 @@ class ArchiveCommandIT {
         var entry = new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + n, 32), Category.SCAN, 80);
         byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
         var header =
-            new Header(AUTHOR, n, 0, 0, 0, n, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
+            new Header(
+                AUTHOR, n, 0, 0, 0, 0, n, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
         byte[] seal = SealedHeader.sign(header, mesh, keys.get(AUTHOR)).seal();
         if (n != LOST_PAGE) {
           new Vault(disk).put(new Page(header, news, body, seal));

@@ -42,8 +42,6 @@ import repmesh.core.wire.Message.Tail;
  * confirms, it waits until the node is fresh.
  */
 public final class Author {
-  /** The part of the allowance that clients may use. The rest is for notices and heartbeats. */
-  private static final double CLIENTS_SHARE = 0.9;
 
   private final Self self;
   private final Vault vault;
@@ -110,22 +108,17 @@ public final class Author {
       List<Entry> entries, @Nullable String key, Consumer<Outcome> done, LongConsumer ifLogged) {
     var post = new Post(entries, key, self.uptimeMillis(), done, ifLogged);
     String failure = self.disk().failure();
-    Allowance allowance = allowance();
-    int over =
-        outbox.entries()
-            + entries.size()
-            - (int) (CLIENTS_SHARE * allowance.room(paidUntilMillis(), self.nowMillis()));
+    Header newest = drafting == null ? last : drafting.draft().header();
+    long waitMillis =
+        allowance().waitMillis(newest, self.nowMillis(), outbox.entries() + entries.size());
     if (refuseUnlessFresh(post)) {
       withdrawConfirmations();
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
     } else if (keys.answerAsRetry(post, acknowledgements)) {
       return false;
-    } else if (over > 0) {
-      refuse(
-          post,
-          new Outcome.OverAllowance(
-              (long) Math.ceil(over * allowance.itemMillis() / CLIENTS_SHARE)));
+    } else if (waitMillis > 0) {
+      refuse(post, new Outcome.OverAllowance(waitMillis));
       return false;
     } else {
       admit(post);
@@ -262,7 +255,7 @@ public final class Author {
     long stamp = Math.max(self.nowMillis(), last.stampMillis());
     Allowance allowance = allowance();
     allowedAtMillis = self.uptimeMillis() + (long) (2 * allowance.pageMillis());
-    int room = allowance.room(last.paidUntilMillis(), stamp);
+    int room = allowance.room(last, stamp);
     if (room < 0) {
       return;
     }
@@ -376,10 +369,6 @@ public final class Author {
             && sealed.header().number() > last.number()
             && self.isGenuine(sealed, peer))
         || Recovery.latestLife(self, tail, incarnation) > incarnation;
-  }
-
-  private long paidUntilMillis() {
-    return (drafting == null ? last : drafting.draft().header()).paidUntilMillis();
   }
 
   private Allowance allowance() {

@@ -60,6 +60,7 @@ final class Batch {
             stampMillis,
             allowance.paidUntil(
                 last.paidUntilMillis(), stampMillis, Math.max(entries, news.size())),
+            allowance.quota().usedUntil(last, stampMillis, news),
             last.nextSeq(),
             entries,
             last.number() == 0 ? Hash.NONE : last.hash(),

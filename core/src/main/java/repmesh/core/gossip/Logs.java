@@ -230,7 +230,7 @@ public final class Logs {
     int claimed = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
     try {
       News news = allowance.admits(before, header, claimed) ? News.decode(page.news()) : null;
-      if (news != null && allowance.admits(before, header, news.size())) {
+      if (news != null && allowance.admits(before, header, news)) {
         return news;
       }
       self.count("pages_over_allowance");

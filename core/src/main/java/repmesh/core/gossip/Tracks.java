@@ -31,9 +31,10 @@ final class Tracks {
   // A row of details: the rest of the header, and a ring of hashes.
   private static final int PREVIOUS_STAMP = 0;
   private static final int PAID_UNTIL = 1;
-  private static final int FIRST_SEQ = 2;
-  private static final int ENTRY_COUNT = 3;
-  private static final int PREVIOUS_HASH = 4;
+  private static final int QUOTA_UNTIL = 2;
+  private static final int FIRST_SEQ = 3;
+  private static final int ENTRY_COUNT = 4;
+  private static final int PREVIOUS_HASH = 5;
   private static final int ENTRIES_HASH = PREVIOUS_HASH + HASH_LONGS;
   private static final int NEWS_HASH = ENTRIES_HASH + HASH_LONGS;
   private static final int RING = NEWS_HASH + HASH_LONGS;
@@ -75,6 +76,7 @@ final class Tracks {
             details[at + PREVIOUS_STAMP],
             marks[row * MARK_LONGS + STAMP],
             details[at + PAID_UNTIL],
+            details[at + QUOTA_UNTIL],
             details[at + FIRST_SEQ],
             (int) details[at + ENTRY_COUNT],
             hashAt(at + PREVIOUS_HASH),
@@ -128,6 +130,7 @@ final class Tracks {
     int at = row * DETAIL_LONGS;
     details[at + PREVIOUS_STAMP] = head.previousStampMillis();
     details[at + PAID_UNTIL] = head.paidUntilMillis();
+    details[at + QUOTA_UNTIL] = head.quotaUntilMillis();
     details[at + FIRST_SEQ] = head.firstSeq();
     details[at + ENTRY_COUNT] = head.entryCount();
     put(at + PREVIOUS_HASH, head.previous());

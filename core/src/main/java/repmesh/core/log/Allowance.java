@@ -7,12 +7,15 @@ import repmesh.core.roster.Roster;
  * How much one reporter may write: its share of a mesh-wide budget. Each page costs time, and its
  * header says until when the reporter has paid, so every reader comes to the same result.
  */
-public record Allowance(double pageMillis, double itemMillis, long burstMillis) {
+public record Allowance(double pageMillis, double itemMillis, long burstMillis, Quota quota) {
   private static final double MESH_PAGES_PER_MILLI = 30;
   private static final double MESH_ITEMS_PER_MILLI = 4_200;
   private static final double LEAST_PAGE_MILLIS = 5;
   private static final double LEAST_ITEM_MILLIS = 0.1;
   private static final long BURST_MILLIS = 15_000;
+
+  /** The part that clients may use. The rest is for notices and heartbeats. */
+  private static final double CLIENTS_SHARE = 0.9;
 
   /** More than any item or notice needs, so an author with room for its items can pay for bytes. */
   private static final int NEWS_BYTES_PER_ITEM = 32;
@@ -49,6 +52,11 @@ public record Allowance(double pageMillis, double itemMillis, long burstMillis) 
         + (long) Math.ceil(pageMillis + items * itemMillis);
   }
 
+  public boolean admits(Header before, Header page, News news) {
+    return admits(before, page, news.size()) && quota.admits(before, page, news);
+  }
+
+  /** What can be checked before the news is decoded. */
   public boolean admits(Header before, Header page, int newsItems) {
     long due =
         paidUntil(
@@ -58,9 +66,32 @@ public record Allowance(double pageMillis, double itemMillis, long burstMillis) 
   }
 
   /** The most items that a page stamped now may hold. Negative if no page is due at all. */
-  public int room(long paidBeforeMillis, long nowMillis) {
+  public int room(Header before, long nowMillis) {
+    return Math.min(room(before.paidUntilMillis(), nowMillis), quota.room(before, nowMillis));
+  }
+
+  /** The most entries that clients may have waiting for a page. It can be negative. */
+  public int clientRoom(Header before, long nowMillis) {
+    return Math.min(
+        clientRoom(before.paidUntilMillis(), nowMillis), quota.clientRoom(before, nowMillis));
+  }
+
+  /** How long until the {@link #clientRoom} is so many. */
+  public long waitMillis(Header before, long nowMillis, int entries) {
+    int overRate = entries - clientRoom(before.paidUntilMillis(), nowMillis);
+    int overQuota = entries - quota.clientRoom(before, nowMillis);
+    return (long)
+        Math.ceil(
+            Math.max(overRate * itemMillis / CLIENTS_SHARE, overQuota * quota.verdictMillis()));
+  }
+
+  int room(long paidBeforeMillis, long nowMillis) {
     long unspent = burstMillis - Math.max(0, paidBeforeMillis - nowMillis);
     return (int) Math.floor((unspent - pageMillis - 1) / itemMillis);
+  }
+
+  private int clientRoom(long paidBeforeMillis, long nowMillis) {
+    return (int) (CLIENTS_SHARE * room(paidBeforeMillis, nowMillis));
   }
 
   private static Allowance shareOf(int seats, int reporter) {
@@ -68,6 +99,7 @@ public record Allowance(double pageMillis, double itemMillis, long burstMillis) 
     return new Allowance(
         divisor * Math.max(LEAST_PAGE_MILLIS, seats / MESH_PAGES_PER_MILLI),
         divisor * Math.max(LEAST_ITEM_MILLIS, seats / MESH_ITEMS_PER_MILLI),
-        divisor * BURST_MILLIS);
+        divisor * BURST_MILLIS,
+        Quota.shareOf(seats, divisor));
   }
 }

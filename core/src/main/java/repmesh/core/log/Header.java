@@ -13,6 +13,7 @@ import repmesh.core.roster.Reporter;
  * @param number the page's position in the log, from 1
  * @param previousStampMillis lets a reader start here and know that it skipped nothing newer
  * @param paidUntilMillis the state of the reporter's {@link Allowance} after this page
+ * @param quotaUntilMillis the same for its {@link Quota}
  * @param firstSeq the number of the page's first entry, or of the next one if it has none
  * @param entriesHash the root of the body's {@link EntryTree}
  */
@@ -22,6 +23,7 @@ public record Header(
     long previousStampMillis,
     long stampMillis,
     long paidUntilMillis,
+    long quotaUntilMillis,
     long firstSeq,
     int entryCount,
     Hash previous,
@@ -31,7 +33,7 @@ public record Header(
 
   /** What comes before page 1. */
   public static Header origin(int reporter) {
-    return new Header(reporter, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+    return new Header(reporter, 0, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
   }
 
   public Hash hash() {
@@ -53,7 +55,9 @@ public record Header(
 
   /** Whether it could be written and read again. */
   public boolean isInRange() {
-    return number >= 1 && firstSeq >= 1 && (number | paidUntilMillis | firstSeq) < 1L << 48;
+    return number >= 1
+        && firstSeq >= 1
+        && (number | paidUntilMillis | quotaUntilMillis | firstSeq) < 1L << 48;
   }
 
   public static Header read(ByteReader in) {
@@ -71,6 +75,7 @@ public record Header(
     long previousStamp = in.number();
     long stamp = previousStamp + in.number();
     long paidUntil = stamp + in.number();
+    long quotaUntil = stamp + in.number();
     long firstSeq = in.number();
     var header =
         new Header(
@@ -79,6 +84,7 @@ public record Header(
             previousStamp,
             stamp,
             paidUntil,
+            quotaUntil,
             firstSeq,
             in.upTo(MAX_ENTRIES),
             Hash.read(in),
@@ -94,6 +100,7 @@ public record Header(
     out.number(previousStampMillis);
     out.number(stampMillis - previousStampMillis);
     out.number(paidUntilMillis - stampMillis);
+    out.number(quotaUntilMillis - stampMillis);
     out.number(firstSeq);
     out.number(entryCount);
     previous.write(out);

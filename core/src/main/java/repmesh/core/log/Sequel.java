@@ -14,12 +14,14 @@ import repmesh.core.roster.Signer;
  *
  * @param gapMillis from the stamp before to this one
  * @param paidAheadMillis from this stamp to the time until which the reporter has paid
+ * @param quotaAheadMillis the same for its quota
  */
 public record Sequel(
     int reporter,
     long number,
     long gapMillis,
     long paidAheadMillis,
+    long quotaAheadMillis,
     int entryCount,
     Hash entriesHash,
     byte[] news,
@@ -33,6 +35,7 @@ public record Sequel(
         header.number(),
         header.stampMillis() - header.previousStampMillis(),
         header.paidUntilMillis() - header.stampMillis(),
+        header.quotaUntilMillis() - header.stampMillis(),
         header.entryCount(),
         header.entriesHash(),
         sealed.news(),
@@ -64,6 +67,7 @@ public record Sequel(
             before.stampMillis(),
             stampMillis,
             stampMillis + paidAheadMillis,
+            stampMillis + quotaAheadMillis,
             before.nextSeq(),
             entryCount,
             beforeHash,
@@ -78,6 +82,7 @@ public record Sequel(
         in.number(),
         in.number(),
         in.number(),
+        in.number(),
         in.upTo(Header.MAX_ENTRIES),
         Hash.read(in),
         in.raw(in.upTo(Bulletin.MAX_NEWS_BYTES)),
@@ -89,6 +94,7 @@ public record Sequel(
     out.number(number);
     out.number(gapMillis);
     out.number(paidAheadMillis);
+    out.number(quotaAheadMillis);
     out.number(entryCount);
     entriesHash.write(out);
     out.bytes(news);

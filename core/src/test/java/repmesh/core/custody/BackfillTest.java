@@ -112,7 +112,8 @@ class BackfillTest {
 
   @Test
   void aLogThatJumpsFarAheadIsShownAsShortAndHoldsNothingUp() {
-    var skipped = new Header(LIAR, MADE_UP_PAGES, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+    var skipped =
+        new Header(LIAR, MADE_UP_PAGES, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
     Page far = Pages.after(node.self.roster(), skipped, 1, Follower.START_MILLIS, 0).getFirst();
     IntStream.rangeClosed(1, LIAR).forEach(peer -> vault(peer).put(far));
 
@@ -251,7 +252,8 @@ class BackfillTest {
     if (peer != LIAR || !liarMakesUpPages) {
       return vault(peer).pagesFrom(fetch.reporter(), fetch.from(), fetch.limit());
     }
-    var before = new Header(LIAR, fetch.from() - 1, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+    var before =
+        new Header(LIAR, fetch.from() - 1, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
     return Pages.after(
         node.self.roster(), before, 4, Follower.START_MILLIS, 1_000 * Pages.LONG_ITEM_BYTES);
   }

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.Quota;
 
 class BrakeTest {
   /** That of a seat among 3,000. */
-  private static final Allowance ALLOWANCE = new Allowance(100, 3_000 / 4_200.0, 15_000);
+  private static final Allowance ALLOWANCE =
+      new Allowance(100, 3_000 / 4_200.0, 15_000, new Quota(3, 150_000));
 
   private boolean isOverloaded = true;
   private final Brake brake = new Brake(() -> isOverloaded);

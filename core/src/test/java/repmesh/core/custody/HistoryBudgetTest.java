@@ -126,7 +126,7 @@ class HistoryBudgetTest {
       repair.inventory(peer, new Inventory(ask.request(), holdings, firstStamp));
     } else if (message instanceof Fetch fetch && servesPages) {
       var before =
-          new Header(log, fetch.from() - 1, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+          new Header(log, fetch.from() - 1, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
       List<Page> pages =
           Pages.after(
               node.self.roster(),

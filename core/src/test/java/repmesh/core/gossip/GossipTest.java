@@ -41,6 +41,27 @@ class GossipTest {
   }
 
   @Test
+  void aLogIsFollowedOnlyAsFarAsItKeepsToItsQuota() {
+    var large = new Follower(Seats.roster(3_000));
+    // 500 IPv6 items a second are well within the rate, but three times the quota's.
+    Header last = Header.origin(AUTHOR);
+    for (int second = 0; second < 100; second++) {
+      Page page =
+          Pages.after(
+                  large.self.roster(),
+                  last,
+                  1,
+                  OLD_MILLIS + second * 1_000L,
+                  500 * Pages.LONG_ITEM_BYTES)
+              .getFirst();
+      large.takes(PEER, List.of(page.bulletin()));
+      last = page.header();
+    }
+
+    assertThat(large.heard).hasSize(74);
+  }
+
+  @Test
   void aSealThatWasNotCheckedIsNeverPassedOn() {
     var spoiled = new ArrayList<>(log);
     spoiled.set(4, withBadSeal(log.get(4)));

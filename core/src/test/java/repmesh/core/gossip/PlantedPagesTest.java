@@ -73,6 +73,7 @@ class PlantedPagesTest {
             stampMillis,
             stampMillis,
             stampMillis,
+            stampMillis,
             1,
             0,
             Hash.NONE,

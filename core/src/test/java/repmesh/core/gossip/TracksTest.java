@@ -104,6 +104,7 @@ class TracksTest {
             stamp - 7,
             stamp,
             stamp + 9,
+            stamp + 11,
             number * 5,
             3,
             anyHash(),

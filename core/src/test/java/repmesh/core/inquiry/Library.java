@@ -81,6 +81,7 @@ final class Library implements Shelf {
             number == 1 ? 0 : stamp - GAP_MILLIS,
             stamp,
             stamp,
+            stamp,
             1,
             content.entries,
             Hash.NONE,

@@ -57,10 +57,20 @@ class AllowanceTest {
 
   private static Header page(long stampMillis, long paidUntilMillis, int entries) {
     return new Header(
-        0, 1, 0, stampMillis, paidUntilMillis, 1, entries, Hash.NONE, Hash.NONE, Hash.NONE);
+        0,
+        1,
+        0,
+        stampMillis,
+        paidUntilMillis,
+        stampMillis,
+        1,
+        entries,
+        Hash.NONE,
+        Hash.NONE,
+        Hash.NONE);
   }
 
-  private static Roster roster(int seats) {
+  static Roster roster(int seats) {
     return Roster.found(
         new Charter("mesh", List.of(applicant(-1).key()), 1),
         IntStream.range(0, seats).mapToObj(AllowanceTest::applicant).toList());

@@ -129,7 +129,8 @@ class ExcerptTest {
   private static Page page(List<Entry> entries) {
     byte[] body = ByteWriter.encode(new Body(entries, List.of())::write);
     var header =
-        new Header(1, 1, 0, 5, 9, 1, entries.size(), Hash.NONE, EntryTree.hashOf(body), Hash.NONE);
+        new Header(
+            1, 1, 0, 5, 9, 5, 1, entries.size(), Hash.NONE, EntryTree.hashOf(body), Hash.NONE);
     return new Page(header, new byte[0], body, new byte[64]);
   }
 }

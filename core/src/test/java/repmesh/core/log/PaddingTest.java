@@ -96,7 +96,17 @@ class PaddingTest {
     long paidUntil = Allowance.toWrite(node.self.roster(), AUTHOR).paidUntil(0, stamp, 2);
     var header =
         new Header(
-            AUTHOR, 1, 0, stamp, paidUntil, 1, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
+            AUTHOR,
+            1,
+            0,
+            stamp,
+            paidUntil,
+            paidUntil,
+            1,
+            1,
+            Hash.NONE,
+            EntryTree.hashOf(body),
+            Hash.of(news));
     return new Page(
         header,
         news,

@@ -47,6 +47,7 @@ public final class Pages {
               last.stampMillis(),
               stamp,
               allowance.paidUntil(last.paidUntilMillis(), stamp, Math.max(1, told.size())),
+              allowance.quota().usedUntil(last, stamp, told),
               last.nextSeq(),
               1,
               last.number() == 0 ? Hash.NONE : last.hash(),

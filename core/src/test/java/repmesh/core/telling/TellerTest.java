@@ -128,7 +128,8 @@ class TellerTest {
   void aRestartTellsWhatWasLoggedAndNeverTold() {
     var body = new Body(List.of(attack(70), attack(90)), List.of());
     var news = new News(List.of(News.Item.of(attack(70))), List.of());
-    var header = new Header(0, 1, 0, 100_000, 100_000, 1, 2, Hash.NONE, Hash.NONE, Hash.NONE);
+    var header =
+        new Header(0, 1, 0, 100_000, 100_000, 100_000, 1, 2, Hash.NONE, Hash.NONE, Hash.NONE);
     teller.recall(
         new Page(
             header, ByteWriter.encode(news::write), ByteWriter.encode(body::write), new byte[0]),

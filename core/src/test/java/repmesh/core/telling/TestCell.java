@@ -105,7 +105,17 @@ final class TestCell implements Clock {
         told.addAll(news.items());
         var header =
             new Header(
-                seat, 1, 0, stamp, stamp, 1, waiting.size(), Hash.NONE, Hash.NONE, Hash.NONE);
+                seat,
+                1,
+                0,
+                stamp,
+                stamp,
+                stamp,
+                1,
+                waiting.size(),
+                Hash.NONE,
+                Hash.NONE,
+                Hash.NONE);
         byte[] body = ByteWriter.encode(new Body(waiting, List.of())::write);
         log.add(new Page(header, ByteWriter.encode(news::write), body, new byte[0]));
       }

@@ -135,6 +135,7 @@ final class Samples {
             1_500,
             stampMillis,
             2_010,
+            2_020,
             41,
             2,
             previous,

@@ -67,6 +67,7 @@ final class Forging implements Tactic {
             was.previousStampMillis(),
             was.stampMillis(),
             was.paidUntilMillis(),
+            was.quotaUntilMillis(),
             was.firstSeq(),
             was.entryCount(),
             was.previous(),

@@ -79,6 +79,7 @@ final class Ghostwriter {
             last.stampMillis(),
             stampMillis,
             allowance.paidUntil(last.paidUntilMillis(), stampMillis, news.size()),
+            allowance.quota().usedUntil(last, stampMillis, news),
             last.nextSeq(),
             0,
             last.number() == 0 ? Hash.NONE : last.hash(),

@@ -87,7 +87,7 @@ final class Ghostwriting {
         100,
         () -> {
           var far =
-              new Header(means.self(), 1L << 40, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+              new Header(means.self(), 1L << 40, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
           var log = new Ghostwriter(means, means.host().signer(), far);
           show(means, log.vote(Kind.ATTACK, means.wallMillis()), victim(means));
         });

@@ -31,8 +31,6 @@ import repmesh.lab.pace.SimulatedCell;
 
 /** Writes one simulated seat's log, at the pace and within the allowance of a real author. */
 final class Scribe implements Demand {
-  /** As for a real author: the rest of the allowance is for notices and heartbeats. */
-  private static final double CLIENTS_SHARE = 0.9;
 
   final int seat;
   final long custodyMillis;
@@ -115,7 +113,7 @@ final class Scribe implements Demand {
     }
     floodedAtMillis = uptimeMillis;
     freeAtMillis = uptimeMillis + Math.max(custodyMillis, (long) (2 * allowance.pageMillis()));
-    int room = allowance.room(last.paidUntilMillis(), stampMillis);
+    int room = allowance.room(last, stampMillis);
     return room < entries.size() ? null : draft(uptimeMillis, stampMillis, room);
   }
 
@@ -176,8 +174,7 @@ final class Scribe implements Demand {
   }
 
   private int spare(long stampMillis) {
-    int room = (int) (CLIENTS_SHARE * allowance.room(last.paidUntilMillis(), stampMillis));
-    return Math.min(room, Header.MAX_ENTRIES) - entries.size();
+    return Math.min(allowance.clientRoom(last, stampMillis), Header.MAX_ENTRIES) - entries.size();
   }
 
   /** Only a witness ever sees the entries, so those of other logs are not written out. */
@@ -197,6 +194,7 @@ final class Scribe implements Demand {
             stampMillis,
             allowance.paidUntil(
                 last.paidUntilMillis(), stampMillis, Math.max(entries.size(), news.size())),
+            allowance.quota().usedUntil(last, stampMillis, news),
             last.nextSeq(),
             entries.size(),
             last.number() == 0 ? Hash.NONE : last.hash(),

@@ -19,7 +19,7 @@ import java.util.regex.Pattern;
  * every record, so no damage to the content of one file can make another unreadable.
  */
 record Store(Path root, long mark, Drive drive) {
-  private static final String VERSION = "5";
+  private static final String VERSION = "6";
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
 

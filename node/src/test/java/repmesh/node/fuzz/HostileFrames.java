@@ -166,6 +166,7 @@ final class HostileFrames {
         own.number(),
         own.gapMillis(),
         own.paidAheadMillis(),
+        own.quotaAheadMillis(),
         own.entryCount(),
         own.entriesHash(),
         own.news(),
@@ -177,7 +178,7 @@ final class HostileFrames {
     IntFunction<SealedHeader> branch =
         stamp ->
             new SealedHeader(
-                new Header(guest, 1, 0, stamp, stamp, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE),
+                new Header(guest, 1, 0, stamp, stamp, stamp, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE),
                 signature());
     return new ForkProof(branch.apply(1), branch.apply(2));
   }

@@ -72,12 +72,13 @@ final class HostileLog {
             last.stampMillis(),
             stamp,
             allowance.paidUntil(last.paidUntilMillis(), stamp, news.size()),
+            allowance.quota().usedUntil(last, stamp, news),
             last.nextSeq(),
             entries,
             last.number() == 0 ? Hash.NONE : last.hash(),
             EntryTree.hashOf(body),
             Hash.of(newsBytes));
-    if (allowance.admits(last, header, news.size())) {
+    if (allowance.admits(last, header, news)) {
       allowedBytes += PAGE_BYTES + (long) ITEM_BYTES * news.size() + (long) ENTRY_BYTES * entries;
     }
     items += news.size();

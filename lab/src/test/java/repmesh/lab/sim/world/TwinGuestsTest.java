@@ -87,7 +87,18 @@ class TwinGuestsTest {
 
   private SealedHeader page(int guest, long stampMillis, Signer key) {
     var header =
-        new Header(guest, 1, 0, stampMillis, stampMillis, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
+        new Header(
+            guest,
+            1,
+            0,
+            stampMillis,
+            stampMillis,
+            stampMillis,
+            1,
+            0,
+            Hash.NONE,
+            Hash.NONE,
+            Hash.NONE);
     return SealedHeader.sign(header, world.roster().roster().meshId(), key);
   }
 

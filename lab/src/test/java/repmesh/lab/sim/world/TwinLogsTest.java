@@ -60,6 +60,7 @@ class TwinLogsTest {
               last.stampMillis(),
               stamp,
               Math.max(last.paidUntilMillis(), stamp) + PAGE_MILLIS,
+              stamp,
               1,
               0,
               pages.isEmpty() ? Hash.NONE : last.hash(),

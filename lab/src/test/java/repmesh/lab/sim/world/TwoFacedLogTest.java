@@ -130,6 +130,7 @@ class TwoFacedLogTest {
             before.stampMillis(),
             stampMillis,
             Math.max(before.paidUntilMillis(), stampMillis) + 10,
+            stampMillis,
             before.nextSeq(),
             1,
             before.number() == 0 ? Hash.NONE : before.hash(),

@@ -111,6 +111,7 @@ class WorldTest {
         head.stampMillis(),
         stampMillis,
         stampMillis,
+        stampMillis,
         head.nextSeq(),
         0,
         head.hash(),
