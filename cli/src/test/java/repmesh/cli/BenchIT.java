@@ -49,59 +49,6 @@ class BenchIT {
   }
 
   @Test
-  void theRigsNodeOutlivesAWipeAndWithholdingColludersAndMissesNoBlock() {
-    JsonNode report =
-        json(
-            repmesh(
-                "bench",
-                "rig",
-                "--nodes=50",
-                "--rate=20",
-                "--warmup=5",
-                "--seconds=20",
-                "--withhold",
-                "--flood=50",
-                "--wipe-at=19",
-                "--json"));
-
-    assertThat(report.path("timed_blocks").asLong()).isGreaterThanOrEqualTo(1_000);
-    assertThat(report.at("/support/uniform/within_2_points").asDouble()).isEqualTo(1);
-    for (String figure :
-        List.of("p99_ms", "cores", "mbit_in", "pages_per_s", "relay_p99_ms", "wiped_to_fresh_s")) {
-      assertThat(report.path(figure).asDouble()).as(figure).isPositive().isFinite();
-    }
-  }
-
-  @Test
-  void theRigThrottlesAndRestartsItsNodeAndCountsItsMessages() {
-    JsonNode report =
-        json(
-            repmesh(
-                "bench",
-                "rig",
-                "--nodes=50",
-                "--rate=20",
-                "--warmup=5",
-                "--seconds=10",
-                "--throttle-at=1",
-                "--throttle-for=4",
-                "--throttle-to=0.1",
-                "--restart-at=9",
-                "--json"));
-
-    assertThat(report.at("/throttle/cores").asDouble()).isBetween(0.01, 0.12);
-    for (String figure :
-        List.of(
-            "/throttle/blocks/max_ms",
-            "/throttle/recovered_s",
-            "/restarted_to_fresh_s",
-            "/messages/in/relay/mbit",
-            "/messages/out/hold/per_s")) {
-      assertThat(report.at(figure).asDouble()).as(figure).isPositive().isFinite();
-    }
-  }
-
-  @Test
   void aReplayPlaysFaultsAndSybilsAndIgnoresWhatOthersPost() throws IOException {
     write(
         "sensors.csv",

@@ -57,7 +57,7 @@ public final class HostRun {
     Files.write(out, new byte[0]);
     try (Timekeeper _ = keepTime();
         var driver = new Driver(trace, Terms.of(workload), cluster, local, progress)) {
-      Recording recording = driver.drive(this::nanosToStart);
+      Recording recording = driver.driveAmongOthers(this::nanosToStart);
       new Part(workload, start.getEpochSecond(), host, comparison.join().orElse(null), recording)
           .write(out);
     }

@@ -125,6 +125,8 @@ public final class RigBench {
       recording = driver.drive(() -> begin(rig));
       check = awaitSupport(support, problems);
       throttled = throttling.join();
+      // A node that is stopped cleanly writes out its flight recording.
+      cluster.down();
     } finally {
       background.shutdownNow();
     }

@@ -95,6 +95,17 @@ final class Driver implements AutoCloseable {
    * @param nanosToStart asked once all is ready
    */
   public Recording drive(LongSupplier nanosToStart) throws IOException, InterruptedException {
+    return drive(nanosToStart, 0);
+  }
+
+  /** For one host of several. Another may still be draining, and yet decide blocks here. */
+  public Recording driveAmongOthers(LongSupplier nanosToStart)
+      throws IOException, InterruptedException {
+    return drive(nanosToStart, drivesAll() ? 0 : DRAIN_MILLIS);
+  }
+
+  private Recording drive(LongSupplier nanosToStart, long othersDrainMillis)
+      throws IOException, InterruptedException {
     Sockets.read();
     var load = new Load(local, posting, clock, terms, problems);
     localSeats().forEach(seat -> load.aim(seat.number(), memberOf(seat)));
@@ -124,10 +135,7 @@ final class Driver implements AutoCloseable {
       int sybilsJoined = sybils.finish();
       clock.sleepUntil(trace.lengthMillis());
       load.drain(DRAIN_MILLIS);
-      if (!drivesAll()) {
-        // Another host may still be draining, and its verdicts may yet decide blocks here.
-        clock.sleepUntil(trace.lengthMillis() + DRAIN_MILLIS);
-      }
+      clock.sleepUntil(trace.lengthMillis() + othersDrainMillis);
       clock.sleep(SETTLE_MILLIS);
       await(metering);
       long endMillis = clock.millis();
