@@ -102,7 +102,7 @@ class ArchiveCommandIT {
 
   /** Page n holds entry n. */
   private void plantLog(Path data, Hash mesh) throws IOException {
-    try (var disk = FileDisk.open(data, Long.MAX_VALUE, Runnable::run)) {
+    try (var disk = FileDisk.open(data, Runnable::run)) {
       byte[] news = ByteWriter.encode(News.NONE::write);
       for (int n = 1; n <= 4100; n++) {
         var entry = new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + n, 32), Category.SCAN, 80);

@@ -25,6 +25,7 @@ import repmesh.core.host.Inbox;
 import repmesh.core.host.Self;
 import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Inquiries;
+import repmesh.core.log.Bulletin;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Block;
@@ -109,7 +110,7 @@ public final class MeshNode implements Inbox {
         Registry.atStart(host.disk().load(Registry.NAME), host.verifier(), roster, invitation);
     Directory directory = Registry.directoryOf(papers, rules.profile(), host.clock().wallMillis());
     var vault = new Vault(host.disk());
-    this.recent = new RecentNews(host.disk(), vault);
+    this.recent = new RecentNews(vault);
     this.self =
         new Self(host, directory.placeOf(host.signer().key()).number(), directory, listener::warn);
     this.registry = new Registry(self, papers, new PapersListener());
@@ -164,7 +165,8 @@ public final class MeshNode implements Inbox {
             cellExchange);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
-    self.lastRanAt(self.roster().reachedByMost(recent::lastStampMillis));
+    Bulletin ownLast = recent.last(self.number());
+    self.lastRanAt(ownLast == null ? 0 : ownLast.header().stampMillis());
   }
 
   /** Does what is due, and returns the uptime at which to call again at the latest. */
@@ -235,6 +237,11 @@ public final class MeshNode implements Inbox {
   /** The number of the last entry of a log that this node has heard of, or 0. */
   public long lastSeq(int reporter) {
     return gossip.logs().head(reporter).nextSeq() - 1;
+  }
+
+  /** The number of the last page of a log that this node has followed, or 0. */
+  public long lastPage(int reporter) {
+    return gossip.logs().reached(reporter);
   }
 
   /** See {@link Inquiries#ask}. Not to be shown to anyone while syncing. */

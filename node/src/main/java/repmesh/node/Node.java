@@ -37,9 +37,6 @@ import repmesh.node.store.FileDisk;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  /** Keeps news on disk a little longer than the core asks for it. */
-  private static final long SPARE_NEWS_MILLIS = 55_000;
-
   /** A failed disk never finishes a sync. */
   private static final long LAST_SYNC_SECONDS = 5;
 
@@ -57,8 +54,7 @@ public final class Node implements AutoCloseable {
     try {
       Verifier verifier = Ed25519.verifier();
       var own = Credentials.read(config, verifier);
-      long newsMillis = config.rules().keepNewsMillis() + SPARE_NEWS_MILLIS;
-      FileDisk disk = FileDisk.open(config.dataDir(), newsMillis, this::atNextBeat);
+      FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
       // Again, since the core must have stopped before its disk closes.
       stops.push(thread::close);

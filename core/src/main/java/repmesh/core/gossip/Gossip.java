@@ -15,12 +15,13 @@ import repmesh.core.shelf.RecentNews;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Heads;
 import repmesh.core.wire.Message.Papers;
+import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
 import repmesh.core.wire.Message.Pulled;
 import repmesh.core.wire.Message.Relay;
 
 /**
- * Follows every log. It starts once the time is known, by reading back the news on its own disk,
+ * Follows every log. It starts once the time is known, by reading back the news in its own vault,
  * and takes no pages from others until that is done.
  */
 public final class Gossip {
@@ -57,6 +58,8 @@ public final class Gossip {
   private final Followers followers;
   private final Sources sources;
   private final Pulls pulls;
+  private final PullServer server;
+  private final Gaps gaps;
   private final Swaps swaps;
   private final Lateness lateness = new Lateness();
   private final Arrivals arrivals = new Arrivals();
@@ -72,10 +75,13 @@ public final class Gossip {
     this.forkCheck = new ForkCheck(self.number(), logs, recent, registry);
     this.followers = new Followers(self);
     this.sources = new Sources(self);
-    this.pulls = new Pulls(self, logs, recent);
-    this.swaps = new Swaps(self, logs, pulls, registry, lateness);
+    this.pulls = new Pulls(self, logs);
+    this.server = new PullServer(self, recent, logs::horizonMillis);
+    this.gaps = new Gaps(self, logs, pulls, followers::hasAny);
+    this.swaps = new Swaps(self, logs, pulls, gaps, registry, lateness);
     this.unreplayed = new ArrayDeque<>(self.directory().reporters());
     lateness.resize(self.roster().seatCount());
+    recent.resize(self.roster().seatCount());
   }
 
   public Logs logs() {
@@ -95,9 +101,9 @@ public final class Gossip {
     pushed(self.number(), page.bulletin());
   }
 
-  /** The peer claims to have the log up to that page. */
+  /** The peer claims that the log goes up to that page. It need not have the pages any more. */
   public void want(int peer, int log, long number) {
-    pulls.want(peer, log, number);
+    gaps.want(peer, log, number);
   }
 
   public void follow(int peer, Follow follow) {
@@ -116,7 +122,7 @@ public final class Gossip {
   }
 
   public void pull(int peer, Pull pull) {
-    pulls.serve(peer, pull);
+    server.serve(peer, pull);
   }
 
   /** An answer that comes too late to count as one may still hold pages that are wanted. */
@@ -143,8 +149,9 @@ public final class Gossip {
       log = last.reporter();
     }
     if (awaited) {
-      pulls.answered(peer, pulled.served(), takenBytes);
+      pulls.answered(peer, pulled.served());
     }
+    gaps.answered(peer, pulled.served(), takenBytes);
   }
 
   public void heads(int peer, Heads heads) {
@@ -157,7 +164,9 @@ public final class Gossip {
 
   public void directoryChanged() {
     sources.reconsider();
+    logs.directoryChanged();
     lateness.resize(self.roster().seatCount());
+    recent.resize(self.roster().seatCount());
   }
 
   public void linkUp(int peer) {
@@ -186,6 +195,7 @@ public final class Gossip {
     if (arrivals.isEmpty() || now - pulledAtMillis >= BUSY_PULL_MILLIS) {
       pulledAtMillis = now;
       pulls.flush();
+      gaps.flush();
     }
     long due = Math.min(nextSwap, followers.flush());
     return arrivals.isEmpty() ? due : now;
@@ -197,6 +207,7 @@ public final class Gossip {
   }
 
   public void tick() {
+    logs.save();
     if (isFollowing()) {
       sources.tick();
     }
@@ -239,6 +250,7 @@ public final class Gossip {
 
   private void cameUnasked(int log, long stampMillis) {
     sources.wasPrompt(log);
+    gaps.close(log);
     lateness.pushed(log, logs.reached(log), self.nowMillis() - stampMillis, self.uptimeMillis());
   }
 
@@ -298,20 +310,19 @@ public final class Gossip {
     return page.stampMillis() > self.nowMillis() - ageMillis;
   }
 
+  /** Most logs have nothing in the vault, and take no turn of their own. */
   private long replaySome() {
-    int log = unreplayed.getFirst().number();
-    logs.vouchFor(log, self.disk().recent().highest(log));
-    if (!replayStep(log)) {
+    while (!unreplayed.isEmpty() && !replayStep(unreplayed.getFirst().number())) {
       unreplayed.removeFirst();
     }
     return self.uptimeMillis();
   }
 
-  /** Follows the log a little further from this node's own disk, and tells whether it could. */
+  /** Follows the log a little further from this node's own vault, and tells whether it could. */
   private boolean replayStep(int log) {
     long before = logs.reached(log);
-    Run.among(
-            recent.runToReplay(log, before + 1, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
+    var next = new Position(log, before + 1);
+    Run.among(server.run(next, logs.horizonMillis(), REPLAY_STEP_BYTES), _ -> true)
         .forEach(run -> logs.offer(run, self.number()));
     return logs.reached(log) > before;
   }
@@ -319,10 +330,7 @@ public final class Gossip {
   private final class LogsListener implements Logs.Listener {
     @Override
     public void accepted(Bulletin bulletin, News news) {
-      // What is replayed is there already, unless it came from the vault.
-      if (isFollowing() || !recent.has(bulletin.reporter(), bulletin.number())) {
-        recent.put(bulletin);
-      }
+      recent.put(bulletin, self.uptimeMillis());
       self.count("pages_followed");
       self.count("news_items", news.size());
       listener.heard(bulletin.header(), news);

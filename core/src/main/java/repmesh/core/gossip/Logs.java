@@ -1,7 +1,5 @@
 package repmesh.core.gossip;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +15,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
+import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.RecentNews;
 
 /**
@@ -56,8 +55,7 @@ public final class Logs {
   private final Listener listener;
   private final Tracks tracks = new Tracks();
 
-  /** For each log, a page that an honest node is known to have followed. */
-  private final Int2LongMap vouchedEnds = new Int2LongOpenHashMap();
+  private final RetiredEnds retiredEnds;
 
   Logs(Self self, RecentNews recent, Registry registry, long memoryMillis, Listener listener) {
     this.self = self;
@@ -65,6 +63,7 @@ public final class Logs {
     this.registry = registry;
     this.memoryMillis = memoryMillis;
     this.listener = listener;
+    this.retiredEnds = new RetiredEnds(self.disk());
   }
 
   /** The last page followed, or the log's origin. */
@@ -99,7 +98,23 @@ public final class Logs {
 
   /** An honest node has followed the log this far, so it is taken even if its key is retired. */
   public void vouchFor(int reporter, long number) {
-    vouchedEnds.mergeLong(reporter, number, Math::max);
+    retiredEnds.vouchFor(reporter, number);
+    Reporter author = self.directory().find(reporter);
+    if (author != null && author.retired()) {
+      retiredEnds.keep(reporter, number);
+    }
+  }
+
+  void save() {
+    retiredEnds.save();
+  }
+
+  void directoryChanged() {
+    for (Reporter author : self.directory().reporters()) {
+      if (author.retired() && stampMillis(author.number()) >= horizonMillis()) {
+        retiredEnds.keep(author.number(), reached(author.number()));
+      }
+    }
   }
 
   /** The logs whose heads are young enough to matter, and changed after {@code serial}. */
@@ -197,7 +212,7 @@ public final class Logs {
    * A retired key may be stolen, so its log goes no further than an honest node has followed it.
    */
   private boolean isWithinItsEnd(int log, long number) {
-    return !self.directory().get(log).retired() || number <= vouchedEnds.get(log);
+    return !self.directory().get(log).retired() || number <= retiredEnds.of(log);
   }
 
   private boolean isTimely(Header page) {

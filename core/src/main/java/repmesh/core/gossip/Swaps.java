@@ -41,6 +41,7 @@ public final class Swaps {
   private final Self self;
   private final Logs logs;
   private final Pulls pulls;
+  private final Gaps gaps;
   private final Registry registry;
   private final Lateness lateness;
 
@@ -66,11 +67,12 @@ public final class Swaps {
 
   private record Shown(int peer, Heads heads, long dueMillis) {}
 
-  Swaps(Self self, Logs logs, Pulls pulls, Registry registry, Lateness lateness) {
+  Swaps(Self self, Logs logs, Pulls pulls, Gaps gaps, Registry registry, Lateness lateness) {
     this.lateness = lateness;
     this.self = self;
     this.logs = logs;
     this.pulls = pulls;
+    this.gaps = gaps;
     this.registry = registry;
   }
 
@@ -199,7 +201,7 @@ public final class Swaps {
       long number = numberOf(head, theirs.heads());
       if (number > logs.reached(log)) {
         if (logs.isFollowed(log) && !lateness.explains(self.nowMillis() - logs.stampMillis(log))) {
-          pulls.want(theirs.peer(), log, number);
+          gaps.want(theirs.peer(), log, number);
         }
       } else if (number > 0) {
         Hash ours = logs.hash(log, number);

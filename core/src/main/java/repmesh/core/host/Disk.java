@@ -10,13 +10,6 @@ public interface Disk {
   /** Whole sealed pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
-  /**
-   * The news of every log, kept for at least the time that the disk was opened with, and the
-   * highest of each log for longer if that is cheap. Never synced: a crash or a failed write may
-   * lose any of it.
-   */
-  Shelf recent();
-
   Scratch scratch();
 
   /** Replaces a named value, atomically. Covered by {@link #sync}. Some change with every page. */

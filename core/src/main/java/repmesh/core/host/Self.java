@@ -128,8 +128,8 @@ public final class Self {
   }
 
   /**
-   * Most seats had sealed a page at or after this time when the node last ran. If the clock says
-   * little more, it cannot be far ahead, and a clock that is behind loses no news.
+   * The node sealed a page at this time when it last ran. If the clock says little more, it cannot
+   * be far ahead, and a clock that is behind loses no news.
    */
   public void lastRanAt(long meshMillis) {
     diskVouchesForClock = nowMillis() >= meshMillis && nowMillis() - meshMillis <= ROUGH_MILLIS;

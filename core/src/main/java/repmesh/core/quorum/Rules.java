@@ -31,14 +31,6 @@ public record Rules(double threshold, long lifeMillis, long holdMillis, Profile 
     return Math.max(lifeMillis + 60_000, Trust.REPLAY_MILLIS);
   }
 
-  /**
-   * How long a disk must keep news after it came. A page may be stamped 2 s ahead, and a peer's
-   * clock and question lag a little. A log that lacks its oldest page in memory cannot be served.
-   */
-  public long keepNewsMillis() {
-    return memoryMillis() + 5_000;
-  }
-
   /** Whether some node may block at this support. For explaining: the pool decides in integers. */
   public boolean isQuorum(double support) {
     return support >= threshold - 0.01 - 1e-9;

@@ -7,25 +7,26 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.host.Disk;
 import repmesh.core.host.Rations;
-import repmesh.core.host.Shelf;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
-import repmesh.core.roster.Reporter;
 
 /**
- * The news of every log for the last minutes. It is written without a sync, so after a power loss
- * the vault stands in for what was lost.
+ * The news that this node can show: that of every log for the last seconds, in memory, and that of
+ * the pages in its vault.
  */
 public final class RecentNews {
-  private final Shelf shelf;
+  private static final int LEAST_RING_BYTES = 8 << 20;
+
+  /** About 12 s at the usual rate of the largest mesh. */
+  private static final int RING_BYTES_PER_SEAT = 8 << 10;
+
+  private final NewsRing ring = new NewsRing(LEAST_RING_BYTES);
   private final Vault vault;
   private long bytesRead;
   private long bytesCharged;
 
-  public RecentNews(Disk disk, Vault vault) {
-    this.shelf = disk.recent();
+  public RecentNews(Vault vault) {
     this.vault = vault;
   }
 
@@ -33,11 +34,13 @@ public final class RecentNews {
     return vault;
   }
 
-  public void put(Bulletin bulletin) {
-    shelf.put(
-        bulletin.header().reporter(),
-        bulletin.header().number(),
-        ByteWriter.encode(bulletin::write));
+  public void resize(int seats) {
+    ring.resize(Math.max(LEAST_RING_BYTES, RING_BYTES_PER_SEAT * seats));
+  }
+
+  /** The next page that has been followed. */
+  public void put(Bulletin page, long uptimeMillis) {
+    ring.put(page.reporter(), page.number(), ByteWriter.encode(page::write), uptimeMillis);
   }
 
   /** Only grows: the pages read from here and from the vault, those passed over in a search too. */
@@ -56,25 +59,16 @@ public final class RecentNews {
     }
   }
 
-  public boolean has(int reporter, long number) {
-    return shelf.ceiling(reporter, number) == number;
-  }
-
-  /** The stamp of the {@link #last} page, or 0 if there is none. */
-  public long lastStampMillis(Reporter reporter) {
-    Bulletin last = last(reporter.number());
-    return last == null ? 0 : last.header().stampMillis();
-  }
-
-  /** The last sealed page of a log that is on this disk in any form. */
+  /** The last sealed page of a log that is here in any form. */
   public @Nullable Bulletin last(int reporter) {
     // Reading a damaged page removes it, which uncovers the one before.
     for (long number = highest(reporter);
         number != 0;
         number = Math.min(number - 1, highest(reporter))) {
-      Bulletin last = get(reporter, number);
+      Bulletin followed = followed(reporter, number);
+      Bulletin last = followed == null ? witnessed(reporter, number) : followed;
       if (last != null) {
-        return last.isSealed() ? last : lastSealedBefore(last);
+        return last;
       }
     }
     return null;
@@ -88,35 +82,27 @@ public final class RecentNews {
    * numbers and stamps, and those must neither hide what this node has followed nor cost the asker.
    */
   public List<Bulletin> run(int reporter, long from, long sinceMillis, int maxBytes) {
-    return run(reporter, from, sinceMillis, maxBytes, from);
-  }
-
-  /** As {@link #run}, but it searches the vault too. That is dear, and no peer may prompt it. */
-  public List<Bulletin> runToReplay(int reporter, long from, long sinceMillis, int maxBytes) {
-    return run(reporter, from, sinceMillis, maxBytes, vault.highest(reporter));
-  }
-
-  private List<Bulletin> run(
-      int reporter, long from, long sinceMillis, int maxBytes, long searchVaultUpTo) {
     var followed =
         new Source(
-            shelf.highest(reporter), n -> shelf.ceiling(reporter, n), n -> followed(reporter, n));
-    List<Bulletin> run = followed.run(from, sinceMillis, maxBytes);
-    if (!run.isEmpty()) {
-      return run;
-    }
-    var witnessed =
-        new Source(searchVaultUpTo, n -> vault.ceiling(reporter, n), n -> witnessed(reporter, n));
-    return witnessed.run(from, sinceMillis, maxBytes);
+            ring.highest(reporter), n -> ring.ceiling(reporter, n), n -> followed(reporter, n));
+    List<Bulletin> run = followed.run(from, from, sinceMillis, maxBytes);
+    return run.isEmpty() ? runInVault(reporter, from, from, from, sinceMillis, maxBytes) : run;
   }
 
-  /** One log, on one shelf. */
+  /** As {@link #run}, for a first page that is in the vault from {@code low} to {@code high}. */
+  public List<Bulletin> runInVault(
+      int reporter, long from, long low, long high, long sinceMillis, int maxBytes) {
+    return new Source(high, n -> vault.ceiling(reporter, n), n -> witnessed(reporter, n))
+        .run(from, low, sinceMillis, maxBytes);
+  }
+
+  /** One log, in one place. */
   private record Source(
       long highest, LongUnaryOperator ceiling, LongFunction<@Nullable Bulletin> pages) {
-    List<Bulletin> run(long from, long sinceMillis, int maxBytes) {
+    List<Bulletin> run(long from, long low, long sinceMillis, int maxBytes) {
       long number =
           Bisection.first(
-              Math.max(1, from),
+              Math.max(1, Math.max(from, low)),
               highest,
               ceiling,
               held -> {
@@ -128,47 +114,24 @@ public final class RecentNews {
         return List.of();
       }
       var run = new ArrayList<Bulletin>();
-      int sealed = 0;
       for (int bytes = 0; next != null; next = pages.apply(++number)) {
         run.add(next);
         bytes += next.weight();
-        sealed = next.isSealed() ? run.size() : sealed;
         if (next.isSealed() && bytes >= maxBytes) {
           break;
         }
       }
-      return run.subList(0, sealed);
+      return run;
     }
-  }
-
-  /** For when the page that vouched for {@code unsealed} was lost. */
-  private @Nullable Bulletin lastSealedBefore(Bulletin unsealed) {
-    int reporter = unsealed.reporter();
-    Page kept = vault.get(reporter, vault.highest(reporter));
-    long floor =
-        Math.max(
-            kept == null ? 0 : kept.header().number(), unsealed.number() - Bulletin.SEAL_SPACING);
-    for (long number = unsealed.number() - 1; number > floor; number--) {
-      Bulletin page = get(reporter, number);
-      if (page != null && page.isSealed()) {
-        return page;
-      }
-    }
-    return kept == null ? null : kept.bulletin();
   }
 
   private long highest(int reporter) {
-    return Math.max(shelf.highest(reporter), vault.highest(reporter));
+    return Math.max(ring.highest(reporter), vault.highest(reporter));
   }
 
-  private @Nullable Bulletin get(int reporter, long number) {
-    Bulletin followed = followed(reporter, number);
-    return followed == null ? witnessed(reporter, number) : followed;
-  }
-
-  /** Null unless the page is in the news itself. */
+  /** Null unless the page is still in memory. */
   public @Nullable Bulletin followed(int reporter, long number) {
-    byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
+    byte[] bytes = ring.get(reporter, number);
     bytesRead += bytes == null ? 0 : bytes.length;
     return bytes == null ? null : ByteReader.decode(bytes, Bulletin::read);
   }

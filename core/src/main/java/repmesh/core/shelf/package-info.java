@@ -1,2 +1,2 @@
-/** Pages and news as they lie on a node's disk, and how to find one. Touches only the disk. */
+/** Whole pages on a node's disk, recent news in its memory, and how to find one. */
 package repmesh.core.shelf;

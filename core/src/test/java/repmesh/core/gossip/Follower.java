@@ -28,7 +28,7 @@ public final class Follower implements Clock, Links, Registry.Listener {
   static final Roster ROSTER = Seats.roster(1, 1, 1, 1, 1, 1);
   public static final long START_MILLIS = 1_800_000_000_000L;
 
-  public final MemoryDisk disk = new MemoryDisk();
+  public final MemoryDisk disk;
   final List<Long> heard = new ArrayList<>();
   public final List<Message> sent = new ArrayList<>();
   public final List<Integer> addressees = new ArrayList<>();
@@ -47,11 +47,16 @@ public final class Follower implements Clock, Links, Registry.Listener {
   }
 
   public Follower(Roster roster) {
+    this(roster, new MemoryDisk());
+  }
+
+  Follower(Roster roster, MemoryDisk disk) {
+    this.disk = disk;
     var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
     self = new Self(host, 0, new Directory(roster), _ -> {});
     self.setTimeAtStart(START_MILLIS);
     vault = new Vault(disk);
-    recent = new RecentNews(disk, vault);
+    recent = new RecentNews(vault);
     registry =
         new Registry(self, new Papers(SignedRoster.unsigned(roster), List.of(), List.of()), this);
     gossip = new Gossip(self, recent, registry, 600_000, (page, _) -> heard.add(page.number()));

@@ -143,15 +143,6 @@ class GossipTest {
   }
 
   @Test
-  void pagesWhoseSealWasLostAreNeitherServedNorShownAsTheTail() {
-    node.takes(PEER, log);
-    node.disk.recent().of(AUTHOR).remove(40L);
-
-    assertThat(node.serves(AUTHOR, 1)).hasSize(32);
-    assertThat(node.recent.last(AUTHOR)).extracting(Bulletin::number).isEqualTo(32L);
-  }
-
-  @Test
   void pagesThatALiarLeavesInTheVaultDoNotHideThoseThatWereFollowed() {
     List<Bulletin> expired = grow(List.of(), 20, OLD_MILLIS - 600_000);
     List<Bulletin> alive = grow(expired, 3, OLD_MILLIS).subList(20, 23);

@@ -6,6 +6,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Bulletin;
+import repmesh.core.log.Page;
+import repmesh.core.log.Pages;
 import repmesh.core.log.Sequel;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
@@ -47,6 +49,18 @@ class RetirementsTest {
     node.gossip.logs().vouchFor(OLD_KEY, 3);
     node.takes(PEER, oldLog);
     assertThat(followed()).isEqualTo(3);
+  }
+
+  @Test
+  void aRestartForgetsNoEndAndMovesNone() {
+    node.gossip.tick();
+    oldLog.forEach(
+        page -> node.vault.put(new Page(page.header(), page.news(), Pages.body(), page.seal())));
+
+    var restarted = new Follower(node.self.roster(), node.disk);
+    restarted.takes(PEER, oldLog);
+
+    assertThat(restarted.gossip.logs().reached(OLD_KEY)).isEqualTo(2);
   }
 
   @Test

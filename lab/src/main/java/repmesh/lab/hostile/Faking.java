@@ -56,7 +56,7 @@ final class Faking {
   }
 
   private static Head falseHead(Means means, int log) {
-    long number = means.host().disk().recent().highest(log) + means.anyOf(HEAD_ERRORS);
+    long number = means.node().lastPage(log) + means.anyOf(HEAD_ERRORS);
     return new Head(log, number, means.random().nextInt(1 << 8));
   }
 }

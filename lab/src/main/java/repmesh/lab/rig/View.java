@@ -86,7 +86,7 @@ final class View implements AutoCloseable {
                 Thread.ofPlatform().name("rig-clerk").factory()),
             pulse.viewLate,
             pulse);
-    disk = FileDisk.open(folder, Rules.DEFAULT.keepNewsMillis(), task -> strand.after(0, task));
+    disk = FileDisk.open(folder, task -> strand.after(0, task));
     self = cast.self(seat, new NoLinks(), disk, new LuckiestOf(cast.seats()));
     judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
     pool = judgement.pool();

@@ -66,7 +66,7 @@ class DiskReplacementTest {
     world.retire(world.machine(1));
     publish(world);
     authors.forEach(Machine::kill);
-    world.timeline().runFor(SHORT_LIVED.keepNewsMillis() + 10_000);
+    world.timeline().runFor(SHORT_LIVED.memoryMillis() + 15_000);
 
     for (int i = 0; i < authors.size(); i++) {
       Machine author = authors.get(i);
@@ -93,7 +93,7 @@ class DiskReplacementTest {
     forker.start();
     List<Machine> honest = world.witnessesOf(forker).stream().filter(Machine::isHonest).toList();
     await(world, () -> honest.stream().allMatch(it -> knowsOfAFork(it, forker)), 30_000);
-    world.timeline().runFor(SHORT_LIVED.keepNewsMillis() + 10_000);
+    world.timeline().runFor(SHORT_LIVED.memoryMillis() + 15_000);
 
     for (Machine witness : honest) {
       wipe(witness);
@@ -113,7 +113,7 @@ class DiskReplacementTest {
     world.retire(author);
     publish(world);
     author.kill();
-    world.timeline().runFor(SHORT_LIVED.keepNewsMillis() + 10_000);
+    world.timeline().runFor(SHORT_LIVED.memoryMillis() + 15_000);
     List<Machine> founders = world.members();
     var added = new ArrayList<Machine>();
     while (world.witnessesOf(author).stream().anyMatch(founders::contains)) {

@@ -1,7 +1,6 @@
 package repmesh.node.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -15,7 +14,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Scratch;
@@ -26,7 +24,6 @@ import repmesh.node.logbook.Logbook;
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileDisk.class);
   private static final long SOON_MILLIS = 25;
-  private static final long FLUSH_MILLIS = 250;
   private static final long UPKEEP_MILLIS = 5_000;
   private static final long SCRUB_BYTES_PER_UPKEEP = 5 << 20;
 
@@ -46,45 +43,29 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final JournalFiles files;
   private final Journal journal;
   private final Vault vault;
-  private final Recent recent;
   private final FileScratch scratch;
   private final Upkeep upkeep;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
 
-  /** One thread commits. Two do chores, so that a long one does not hold up the news. */
+  /** One thread commits. Two do chores, so that a long one does not hold up the others. */
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(3, Thread.ofPlatform().name("disk-", 0).daemon().factory());
 
   /** Locks the folder, making it if need be, and reads what earlier runs left there. */
-  public static FileDisk open(Path dataDir, long recentMillis, Executor coreThread)
-      throws IOException {
-    FileDisk disk =
-        openWithoutChores(
-            dataDir,
-            recentMillis,
-            coreThread,
-            Sizes.REAL,
-            new Drive(),
-            () -> NANOSECONDS.toMillis(System.nanoTime()));
+  public static FileDisk open(Path dataDir, Executor coreThread) throws IOException {
+    FileDisk disk = openWithoutChores(dataDir, coreThread, Sizes.REAL, new Drive());
     disk.startChores();
     return disk;
   }
 
-  static FileDisk openWithoutChores(
-      Path dataDir,
-      long recentMillis,
-      Executor coreThread,
-      Sizes sizes,
-      Drive drive,
-      LongSupplier uptimeMillis)
+  static FileDisk openWithoutChores(Path dataDir, Executor coreThread, Sizes sizes, Drive drive)
       throws IOException {
     FileChannel lock = FolderLock.take(dataDir);
     try {
       Store store = Store.in(dataDir, drive);
-      var recent = new Recent(store, recentMillis, uptimeMillis);
-      var disk = new FileDisk(dataDir, lock, store, recent, sizes, coreThread);
+      var disk = new FileDisk(dataDir, lock, store, sizes, coreThread);
       disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
       return disk;
     } catch (IOException e) {
@@ -93,12 +74,10 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private FileDisk(
-      Path dataDir, FileChannel lock, Store store, Recent recent, Sizes sizes, Executor coreThread)
+  private FileDisk(Path dataDir, FileChannel lock, Store store, Sizes sizes, Executor coreThread)
       throws IOException {
     this.dataDir = dataDir;
     this.lock = lock;
-    this.recent = recent;
     this.sizes = sizes;
     this.coreThread = coreThread;
     files = new JournalFiles(store, sizes.zeroedBytes());
@@ -112,11 +91,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public Shelf vault() {
     return vault;
-  }
-
-  @Override
-  public Shelf recent() {
-    return recent;
   }
 
   @Override
@@ -173,20 +147,16 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() {
     journal.stop();
     threads.close();
-    recent.close();
     attempt(scratch::close);
     files.close();
     attempt(lock::close);
   }
 
   void startChores() {
-    every(FLUSH_MILLIS, recent::flush);
     every(UPKEEP_MILLIS, () -> doChores(SCRUB_BYTES_PER_UPKEEP));
   }
 
   void doChores(long scrubBytes) throws IOException {
-    recent.flush();
-    recent.rollOff();
     attempt(scratch::flush);
     upkeep.scrub(scrubBytes);
     if (failure() == null) {

@@ -1,7 +1,6 @@
 package repmesh.node.store;
 
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** Where the pages of one log lie: a sorted map from number to int, at five bytes a page. */
@@ -47,20 +46,6 @@ final class Places {
           row.present &= ~(1L << number);
           return row.present == 0 ? null : row;
         });
-  }
-
-  void removePlaces(IntPredicate unwanted) {
-    for (var each = rows.values().iterator(); each.hasNext(); ) {
-      Row row = each.next();
-      for (int i = 0; i < Long.SIZE; i++) {
-        if ((row.present & 1L << i) != 0 && unwanted.test(row.places[i])) {
-          row.present &= ~(1L << i);
-        }
-      }
-      if (row.present == 0) {
-        each.remove();
-      }
-    }
   }
 
   int size() {

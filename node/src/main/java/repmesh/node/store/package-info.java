@@ -4,6 +4,6 @@
  *
  * <p>Vault pages and named values go to one journal, so that a sync is one fdatasync. Full journal
  * files are emptied in the background: pages into volumes, and values that still count back into
- * the journal. News has files of its own. docs/formats.md is the specification.
+ * the journal. docs/formats.md is the specification.
  */
 package repmesh.node.store;

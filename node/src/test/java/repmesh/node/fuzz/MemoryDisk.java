@@ -10,15 +10,10 @@ import repmesh.core.host.Scratch;
 import repmesh.node.store.PlainShelf;
 
 /** A disk that never fails. */
-record MemoryDisk(
-    PlainShelf vault,
-    PlainShelf recent,
-    Scratch scratch,
-    Map<String, byte[]> values,
-    Executor later)
+record MemoryDisk(PlainShelf vault, Scratch scratch, Map<String, byte[]> values, Executor later)
     implements Disk {
   MemoryDisk(Executor later) {
-    this(new PlainShelf(), new PlainShelf(), new MemoryScratch(1 << 20), new HashMap<>(), later);
+    this(new PlainShelf(), new MemoryScratch(1 << 20), new HashMap<>(), later);
   }
 
   @Override
@@ -47,8 +42,6 @@ record MemoryDisk(
   }
 
   long bytes() {
-    return vault.bytes()
-        + recent.bytes()
-        + values.values().stream().mapToLong(it -> it.length).sum();
+    return vault.bytes() + values.values().stream().mapToLong(it -> it.length).sum();
   }
 }

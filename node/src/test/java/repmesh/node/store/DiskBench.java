@@ -1,8 +1,6 @@
 package repmesh.node.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,7 +11,6 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -33,16 +30,8 @@ class DiskBench {
   private final List<Long> tickNanos = Collections.synchronizedList(new ArrayList<>());
 
   @ParameterizedTest
-  @CsvSource({
-    "1, 3000, 60, 0, 0",
-    "1, 3000, 60, 0, 512",
-    "1, 3000, 60, 4096, 0",
-    "1, 3000, 60, 4096, 512",
-    "100, 100, 10, 64, 0",
-    "100, 100, 10, 64, 512"
-  })
-  void load(int nodes, int logs, int newsPerTick, int checkpointKib, int zeroedKib)
-      throws IOException, InterruptedException {
+  @CsvSource({"1, 0, 0", "1, 0, 512", "1, 4096, 0", "1, 4096, 512", "100, 64, 0", "100, 64, 512"})
+  void load(int nodes, int checkpointKib, int zeroedKib) throws IOException, InterruptedException {
     Sizes real = Sizes.REAL;
     var sizes =
         new Sizes(
@@ -53,7 +42,7 @@ class DiskBench {
             zeroedKib << 10);
     var loads = new ArrayList<Load>();
     for (int i = 0; i < nodes; i++) {
-      loads.add(new Load(folder.resolve("node-" + i), sizes, logs, newsPerTick, checkpointKib));
+      loads.add(new Load(folder.resolve("node-" + i), sizes, checkpointKib));
     }
     loads.forEach(Load::start);
     Thread.sleep(Duration.ofSeconds(SECONDS));
@@ -62,40 +51,6 @@ class DiskBench {
     System.out.printf(
         "%d nodes, checkpoint %d KiB, zeroed %d KiB: sync %s; core's tick %s%n",
         nodes, checkpointKib, zeroedKib, spread(syncNanos), spread(tickNanos));
-  }
-
-  @Test
-  void startWithTwelveMinutesOfNews() throws IOException {
-    int logs = 3_000;
-    int pages = 12 * 60 * 2;
-    writeNews(logs, pages);
-    long heapBefore = liveHeapBytes();
-    long start = System.nanoTime();
-    try (var disk = FileDisk.open(folder, Long.MAX_VALUE, Runnable::run)) {
-      long opened = System.nanoTime();
-      for (int i = 0; i < logs * pages; i++) {
-        assertNotNull(disk.recent().get(i / pages, 1 + i % pages));
-      }
-      System.out.printf(
-          "%d pages of news: open %.1f s, read all %.1f s, index %d MiB%n",
-          logs * pages,
-          (opened - start) / 1e9,
-          (System.nanoTime() - opened) / 1e9,
-          (liveHeapBytes() - heapBefore) >> 20);
-    }
-  }
-
-  private void writeNews(int logs, int pages) throws IOException {
-    try (var disk = FileDisk.open(folder, Long.MAX_VALUE, Runnable::run)) {
-      for (int i = 0; i < logs * pages; i++) {
-        disk.recent().put(i % logs, 1 + i / logs, new byte[200]);
-      }
-    }
-  }
-
-  private static long liveHeapBytes() {
-    System.gc();
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   private static String spread(List<Long> nanos) {
@@ -107,29 +62,17 @@ class DiskBench {
             sorted[sorted.length - 1] / 1e6);
   }
 
-  /** Each tick: news, two drafts, two pages and a sync. Each second: a checkpoint. */
+  /** Each tick: two drafts, two pages and a sync. Each second: a checkpoint. */
   private final class Load {
     final ScheduledExecutorService core = Executors.newSingleThreadScheduledExecutor();
     final FileDisk disk;
-    private final int logs;
-    private final int newsPerTick;
     private final byte[] checkpoint;
     private long ticks;
-    private long news;
     private long pages;
 
-    Load(Path data, Sizes sizes, int logs, int newsPerTick, int checkpointKib) throws IOException {
-      this.logs = logs;
-      this.newsPerTick = newsPerTick;
+    Load(Path data, Sizes sizes, int checkpointKib) throws IOException {
       checkpoint = new byte[checkpointKib << 10];
-      disk =
-          FileDisk.openWithoutChores(
-              data,
-              660_000,
-              core,
-              sizes,
-              new Drive(),
-              () -> NANOSECONDS.toMillis(System.nanoTime()));
+      disk = FileDisk.openWithoutChores(data, core, sizes, new Drive());
     }
 
     void start() {
@@ -140,9 +83,6 @@ class DiskBench {
 
     private void tick() {
       long start = System.nanoTime();
-      for (int i = 0; i < newsPerTick; i++, news++) {
-        disk.recent().put((int) (news % logs), 1 + news / logs, new byte[200]);
-      }
       for (int i = 0; i < 2; i++, pages++) {
         int log = (int) (pages % WITNESSED_LOGS);
         disk.save("draft-" + log, new byte[1000]);

@@ -33,19 +33,17 @@ public final class DiskTarget implements Target {
     Path folder = Files.createTempDirectory("repmesh-fuzz");
     try {
       Store store = Store.make(folder, MARK, new UnsyncedDrive());
-      for (String name : List.of("journal/1.journal", "recent/1.news", "vault/1/1.part")) {
+      for (String name : List.of("journal/1.journal", "vault/1/1.part")) {
         Path file = store.root().resolve(name);
         store.makeFolder(file.resolve("..").normalize());
         Files.write(file, withRightChecksums(input));
       }
       try (var small = new SmallDisk(folder, store.drive())) {
-        for (Shelf shelf : List.of(small.disk.vault(), small.disk.recent())) {
-          shelf.put(REPORTER, 3, new byte[] {3});
-          small.uptimeMillis += SmallDisk.LIFE_MILLIS;
-          small.disk.doChores(1);
-          assertThat(shelf.get(REPORTER, 3)).containsExactly(3);
-          assertAgreesWithItself(shelf);
-        }
+        Shelf shelf = small.disk.vault();
+        shelf.put(REPORTER, 3, new byte[] {3});
+        small.disk.doChores(1);
+        assertThat(shelf.get(REPORTER, 3)).containsExactly(3);
+        assertAgreesWithItself(shelf);
       }
     } finally {
       try (var files = Files.walk(folder)) {

@@ -11,7 +11,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -56,17 +55,17 @@ class FileDiskTest {
 
   @Test
   void aFolderInUseIsRefusedAndFreeOnceClosed() throws IOException {
-    try (var _ = FileDisk.open(folder, 1000, Runnable::run)) {
-      assertThatThrownBy(() -> FileDisk.open(folder, 1000, Runnable::run))
+    try (var _ = FileDisk.open(folder, Runnable::run)) {
+      assertThatThrownBy(() -> FileDisk.open(folder, Runnable::run))
           .hasMessageContaining(folder + " is locked by another process");
     }
-    FileDisk.open(folder, 1000, Runnable::run).close();
+    FileDisk.open(folder, Runnable::run).close();
   }
 
   @Test
   void anotherVersionOfTheFormatIsRefused() throws IOException {
     Files.createDirectory(folder.resolve("store-v3-0123456789abcdef"));
-    assertThatThrownBy(() -> FileDisk.open(folder, 1000, Runnable::run))
+    assertThatThrownBy(() -> FileDisk.open(folder, Runnable::run))
         .hasMessageContaining("is in disk format 3");
   }
 
@@ -192,43 +191,6 @@ class FileDiskTest {
         assertThat(small.disk.vault().firstMissing(1, 1)).isEqualTo(16);
         assertThat(small.disk.vault().ceiling(1, 16)).isEqualTo(25);
       }
-    }
-  }
-
-  @Test
-  void newsIsKeptForItsLifeOfRunningTimeAndTheHighestForLonger() throws IOException {
-    try (var small = new SmallDisk(folder, new Drive())) {
-      small.disk.recent().put(2, 4, page(4));
-      small.disk.recent().put(2, 5, page(5));
-      long life = SmallDisk.LIFE_MILLIS / 1000;
-      for (long second = 1; second <= 4 * life; second++) {
-        small.uptimeMillis += 1000;
-        small.disk.recent().put(1, second, page(second));
-        small.disk.doChores(0);
-        if (second % 7 == 0 && second > 2 * life) {
-          small.restart();
-        }
-        long oldest = small.disk.recent().ceiling(1, 1);
-        assertThat(oldest).isBetween(second - life * 5 / 4, Math.max(1, second - life));
-        assertThat(small.disk.recent().get(1, oldest)).isEqualTo(page(oldest));
-      }
-      assertThat(List.of(small.disk.recent().ceiling(2, 1), small.disk.recent().highest(2)))
-          .containsOnly(5L);
-      assertThat(small.disk.recent().get(2, 5)).isEqualTo(page(5));
-      assertThat(small.files(".news")).hasSizeLessThan(15);
-    }
-  }
-
-  @Test
-  void newsThatCannotBeWrittenIsMissing() throws IOException {
-    try (var small = new SmallDisk(folder, drive)) {
-      for (int number = 1; number <= 3; number++) {
-        drive.full = number == 2;
-        small.disk.recent().put(1, number, page(number));
-        small.disk.doChores(0);
-      }
-      assertThat(small.disk.recent().firstMissing(1, 1)).isEqualTo(2);
-      assertThat(small.disk.recent().get(1, 3)).isEqualTo(page(3));
     }
   }
 }

@@ -38,7 +38,6 @@ class RandomUseTest {
   void answersLikeAPlainMapWhileChoresRunAndAcrossRestarts(int seed) throws IOException {
     random = new SplittableRandom(seed);
     var vault = new PlainShelf();
-    var recent = new PlainShelf();
     var values = new HashMap<String, byte[]>();
     try (var small = new SmallDisk(folder, new Drive())) {
       for (int run = 0; run < 3; run++, small.restart()) {
@@ -46,7 +45,6 @@ class RandomUseTest {
         var chores = CompletableFuture.runAsync(() -> doChoresUntil(stop, small.disk));
         for (int step = 0; step < 400; step++) {
           putOrCompare(vault, small.disk.vault());
-          putOrCompare(recent, small.disk.recent());
           String name = "value-" + random.nextInt(step % 5 == 0 ? 40 : 3);
           assertThat(small.disk.load(name)).isEqualTo(values.get(name));
           values.put(name, bytes());
@@ -59,7 +57,6 @@ class RandomUseTest {
         chores.join();
       }
       vault.assertSame(small.disk.vault());
-      recent.assertSame(small.disk.recent());
       values.forEach((name, value) -> assertThat(small.disk.load(name)).isEqualTo(value));
     }
   }
@@ -105,11 +102,9 @@ class RandomUseTest {
   void eachFlippedBitCostsAtMostOnePageAndNeverAWrongOne(int seed) throws IOException {
     random = new SplittableRandom(seed);
     var vault = new PlainShelf();
-    var recent = new PlainShelf();
     try (var small = new SmallDisk(folder, new Drive())) {
       for (int step = 0; step < 300; step++) {
         putNew(vault, small.disk.vault());
-        putNew(recent, small.disk.recent());
         if (step == 200) {
           small.settle();
         }
@@ -127,11 +122,10 @@ class RandomUseTest {
       if (random.nextBoolean()) {
         small.restart();
       }
-      int lost = forgetLost(vault, small.disk.vault()) + forgetLost(recent, small.disk.recent());
+      int lost = forgetLost(vault, small.disk.vault());
       assertThat(lost).isBetween(1, flips);
       for (int run = 0; run < 2; run++, small.settle()) {
         vault.assertSame(small.disk.vault());
-        recent.assertSame(small.disk.recent());
       }
     }
   }

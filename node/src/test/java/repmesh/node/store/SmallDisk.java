@@ -12,15 +12,13 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
-/** A disk with tiny files and a hand-wound clock. The test's thread is its core thread. */
+/** A disk with tiny files. The test's thread is its core thread. */
 final class SmallDisk implements AutoCloseable {
   static final Sizes SIZES = new Sizes(4 << 10, 8, 256 << 10, 2, 1 << 10);
-  static final long LIFE_MILLIS = 80_000;
 
   final Path folder;
   final Drive drive;
   FileDisk disk;
-  long uptimeMillis;
   private final BlockingQueue<Runnable> coreTasks = new LinkedBlockingQueue<>();
 
   SmallDisk(Path folder, Drive drive) throws IOException {
@@ -32,7 +30,6 @@ final class SmallDisk implements AutoCloseable {
   /** After {@link #close}. */
   void start() throws IOException {
     coreTasks.clear();
-    uptimeMillis = 0;
     disk = open();
   }
 
@@ -91,7 +88,6 @@ final class SmallDisk implements AutoCloseable {
   }
 
   private FileDisk open() throws IOException {
-    return FileDisk.openWithoutChores(
-        folder, LIFE_MILLIS, coreTasks::add, SIZES, drive, () -> uptimeMillis);
+    return FileDisk.openWithoutChores(folder, coreTasks::add, SIZES, drive);
   }
 }

@@ -1,9 +1,7 @@
 package repmesh.lab.sim.world;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -31,8 +29,6 @@ public final class SimulatedDisk implements Disk {
 
   private record Write(Consumer<Layer> apply, Runnable whenDurable) {}
 
-  private record Arrival(long atMillis, int reporter, long number) {}
-
   private record Waiter(long writes, Runnable done) {}
 
   private final World world;
@@ -40,9 +36,7 @@ public final class SimulatedDisk implements Disk {
   private final RandomGenerator random;
   private final Layer cache = new Layer(new SimulatedShelf(this::putInVault), new TreeMap<>());
   private final Layer medium = blankLayer();
-  private final SimulatedShelf recent = new SimulatedShelf(this::putInRecent);
   private final Deque<Write> unsynced = new ArrayDeque<>();
-  private final Deque<Arrival> arrivals = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
   private Scratch scratch = new MemoryScratch(MUCH_MEMORY_BYTES);
   private long writes;
@@ -61,11 +55,6 @@ public final class SimulatedDisk implements Disk {
   @Override
   public Shelf vault() {
     return cache.vault;
-  }
-
-  @Override
-  public Shelf recent() {
-    return recent;
   }
 
   @Override
@@ -131,7 +120,6 @@ public final class SimulatedDisk implements Disk {
     lostMillis = world.nowMillis();
     medium.vault.lose(() -> random.nextDouble() < odds);
     medium.values.values().removeIf(_ -> random.nextDouble() < odds);
-    recent.lose(() -> random.nextDouble() < odds);
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
   }
@@ -146,17 +134,11 @@ public final class SimulatedDisk implements Disk {
   public Runnable backUp() {
     Layer copy = blankLayer();
     copy.copyFrom(medium);
-    Layer news = blankLayer();
-    news.vault.copyFrom(recent);
-    List<Arrival> arrived = new ArrayList<>(arrivals);
     return () -> {
       lostMillis = world.nowMillis();
       unsynced.clear();
       medium.copyFrom(copy);
       cache.copyFrom(copy);
-      recent.copyFrom(news.vault);
-      arrivals.clear();
-      arrivals.addAll(arrived);
     };
   }
 
@@ -172,12 +154,6 @@ public final class SimulatedDisk implements Disk {
     }
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
-    long lostSince = world.nowMillis() - random.nextInt(powerLost ? 30_000 : 1_000);
-    for (Arrival arrival : arrivals) {
-      if (arrival.atMillis >= lostSince && random.nextDouble() < odds) {
-        recent.set(arrival.reporter, arrival.number, null);
-      }
-    }
   }
 
   private void emptyScratch() {
@@ -194,16 +170,6 @@ public final class SimulatedDisk implements Disk {
         new Write(
             layer -> layer.vault.set(reporter, number, shared),
             () -> world.tell(watcher -> watcher.stored(machine, reporter, number, shared))));
-  }
-
-  private void putInRecent(int reporter, long number, byte[] page) {
-    long now = world.nowMillis();
-    recent.set(reporter, number, world.intern(page));
-    arrivals.add(new Arrival(now, reporter, number));
-    while (arrivals.element().atMillis < now - world.rules().keepNewsMillis()) {
-      Arrival old = arrivals.remove();
-      recent.set(old.reporter, old.number, null);
-    }
   }
 
   private void write(Write write) {

@@ -111,7 +111,7 @@ class TwinLogsTest {
         .hasSizeBetween(1, 2 * witnesses.size() * SEATS);
     for (Machine peer : honest) {
       assertThat(peer.node().status().forked()).isEmpty();
-      assertThat(peer.disk().recent().highest(guest)).isGreaterThan(140);
+      assertThat(peer.node().lastPage(guest)).isGreaterThan(140);
     }
   }
 

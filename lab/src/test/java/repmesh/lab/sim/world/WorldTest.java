@@ -7,13 +7,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import repmesh.core.bytes.Hash;
-import repmesh.core.log.Bulletin;
-import repmesh.core.log.Header;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Signer;
-import repmesh.core.shelf.RecentNews;
-import repmesh.core.shelf.Vault;
 import repmesh.lab.sim.world.Network.Way;
 
 /** A world that is too kind would let every seed pass. */
@@ -64,24 +59,6 @@ class WorldTest {
   }
 
   @Test
-  void aLogStampedAheadIsServedWhileItsOldestPagesLeaveTheDisk() {
-    world.members().forEach(Machine::kill);
-    // Not a member's, whose first pages the vault would serve.
-    int log = 7;
-    var news = new RecentNews(one.disk(), new Vault(one.disk()));
-    long memoryMillis = world.rules().memoryMillis();
-    long endMillis = world.nowMillis() + memoryMillis + 10_000;
-    for (Header head = Header.origin(log); world.nowMillis() < endMillis; ) {
-      head = after(head, world.nowMillis() + 2_000);
-      news.put(new Bulletin(head, VALUE, new byte[Signer.SIGNATURE_BYTES]));
-
-      assertThat(news.run(log, 1, world.nowMillis() - memoryMillis, 0)).isNotEmpty();
-      world.timeline().runFor(1_500);
-    }
-    assertThat(news.has(log, 1)).as("the first page is still there").isFalse();
-  }
-
-  @Test
   void aSilentCutIsNoticedLateAndAKillAtOnce() {
     Runnable heal = world.network().cut(List.of(other), Way.OUT);
     assertThat(world.timeline().runUntil(() -> !isLinked(), 3_500)).isFalse();
@@ -102,21 +79,6 @@ class WorldTest {
     assertThat(keys.verify(signer.key(), VALUE, signature)).isTrue();
     assertThat(keys.verify(signer.key(), new byte[] {2}, signature)).isFalse();
     assertThat(keys.verify(one.key(), VALUE, signature)).isFalse();
-  }
-
-  private static Header after(Header head, long stampMillis) {
-    return new Header(
-        head.reporter(),
-        head.number() + 1,
-        head.stampMillis(),
-        stampMillis,
-        stampMillis,
-        stampMillis,
-        head.nextSeq(),
-        0,
-        head.hash(),
-        Hash.NONE,
-        Hash.of(VALUE));
   }
 
   private boolean isLinked() {
