@@ -20,10 +20,12 @@ final class Arrivals {
   static final class Batch {
     final int peer;
     final List<Relayed> pages = new ArrayList<>(2);
+    final long sinceMillis;
     private int bytes;
 
-    private Batch(int peer) {
+    private Batch(int peer, long sinceMillis) {
       this.peer = peer;
+      this.sinceMillis = sinceMillis;
     }
   }
 
@@ -32,11 +34,11 @@ final class Arrivals {
   private long bytes;
 
   /** Returns false if there is no more room, and the page's batch must be taken now. */
-  boolean add(int peer, Relayed page) {
+  boolean add(int peer, Relayed page, long uptimeMillis) {
     Batch batch =
         byPeer
             .computeIfAbsent(peer, _ -> new Int2ObjectLinkedOpenHashMap<>(4))
-            .computeIfAbsent(page.reporter(), _ -> new Batch(peer));
+            .computeIfAbsent(page.reporter(), _ -> new Batch(peer, uptimeMillis));
     batch.pages.add(page);
     batch.bytes += page.weight();
     bytes += page.weight();

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,7 +20,8 @@ import repmesh.core.wire.Message.Position;
  * goes on to another, less and less often.
  *
  * <p>Only a few requests are open at a time, and the next goes out when the node has worked through
- * an answer. So the node itself sets the pace.
+ * an answer. So the node itself sets the pace. That is also how it makes up for being short of CPU:
+ * it sheds the logs that it cannot keep up with, and follows each again once it is filled in.
  */
 final class Gaps {
   /** A log with a younger page is alive here, and whoever has more of it has that in memory. */
@@ -52,7 +55,9 @@ final class Gaps {
   private final Logs logs;
   private final Pulls pulls;
   private final IntPredicate isRelayed;
+  private final Subscriptions subscriptions;
   private final HolderChoice holders;
+  private final IntSet shed = new IntOpenHashSet();
   private final Int2ObjectMap<Gap> byLog = new Int2ObjectLinkedOpenHashMap<>();
   private final Int2ObjectMap<Request> open = new Int2ObjectLinkedOpenHashMap<>();
   private final Every review = new Every(50);
@@ -61,6 +66,11 @@ final class Gaps {
   private final List<Gap> due = new ArrayList<>();
 
   private long fullAnswerAtMillis = Long.MIN_VALUE / 2;
+
+  /** Stops and starts the relaying of a log to this node. */
+  interface Subscriptions {
+    void setPaused(int log, boolean isPaused);
+  }
 
   private static final class Gap {
     final int log;
@@ -81,17 +91,21 @@ final class Gaps {
   private record Request(IntList logs, long sentMillis) {}
 
   /** {@code isRelayed} tells the logs that others follow through this node. */
-  Gaps(Self self, Logs logs, Pulls pulls, IntPredicate isRelayed) {
+  Gaps(Self self, Logs logs, Pulls pulls, IntPredicate isRelayed, Subscriptions subscriptions) {
     this.self = self;
     this.logs = logs;
     this.pulls = pulls;
     this.isRelayed = isRelayed;
+    this.subscriptions = subscriptions;
     this.holders = new HolderChoice(self);
   }
 
   /** The peer is asked too if the pages may be in its memory, or if the holders have failed. */
   void want(int peer, int log, long number) {
-    if (number <= logs.reached(log) || !logs.isFollowed(log) || pulls.shuns(peer, log)) {
+    if (number <= logs.reached(log)
+        || !logs.isFollowed(log)
+        || pulls.shuns(peer, log)
+        || isShed(log)) {
       return;
     }
     Gap gap = byLog.get(log);
@@ -106,10 +120,30 @@ final class Gaps {
     }
   }
 
-  /** The log's next page came unasked, so a claim of more was false or will be made again. */
+  /** Stops following the log, until a holder has no more of it than this node. */
+  void shed(int log) {
+    if (shed.add(log)) {
+      var gap = new Gap(log);
+      gap.claimed = Long.MAX_VALUE;
+      byLog.put(log, gap);
+      subscriptions.setPaused(log, true);
+      self.count("logs_shed");
+    }
+  }
+
+  boolean isShed(int log) {
+    return !shed.isEmpty() && shed.contains(log);
+  }
+
+  /** Whether it is more than the liars' sources could cause. */
+  boolean areManyShed() {
+    return 3 * shed.size() > self.roster().seatCount();
+  }
+
+  /** The log is live here. A claim of more was false, or will be made again. */
   void close(int log) {
-    if (!byLog.isEmpty()) {
-      byLog.remove(log);
+    if (!byLog.isEmpty() && byLog.remove(log) != null && shed.remove(log)) {
+      subscriptions.setPaused(log, false);
     }
   }
 
@@ -124,7 +158,10 @@ final class Gaps {
     int cutShort = Math.clamp(served, 1, request.logs().size()) - 1;
     for (int i = 0; i < request.logs().size(); i++) {
       Gap gap = byLog.get(request.logs().getInt(i));
-      if (gap != null && isFull && i >= cutShort) {
+      boolean hasMore = isFull && i >= cutShort;
+      if (gap != null && isShed(gap.log) && !(hasMore && isStill(gap.log))) {
+        close(gap.log);
+      } else if (gap != null && hasMore) {
         gap.failures = 0;
         gap.dueMillis = 0;
         due.addFirst(gap);
@@ -179,12 +216,7 @@ final class Gaps {
    * caught up early is followed live from then on, at several times the cost for each page.
    */
   private void listDue() {
-    byLog
-        .values()
-        .removeIf(gap ->
-            logs.reached(gap.log) >= gap.claimed
-                || gap.failures >= MOST_FAILURES
-                || !logs.isFollowed(gap.log));
+    byLog.values().stream().filter(this::isOver).toList().forEach(gap -> close(gap.log));
     due.clear();
     long horizon = logs.horizonMillis();
     for (Gap gap : byLog.values()) {
@@ -196,6 +228,12 @@ final class Gaps {
       }
     }
     due.sort(Comparator.comparingLong(gap -> -gap.rank));
+  }
+
+  private boolean isOver(Gap gap) {
+    return logs.reached(gap.log) >= gap.claimed
+        || gap.failures >= (isShed(gap.log) ? QUICK_TRIES : MOST_FAILURES)
+        || !logs.isFollowed(gap.log);
   }
 
   @SuppressWarnings("ReferenceEquality")

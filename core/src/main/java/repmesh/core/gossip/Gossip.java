@@ -45,6 +45,9 @@ public final class Gossip {
   /** What seems to be missing while pages wait is most often among them. */
   private static final long BUSY_PULL_MILLIS = 400;
 
+  /** A node that leaves relayed pages waiting this long cannot keep up with so many logs. */
+  private static final long SHED_MILLIS = 2_000;
+
   /** Hears the news of each page once, in its log's order. */
   public interface Listener {
     void heard(Header header, News news);
@@ -77,7 +80,7 @@ public final class Gossip {
     this.sources = new Sources(self);
     this.pulls = new Pulls(self, logs);
     this.server = new PullServer(self, recent, logs::horizonMillis);
-    this.gaps = new Gaps(self, logs, pulls, followers::hasAny);
+    this.gaps = new Gaps(self, logs, pulls, followers::hasAny, sources::setPaused);
     this.swaps = new Swaps(self, logs, pulls, gaps, registry, lateness);
     this.unreplayed = new ArrayDeque<>(self.directory().reporters());
     lateness.resize(self.roster().seatCount());
@@ -115,7 +118,8 @@ public final class Gossip {
       if (mayOffer(peer)
           && logs.counts(page.reporter())
           && !pulls.shuns(peer, page.reporter())
-          && !arrivals.add(peer, page)) {
+          && !gaps.isShed(page.reporter())
+          && !arrivals.add(peer, page, self.uptimeMillis())) {
         take(arrivals.take(peer, page.reporter()));
       }
     }
@@ -182,10 +186,7 @@ public final class Gossip {
 
   /** Sends what is due, and returns the uptime at which more will be. */
   public long poll() {
-    for (int i = 0; i < BATCHES_PER_POLL && !arrivals.isEmpty(); i++) {
-      Arrivals.Batch batch = arrivals.takeNext();
-      recent.chargeReads(self.rations(), batch.peer, () -> take(batch));
-    }
+    takeSomeArrivals();
     // Swaps bring the roster too, without which a node may know too few seats to learn the time.
     long nextSwap = swaps.poll();
     if (!isFollowing()) {
@@ -195,6 +196,8 @@ public final class Gossip {
     if (arrivals.isEmpty() || now - pulledAtMillis >= BUSY_PULL_MILLIS) {
       pulledAtMillis = now;
       pulls.flush();
+    }
+    if (arrivals.isEmpty()) {
       gaps.flush();
     }
     long due = Math.min(nextSwap, followers.flush());
@@ -210,6 +213,19 @@ public final class Gossip {
     logs.save();
     if (isFollowing()) {
       sources.tick();
+    }
+  }
+
+  private void takeSomeArrivals() {
+    for (int taken = 0; taken < BATCHES_PER_POLL && !arrivals.isEmpty(); ) {
+      Arrivals.Batch batch = arrivals.takeNext();
+      int log = batch.pages.getFirst().reporter();
+      if (self.uptimeMillis() - batch.sinceMillis < SHED_MILLIS) {
+        recent.chargeReads(self.rations(), batch.peer, () -> take(batch));
+        taken++;
+      } else if (sources.isSource(batch.peer, log)) {
+        gaps.shed(log);
+      }
     }
   }
 

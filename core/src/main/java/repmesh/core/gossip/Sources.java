@@ -45,6 +45,7 @@ final class Sources {
   private final Int2IntMap lateInARow = new Int2IntOpenHashMap();
   private final Int2ObjectMap<Overtaken> overtaken = new Int2ObjectLinkedOpenHashMap<>();
   private final IntSet unsettled = new IntLinkedOpenHashSet();
+  private final IntSet paused = new IntOpenHashSet();
   private final Every dial = new Every(1_000);
   private final Every renew = new Every(10_000);
   private boolean changed = true;
@@ -79,6 +80,13 @@ final class Sources {
 
   void linkDown(int peer) {
     changed |= current.values().removeIf((int source) -> source == peer);
+  }
+
+  /** A log that is paused is followed through nobody. */
+  void setPaused(int log, boolean isPaused) {
+    if (isPaused ? paused.add(log) : paused.remove(log)) {
+      unsettled.add(log);
+    }
   }
 
   boolean isSource(int peer, int log) {
@@ -117,6 +125,7 @@ final class Sources {
   private void wasLate(int log, int peer) {
     int source = current.get(log);
     if (source == peer
+        || paused.contains(log)
         || peer == self.number()
         || Reporter.isGuest(peer)
         || lateInARow.mergeInt(log, 1, Integer::sum) < LATE_IN_A_ROW) {
@@ -169,7 +178,10 @@ final class Sources {
     IntSet linked = new IntOpenHashSet(cellmates().intStream().filter(self::isLinked).toArray());
     reporters.forEach(reporter -> {
       int log = reporter.number();
-      int source = log == self.number() || reporter.retired() ? -1 : choose(log, linked);
+      int source =
+          log == self.number() || reporter.retired() || paused.contains(log)
+              ? -1
+              : choose(log, linked);
       int before = current.put(log, source);
       if (before != source && before >= 0) {
         stop.computeIfAbsent(before, _ -> new ArrayList<>()).add(log);

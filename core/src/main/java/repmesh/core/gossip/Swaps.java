@@ -20,7 +20,8 @@ import repmesh.core.wire.Message.Heads;
 
 /**
  * Compares log heads with a few partners in other cells, chosen in private. A withheld page looks
- * like silence and a fork looks like a log, until someone else shows what they have.
+ * like silence and a fork looks like a log, until someone else shows what they have. A node that is
+ * short of CPU compares only its papers.
  */
 public final class Swaps {
   private static final int PARTNERS = 3;
@@ -81,8 +82,10 @@ public final class Swaps {
     Partner partner = partner(peer);
     partner.heardAtMillis = now;
     self.rations().charge(peer, 20L * (heads.heads().size() + self.directory().reporters().size()));
-    shown.add(
-        new Shown(peer, ofKnownLogs(heads), now + graceMillis(self) + lateness.graceMillis()));
+    if (!gaps.areManyShed()) {
+      shown.add(
+          new Shown(peer, ofKnownLogs(heads), now + graceMillis(self) + lateness.graceMillis()));
+    }
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
@@ -161,7 +164,7 @@ public final class Swaps {
     long now = self.uptimeMillis();
     boolean brief = now < partner.inFullAtMillis;
     // Until there is a link, what is sent may be dropped, and serves only to dial.
-    if (self.isLinked(peer)) {
+    if (self.isLinked(peer) && !gaps.areManyShed()) {
       IntList changed = logs.changedAfter(brief ? partner.sentSerial : 0);
       for (int log : brief && theirs != null ? lessWhatTheyHave(changed, theirs) : changed) {
         long number = logs.reached(log);

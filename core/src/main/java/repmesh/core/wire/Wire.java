@@ -279,6 +279,20 @@ public final class Wire {
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 
+  private static final List<Class<?>> CAN_WAIT =
+      List.of(
+          Hold.class,
+          DraftCopy.class,
+          Seal.class,
+          Keep.class,
+          Fetch.class,
+          Fetched.class,
+          AskInventory.class,
+          Search.class,
+          Pull.class,
+          Pulled.class,
+          Heads.class);
+
   private Wire() {}
 
   /** Never empty, so a link may use an empty frame as its keep-alive. */
@@ -293,6 +307,17 @@ public final class Wire {
   /** Throws {@link MalformedException}, and nothing else, if the frame is no message. */
   public static Message decode(byte[] frame) {
     return ByteReader.decode(frame, in -> in.oneOf(FORMS).read().apply(in));
+  }
+
+  /**
+   * Whether the frame asks for work on pages, or brings old ones. A node that is short of CPU
+   * serves all others first, and may drop these. Relays are not among them: they are cheap to read,
+   * and the core ends a subscription when it sees them pile up.
+   */
+  public static boolean canWait(byte[] frame) {
+    return frame.length > 0
+        && (frame[0] & 0xff) < TYPES.size()
+        && CAN_WAIT.contains(TYPES.get(frame[0] & 0xff));
   }
 
   public static Position readPosition(ByteReader in) {

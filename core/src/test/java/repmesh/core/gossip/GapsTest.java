@@ -18,9 +18,11 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
 import repmesh.core.wire.Message.Pulled;
+import repmesh.core.wire.Message.Relay;
 
 class GapsTest {
   private static final Roster ROSTER = Seats.roster(16, 16, 16, 16);
@@ -114,6 +116,52 @@ class GapsTest {
     asked.clear();
     run(10_000, (_, _) -> NOTHING);
     assertThat(asked).isEmpty();
+  }
+
+  @Test
+  void aLogWhosePagesWaitTooLongIsShedAndFollowedAgainOnceItIsFilledIn() {
+    int source = cells.witness(node.self.cell(), AUTHOR);
+    node.gossip.tick();
+    node.gossip.relay(source, new Relay(List.of(LOG.get(EXPIRED + 20).bulletin())));
+    node.uptimeMillis += 2_000;
+    node.sent.clear();
+
+    node.gossip.poll();
+    node.gossip.tick();
+    assertThat(node.heard).isEmpty();
+    assertThat(node.sent).contains(new Follow(List.of(AUTHOR), false));
+
+    run(1_000, (_, pull) -> fromTheVault(pull));
+    node.gossip.tick();
+    assertThat(node.gossip.logs().reached(AUTHOR)).isEqualTo(PAGES);
+    assertThat(node.sent).contains(new Follow(List.of(AUTHOR), true));
+  }
+
+  @Test
+  void onlyALogsSourceCanMakeItShed() {
+    node.gossip.tick();
+    node.gossip.relay(CLAIMANT, new Relay(List.of(LOG.get(EXPIRED + 20).bulletin())));
+    node.uptimeMillis += 2_000;
+
+    node.gossip.poll();
+    node.gossip.tick();
+
+    assertThat(node.sent(Follow.class)).allMatch(Follow::on);
+  }
+
+  @Test
+  void aShedLogIsFollowedAgainThoughNoHolderAnswers() {
+    int source = cells.witness(node.self.cell(), AUTHOR);
+    node.gossip.tick();
+    node.gossip.relay(source, new Relay(List.of(LOG.get(EXPIRED + 20).bulletin())));
+    node.uptimeMillis += 2_000;
+    node.gossip.poll();
+    node.gossip.tick();
+
+    run(2_000, (_, _) -> null);
+    node.gossip.tick();
+
+    assertThat(node.sent).contains(new Follow(List.of(AUTHOR), true));
   }
 
   private Pulled fromTheVault(Pull pull) {

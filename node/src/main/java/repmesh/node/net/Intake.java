@@ -16,8 +16,12 @@ final class Intake {
   private static final byte[] NOTHING = {};
 
   private final Traffic traffic;
-  private final ArrayDeque<byte[]> frames = new ArrayDeque<>(2);
+  private final ArrayDeque<byte[]> prompt = new ArrayDeque<>(2);
+  private final ArrayDeque<byte[]> canWait = new ArrayDeque<>(2);
   private long bytes;
+
+  /** So many of those that can wait were there at the last {@link #dropStale}. */
+  private int stale;
 
   // The frame that is arriving.
   private int headerBytes;
@@ -40,7 +44,7 @@ final class Intake {
         fill(in);
       }
       if (headerBytes == Outbox.HEADER_BYTES && filled == length) {
-        frames.add(content);
+        framesOf(Priority.of(content)).add(content);
         count(Outbox.OVERHEAD_BYTES);
         startFrame();
       }
@@ -48,13 +52,27 @@ final class Intake {
   }
 
   boolean hasFrame() {
-    return !frames.isEmpty();
+    return !prompt.isEmpty() || !canWait.isEmpty();
   }
 
-  byte[] takeFrame() {
-    byte[] frame = frames.removeFirst();
+  boolean hasFrame(Priority priority) {
+    return !framesOf(priority).isEmpty();
+  }
+
+  byte[] takeFrame(Priority priority) {
+    byte[] frame = framesOf(priority).removeFirst();
     count(-frame.length - Outbox.OVERHEAD_BYTES);
+    stale -= priority == Priority.CAN_WAIT && stale > 0 ? 1 : 0;
     return frame;
+  }
+
+  /** Drops the frames that can wait, and have done so since before the last call. */
+  void dropStale() {
+    while (stale > 0) {
+      takeFrame(Priority.CAN_WAIT);
+      traffic.messagesShed++;
+    }
+    stale = canWait.size();
   }
 
   long bytes() {
@@ -62,9 +80,15 @@ final class Intake {
   }
 
   void clear() {
-    frames.clear();
+    prompt.clear();
+    canWait.clear();
+    stale = 0;
     startFrame();
     count(-bytes);
+  }
+
+  private ArrayDeque<byte[]> framesOf(Priority priority) {
+    return priority == Priority.PROMPT ? prompt : canWait;
   }
 
   private void fill(ByteBuf in) {

@@ -37,6 +37,9 @@ final class Link {
   private static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
   private static final int UNUSED_TICKS = 30 * TICKS_A_SECOND;
 
+  /** By then its sender has asked again, or has turned to someone else. */
+  private static final int STALE_TICKS = 2 * TICKS_A_SECOND;
+
   /** With this much waiting for the core, the socket is left unread. */
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
@@ -124,16 +127,13 @@ final class Link {
     return ageTicks;
   }
 
-  boolean hasFrame() {
-    return intake.hasFrame();
+  boolean hasFrame(Priority priority) {
+    return intake.hasFrame(priority);
   }
 
-  byte[] takeFrame() {
-    byte[] frame = intake.takeFrame();
-    if (!intake.hasFrame()) {
-      holdingTicks = 0;
-      channel.config().setAutoRead(true);
-    }
+  byte[] takeFrame(Priority priority) {
+    byte[] frame = intake.takeFrame(priority);
+    readOnIfEmpty();
     return frame;
   }
 
@@ -167,6 +167,10 @@ final class Link {
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
     silentTicks = intake.hasFrame() ? 0 : silentTicks + 1;
     holdingTicks = intake.bytes() > 0 ? holdingTicks + 1 : 0;
+    if (ageTicks % STALE_TICKS == 0 && intake.hasFrame()) {
+      intake.dropStale();
+      readOnIfEmpty();
+    }
   }
 
   boolean isExpired() {
@@ -191,6 +195,13 @@ final class Link {
     ChannelHandlerContext socket = channel.pipeline().context(meter);
     if (socket != null && channel.isRegistered()) {
       var _ = socket.close();
+    }
+  }
+
+  private void readOnIfEmpty() {
+    if (!intake.hasFrame()) {
+      holdingTicks = 0;
+      channel.config().setAutoRead(true);
     }
   }
 

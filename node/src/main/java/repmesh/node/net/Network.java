@@ -34,7 +34,7 @@ public final class Network implements Links, AutoCloseable {
   /** For all links together, each way. Above it, the links that burden it most are closed. */
   static final long MAX_HELD_BYTES = 32 << 20;
 
-  /** How long a turn reads before it answers. */
+  /** How long a turn reads frames of each priority, so a flood of prompt ones leaves half. */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   /** A small mesh has few messages to gather into a turn, so it would only lose time. */
@@ -45,7 +45,8 @@ public final class Network implements Links, AutoCloseable {
   private final CoreThread thread;
   private final Traffic traffic = new Traffic();
   private final Switchboard switchboard;
-  private final FairQueue readers = new FairQueue();
+  private final FairQueue promptReaders = new FairQueue();
+  private final FairQueue otherReaders = new FairQueue();
   private final ArrayDeque<Peer> writers = new ArrayDeque<>();
   private final InetSocketAddress address;
   private @Nullable Inbox inbox;
@@ -143,6 +144,7 @@ public final class Network implements Links, AutoCloseable {
         Map.entry("messages_received_total", traffic.messagesIn),
         Map.entry("messages_sent_total", traffic.messagesOut),
         Map.entry("messages_dropped_total", traffic.messagesDropped),
+        Map.entry("messages_shed_total", traffic.messagesShed),
         Map.entry("link_held_in_bytes", traffic.heldInBytes),
         Map.entry("link_held_out_bytes", traffic.heldOutBytes));
   }
@@ -172,26 +174,27 @@ public final class Network implements Links, AutoCloseable {
   }
 
   private long turn(LongSupplier poll) {
-    deliver();
+    deliver(Priority.PROMPT, promptReaders);
+    deliver(Priority.CAN_WAIT, otherReaders);
     long dueMillis = poll.getAsLong();
     flush();
     return Math.min(dueMillis, switchboard.dial());
   }
 
-  private void deliver() {
+  private void deliver(Priority priority, FairQueue readers) {
     long startNanos = System.nanoTime();
     long nowNanos = startNanos;
     while (!readers.isEmpty() && nowNanos - startNanos < SLICE_NANOS) {
       Peer peer = switchboard.peer(readers.next());
       Link link = peer == null ? null : peer.link;
-      if (peer == null || link == null || !link.hasFrame()) {
+      if (peer == null || link == null || !link.hasFrame(priority)) {
         continue;
       }
-      deliver(peer, link);
+      deliver(peer, link, link.takeFrame(priority));
       long beforeNanos = nowNanos;
       nowNanos = System.nanoTime();
       readers.charge(peer.number, nowNanos - beforeNanos);
-      if (link.hasFrame()) {
+      if (link.hasFrame(priority)) {
         readers.add(peer.number);
       }
     }
@@ -200,8 +203,7 @@ public final class Network implements Links, AutoCloseable {
     }
   }
 
-  private void deliver(Peer peer, Link link) {
-    byte[] frame = link.takeFrame();
+  private void deliver(Peer peer, Link link, byte[] frame) {
     Inbox core = inbox;
     if (frame.length == 0 || core == null) {
       return;
@@ -296,8 +298,12 @@ public final class Network implements Links, AutoCloseable {
 
     @Override
     public void readable(Peer peer) {
-      if (peer.link != null && peer.link.hasFrame()) {
-        readers.add(peer.number);
+      if (peer.link != null && peer.link.hasFrame(Priority.PROMPT)) {
+        promptReaders.add(peer.number);
+        thread.wake();
+      }
+      if (peer.link != null && peer.link.hasFrame(Priority.CAN_WAIT)) {
+        otherReaders.add(peer.number);
         thread.wake();
       }
       while (traffic.heldInBytes > MAX_HELD_BYTES) {

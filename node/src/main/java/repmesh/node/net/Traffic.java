@@ -7,6 +7,7 @@ final class Traffic {
   long messagesIn;
   long messagesOut;
   long messagesDropped;
+  long messagesShed;
   long linksMade;
   long dialsFailed;
   long connectionsRefused;

@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
 import net.jqwik.api.constraints.Size;
+import repmesh.core.wire.Message;
 import repmesh.core.wire.Wire;
 
 class IntakeTest {
@@ -25,8 +28,28 @@ class IntakeTest {
       intake.add(stream.readSlice(Math.min(size, stream.readableBytes())));
     }
 
-    frames.forEach(frame -> assertThat(intake.takeFrame()).isEqualTo(frame));
+    frames.forEach(frame -> assertThat(intake.takeFrame(Priority.of(frame))).isEqualTo(frame));
     assertThat(intake.hasFrame()).isFalse();
+    assertThat(traffic.heldInBytes).isZero();
+  }
+
+  @Example
+  void aProbeOvertakesPullsAndOnlyTheyAreDroppedWhenStale() {
+    var traffic = new Traffic();
+    var intake = new Intake(traffic);
+    byte[] probe = Wire.encode(new Message.Probe(1));
+    List<byte[]> pulls =
+        LongStream.range(0, 3).mapToObj(n -> Wire.encode(new Message.Pull(List.of(), n))).toList();
+    Stream.of(pulls.get(0), pulls.get(1), probe)
+        .forEach(frame -> intake.add(Unpooled.wrappedBuffer(RawPeer.frame(frame))));
+
+    intake.dropStale();
+    assertThat(intake.takeFrame(Priority.CAN_WAIT)).isEqualTo(pulls.get(0));
+    intake.add(Unpooled.wrappedBuffer(RawPeer.frame(pulls.get(2))));
+    intake.dropStale();
+
+    assertThat(intake.takeFrame(Priority.PROMPT)).isEqualTo(probe);
+    assertThat(intake.takeFrame(Priority.CAN_WAIT)).isEqualTo(pulls.get(2));
     assertThat(traffic.heldInBytes).isZero();
   }
 

@@ -37,7 +37,7 @@ class LinkTest implements Link.Owner {
                 int millis = 0;
                 for (; millis < 60_000 && !link.isExpired(); millis += Link.TICK_MILLIS) {
                   link.channel().pipeline().fireChannelRead(Unpooled.copyInt(0));
-                  link.takeFrame();
+                  link.takeFrame(Priority.PROMPT);
                   eachTick.accept(link);
                   link.tick();
                 }
