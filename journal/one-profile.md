@@ -27,7 +27,7 @@ in its own group, so the relay is still a witness. For real nodes the groups are
 
 ## What it found
 
-`./repmesh simulate --profile scaled --seeds 1..1200` on `d1eab18`: 25 seeds fail. With nothing changed but that a sample is every seat, all 25 pass. That reshuffles a run's
+`./repmesh simulate --profile scaled --seeds 1..1200` on `d1eab18`: 1,174 pass, 25 fail, and one was stopped. With nothing changed but that a sample is every seat, all 25 pass. That reshuffles a run's
 timing, so it is evidence and no proof. We read the traces of six failing seeds on `10f18a3`, and sorted the rest by their invariant.
 
 | seeds | invariant | cause | with a sample of 128 (arithmetic) |
@@ -38,6 +38,9 @@ timing, so it is evidence and no proof. We read the traces of six failing seeds 
 | 2 | `A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS` | A stale node needs 2*b* + 1 answers, widens its sample only after 8 s, and finds no quorum meanwhile | 111 of 128 must answer, so whenever a fifth is away |
 
 All are in `sync`, and none was in custody or gossip. They were not fixed with this change, so it did not make scaled seeds the default (`ProfileChoice.USUAL`).
+
+The one that was stopped, after 14 minutes of CPU, appears to be seed 1138, which alone reaches only 30 simulated seconds in 100. Five liars flood prefixes, and the nodes with little memory keep reading their
+evidence back from the disk. Whether it ends is not known. Seeds 1 to 3 of `--scenario large` pass, the last two on `6a92b23`.
 
 The scaled seeds can also catch what no standard seed reaches. With a reporter that never tells what it has held back, 3 of seeds 15..70 break
 `ONLY_EXPIRY_OR_A_QUORUM_LIFTS`, and pass without that bug. At first they hardly could have: nothing is held back unless a verdict lives over 40 s, and the short
