@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
-import repmesh.core.evidence.SortedStore;
+import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -49,7 +49,7 @@ final class EvidenceCost {
   private final Tape tape;
   private final Load load;
   private final Scales scales;
-  private final SortedStore store;
+  private final EvidenceStore store;
   private final SplittableRandom random = new SplittableRandom(1);
   private final Histogram callMicros = new Histogram(2);
   private final List<Prefix> toRead = new ArrayList<>();
@@ -76,7 +76,7 @@ final class EvidenceCost {
     int[] weights =
         IntStream.range(0, tape.seats()).map(n -> tape.isHonest(n) ? Weights.FULL : 0).toArray();
     scales.reweigh(new Weights(weights), nowMillis);
-    store = new SortedStore(Rules.DEFAULT, scales, Salt.draw(random));
+    store = new EvidenceStore(Rules.DEFAULT, scales, Salt.draw(random), (_, _) -> {});
   }
 
   /** Arguments: the tape, and plain|flood|replay. */
