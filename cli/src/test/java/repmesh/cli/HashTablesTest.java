@@ -45,7 +45,7 @@ class HashTablesTest {
           "its keys are salted numbers",
           """
           core.custody.RequestKeys core.evidence.Desk core.evidence.Drawer core.trust.Docket
-          core.trust.Finds
+          core.trust.Finds core.untold.LogScan
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
           """

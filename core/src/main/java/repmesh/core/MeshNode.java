@@ -27,6 +27,8 @@ import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Inquiries;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.pool.Block;
 import repmesh.core.pool.Decision;
@@ -53,6 +55,7 @@ import repmesh.core.telling.Cellmates;
 import repmesh.core.telling.Teller;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
+import repmesh.core.untold.UntoldVerdicts;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Papers;
 
@@ -88,6 +91,7 @@ public final class MeshNode implements Inbox {
   private final Cellmates cellmates;
   private final Teller teller;
   private final CellExchange cellExchange;
+  private final UntoldVerdicts untold;
   private final Author author;
   private final OwnVerdicts ownVerdicts;
   private final Repair repair;
@@ -115,7 +119,7 @@ public final class MeshNode implements Inbox {
         new Self(host, directory.placeOf(host.signer().key()).number(), directory, listener::warn);
     this.registry = new Registry(self, papers, new PapersListener());
     this.judgement = new Judgement(self, rules, registry::digest, listener);
-    this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), judgement::count);
+    this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), this::heard);
     this.probes = new Probes(self);
     this.freshness = new Freshness(self, gossip, probes, judgement, listener::conditionChanged);
     var tutor = new Tutor(self, registry, gossip, judgement);
@@ -141,9 +145,12 @@ public final class MeshNode implements Inbox {
             rules,
             self.roster().seatCount(),
             Salt.draw(self.random()));
-    judgement.pool().onWanted(prefix -> teller.wanted(prefix, self.uptimeMillis()));
+    var needs = new PoolNeeds(self, rules, judgement.pool(), teller);
+    this.untold =
+        new UntoldVerdicts(self, vault, rules.memoryMillis(), gossip.logs()::counts, needs);
+    judgement.pool().onWanted(this::wanted);
     this.cellExchange = new CellExchange(self, cellmates, teller);
-    this.author = new Author(self, vault, fetcher, teller, freshness, probes);
+    this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head, this::condition);
     this.inquiries =
@@ -377,6 +384,16 @@ public final class MeshNode implements Inbox {
     judgement.checkpoint();
   }
 
+  private void heard(Header page, News news) {
+    judgement.count(page, news);
+    untold.heard(page, news);
+  }
+
+  private void wanted(Prefix prefix) {
+    teller.wanted(prefix, self.uptimeMillis());
+    untold.wanted(prefix);
+  }
+
   private void tick() {
     probes.tick();
     registry.tick();
@@ -387,6 +404,7 @@ public final class MeshNode implements Inbox {
     fetcher.tick();
     inquiries.tick();
     teller.sweep(self.nowMillis(), self.uptimeMillis());
+    untold.tick();
     author.tick();
     repair.setRecovered(author.isWritable());
     repair.tick();
@@ -414,6 +432,7 @@ public final class MeshNode implements Inbox {
               ? "a retired key of " + reporter.name() + " has sealed two different logs"
               : reporter.name() + " has sealed two different logs; its weight is 0 from now on");
       judgement.forked(reporter);
+      untold.forked(reporter.number());
     }
 
     @Override

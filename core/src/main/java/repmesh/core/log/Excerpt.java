@@ -15,6 +15,9 @@ import repmesh.core.bytes.Hash;
  * @param proof the hashes that stand for the other leaves
  */
 public record Excerpt(SealedHeader page, List<Leaf> leaves, List<Hash> proof) {
+  /** So an excerpt fits into any page that has its usual room. */
+  public static final int MAX_ENTRIES = 512;
+
   /** What the header and the check of its seal count as, in items of the carrier's allowance. */
   private static final int SEAL_ITEMS = 64;
 
@@ -83,13 +86,13 @@ public record Excerpt(SealedHeader page, List<Leaf> leaves, List<Hash> proof) {
     return size;
   }
 
-  static Excerpt read(ByteReader in) {
+  public static Excerpt read(ByteReader in) {
     SealedHeader page = SealedHeader.read(in);
     int entryCount = page.header().entryCount();
     int leafCount = Math.ceilDiv(entryCount, EntryTree.LEAF_ENTRIES);
     var leaves = new ArrayList<Leaf>();
     int next = 0;
-    for (int left = in.upTo(leafCount); left > 0; left--) {
+    for (int left = in.upTo(MAX_ENTRIES / EntryTree.LEAF_ENTRIES); left > 0; left--) {
       int index = next + in.upTo(leafCount - 1 - next);
       leaves.add(readLeaf(in, index, entryCount - index * EntryTree.LEAF_ENTRIES));
       next = index + 1;
@@ -102,7 +105,7 @@ public record Excerpt(SealedHeader page, List<Leaf> leaves, List<Hash> proof) {
     return new Excerpt(page, leaves, proof);
   }
 
-  void write(ByteWriter out) {
+  public void write(ByteWriter out) {
     page.write(out);
     out.number(leaves.size());
     int next = 0;

@@ -1,0 +1,57 @@
+package repmesh.core;
+
+import java.util.List;
+import repmesh.core.host.Self;
+import repmesh.core.log.News;
+import repmesh.core.log.Prefix;
+import repmesh.core.pool.Block;
+import repmesh.core.pool.Demand;
+import repmesh.core.pool.Pool;
+import repmesh.core.quorum.Rules;
+import repmesh.core.telling.Teller;
+import repmesh.core.untold.Needs;
+
+/** A holder tells for a silent reporter by the rules that it follows for itself. */
+record PoolNeeds(Self self, Rules rules, Pool pool, Teller teller) implements Needs {
+  /** The stamp of a verdict that is told late is rounded to a second. */
+  private static final long ROUNDING_MILLIS = 1_000;
+
+  @Override
+  public boolean isCurrent() {
+    return pool.scales().isCurrent(self.nowMillis());
+  }
+
+  @Override
+  public boolean isWanted(Prefix prefix) {
+    return teller.isWanted(prefix);
+  }
+
+  @Override
+  public boolean isBlocked(Prefix prefix) {
+    return pool.headroom(prefix) == Demand.BLOCKED;
+  }
+
+  @Override
+  public boolean wouldAdd(Prefix prefix, int seat, int confidence, long stampMillis) {
+    Block block = pool.block(prefix, self.nowMillis());
+    if (block != null
+        && block.untilMillis() >= stampMillis + rules.lifeMillis() + rules.holdMillis()) {
+      return false;
+    }
+    boolean[] known = {false};
+    pool.forEachVerdict(
+        prefix,
+        (reporter, attack, heldConfidence, heldMillis) ->
+            known[0] |=
+                reporter == seat
+                    && attack
+                    && heldConfidence >= confidence
+                    && heldMillis > stampMillis - ROUNDING_MILLIS);
+    return !known[0];
+  }
+
+  @Override
+  public void count(int seat, long stampMillis, List<News.Item> items) {
+    pool.count(seat, stampMillis, new News(items, List.of()), self.nowMillis());
+  }
+}

@@ -1,0 +1,169 @@
+package repmesh.core.untold;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Excerpt;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Page;
+import repmesh.core.shelf.Vault;
+
+/**
+ * What one log owes, waiting for this holder's turn. The first in line goes at once, the next three
+ * a wave later, and all others a wave after that. Each leaves out what it has heard by then, so one
+ * copy is usual, and any one honest holder is enough.
+ *
+ * <p>Each log has a token bucket of its own, so a liar's cannot use up what a dead reporter's
+ * needs.
+ */
+final class ExcerptQueue {
+  /** Time for a holder to seal a page, and for the others to hear it. */
+  private static final long WAVE_MILLIS = 1_000;
+
+  private static final int SECOND_WAVE_HOLDERS = 3;
+
+  /** The living renew a hold first, which most often leaves nothing to add. */
+  private static final long RENEWAL_MILLIS = 4_000;
+
+  /** The buckets of the logs that a node holds together refill no faster than its allowance. */
+  private static final int RATE_DIVISOR = 64;
+
+  private static final int MOST_OWED = 8_192;
+
+  /** What opening a page and asking about one of its entries are worth, in entries read. */
+  private static final int PAGE_WORK = 32;
+
+  private static final int ASK_WORK = 16;
+
+  private final int log;
+  private final int ownSeat;
+  private final Vault vault;
+  private final SilentLogs silent;
+  private final Needs needs;
+  private final PriorityQueue<Turn> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(Turn::lookAtMillis));
+
+  /** When holders are short of tokens, each begins with what the others leave until later. */
+  private final PriorityQueue<Turn> ready =
+      new PriorityQueue<>(
+          Comparator.comparing((Turn turn) -> !turn.owed.urgent())
+              .thenComparingInt(Turn::place)
+              .thenComparingLong(Turn::sinceMillis));
+
+  private long paidUntilMillis;
+
+  private record Turn(Owed owed, long sinceMillis, long lookAtMillis, int place) {
+    Turn at(long nextMillis, int nextPlace) {
+      return new Turn(owed, sinceMillis, nextMillis, nextPlace);
+    }
+  }
+
+  ExcerptQueue(int log, int ownSeat, Vault vault, SilentLogs silent, Needs needs) {
+    this.log = log;
+    this.ownSeat = ownSeat;
+    this.vault = vault;
+    this.silent = silent;
+    this.needs = needs;
+  }
+
+  /** False if there is no room. */
+  boolean add(Owed owed, long nowMillis) {
+    return waiting.size() + ready.size() < (owed.urgent() ? MOST_OWED : MOST_OWED / 2)
+        && waiting.add(new Turn(owed, nowMillis, nowMillis, 0));
+  }
+
+  boolean isEmpty() {
+    return waiting.isEmpty() && ready.isEmpty();
+  }
+
+  boolean hasBacklog() {
+    return !ready.isEmpty();
+  }
+
+  private boolean hasDue(long nowMillis) {
+    return !waiting.isEmpty() && waiting.peek().lookAtMillis <= nowMillis;
+  }
+
+  /** Readies what has come to its turn, up to about so much work. Returns how much it was. */
+  int advance(int work, IntList witnesses, long horizonMillis, long nowMillis) {
+    int done = 0;
+    for (; done < work && hasDue(nowMillis); done += PAGE_WORK) {
+      Turn turn = waiting.remove();
+      Owed owed = turn.owed;
+      if (silent.hasSettled(log, owed.dueMillis())) {
+        continue;
+      }
+      int place = silent.placeInLine(ownSeat, witnesses, owed.part() * 31 + log, nowMillis);
+      long turnMillis =
+          Math.max(turn.sinceMillis, silent.silentFromMillis(log))
+              + (owed.urgent() ? 0 : RENEWAL_MILLIS)
+              + WAVE_MILLIS * (place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2);
+      if (nowMillis < turnMillis) {
+        // Those ahead in line may turn out to have died with the reporter.
+        waiting.add(turn.at(Math.min(turnMillis, nowMillis + WAVE_MILLIS / 2), place));
+        continue;
+      }
+      Page page = vault.get(log, owed.page());
+      done +=
+          ASK_WORK * owed.offsets().cardinality() + (page == null ? 0 : page.header().entryCount());
+      if (stillOwed(owed, page, horizonMillis, nowMillis)) {
+        ready.add(turn.at(nowMillis, place));
+      }
+    }
+    return done;
+  }
+
+  /** A hold leaves most of the bucket for prefixes that are not blocked yet. */
+  boolean canPassOn(Allowance allowance, long nowMillis) {
+    long burstMillis = RATE_DIVISOR * allowance.burstMillis() / 2;
+    return !ready.isEmpty()
+        && paidUntilMillis - nowMillis
+            < (ready.peek().owed.urgent() ? burstMillis : burstMillis / 4);
+  }
+
+  /** The first that is ready, unless it has been heard meanwhile or must wait for more room. */
+  @Nullable Excerpt take(int room, Allowance allowance, long horizonMillis, long nowMillis) {
+    Turn turn = ready.remove();
+    Owed owed = turn.owed;
+    Page page = silent.hasSettled(log, owed.dueMillis()) ? null : vault.get(log, owed.page());
+    if (page == null || !stillOwed(owed, page, horizonMillis, nowMillis)) {
+      return null;
+    }
+    Excerpt excerpt = Excerpt.of(page, owed.offsets());
+    if (excerpt.size() > room) {
+      waiting.add(turn);
+      return null;
+    }
+    paidUntilMillis =
+        Math.max(paidUntilMillis, nowMillis)
+            + (long) (excerpt.size() * allowance.itemMillis() * RATE_DIVISOR);
+    return excerpt;
+  }
+
+  /** Strikes off what has been heard, and tells whether anything is left. */
+  private boolean stillOwed(Owed owed, @Nullable Page page, long horizonMillis, long nowMillis) {
+    if (page == null
+        || page.header().stampMillis() < horizonMillis
+        || page.header().stampMillis() > nowMillis + ExcerptCounter.AHEAD_MILLIS) {
+      return false;
+    }
+    List<Entry> entries = page.openBody().entries();
+    BitSet offsets = owed.offsets();
+    for (int i = offsets.nextSetBit(0); i >= 0; i = offsets.nextSetBit(i + 1)) {
+      // A page that was lost from the disk may have been repaired from the other side of a fork.
+      Entry entry = i < entries.size() ? entries.get(i) : null;
+      offsets.set(
+          i,
+          entry != null
+              && entry.kind() == Kind.ATTACK
+              && needs.wouldAdd(
+                  entry.prefix(), log, entry.confidence(), page.header().stampMillis()));
+    }
+    return !offsets.isEmpty();
+  }
+}

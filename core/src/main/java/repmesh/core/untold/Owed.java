@@ -1,0 +1,19 @@
+package repmesh.core.untold;
+
+import java.util.BitSet;
+import repmesh.core.log.Excerpt;
+
+/**
+ * Accusations in one part of a page that the mesh should have heard.
+ *
+ * @param dueMillis since when their reporter had to tell them
+ * @param urgent false if they can only lengthen a hold
+ */
+record Owed(long page, BitSet offsets, long dueMillis, boolean urgent) {
+  static final int PART_ENTRIES = Excerpt.MAX_ENTRIES;
+
+  /** The same at every holder, and different for each part of a log. */
+  long part() {
+    return page * PART_ENTRIES + offsets.nextSetBit(0) / PART_ENTRIES;
+  }
+}

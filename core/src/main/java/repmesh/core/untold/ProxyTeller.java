@@ -1,0 +1,215 @@
+package repmesh.core.untold;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Excerpt;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
+import repmesh.core.shelf.Vault;
+import repmesh.core.table.Salt;
+import repmesh.core.telling.Pace;
+
+/**
+ * Tells for the silent reporters whose pages this node holds, as a witness, a stand-in or a keeper.
+ * While all logs speak, it only notes the stamps of their pages.
+ */
+final class ProxyTeller {
+  /** In entries read: about 10 ms of a tick, which the logs share in turns. */
+  private static final int TICK_WORK = 49_152;
+
+  private static final long SURVEY_MILLIS = 200;
+  private static final int TURN_WORK = 2_048;
+  private static final int LOOKUPS_PER_TICK = 16_384;
+  private static final int MOST_WANTED = 1 << 17;
+  private static final int MOST_TAKEN_PER_PAGE = 256;
+
+  private final Self self;
+  private final Vault vault;
+  private final Needs needs;
+  private final IntPredicate counts;
+  private final long memoryMillis;
+  private final Salt salt;
+  private final SilentLogs silent = new SilentLogs();
+  private final Int2ObjectLinkedOpenHashMap<HeldLog> held = new Int2ObjectLinkedOpenHashMap<>();
+  private final ArrayDeque<Prefix> wanted = new ArrayDeque<>();
+  private final Every survey = new Every(SURVEY_MILLIS);
+
+  /** For each silent log, the last page of it that was found to be too old to matter. */
+  private final Int2LongMap expired = new Int2LongOpenHashMap();
+
+  private boolean hasExcerpts;
+
+  /** It outlasts the silence, so that a log which comes and goes is not read again each time. */
+  private record HeldLog(IntList witnesses, LogScan scan, ExcerptQueue queue) {}
+
+  ProxyTeller(Self self, Vault vault, Needs needs, IntPredicate counts, long memoryMillis) {
+    this.counts = counts;
+    this.self = self;
+    this.vault = vault;
+    this.needs = needs;
+    this.memoryMillis = memoryMillis;
+    this.salt = Salt.draw(self.random());
+  }
+
+  /** A page of any log has been followed. */
+  void heard(Header page, News news) {
+    silent.heard(page, news);
+  }
+
+  /** Reporters must now tell their accusations of the prefix. Calls nothing back. */
+  void wanted(Prefix prefix) {
+    if (!held.isEmpty() && wanted.size() < MOST_WANTED) {
+      wanted.add(prefix);
+    }
+  }
+
+  void tick() {
+    hasExcerpts = false;
+    if (!needs.isCurrent() || !self.reporter().isSeated()) {
+      return;
+    }
+    if (survey.isDue(self.uptimeMillis())) {
+      findSilentLogs();
+    }
+    lookUpWanted();
+    work();
+    for (HeldLog log : held.values()) {
+      hasExcerpts |= log.queue.canPassOn(allowance(), self.nowMillis());
+    }
+  }
+
+  boolean hasExcerpts() {
+    return hasExcerpts;
+  }
+
+  /** Excerpts of at most that size together, from each log in turn. */
+  List<Excerpt> take(int room) {
+    var taken = new ArrayList<Excerpt>();
+    int left = room;
+    for (int tries = 0, idle = 0;
+        hasExcerpts && tries < MOST_TAKEN_PER_PAGE && idle < held.size(); ) {
+      ExcerptQueue queue = held.getAndMoveToLast(held.firstIntKey()).queue;
+      if (!queue.canPassOn(allowance(), self.nowMillis())) {
+        idle++;
+        continue;
+      }
+      idle = 0;
+      tries++;
+      Excerpt excerpt = queue.take(left, allowance(), horizonMillis(), self.nowMillis());
+      if (excerpt != null) {
+        taken.add(excerpt);
+        left -= excerpt.size();
+      }
+    }
+    hasExcerpts = false;
+    return taken;
+  }
+
+  Pace pace() {
+    return Pace.of(self.profile().loadOf(self.roster().seatCount()));
+  }
+
+  private void findSilentLogs() {
+    long now = self.nowMillis();
+    // A mesh that is merely slow must not be given more to do.
+    silent.expectEvery(pace().heartbeatMillis() + 4 * self.queueing().millis());
+    held.int2ObjectEntrySet()
+        .removeIf(log ->
+            !self.directory().get(log.getIntKey()).isSeated()
+                || !counts.test(log.getIntKey())
+                || (!log.getValue().scan.forgetBefore(horizonMillis())
+                    && log.getValue().queue.isEmpty()));
+    for (Reporter seat : self.roster().seats()) {
+      int log = seat.number();
+      if (log != self.number() && now >= silent.silentFromMillis(log) && counts.test(log)) {
+        long highest = vault.highest(log);
+        if (held.containsKey(log) || isWorthReading(log, highest)) {
+          HeldLog silentLog = held.computeIfAbsent(log, _ -> hold(log));
+          silentLog.scan.extendTo(highest);
+          if (!silentLog.queue.hasBacklog()) {
+            silentLog.scan.rereadInTime(self.random(), SURVEY_MILLIS, now);
+          }
+        }
+      }
+    }
+  }
+
+  private boolean isWorthReading(int log, long number) {
+    if (number == expired.get(log)) {
+      return false;
+    }
+    Page page = vault.get(log, number);
+    if (page == null || page.header().stampMillis() < horizonMillis()) {
+      expired.put(log, number);
+      return false;
+    }
+    // After a start, this node may not have followed the log as far as it holds it.
+    silent.heard(page.header(), News.decode(page.news()));
+    return self.nowMillis() >= silent.silentFromMillis(log);
+  }
+
+  private HeldLog hold(int log) {
+    self.count("silent_logs_read");
+    Cells cells = self.directory().witnessGroups();
+    IntList witnesses =
+        IntArrayList.toList(
+            IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, log)));
+    return new HeldLog(
+        witnesses,
+        new LogScan(log, vault, silent, needs, salt),
+        new ExcerptQueue(log, self.number(), vault, silent, needs));
+  }
+
+  private void lookUpWanted() {
+    var batch = new ArrayList<Prefix>();
+    while (!wanted.isEmpty() && batch.size() * held.size() < LOOKUPS_PER_TICK) {
+      batch.add(wanted.removeFirst());
+    }
+    if (!batch.isEmpty()) {
+      for (HeldLog log : held.values()) {
+        log.scan.wanted(batch, self.nowMillis(), owed -> owe(log, owed));
+      }
+    }
+  }
+
+  private void work() {
+    long now = self.nowMillis();
+    for (int done = 0, idle = 0; done < TICK_WORK && idle < held.size(); ) {
+      HeldLog log = held.getAndMoveToLast(held.firstIntKey());
+      int turn =
+          log.scan.read(TURN_WORK, horizonMillis(), now, owed -> owe(log, owed))
+              + log.queue.advance(TURN_WORK, log.witnesses, horizonMillis(), now);
+      done += turn;
+      idle = turn == 0 ? idle + 1 : 0;
+    }
+  }
+
+  private void owe(HeldLog log, Owed owed) {
+    if (!log.queue.add(owed, self.nowMillis())) {
+      self.count("excerpts_dropped");
+    }
+  }
+
+  private Allowance allowance() {
+    return Allowance.toWrite(self.roster(), self.number());
+  }
+
+  private long horizonMillis() {
+    return self.nowMillis() - memoryMillis;
+  }
+}

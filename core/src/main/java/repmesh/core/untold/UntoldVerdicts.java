@@ -1,0 +1,95 @@
+package repmesh.core.untold;
+
+import java.util.ArrayList;
+import java.util.function.IntPredicate;
+import repmesh.core.custody.Telling;
+import repmesh.core.host.Self;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Excerpt;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Prefix;
+import repmesh.core.shelf.Vault;
+import repmesh.core.telling.Pace;
+
+/** Counts the excerpts that others carry, and chooses those that this node's pages do. */
+public final class UntoldVerdicts {
+  /**
+   * Excerpts leave alone what the quota reserves for this node's own untold accusations, but for so
+   * much of a page. That is less than the quota gains meanwhile.
+   */
+  private static final int LEAST_SHARE = 400;
+
+  private final Self self;
+  private final ExcerptCounter counter;
+  private final RecentExcerpts recent;
+  private final ProxyTeller proxy;
+  private Header ownHead;
+  private long pageAtMillis;
+  private long carriedAtMillis = Long.MIN_VALUE / 2;
+
+  /** {@code counts} is false for a log that has forked. */
+  public UntoldVerdicts(
+      Self self, Vault vault, long memoryMillis, IntPredicate counts, Needs needs) {
+    this.self = self;
+    this.ownHead = Header.origin(self.number());
+    this.counter = new ExcerptCounter(self, counts, needs);
+    this.recent = new RecentExcerpts(self.random());
+    this.proxy = new ProxyTeller(self, vault, needs, counts, memoryMillis);
+  }
+
+  /** A page of any log has been followed. */
+  public void heard(Header page, News news) {
+    ownHead = page.reporter() == self.number() ? page : ownHead;
+    proxy.heard(page, news);
+    for (Excerpt excerpt : news.excerpts()) {
+      if (counter.count(page, excerpt)) {
+        recent.counted(page.reporter(), excerpt, self.uptimeMillis());
+      }
+    }
+  }
+
+  /** Reporters must now tell their accusations of the prefix. Calls nothing back. */
+  public void wanted(Prefix prefix) {
+    proxy.wanted(prefix);
+  }
+
+  public void forked(int reporter) {
+    recent.forked(reporter, self.roster().seatCount(), self.uptimeMillis());
+  }
+
+  public void tick() {
+    recent.forget(self.uptimeMillis());
+    proxy.tick();
+  }
+
+  /** The policy for an author that tells its own news by {@code own}. */
+  public Telling besides(Telling own) {
+    return new CarryingTeller(own, this);
+  }
+
+  /** The uptime at which a page is due for the sake of excerpts. They hurry within the budget. */
+  long dueMillis() {
+    if (!proxy.hasExcerpts() && !recent.hasDue(self.uptimeMillis())) {
+      return Long.MAX_VALUE;
+    }
+    Pace pace = proxy.pace();
+    return Math.max(pageAtMillis + pace.leastMillis(), carriedAtMillis + pace.hurryMillis());
+  }
+
+  /** Adds excerpts to the news of this node's next page, which may be of that size at most. */
+  News addTo(News news, int room) {
+    pageAtMillis = self.uptimeMillis();
+    if (dueMillis() == Long.MAX_VALUE) {
+      return news;
+    }
+    carriedAtMillis = pageAtMillis;
+    int clientRoom =
+        Allowance.toWrite(self.roster(), self.number()).clientRoom(ownHead, self.nowMillis());
+    int share = Math.min((room - news.size()) * 3 / 4, Math.max(LEAST_SHARE, clientRoom));
+    var excerpts = new ArrayList<>(recent.take(share, pageAtMillis));
+    excerpts.addAll(proxy.take(share - News.NONE.carrying(excerpts).size()));
+    self.count("excerpts_carried", excerpts.size());
+    return news.carrying(excerpts);
+  }
+}

@@ -1,0 +1,9 @@
+/**
+ * Tells the accusations that a silent reporter has logged and never told. Those who hold its pages
+ * put excerpts of them into their own news, so gossip carries them to every node and the carrier's
+ * allowance pays. Reads the vault, and sends no message of its own.
+ *
+ * <p>{@code ExcerptCounter} is what every node must do alike. The rest is policy on the sending
+ * side, which starts at {@code ProxyTeller}.
+ */
+package repmesh.core.untold;

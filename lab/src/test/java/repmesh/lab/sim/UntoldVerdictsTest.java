@@ -1,0 +1,85 @@
+package repmesh.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import repmesh.core.custody.Outcome;
+import repmesh.core.inquiry.Exhibit;
+import repmesh.core.inquiry.Explanation;
+import repmesh.core.inquiry.Inquiries;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
+import repmesh.lab.sim.world.Machine;
+import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.Physics;
+import repmesh.lab.sim.world.Trace;
+import repmesh.lab.sim.world.World;
+
+/**
+ * The 34 seats are one cell, so one of each site may leave a prefix untold. A block takes eight.
+ */
+class UntoldVerdictsTest {
+  private static final int SEATS = 34;
+  private static final int LOST = 13;
+  private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
+
+  enum Loss {
+    KILLED,
+    PAUSED,
+    CUT_OFF,
+    UNABLE_TO_WRITE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void verdictsThatWereAcknowledgedAndNeverToldCountWhenTheirReportersAreLost(Loss loss) {
+    var world =
+        new World(
+            IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
+            Rules.DEFAULT.with(Profile.scaledDown(SEATS, 1, 1).leavingUntold(12)),
+            new Physics(60, 5, 5, 50, false, false),
+            new SplittableRandom(1),
+            Trace.NONE);
+    var mesh = new RunningMesh(world);
+    List<Machine> lost = mesh.machines(0, LOST);
+    List<Machine> rest = mesh.machines(LOST, SEATS);
+    world.members().forEach(Machine::start);
+    mesh.runFor(12_000);
+    for (Machine sensor : lost.subList(0, 4)) {
+      accuse(mesh, sensor);
+      mesh.runFor(8_000);
+    }
+
+    switch (loss) {
+      case KILLED -> lost.forEach(Machine::kill);
+      case PAUSED -> lost.forEach(Machine::pause);
+      case CUT_OFF -> world.network().cut(lost, Way.BOTH);
+      case UNABLE_TO_WRITE -> lost.forEach(it -> it.disk().setFull(true));
+    }
+    mesh.runFor(20_000);
+    assertThat(rest).as("all is untold").allMatch(it -> it.node().decide(ATTACKER).support() == 0);
+    rest.subList(0, 4).forEach(sensor -> accuse(mesh, sensor));
+    mesh.runFor(10_000);
+
+    assertThat(rest).allMatch(it -> RunningMesh.blocks(it, ATTACKER));
+    var answers = new ArrayList<Explanation>();
+    rest.getLast()
+        .call(node -> node.explain(new Inquiries.Question(ATTACKER, true, true), answers::add));
+    world.timeline().runUntil(() -> !answers.isEmpty(), 20_000);
+    assertThat(answers.getFirst().exhibits()).hasSize(8).allMatch(Exhibit::signed);
+  }
+
+  private static void accuse(RunningMesh mesh, Machine sensor) {
+    var verdict = new Entry(Kind.ATTACK, ATTACKER, Category.SCAN, Entry.CERTAIN);
+    assertThat(mesh.post(sensor, verdict, null)).isInstanceOf(Outcome.Acknowledged.class);
+  }
+}

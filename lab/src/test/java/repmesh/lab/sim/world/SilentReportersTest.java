@@ -1,0 +1,322 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Body;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.EntryTree;
+import repmesh.core.log.Excerpt;
+import repmesh.core.log.Header;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.pool.State;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message;
+
+/**
+ * Nine of 25 seats are dead. The test goes on with their logs, so it chooses what they leave
+ * untold, who holds it, and when they fall silent. A block takes six seats.
+ */
+class SilentReportersTest {
+  private static final int SEATS = 25;
+  private static final int GHOSTS = 9;
+  private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
+  private static final Entry ACCUSATION = accusation(ATTACKER, 100);
+
+  private final World world =
+      new World(
+          IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
+          new Rules(0.21, 300_000, 60_000, Profile.scaledDown(SEATS, SEATS, 1).leavingUntold(12)),
+          new Physics(60, 5, 5, 50, false, false),
+          new SplittableRandom(1),
+          Trace.NONE);
+  private final List<Machine> live = world.members().subList(GHOSTS, SEATS);
+  private final Map<Machine, Header> heads = new HashMap<>();
+
+  SilentReportersTest() {
+    world.members().forEach(Machine::start);
+    runFor(8_000);
+    for (Machine ghost : ghosts(GHOSTS)) {
+      var vault = new Vault(ghost.disk());
+      heads.put(
+          ghost,
+          Objects.requireNonNull(vault.get(ghost.number(), vault.highest(ghost.number())))
+              .header());
+      ghost.kill();
+    }
+    runFor(200);
+  }
+
+  @Test
+  void aQuorumThatDiesBeforeItHasToldAnythingBlocks() {
+    ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+
+    assertAllBlockInTime();
+  }
+
+  @Test
+  void settledVerdictsWaitForMinutesUntilTheirPrefixWarms() {
+    ghosts(3).forEach(ghost -> log(ghost, amongOthers(ACCUSATION), News.NONE, live));
+    heartbeats(ghosts(3), 8, News.NONE);
+    runFor(120_000);
+    assertThat(total("excerpts_carried")).isZero();
+
+    accuse(live.subList(0, 3));
+
+    assertAllBlockInTime();
+    runFor(20_000);
+    assertThat(total("excerpts_carried")).isEqualTo(3);
+    assertThat(total("verdicts_passed_on")).isEqualTo(3L * live.size());
+  }
+
+  @Test
+  void aReporterThatStillSpeaksIsLeftToTellForItself() {
+    ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    accuse(live.subList(0, 3));
+    heartbeats(ghosts(3), 15, News.NONE);
+
+    assertThat(total("excerpts_carried")).isZero();
+    assertThat(live).noneMatch(SilentReportersTest::blocks);
+    assertAllBlockInTime();
+  }
+
+  @Test
+  void aReporterThatSaysItIsBehindIsSpokenFor() {
+    ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    heartbeats(ghosts(3), 8, News.NONE);
+    accuse(live.subList(0, 3));
+    heartbeats(ghosts(3), 10, News.NONE.markedBehind());
+
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
+  /** The other witnesses are alive and ahead in line, and have nothing or say nothing. */
+  @Test
+  void oneHonestHolderIsEnoughThoughItIsNoWitness() {
+    ghosts(6).forEach(it -> log(it, amongOthers(ACCUSATION), News.NONE, List.of(keeperOf(it))));
+
+    assertAllBlockInTime();
+  }
+
+  @Test
+  void aHolderThatRestartsStillSpeaksAndOneThatWasWipedCountsTheSame() {
+    Machine holder = live.getLast();
+    ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, List.of(holder)));
+    heartbeats(ghosts(3), 8, News.NONE);
+    holder.kill();
+    holder.start();
+    runFor(15_000);
+    accuse(live.subList(0, 3));
+    assertAllBlockInTime();
+
+    Machine wiped = live.get(5);
+    wiped.kill();
+    wiped.disk().damage(1);
+    wiped.start();
+    runFor(20_000);
+
+    assertThat(live).allMatch(it -> support(it) == 6.0 / SEATS);
+  }
+
+  @Test
+  void aVerdictThatComesBothWaysCountsOnce() {
+    ghosts(4).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    runFor(8_000);
+    assertThat(live).allMatch(it -> support(it) == 4.0 / SEATS);
+
+    var late = new News(List.of(new News.Item(Kind.ATTACK, ATTACKER, 100, 8_000)), List.of());
+    ghosts(4).forEach(ghost -> log(ghost, List.of(), late, live));
+    runFor(8_000);
+
+    assertThat(live).allMatch(it -> support(it) == 4.0 / SEATS && !blocks(it));
+  }
+
+  @Test
+  void aHoldLastsAsLongAsTheUntoldVerdictsEarn() {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(200_000);
+    long accusedMillis = world.wallMillis();
+    ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    runFor(60_000);
+    assertThat(total("excerpts_carried")).as("while the prefix needs no more").isZero();
+
+    runFor(60_000);
+
+    assertThat(live)
+        .allMatch(it -> it.node().blocks().getFirst().untilMillis() == accusedMillis + 360_000);
+  }
+
+  /** The one holder is given more than it may pass on, by a liar that never tells. */
+  @Test
+  void aFloodOfUntoldAccusationsIsCappedAndHoldsUpNoOtherLog() {
+    Machine liar = world.machine(GHOSTS - 1);
+    Machine holder = keeperOf(liar);
+    var random = new SplittableRandom(2);
+    for (int page = 0; page < 4; page++) {
+      List<Entry> flood =
+          random.ints(9_000).mapToObj(address -> accusation(Prefix.v4(address, 32), 1)).toList();
+      log(liar, flood, News.NONE.markedBehind(), List.of(holder));
+      runFor(200);
+    }
+    runFor(8_000);
+    assertThat(count(holder, "excerpts_carried")).as("of 72").isBetween(25L, 35L);
+
+    ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, List.of(holder)));
+
+    assertAllBlockInTime();
+  }
+
+  @Test
+  void aCarrierCannotPutWordsIntoAnotherSeatsMouth() {
+    Machine liar = world.machine(GHOSTS - 1);
+    var excerpts = new ArrayList<Excerpt>();
+    for (Machine seat : ghosts(6)) {
+      Excerpt genuine = excerptOf(next(seat, List.of(accusation(ATTACKER, 1)), News.NONE));
+      Excerpt invented = excerptOf(next(seat, List.of(ACCUSATION), News.NONE));
+      var unsigned = new SealedHeader(invented.header(), genuine.page().seal());
+      excerpts.add(new Excerpt(genuine.page(), invented.leaves(), invented.proof()));
+      excerpts.add(new Excerpt(unsigned, invented.leaves(), invented.proof()));
+    }
+
+    log(liar, List.of(), News.NONE.carrying(excerpts), live);
+    runFor(3_000);
+
+    assertThat(total("excerpts_refused")).isEqualTo(12L * live.size());
+    assertThat(live).allMatch(it -> support(it) == 0);
+  }
+
+  /** No honest node holds the quoted pages, and only the victim ever sees the one that quotes. */
+  @Test
+  void whatAForkerShowsToOneNodeReachesAll() {
+    Machine forker = world.machine(GHOSTS - 1);
+    Machine victim = live.getFirst();
+    List<Excerpt> excerpts =
+        ghosts(4).stream().map(it -> excerptOf(next(it, List.of(ACCUSATION), News.NONE))).toList();
+    Page shown = next(forker, List.of(), News.NONE.carrying(excerpts));
+    Page other = next(forker, List.of(), News.NONE);
+    for (Machine node : live) {
+      Page page = node.equals(victim) ? shown : other;
+      give(node, forker, new Message.Relay(List.of(page.bulletin())));
+    }
+    runFor(10_000);
+
+    assertThat(live).allMatch(it -> it.node().status().forked().contains(forker.number()));
+    assertThat(live).allMatch(it -> support(it) == 4.0 / SEATS);
+  }
+
+  private List<Machine> ghosts(int count) {
+    return world.members().subList(0, count);
+  }
+
+  private Machine keeperOf(Machine author) {
+    List<Machine> witnesses = world.witnessesOf(author);
+    return live.stream().filter(it -> !witnesses.contains(it)).findFirst().orElseThrow();
+  }
+
+  private void accuse(List<Machine> accusers) {
+    accusers.forEach(it -> it.call(node -> node.post(List.of(ACCUSATION), null, _ -> {})));
+  }
+
+  private void heartbeats(List<Machine> ghosts, int seconds, News news) {
+    for (int second = 0; second < seconds; second++) {
+      runFor(1_000);
+      ghosts.forEach(ghost -> log(ghost, List.of(), news, List.of()));
+    }
+  }
+
+  /** The holders get the whole page, and everyone its news. */
+  private void log(Machine ghost, List<Entry> entries, News news, List<Machine> holders) {
+    Page page = next(ghost, entries, news);
+    heads.put(ghost, page.header());
+    holders.forEach(holder -> give(holder, ghost, new Message.Keep(page)));
+    live.forEach(node -> give(node, ghost, new Message.Relay(List.of(page.bulletin()))));
+  }
+
+  private Page next(Machine ghost, List<Entry> entries, News news) {
+    Header last = Objects.requireNonNull(heads.get(ghost));
+    byte[] body = ByteWriter.encode(new Body(entries, List.of())::write);
+    byte[] newsBytes = ByteWriter.encode(news::write);
+    long stamp = world.wallMillis();
+    Allowance allowance = Allowance.toWrite(world.roster().roster(), ghost.number());
+    var header =
+        new Header(
+            ghost.number(),
+            last.number() + 1,
+            last.stampMillis(),
+            stamp,
+            allowance.paidUntil(
+                last.paidUntilMillis(), stamp, Math.max(entries.size(), news.size())),
+            allowance.quota().usedUntil(last, stamp, news),
+            last.nextSeq(),
+            entries.size(),
+            last.number() == 0 ? Hash.NONE : last.hash(),
+            EntryTree.hashOf(body),
+            Hash.of(newsBytes));
+    Hash mesh = world.roster().roster().meshId();
+    return new Page(
+        header, newsBytes, body, SealedHeader.sign(header, mesh, ghost.signer()).seal());
+  }
+
+  private void assertAllBlockInTime() {
+    world.timeline().runUntil(() -> live.stream().allMatch(SilentReportersTest::blocks), 10_000);
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
+  private long total(String name) {
+    return live.stream().mapToLong(it -> count(it, name)).sum();
+  }
+
+  private static long count(Machine machine, String name) {
+    return machine.node().status().counts().getOrDefault(name, 0L);
+  }
+
+  private void runFor(long millis) {
+    world.timeline().runFor(millis);
+  }
+
+  private static void give(Machine to, Machine from, Message message) {
+    to.call(node -> node.receive(from.number(), message));
+  }
+
+  private static boolean blocks(Machine machine) {
+    return machine.node().decide(ATTACKER).state() == State.BLOCK;
+  }
+
+  private static double support(Machine machine) {
+    return machine.node().decide(ATTACKER).support();
+  }
+
+  private static Excerpt excerptOf(Page page) {
+    return Excerpt.of(page, BitSet.valueOf(new long[] {1}));
+  }
+
+  private static List<Entry> amongOthers(Entry entry) {
+    var entries = new ArrayList<Entry>();
+    IntStream.range(0, 100).forEach(i -> entries.add(accusation(Prefix.v4(10 << 24 | i, 32), 1)));
+    entries.add(42, entry);
+    return entries;
+  }
+
+  private static Entry accusation(Prefix prefix, int confidence) {
+    return new Entry(Kind.ATTACK, prefix, Category.SCAN, confidence);
+  }
+}
