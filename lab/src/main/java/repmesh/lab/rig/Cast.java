@@ -108,8 +108,12 @@ final class Cast {
     return !isHonest(seat) && (collusion.keepsWarm() || collusion.floodPerSecond() > 0);
   }
 
+  boolean witnesses(int seat, int log) {
+    return witnesses[cellOf(seat)][log] == seat;
+  }
+
   boolean nodeWitnesses(int log) {
-    return witnesses[cellOf(node)][log] == node;
+    return witnesses(node, log);
   }
 
   /** What the core's classes need, to act for a seat. */

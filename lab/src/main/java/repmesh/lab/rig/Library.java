@@ -18,6 +18,10 @@ import repmesh.core.wire.Message.Holding;
  */
 final class Library {
   private static final long KEPT_MILLIS = Rules.DEFAULT.memoryMillis() + 30_000;
+
+  /** About as long as a node has in memory the news of a log that it does not witness. */
+  private static final long RECENT_MILLIS = 12_000;
+
   private static final int MOST_FETCHED = 256;
   private static final int MOST_FETCHED_BYTES = 256 << 10;
 
@@ -67,14 +71,19 @@ final class Library {
     return heard.isEmpty() ? null : heard.getLast().page().header();
   }
 
-  /** What a seat answers to one position of a pull. */
+  /** What a seat answers to one position of a pull. Only a witness or the author has old pages. */
   List<Bulletin> run(int seat, int log, long from, long sinceMillis, int maxBytes) {
     var run = new ArrayList<Bulletin>();
-    List<Sealed> heard = heard(seat, log, cast.clock.uptimeMillis());
+    long now = cast.clock.uptimeMillis();
+    List<Sealed> heard = heard(seat, log, now);
+    boolean hasAll = seat == log || cast.witnesses(seat, log);
     int bytes = 0;
     for (int i = Math.max(0, placeOf(log, from)); i < heard.size() && bytes < maxBytes; i++) {
       Bulletin bulletin = heard.get(i).page().bulletin();
       if (bulletin.header().stampMillis() >= sinceMillis) {
+        if (!hasAll && heard.get(i).atMillis() < now - RECENT_MILLIS) {
+          break;
+        }
         run.add(bulletin);
         bytes += bulletin.weight();
       }
