@@ -40,6 +40,8 @@ public final class Witness {
   /** What making this node sync its disk is worth, against a peer's ration. */
   private static final int SYNC_BYTES = 8_000;
 
+  private static final int SEATS_PER_WAIT_MILLI = 120;
+
   /** An author that has sent nothing for this long has gone back to its own witness. */
   private static final long PAUSE_MILLIS = 10_000;
 
@@ -175,8 +177,16 @@ public final class Witness {
       service.remember(draft);
       self.disk().save(draftName(author), ByteWriter.encode(draft::write));
       self.disk()
-          .sync(() -> self.send(author, new Held(number, draft.incarnation(), draft.attempt())));
+          .syncWithin(
+              draftWaitMillis(),
+              () -> self.send(author, new Held(number, draft.incarnation(), draft.attempt())));
     }
+  }
+
+  /** In a large mesh pages are far apart, and a witness has many drafts to share a sync. */
+  private long draftWaitMillis() {
+    int seats = self.profile().loadOf(self.roster().seatCount());
+    return Math.min(Disk.SOON_MILLIS, seats / SEATS_PER_WAIT_MILLI);
   }
 
   public void seal(int author, long number, byte[] seal) {

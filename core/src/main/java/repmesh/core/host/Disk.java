@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
  * and no sync completes for as long as it has one.
  */
 public interface Disk {
+  long SOON_MILLIS = 25;
+
   /** Whole sealed pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
@@ -19,10 +21,17 @@ public interface Disk {
   byte @Nullable [] load(String name);
 
   /** Calls back, later and in order, once all that was put or saved before is on the disk. */
-  void sync(Runnable done);
+  default void sync(Runnable done) {
+    syncWithin(0, done);
+  }
 
-  /** As {@link #sync}, but may wait some 25 ms for another sync to share. */
-  void syncSoon(Runnable done);
+  /** As {@link #sync}, for what is in no hurry. */
+  default void syncSoon(Runnable done) {
+    syncWithin(SOON_MILLIS, done);
+  }
+
+  /** As {@link #sync}, but may wait so long for another sync to share. Each writes 4 KiB. */
+  void syncWithin(long millis, Runnable done);
 
   /** What is wrong with the disk, in words for an operator, or null if all is well. */
   @Nullable String failure();

@@ -44,13 +44,8 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
-  public void sync(Runnable done) {
+  public void syncWithin(long millis, Runnable done) {
     syncs.add(done);
-  }
-
-  @Override
-  public void syncSoon(Runnable done) {
-    sync(done);
   }
 
   @Override

@@ -23,7 +23,6 @@ import repmesh.node.logbook.Logbook;
 /** A node's data folder. It keeps the arrays that it is given, so they must not change. */
 public final class FileDisk implements Disk, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileDisk.class);
-  private static final long SOON_MILLIS = 25;
   private static final long UPKEEP_MILLIS = 5_000;
   private static final long SCRUB_BYTES_PER_UPKEEP = 5 << 20;
 
@@ -80,7 +79,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.lock = lock;
     this.sizes = sizes;
     this.coreThread = coreThread;
-    files = new JournalFiles(store, sizes.zeroedBytes());
+    files = new JournalFiles(store);
     journal = new Journal(dataDir, files, sizes);
     var volumes = new Volumes(store, sizes.volumePages());
     vault = new Vault(journal, volumes);
@@ -109,13 +108,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   @Override
-  public void sync(Runnable done) {
-    callWhenDurable(journal.commitWithin(0), done);
-  }
-
-  @Override
-  public void syncSoon(Runnable done) {
-    callWhenDurable(journal.commitWithin(SOON_MILLIS), done);
+  public void syncWithin(long millis, Runnable done) {
+    callWhenDurable(journal.commitWithin(millis), done);
   }
 
   @Override

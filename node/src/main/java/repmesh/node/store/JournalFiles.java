@@ -22,15 +22,12 @@ final class JournalFiles implements AutoCloseable {
 
   private final Store store;
   private final Path folder;
-  private final int zeroedBytes;
   private final Queue<RecordFile> closed = new ConcurrentLinkedQueue<>();
   private long lastNumber;
   private @Nullable RecordFile growing;
   private long end;
-  private long zeroedEnd;
 
-  JournalFiles(Store store, int zeroedBytes) throws IOException {
-    this.zeroedBytes = zeroedBytes;
+  JournalFiles(Store store) throws IOException {
     this.store = store;
     folder = store.makeFolder(store.root().resolve(FOLDER));
     for (long number : numbersIn(store)) {
@@ -67,10 +64,6 @@ final class JournalFiles implements AutoCloseable {
     var start = new Place(growing, end);
     try {
       long newEnd = growing.write(items, end);
-      if (newEnd > zeroedEnd) {
-        zeroedEnd = newEnd + zeroedBytes;
-        growing.writeZeros(newEnd, zeroedEnd);
-      }
       growing.sync();
       if (end == 0) {
         store.drive().syncFolder(folder);
@@ -114,6 +107,5 @@ final class JournalFiles implements AutoCloseable {
     }
     growing = null;
     end = 0;
-    zeroedEnd = 0;
   }
 }

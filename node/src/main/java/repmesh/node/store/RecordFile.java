@@ -20,7 +20,6 @@ final class RecordFile implements AutoCloseable {
   private static final int GUESS_BYTES = 2 << 10;
 
   private static final int SECTOR_BYTES = 4 << 10;
-  private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(CALL_BYTES).asReadOnlyBuffer();
 
   interface Visitor {
     void visit(Item item, long offset) throws IOException;
@@ -66,12 +65,6 @@ final class RecordFile implements AutoCloseable {
       }
     }
     return written;
-  }
-
-  void writeZeros(long from, long to) throws IOException {
-    for (long at = from; at < to; at += CALL_BYTES) {
-      drive.write(path, channel, ZEROS.slice(0, (int) Math.min(to - at, CALL_BYTES)), at);
-    }
   }
 
   void sync() throws IOException {

@@ -7,10 +7,7 @@ package repmesh.node.store;
  * @param volumePages how many page numbers one volume covers; part of the format
  * @param backlogBytes the most that waits in memory for the disk
  * @param retryMillis the pause before another try after a failure
- * @param zeroedBytes how far the journal is zeroed ahead: a sync into space that is already written
- *     need not also sync the size of the file
  */
-record Sizes(
-    long journalBytes, int volumePages, long backlogBytes, long retryMillis, int zeroedBytes) {
-  static final Sizes REAL = new Sizes(16 << 20, 4096, 64 << 20, 1000, 512 << 10);
+record Sizes(long journalBytes, int volumePages, long backlogBytes, long retryMillis) {
+  static final Sizes REAL = new Sizes(16 << 20, 4096, 64 << 20, 1000);
 }

@@ -27,12 +27,7 @@ record MemoryDisk(PlainShelf vault, Scratch scratch, Map<String, byte[]> values,
   }
 
   @Override
-  public void sync(Runnable done) {
-    later.execute(done);
-  }
-
-  @Override
-  public void syncSoon(Runnable done) {
+  public void syncWithin(long millis, Runnable done) {
     later.execute(done);
   }
 

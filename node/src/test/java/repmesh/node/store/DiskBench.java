@@ -30,27 +30,19 @@ class DiskBench {
   private final List<Long> tickNanos = Collections.synchronizedList(new ArrayList<>());
 
   @ParameterizedTest
-  @CsvSource({"1, 0, 0", "1, 0, 512", "1, 4096, 0", "1, 4096, 512", "100, 64, 0", "100, 64, 512"})
-  void load(int nodes, int checkpointKib, int zeroedKib) throws IOException, InterruptedException {
-    Sizes real = Sizes.REAL;
-    var sizes =
-        new Sizes(
-            real.journalBytes(),
-            real.volumePages(),
-            real.backlogBytes(),
-            real.retryMillis(),
-            zeroedKib << 10);
+  @CsvSource({"1, 0", "1, 4096", "100, 64"})
+  void load(int nodes, int checkpointKib) throws IOException, InterruptedException {
     var loads = new ArrayList<Load>();
     for (int i = 0; i < nodes; i++) {
-      loads.add(new Load(folder.resolve("node-" + i), sizes, checkpointKib));
+      loads.add(new Load(folder.resolve("node-" + i), Sizes.REAL, checkpointKib));
     }
     loads.forEach(Load::start);
     Thread.sleep(Duration.ofSeconds(SECONDS));
     loads.forEach(load -> load.core.close());
     loads.forEach(load -> load.disk.close());
     System.out.printf(
-        "%d nodes, checkpoint %d KiB, zeroed %d KiB: sync %s; core's tick %s%n",
-        nodes, checkpointKib, zeroedKib, spread(syncNanos), spread(tickNanos));
+        "%d nodes, checkpoint %d KiB: sync %s; core's tick %s%n",
+        nodes, checkpointKib, spread(syncNanos), spread(tickNanos));
   }
 
   private static String spread(List<Long> nanos) {

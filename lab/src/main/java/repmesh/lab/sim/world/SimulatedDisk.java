@@ -14,7 +14,6 @@ import repmesh.core.host.Shelf;
 
 /** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
 public final class SimulatedDisk implements Disk {
-  private static final int SYNC_SOON_MILLIS = 25;
   private static final long LITTLE_MEMORY_BYTES = 2 << 10;
   private static final long MUCH_MEMORY_BYTES = 8 << 20;
 
@@ -73,13 +72,8 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void sync(Runnable done) {
-    syncAfter(0, done);
-  }
-
-  @Override
-  public void syncSoon(Runnable done) {
-    syncAfter(random.nextInt(SYNC_SOON_MILLIS + 1), done);
+  public void syncWithin(long millis, Runnable done) {
+    syncAfter(millis == 0 ? 0 : random.nextInt((int) millis + 1), done);
   }
 
   @Override
