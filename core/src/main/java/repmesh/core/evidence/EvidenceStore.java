@@ -33,7 +33,7 @@ public final class EvidenceStore {
   private static final long LONGEST_SWEEP_STEP_MILLIS = 1_000;
 
   /** A store that a flood has swollen is swept more slowly, rather than at any cost. */
-private static final int MOST_SWEPT_PER_TICK = 4;
+  private static final int MOST_SWEPT_PER_TICK = 4;
 
   /** The most verdicts that checks of a watch may read for each certain verdict that is added. */
   private static final int CHECKED_PER_ADD = 64;

@@ -49,26 +49,8 @@ final class VerdictList {
     if (unsorted > 0 && size > 1) {
       merge(unsorted);
     }
-    int kept = 0;
-    for (int from = 0, to; from < size; from = to) {
-      long first = verdicts[from];
-      int bound = PackedVerdict.bound(first);
-      for (to = from + 1; to < size && voter(verdicts[to]) == voter(first); to++) {
-        bound = Math.max(bound, PackedVerdict.bound(verdicts[to]));
-      }
-      if (to - from == 1) {
-        verdicts[kept++] = first;
-      } else {
-        kept = keepNeeded(from, to, kept);
-      }
-      if (PackedVerdict.isAttack(first)) {
-        attacks = kept;
-        attackBound += bound;
-      } else {
-        clearBound += bound;
-      }
-    }
-    size = kept;
+    dropNeedless();
+    countBounds();
   }
 
   int size() {
@@ -95,6 +77,48 @@ final class VerdictList {
 
   long horizonMillis() {
     return horizonMillis;
+  }
+
+  /** Two verdicts of one voter are common, and never worth the search. */
+  private void dropNeedless() {
+    int kept = 0;
+    for (int from = 0; from < size; ) {
+      int voter = voter(verdicts[from]);
+      if (from + 2 < size && voter(verdicts[from + 2]) == voter) {
+        int to = from + 3;
+        while (to < size && voter(verdicts[to]) == voter) {
+          to++;
+        }
+        kept = keepNeeded(from, to, kept);
+        from = to;
+      } else {
+        verdicts[kept++] = verdicts[from++];
+      }
+    }
+    size = kept;
+  }
+
+  private void countBounds() {
+    attacks = size;
+    while (attacks > 0 && !PackedVerdict.isAttack(verdicts[attacks - 1])) {
+      attacks--;
+    }
+    attackBound = boundOf(0, attacks);
+    clearBound = boundOf(attacks, size);
+  }
+
+  private int boundOf(int from, int to) {
+    int sum = 0;
+    int lastVoter = -1;
+    int highest = 0;
+    for (int i = from; i < to; i++) {
+      // Repeats come at random, so a branch on them would often be mispredicted.
+      int counted = highest & ((voter(verdicts[i]) - lastVoter - 1) >> (Integer.SIZE - 1));
+      highest = Math.max(counted, PackedVerdict.bound(verdicts[i]));
+      sum += highest - counted;
+      lastVoter = voter(verdicts[i]);
+    }
+    return sum;
   }
 
   private void merge(int unsorted) {
