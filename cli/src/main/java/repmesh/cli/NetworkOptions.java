@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Allowlist;
 import repmesh.sensor.detect.Networks;
 
 /** What a sensor is told of addresses. */

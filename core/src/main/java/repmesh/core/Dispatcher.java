@@ -7,12 +7,14 @@ import repmesh.core.custody.Witness;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
 import repmesh.core.inquiry.Inquiries;
-import repmesh.core.sync.Canvass;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
 import repmesh.core.telling.CellExchange;
 import repmesh.core.wire.Message;
-import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.AskSummary;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.NodeSummary;
 import repmesh.core.wire.Message.Papers;
 
 /** Hands each message to the part of the node that it is for. */
@@ -26,8 +28,7 @@ record Dispatcher(
     Registry registry,
     Probes probes,
     Freshness freshness,
-    Tutor tutor,
-    Canvass canvass,
+    SummaryServer summaries,
     CellExchange cell) {
   void dispatch(int peer, Message message) {
     switch (message) {
@@ -60,9 +61,10 @@ record Dispatcher(
       case Message.Echo echo -> probes.echo(peer, echo);
       case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);
       case Message.LastPage last -> freshness.lastPage(peer, last);
-      case AskSnapshot ask -> tutor.answer(peer, ask);
-      case Message.Snapshot snapshot -> freshness.snapshot(peer, snapshot);
-      case Message.Compare compare -> canvass.take(peer, compare);
+      case AskSummary ask -> summaries.answer(peer, ask);
+      case NodeSummary summary -> freshness.summary(peer, summary);
+      case AskChanges ask -> summaries.answer(peer, ask);
+      case Changes changes -> freshness.changes(peer, changes);
     }
   }
 }

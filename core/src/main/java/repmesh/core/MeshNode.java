@@ -17,6 +17,12 @@ import repmesh.core.custody.Reading;
 import repmesh.core.custody.Recovery;
 import repmesh.core.custody.Repair;
 import repmesh.core.custody.Witness;
+import repmesh.core.decision.Allowlist;
+import repmesh.core.decision.Block;
+import repmesh.core.decision.BlockList;
+import repmesh.core.decision.Decision;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.State;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
 import repmesh.core.host.Every;
@@ -30,10 +36,6 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Block;
-import repmesh.core.pool.Decision;
-import repmesh.core.pool.Pool;
-import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
@@ -45,7 +47,6 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.shelf.RecentNews;
 import repmesh.core.shelf.Vault;
-import repmesh.core.sync.Canvass;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
@@ -71,7 +72,7 @@ public final class MeshNode implements Inbox {
   private static final int MESSAGE_BYTES = 200;
 
   /** Hears what the node decides, on the node's thread. */
-  public interface Listener extends Pool.Listener {
+  public interface Listener extends DecisionEngine.Listener {
     void conditionChanged(Condition condition);
 
     /** Something that an operator should know, in a sentence. Rare. */
@@ -85,7 +86,6 @@ public final class MeshNode implements Inbox {
   private final Gossip gossip;
   private final Probes probes;
   private final Freshness freshness;
-  private final Canvass canvass;
   private final Fetcher fetcher;
   private final ReadChecks readChecks;
   private final Cellmates cellmates;
@@ -121,9 +121,15 @@ public final class MeshNode implements Inbox {
     this.judgement = new Judgement(self, rules, registry::digest, listener);
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), this::heard);
     this.probes = new Probes(self);
-    this.freshness = new Freshness(self, gossip, probes, judgement, listener::conditionChanged);
-    var tutor = new Tutor(self, registry, gossip, judgement);
-    this.canvass = new Canvass(self, probes, judgement.pool().doubts());
+    this.freshness =
+        new Freshness(
+            self,
+            gossip,
+            probes,
+            judgement,
+            judgement.decisions().lane(),
+            listener::conditionChanged);
+    var summaries = new SummaryServer(self, registry, gossip, judgement, freshness);
     this.fetcher = new Fetcher(self, vault, gossip.forkCheck());
     this.readChecks = new ReadChecks(self, vault, fetcher, gossip.forkCheck());
     var witness =
@@ -140,22 +146,27 @@ public final class MeshNode implements Inbox {
             self, rules, gossip.logs()::stampMillis, () -> condition() == Condition.FRESH);
     this.teller =
         new Teller(
-            judgement.pool(),
+            judgement.decisions(),
             cellmates,
             rules,
             self.roster().seatCount(),
             Salt.draw(self.random()));
-    var needs = new PoolNeeds(self, rules, judgement.pool(), teller);
+    var needs = new PoolNeeds(self, rules, judgement.decisions(), teller);
     this.untold =
         new UntoldVerdicts(self, vault, rules.memoryMillis(), gossip.logs()::counts, needs);
-    judgement.pool().onWanted(this::wanted);
+    judgement.decisions().onWanted(this::wanted);
     this.cellExchange = new CellExchange(self, cellmates, teller);
     this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);
-    this.ownVerdicts = new OwnVerdicts(author, judgement.pool().local());
+    this.ownVerdicts = new OwnVerdicts(author, judgement.decisions().local());
     this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head, this::condition);
     this.inquiries =
         new Inquiries(
-            self, rules, vault, judgement.pool(), judgement.trust()::weights, gossip.logs()::head);
+            self,
+            rules,
+            vault,
+            judgement.decisions(),
+            judgement.trust()::weights,
+            gossip.logs()::head);
     this.dispatcher =
         new Dispatcher(
             witness,
@@ -167,8 +178,7 @@ public final class MeshNode implements Inbox {
             registry,
             probes,
             freshness,
-            tutor,
-            canvass,
+            summaries,
             cellExchange);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
@@ -284,22 +294,22 @@ public final class MeshNode implements Inbox {
 
   /** Not to be shown to anyone while syncing. */
   public Decision decide(Prefix prefix) {
-    return judgement.pool().decide(prefix, self.nowMillis());
+    return judgement.decisions().decide(prefix, self.nowMillis());
   }
 
   /** Not to be shown to anyone while syncing. */
   public List<Block> blocks() {
-    return judgement.pool().blocks(self.nowMillis());
+    return blocksAfter(null, Integer.MAX_VALUE).blocks();
   }
 
   /** What only this node blocks, on the word of its own sensor. */
   public List<Block> localBlocks() {
-    return judgement.pool().local().blocks(self.nowMillis());
+    return judgement.decisions().local().blocks(self.nowMillis());
   }
 
-  /** Those of {@code count} of the {@link Pool#SLICES}, for a walk in short steps. */
-  public List<Block> blocksIn(int firstSlice, int count) {
-    return judgement.pool().blocks(firstSlice, count, self.nowMillis());
+  /** The blocks among so many decisions, for a walk in short steps. */
+  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
+    return judgement.decisions().states().blocks(after, decisions, self.nowMillis());
   }
 
   /** The age of the reporter's last page here, or {@link Long#MAX_VALUE} if there is none. */
@@ -313,14 +323,14 @@ public final class MeshNode implements Inbox {
     return freshness.isPresent(seat);
   }
 
-  /** For ranking prefixes: it may be too high, but it costs little. */
-  public double supportInMemory(Prefix prefix) {
-    return judgement.pool().supportInMemory(prefix, self.nowMillis());
+  /** For ranking prefixes: it changes no state. */
+  public double support(Prefix prefix) {
+    return judgement.decisions().support(prefix, self.nowMillis());
   }
 
   /** Visits every prefix that is in one of these states, other than NONE. */
   public void forEachDecided(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
-    judgement.pool().forEachDecided(wanted, visitor);
+    judgement.decisions().states().forEachIn(wanted, visitor);
   }
 
   public List<Standing> standings() {
@@ -346,7 +356,7 @@ public final class MeshNode implements Inbox {
 
   /** Replaces this node's allowlist. */
   public void allow(List<Prefix> allowlist) {
-    judgement.pool().allow(allowlist, self.nowMillis());
+    judgement.decisions().states().allow(new Allowlist(allowlist));
   }
 
   /**
@@ -397,7 +407,6 @@ public final class MeshNode implements Inbox {
   private void tick() {
     probes.tick();
     registry.tick();
-    canvass.tick();
     judgement.beginTick();
     gossip.tick();
     freshness.tick();

@@ -8,9 +8,9 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.Author;
 import repmesh.core.custody.Outcome;
+import repmesh.core.decision.LocalDecisions;
 import repmesh.core.log.Entry;
 import repmesh.core.log.RequestKey;
-import repmesh.core.pool.LocalDecisions;
 
 /**
  * Hands a request to the log, and its verdicts to the node's local decisions, which do not wait for

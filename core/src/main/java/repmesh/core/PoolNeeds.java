@@ -1,24 +1,24 @@
 package repmesh.core;
 
 import java.util.List;
+import repmesh.core.decision.Block;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.Demand;
 import repmesh.core.host.Self;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Block;
-import repmesh.core.pool.Demand;
-import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.telling.Teller;
 import repmesh.core.untold.Needs;
 
 /** A holder tells for a silent reporter by the rules that it follows for itself. */
-record PoolNeeds(Self self, Rules rules, Pool pool, Teller teller) implements Needs {
+record PoolNeeds(Self self, Rules rules, DecisionEngine pool, Teller teller) implements Needs {
   /** The stamp of a verdict that is told late is rounded to a second. */
   private static final long ROUNDING_MILLIS = 1_000;
 
   @Override
   public boolean isCurrent() {
-    return pool.scales().isCurrent(self.nowMillis());
+    return pool.scales().isCurrent();
   }
 
   @Override
@@ -33,7 +33,7 @@ record PoolNeeds(Self self, Rules rules, Pool pool, Teller teller) implements Ne
 
   @Override
   public boolean wouldAdd(Prefix prefix, int seat, int confidence, long stampMillis) {
-    Block block = pool.block(prefix, self.nowMillis());
+    Block block = pool.states().block(prefix, self.nowMillis());
     if (block != null
         && block.untilMillis() >= stampMillis + rules.lifeMillis() + rules.holdMillis()) {
       return false;

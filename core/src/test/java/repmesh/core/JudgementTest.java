@@ -10,9 +10,7 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Seats;
 
 class JudgementTest {
@@ -26,7 +24,6 @@ class JudgementTest {
   private final Follower node = new Follower();
   private final Judgement judgement =
       new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
-  private long heardMillis = node.self.nowMillis();
 
   @Test
   void aForkTakesAllOfASeatsWeight() {
@@ -56,37 +53,9 @@ class JudgementTest {
     assertThat(supportFromTheSeat()).isEqualTo(1.0 / 6);
     rotate();
     long now = node.self.nowMillis();
-    judgement.pool().count(SEAT, now, ACCUSATION, now);
+    judgement.decisions().count(SEAT, now, ACCUSATION, now);
 
-    assertThat(judgement.pool().decide(PREFIX, now).support()).isZero();
-  }
-
-  @Test
-  void aNodeThatIsTooLittleBehindToSayStaleStillFindsQuorums() {
-    judgement.setFresh(true);
-    hearEverySeatFor(20_000, 6_500, News.NONE);
-    hearEverySeatFor(100, 6_500, ACCUSATION);
-
-    assertThat(judgement.pool().stateOf(PREFIX)).isEqualTo(State.BLOCK);
-  }
-
-  @Test
-  void aNodeThatIsFurtherBehindFindsNoneOnItsOldWeights() {
-    judgement.setFresh(true);
-    hearEverySeatFor(20_000, 8_500, News.NONE);
-    hearEverySeatFor(100, 8_500, ACCUSATION);
-
-    assertThat(judgement.pool().stateOf(PREFIX)).isNotEqualTo(State.BLOCK);
-  }
-
-  private void hearEverySeatFor(long millis, long lateMillis, News news) {
-    long fromMillis = heardMillis;
-    for (; heardMillis < fromMillis + millis; heardMillis += 50) {
-      for (Reporter seat : node.self.roster().seats()) {
-        judgement.pool().count(seat.seat(), heardMillis - lateMillis, news, heardMillis);
-      }
-      judgement.pool().tick(heardMillis);
-    }
+    assertThat(judgement.decisions().decide(PREFIX, now).support()).isZero();
   }
 
   private void fork() {
@@ -102,7 +71,7 @@ class JudgementTest {
   private double supportFromTheSeat() {
     long now = node.self.nowMillis();
     judgement.setFresh(true);
-    judgement.pool().count(node.self.roster().seatNamed("s1").number(), now, ACCUSATION, now);
-    return judgement.pool().decide(PREFIX, now).support();
+    judgement.decisions().count(node.self.roster().seatNamed("s1").number(), now, ACCUSATION, now);
+    return judgement.decisions().decide(PREFIX, now).support();
   }
 }

@@ -1,8 +1,8 @@
 package repmesh.node;
 
 import repmesh.core.MeshNode;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.api.Events;
 import repmesh.node.enforce.Enforcement;

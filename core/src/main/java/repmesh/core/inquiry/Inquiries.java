@@ -8,10 +8,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.shelf.Vault;
@@ -54,7 +54,7 @@ public final class Inquiries {
 
   private final Self self;
   private final Means means;
-  private final Pool pool;
+  private final DecisionEngine decisions;
   private final Supplier<Weights> weights;
   private final Searcher searcher;
   private final Map<Question, Open> open = new LinkedHashMap<>();
@@ -64,12 +64,12 @@ public final class Inquiries {
       Self self,
       Rules rules,
       Vault vault,
-      Pool pool,
+      DecisionEngine decisions,
       Supplier<Weights> weights,
       IntFunction<Header> heads) {
     this.self = self;
     this.means = new Means(self, rules, new Errands(self), heads);
-    this.pool = pool;
+    this.decisions = decisions;
     this.weights = weights;
     this.searcher = new Searcher(self, vault);
   }
@@ -105,8 +105,8 @@ public final class Inquiries {
       throw new RefusedException(
           "this node is explaining %d other prefixes; ask again soon".formatted(MOST_AT_ONCE));
     }
-    Subject subject = Subject.of(question.asked, question.exact, pool, self.nowMillis());
-    return new Open(new Inquiry(means, subject, pool, weights.get(), question.withPages));
+    Subject subject = Subject.of(question.asked, question.exact, decisions, self.nowMillis());
+    return new Open(new Inquiry(means, subject, decisions, weights.get(), question.withPages));
   }
 
   /** Tells whether the inquiry is closed. */

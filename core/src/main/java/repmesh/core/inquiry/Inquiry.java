@@ -3,8 +3,8 @@ package repmesh.core.inquiry;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import repmesh.core.decision.Block;
 import repmesh.core.log.Page;
-import repmesh.core.pool.Block;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -40,7 +40,7 @@ final class Inquiry {
   private int unreachable;
   private boolean done;
 
-  Inquiry(Means means, Subject subject, Evidence pool, Weights weights, boolean keepsPages) {
+  Inquiry(Means means, Subject subject, Evidence decisions, Weights weights, boolean keepsPages) {
     this.means = means;
     this.rules = means.rules();
     this.subject = subject;
@@ -53,7 +53,7 @@ final class Inquiry {
         block == null ? 0 : block.untilMillis() - rules.holdMillis() - rules.lifeMillis();
     this.isHeldOver = block != null && !rules.isQuorum(subject.decision().support());
     this.exhibits = new Exhibits(isHeldOver ? quorumMillis - Statement.ROUNDING_MILLIS : 0);
-    pool.forEachVerdict(subject.prefix(), this::remember);
+    decisions.forEachVerdict(subject.prefix(), this::remember);
     exhibits.aliveTogether(rules.lifeMillis()).forEach(this::leadTo);
     if (isHeldOver) {
       leadToQuorum(quorumMillis);

@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.Block;
+import repmesh.core.decision.Decision;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Block;
-import repmesh.core.pool.Decision;
-import repmesh.core.pool.Pool;
-import repmesh.core.pool.State;
 
 /**
  * The prefix that explains what becomes of the one that was asked about. Each prefix is pooled by
@@ -37,11 +37,14 @@ public record Subject(
   /**
    * If {@code exact}, the subject is {@code asked}. Otherwise the narrowest of the highest rank.
    */
-  static Subject of(Prefix asked, boolean exact, Pool pool, long nowMillis) {
+  static Subject of(Prefix asked, boolean exact, DecisionEngine decisions, long nowMillis) {
     var decided = new LinkedHashMap<Prefix, State>();
     var usual = new ArrayList<Prefix>();
     for (Prefix around = asked; around.isReportable(); around = around.wider()) {
-      State state = pool.block(around, nowMillis) == null ? pool.stateOf(around) : State.BLOCK;
+      State state =
+          decisions.states().block(around, nowMillis) == null
+              ? decisions.states().of(around)
+              : State.BLOCK;
       if (RANKS.contains(state)) {
         decided.put(around, state);
       }
@@ -51,15 +54,16 @@ public record Subject(
     }
     Decision decision;
     if (exact) {
-      decision = pool.decide(asked, nowMillis);
+      decision = decisions.decide(asked, nowMillis);
     } else if (decided.isEmpty()) {
-      decision = mostSpokenOf(usual, pool, nowMillis);
+      decision = mostSpokenOf(usual, decisions, nowMillis);
     } else {
-      decision = pool.decide(highest(decided), nowMillis);
+      decision = decisions.decide(highest(decided), nowMillis);
     }
     decided.remove(decision.prefix());
-    State state = pool.stateOf(asked) == State.ALLOWED ? State.ALLOWED : decision.state();
-    return new Subject(asked, state, decision, pool.block(decision.prefix(), nowMillis), decided);
+    State state = decisions.states().of(asked) == State.ALLOWED ? State.ALLOWED : decision.state();
+    return new Subject(
+        asked, state, decision, decisions.states().block(decision.prefix(), nowMillis), decided);
   }
 
   public Prefix prefix() {
@@ -74,9 +78,10 @@ public record Subject(
         .orElseThrow();
   }
 
-  private static Decision mostSpokenOf(List<Prefix> prefixes, Pool pool, long nowMillis) {
+  private static Decision mostSpokenOf(
+      List<Prefix> prefixes, DecisionEngine decisions, long nowMillis) {
     return prefixes.stream()
-        .map(prefix -> pool.decide(prefix, nowMillis))
+        .map(prefix -> decisions.decide(prefix, nowMillis))
         .max(
             Comparator.<Decision>comparingDouble(each -> each.support() + each.clear())
                 .thenComparingInt(each -> each.prefix().length()))

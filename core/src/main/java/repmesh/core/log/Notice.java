@@ -6,14 +6,13 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 
 /**
- * A node's word that it has seen a quorum. It is no evidence: it tells others where to look.
+ * A node's word that it backs a quorum at the edge of the threshold. It is no evidence.
  *
  * @param attack whether the quorum accuses the prefix or clears it
- * @param second whether it backs another notice, and asks everyone who can to do the same
  * @param quorumMillis the quorum's time
  */
-public record Notice(Prefix prefix, boolean attack, boolean second, long quorumMillis) {
-  private static final int FLAG_BITS = 2;
+public record Notice(Prefix prefix, boolean attack, long quorumMillis) {
+  private static final int FLAG_BITS = 1;
 
   /** A time further than this from the one before it is written in full. */
   private static final long LONGEST_STEP_MILLIS = 1L << 30;
@@ -27,7 +26,7 @@ public record Notice(Prefix prefix, boolean attack, boolean second, long quorumM
       long step = code >> FLAG_BITS;
       millis = step == 0 ? in.number() : millis + (step % 2 == 0 ? -step / 2 : step / 2);
       ByteReader.require(millis >= 0 && millis <= ByteReader.MAX_NUMBER, "a time is out of range");
-      notices.add(new Notice(prefix, (code & 1) != 0, (code & 2) != 0, millis));
+      notices.add(new Notice(prefix, (code & 1) != 0, millis));
     }
     return notices;
   }
@@ -39,7 +38,7 @@ public record Notice(Prefix prefix, boolean attack, boolean second, long quorumM
       Notice next = notices.get(i);
       long stepMillis =
           i == 0 ? Long.MAX_VALUE : next.quorumMillis - notices.get(i - 1).quorumMillis;
-      int flags = (next.attack ? 1 : 0) | (next.second ? 2 : 0);
+      int flags = next.attack ? 1 : 0;
       next.prefix.write(out);
       if (Math.abs(stepMillis) > LONGEST_STEP_MILLIS) {
         out.number(flags);

@@ -1,5 +1,7 @@
 package repmesh.core.quorum;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+
 /** What liars can hope for when seats are drawn in private. */
 public final class Draws {
   private Draws() {}
@@ -10,13 +12,17 @@ public final class Draws {
     if (drawn == seats) {
       return most;
     }
+    var logFactorials = new double[seats + 1];
+    for (int n = 1; n <= seats; n++) {
+      logFactorials[n] = logFactorials[n - 1] + StrictMath.log(n);
+    }
     double tail = 0;
-    for (int count = most; count > 0; count--) {
+    for (int count = most; count > 0 && drawn - count <= seats - liars; count--) {
       tail +=
-          Math.exp(
-              logChoose(liars, count)
-                  + logChoose(seats - liars, drawn - count)
-                  - logChoose(seats, drawn));
+          StrictMath.exp(
+              logChoose(logFactorials, liars, count)
+                  + logChoose(logFactorials, seats - liars, drawn - count)
+                  - logChoose(logFactorials, seats, drawn));
       if (tail >= odds) {
         return count;
       }
@@ -24,11 +30,16 @@ public final class Draws {
     return 0;
   }
 
-  private static double logChoose(int n, int k) {
-    double sum = 0;
-    for (int i = 1; i <= k; i++) {
-      sum += Math.log((double) (n - k + i) / i);
+  /** The highest of the values once so many higher ones are set aside. It sorts them. */
+  public static long highestBut(int skipped, LongArrayList values, long ifNone) {
+    if (values.size() <= skipped) {
+      return ifNone;
     }
-    return sum;
+    values.unstableSort(null);
+    return values.getLong(values.size() - 1 - skipped);
+  }
+
+  private static double logChoose(double[] logFactorials, int n, int k) {
+    return logFactorials[n] - logFactorials[k] - logFactorials[n - k];
   }
 }

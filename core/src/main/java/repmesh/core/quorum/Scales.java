@@ -26,9 +26,8 @@ public final class Scales {
   private int[] newest = {};
   private Scale current = new Scale(new int[0], 0);
   private long rise;
-  private long followedSinceMillis = Long.MAX_VALUE;
-  private boolean wasCurrent;
-  private final Progress progress = new Progress();
+  private boolean isCurrent;
+  private long lagMillis;
 
   /** A table that still holds the weights down. */
   private record Replaced(Weights weights, long atMillis) {}
@@ -62,7 +61,7 @@ public final class Scales {
   }
 
   public void reweigh(Weights table, long nowMillis) {
-    if (isCurrent(nowMillis)) {
+    if (isCurrent) {
       replaced.add(new Replaced(weights, nowMillis));
     }
     weights = table;
@@ -75,42 +74,38 @@ public final class Scales {
     update();
   }
 
-  public void heard(int seat, long stampMillis, long nowMillis) {
-    progress.heard(seat, stampMillis, nowMillis);
-  }
-
-  /** Most logs are whole here up to that time, although their last pages are older. */
-  public void wholeUntil(long meshMillis) {
-    progress.wholeUntil(meshMillis);
-  }
-
-  /** How old pages are when they are counted: the median over the seats. */
-  public long delayMillis() {
-    return progress.delayMillis();
-  }
-
-  public void turnedStale() {
-    progress.turnedStale();
-  }
-
-  /** The tables of a node that was catching up were never those of the mesh. */
-  public void caughtUp(long nowMillis) {
-    rise += isCurrent(nowMillis) ? 0 : 1;
-    if (progress.hasBeenAway(nowMillis)) {
-      followedSinceMillis = nowMillis;
+  /**
+   * From now on the weights are of the present.
+   *
+   * @param wasAway whether the tables until now were never those of the mesh
+   */
+  public void start(boolean wasAway, long nowMillis) {
+    isCurrent = true;
+    if (wasAway) {
       periods.clear();
       startPeriod(nowMillis);
       // Others may hold a quorum that a forker helped to make while this node was away.
       int[] highest = periods.getFirst().highest;
       forkers.stream().filter(seats::has).forEach(seat -> highest[seat] = Weights.FULL);
     }
-    progress.caughtUp(seats, nowMillis);
+  }
+
+  public void stop() {
+    isCurrent = false;
+  }
+
+  public void setLagMillis(long millis) {
+    lagMillis = millis;
+  }
+
+  /**
+   * How long ago the news behind the weights, and behind every tally, was last known to be whole.
+   */
+  public long lagMillis() {
+    return lagMillis;
   }
 
   public void tick(long nowMillis) {
-    progress.tick(seats, nowMillis);
-    rise += isCurrent(nowMillis) && !wasCurrent ? 1 : 0;
-    wasCurrent = isCurrent(nowMillis);
     if (replaced.removeIf(table -> Math.abs(nowMillis - table.atMillis) >= Weights.RISE_MILLIS)) {
       update();
     }
@@ -118,17 +113,8 @@ public final class Scales {
   }
 
   /** Whether a quorum on the current weights would be one on other nodes' weights too. */
-  public boolean isCurrent(long nowMillis) {
-    return progress.isCurrent(nowMillis);
-  }
-
-  /** Whether this node would itself have found any quorum of that time. */
-  public boolean hasFollowedSince(long millis, long nowMillis) {
-    return followedSinceMillis <= millis && isCurrent(nowMillis);
-  }
-
-  public boolean hasBeenAway(long nowMillis) {
-    return progress.hasBeenAway(nowMillis);
+  public boolean isCurrent() {
+    return isCurrent;
   }
 
   public Seats seats() {
@@ -159,6 +145,18 @@ public final class Scales {
       found.scale = Scale.granting(found.highest, forkers);
     }
     return found.scale;
+  }
+
+  /** The least {@code bound} of a prefix's evidence that could be a quorum at any node. */
+  public int leastBound() {
+    return (int) Math.ceilDiv(seats.floor(), Weights.FULL);
+  }
+
+  /** The same, for a prefix that forkers may have accused to other nodes. */
+  public int leastBoundWithForkers() {
+    return forkers.isEmpty()
+        ? leastBound()
+        : (int) Math.max(1, Math.ceilDiv(seats.floor() - highestSince(0).granted(), Weights.FULL));
   }
 
   /** Only grows. No tally has come nearer to a bar, without news, by more than this has grown. */

@@ -192,6 +192,26 @@ public final class Roster {
     return figures[(figures.length - 1) / 2];
   }
 
+  /** Whether the same keys count in both. */
+  @SuppressWarnings("ReferenceEquality")
+  public boolean hasTheSeatsOf(Roster other) {
+    return this == other || numbersOfSeats().equals(other.numbersOfSeats());
+  }
+
+  /** When the first seat began to count that does not in the earlier roster, if there is one. */
+  public long firstJoinedAfter(Roster earlier) {
+    var known = new BitSet();
+    earlier.seats.forEach(seat -> known.set(seat.seat()));
+    return seats.stream()
+        .filter(seat -> !known.get(seat.seat()))
+        .mapToLong(Reporter::countsFromMillis)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  private List<Integer> numbersOfSeats() {
+    return seats.stream().map(Reporter::number).toList();
+  }
+
   /** Throws {@link RefusedException} unless this may replace {@code current}. */
   public void checkSucceeds(Roster current) {
     RefusedException.unless(

@@ -1,119 +1,125 @@
 package repmesh.core.sync;
 
+import static repmesh.core.sync.Lag.AWAY_MILLIS;
+import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
+import static repmesh.core.sync.Lag.LONG_AGO;
+import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
+import static repmesh.core.sync.Lag.PROMISED_MILLIS;
+
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.DecisionLane;
 import repmesh.core.gossip.Gossip;
-import repmesh.core.host.Every;
+import repmesh.core.gossip.Logs;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.NodeSummary;
 
 /**
- * Tells whether this node's answers can be relied on.
+ * Tells whether this node's answers can be relied on, by one measure: how long ago it last held all
+ * that there was to decide. It knows that from its own tally, or from the decision lane.
  *
  * <pre>
- * syncing, stale  caught up, and level      fresh
- * syncing, fresh  cut off for 30 s          stale
- * syncing, fresh  evidence lost on the disk stale
- * fresh           reading, but 7 s behind   stale
- * fresh           starved, and 8 s behind   stale
+ * syncing, stale  that is under 5 s ago, and it has the newest roster   fresh
+ * fresh           that is 8 s ago                                       stale
+ * syncing         30 s without progress                                 stale
  * </pre>
  *
- * <p>It counts seats, not links: a site that hears only itself is cut off.
+ * <p>Pages can be relayed by anyone, so a node is also stale once most seats have not answered it
+ * directly for 30 s. It counts seats, not links: a site that hears only itself is cut off.
  */
 public final class Freshness {
-  private static final long STALE_MILLIS = 30_000;
 
-  /** Longer than a heartbeat and a round of probes, with room to spare. */
-  private static final long IN_TOUCH_MILLIS = 6_000;
+  /** A tally that is further behind than this is slower than the lane. */
+  private static final long PROMPT_MILLIS = 2_500;
 
-  /** A longer silence may hide a block that is overdue, so levelling ends in a new catch-up. */
-  private static final long OVERDUE_MILLIS = 10_000;
-
-  /** Leaves room for the logs that are further behind than most. */
-  private static final long STARVED_MILLIS = OVERDUE_MILLIS - 2_000;
-
-  private static final long SPREAD_MILLIS = 1_500;
-  private static final long COMPARE_MILLIS = 4_000;
-  private static final long LONGEST_PAUSE_MILLIS = 3_600_000;
-  private static final int COMPARED_BYTES_PER_MILLI = 20;
+  /** What looking through the table for one answer is worth, at the most. */
+  private static final int SCAN_BYTES = 16_384;
 
   private final Self self;
   private final Gossip gossip;
   private final Probes probes;
-  private final CatchUp.Learner learner;
-  private final Consumer<Condition> onChange;
-  private final Alignment alignment;
+  private final Tallier tallier;
+  private final DecisionLane lane;
+  private final LaneSample laneSample;
   private final SilentSeats silentSeats;
-  private final Starvation starvation;
-  private final Every review = new Every(200);
-  private final Arrears arrears = new Arrears();
-  private final Levelling levelling = new Levelling();
-  private final ReturningSeats returning = new ReturningSeats();
+  private final EvidenceLag evidence;
+  private final Consumer<Condition> onChange;
   private Condition condition = Condition.SYNCING;
+  private @Nullable Roster roster;
 
-  /** What the node says of itself. While it is {@link Levelling}, that is what it said before. */
-  private Condition shown = Condition.SYNCING;
+  /** The uptime up to which this node has held all that there was to decide. */
+  private long currentMillis = LONG_AGO;
 
-  private @Nullable CatchUp catchUp;
-  private double inTouchAtStart;
-  private long heardMillis = Long.MIN_VALUE / 2;
+  /** The uptime since which it has been in touch, on one roster, and in one condition. */
+  private long steadyMillis;
 
-  /** The uptime up to which most logs were whole here, at the last review. */
-  private long readMillis = Long.MIN_VALUE / 2;
+  private long progressedMillis;
 
-  /** The same, for what the pool has also had a turn to decide on. */
-  private long decidedMillis = Long.MIN_VALUE / 2;
-
-  private int nextSlice = CatchUp.FIRST_SLICE;
-  private Roster roster;
-  private long recheckAtMillis = Long.MAX_VALUE;
-
-  /** Until when a starting node was known to be within reach of the mesh. */
-  private long startedMillis;
+  /** In mesh time. */
+  private long firstFreshMillis = Long.MAX_VALUE;
 
   public Freshness(
       Self self,
       Gossip gossip,
       Probes probes,
-      CatchUp.Learner learner,
+      Tallier tallier,
+      DecisionLane lane,
       Consumer<Condition> onChange) {
     this.self = self;
     this.gossip = gossip;
     this.probes = probes;
-    this.learner = learner;
+    this.tallier = tallier;
+    this.lane = lane;
     this.onChange = onChange;
-    this.alignment = new Alignment(self, probes, learner);
+    this.laneSample = new LaneSample(self, lane);
     this.silentSeats = new SilentSeats(self, gossip, probes);
-    this.roster = self.roster();
-    this.startedMillis = self.uptimeMillis();
-    this.starvation = new Starvation(startedMillis);
-    levelling.rest(startedMillis);
+    this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, tallier);
+    this.steadyMillis = self.uptimeMillis();
+    this.progressedMillis = steadyMillis;
+  }
+
+  /** This node's answer to {@link AskSummary.Subject#HEADS}. */
+  public static byte[] heads(Logs logs) {
+    return MissingPages.heads(logs);
   }
 
   public Condition condition() {
     lapse();
-    return shown;
+    return condition;
   }
 
-  /** Whether the node has been reading as fast as it can for a while, and is still far behind. */
+  /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
+  public boolean hasWholeEvidence() {
+    lapse();
+    return evidence.tallies();
+  }
+
+  /**
+   * Whether the node is in touch, and yet neither it nor its peers have been current for a while.
+   */
   public boolean isOverloaded() {
-    return condition() == Condition.STALE && arrears.areAnOverload();
+    return condition() == Condition.STALE && self.uptimeMillis() - steadyMillis >= PROMISED_MILLIS;
   }
 
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
-    if (self.uptimeMillis() - Math.max(heardMillis, startedMillis) >= STALE_MILLIS
-        || (condition == Condition.FRESH && arrears.areTooLong())
-        || (shown == Condition.FRESH && isBehindByItsOwnFault())
-        || !learner.isWhole()) {
+    evidence.lapse();
+    long now = self.uptimeMillis();
+    if (condition == Condition.FRESH
+        ? now - currentMillis >= MOST_LAG_MILLIS
+        : now - progressedMillis >= AWAY_MILLIS) {
       become(Condition.STALE);
     }
   }
 
   /** Whether the seat has a heartbeat, or has answered in place of one. */
   public boolean isPresent(int seat) {
-    return self.nowMillis() - silentSeats.wholeMillis(seat) <= OVERDUE_MILLIS;
+    return self.nowMillis() - silentSeats.wholeMillis(seat) <= PROMISED_MILLIS;
   }
 
   public void askLastPage(int peer, Message.AskLastPage ask) {
@@ -124,156 +130,121 @@ public final class Freshness {
     silentSeats.take(peer, last);
   }
 
-  public void snapshot(int peer, Message.Snapshot snapshot) {
-    alignment.take(peer, snapshot);
-    if (catchUp != null) {
-      catchUp.take(peer, snapshot);
+  public void summary(int peer, NodeSummary summary) {
+    evidence.take(peer, summary);
+  }
+
+  /**
+   * Answers in every condition, or a mesh that starts together would wait on itself.
+   *
+   * @param isInformed whether this node has ever caught up, before a restart or since
+   */
+  public void askChanges(int peer, AskChanges ask, boolean isInformed) {
+    if (!self.mayServe(peer)) {
+      return;
+    }
+    long informedSinceMillis =
+        isInformed
+            ? Math.min(firstFreshMillis, self.reporter().countsFromMillis())
+            : Long.MAX_VALUE;
+    Changes answer =
+        lane.answer(
+            ask, self.uptimeMillis() - currentMillis, informedSinceMillis, self.nowMillis());
+    boolean isFromStart =
+        ask.cursor().resumeAfter() != null || ask.cursor().epoch() != answer.next().epoch();
+    long scanned = isFromStart ? SCAN_BYTES : answer.next().serial() - ask.cursor().serial();
+    self.rations().charge(peer, answer.rows().length + Math.clamp(scanned, 0, SCAN_BYTES));
+    self.send(peer, answer);
+    if (self.directory().get(peer).isSeated()) {
+      unlessMalformed(() -> lane.hearLone(ask, self.nowMillis()));
+    }
+  }
+
+  public void changes(int peer, Changes answer) {
+    // The sample of an old roster may hold too many liars.
+    if (roster != null && self.roster().hasTheSeatsOf(roster)) {
+      unlessMalformed(() -> lane.take(peer, answer, self.uptimeMillis(), self.nowMillis()));
     }
   }
 
   public void linkUp(int peer) {
     silentSeats.linkUp(peer);
-    if (catchUp != null) {
-      catchUp.ask(peer);
-    }
+    evidence.linkUp(peer);
+    lane.linkUp(peer);
   }
 
   public void tick() {
-    starvation.tick(self.uptimeMillis());
     lapse();
-    catchUp();
     long now = self.uptimeMillis();
-    if (condition != shown && now - heardMillis > OVERDUE_MILLIS) {
-      become(shown);
-    } else if (condition != shown && levelling.isOver(learner.delayMillis(), now)) {
-      show(condition);
+    long answeredMillis = probes.majorityAnsweredMillis();
+    boolean isInTouch = probes.mayReachAMajority() && gossip.isFollowing() && self.knowsTheTime();
+    if (roster == null || !self.roster().hasTheSeatsOf(roster)) {
+      laneSample.restart(probes.sample());
     }
-  }
-
-  private void catchUp() {
-    long now = self.uptimeMillis();
-    boolean fresh = condition == Condition.FRESH;
-    if (fresh) {
-      alignment.tick();
-    }
-    if (!roster.equals(self.roster())) {
-      // A sample of the old roster may hold too many liars. And the last pages of a retired key
-      // come only by catching up, once others have them.
+    if (!isInTouch || !self.roster().equals(roster)) {
       roster = self.roster();
-      alignment.postpone();
-      recheckAtMillis = now + SPREAD_MILLIS;
-      nextSlice = CatchUp.FIRST_SLICE;
-      catchUp = null;
+      steadyMillis = now;
+      evidence.restartPolls();
     }
-    if (now - heardMillis > IN_TOUCH_MILLIS) {
-      breakOff(now - heardMillis);
+    evidence.measure();
+    boolean isAway = now - currentMillis >= AWAY_MILLIS;
+    if (isInTouch) {
+      evidence.advance(
+          condition == Condition.FRESH ? LONG_AGO : steadyMillis, isAway ? steadyMillis : LONG_AGO);
     }
-    if (review.isDue(now)) {
-      review(now);
+    // A key that was captured since must not be believed by last year's roster.
+    boolean hasTheRoster = evidence.headsPolledMillis() >= steadyMillis;
+    boolean hasTheOldDecisions = !isAway;
+    if (isInTouch && (hasTheRoster || !isAway)) {
+      hasTheOldDecisions = runLane(isAway, now);
+    } else {
+      laneSample.rest();
     }
-    if ((fresh && now < recheckAtMillis && !returning.haveReturned())
-        || now - heardMillis > IN_TOUCH_MILLIS
-        || !learner.isWhole()) {
-      return;
+    if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
+      long byEither = Math.max(lane.currentMillis(), evidence.talliedMillis());
+      long inTouchUntilMillis = answeredMillis + AWAY_MILLIS - MOST_LAG_MILLIS;
+      currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
-    if (catchUp == null) {
-      boolean takesAll = !fresh || comparesBlocks() || returning.haveReturned();
-      catchUp =
-          new CatchUp(
-              self, gossip, learner, nextSlice, takesAll ? learner.lastPart() : CatchUp.HEADS);
-      inTouchAtStart = probes.shareAnsweredSince(now - IN_TOUCH_MILLIS);
-    }
-    if (catchUp.advance()) {
-      // Seats that answer probes and nothing else must not bring on one comparison after another.
-      catchUp
-          .answeredShare()
-          .ifPresent(share -> returning.compared(fresh ? Math.max(share, inTouchAtStart) : share));
-      long nextMillis = nextCheckMillis(catchUp.honestBytes(), now);
-      recheckAtMillis =
-          Math.min(now < recheckAtMillis ? recheckAtMillis : Long.MAX_VALUE, nextMillis);
-      catchUp = null;
-      decidedMillis = fresh ? decidedMillis : readMillis;
-      nextSlice = CatchUp.FIRST_SLICE;
+    if (condition != Condition.FRESH
+        && hasTheRoster
+        && now - currentMillis <= FRESH_LAG_MILLIS
+        && !lane.holdsADeniedDecision(self.nowMillis())) {
       become(Condition.FRESH);
     }
+    // A node that works through a backlog is not current yet, but is not cut off.
+    long workedMillis = gossip.isFollowing() ? evidence.pulledMillis() : now;
+    progressedMillis = Math.max(progressedMillis, Math.min(answeredMillis, workedMillis));
   }
 
-  private void review(long now) {
-    long answered = probes.majorityAnsweredMillis();
-    returning.inTouch(probes.shareAnsweredSince(now - IN_TOUCH_MILLIS), now);
-    if (shown == Condition.FRESH
-        || (condition != Condition.FRESH && now - answered > IN_TOUCH_MILLIS)) {
-      levelling.rest(now);
-    }
-    long byPages = self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
-    long stamp = silentSeats.extend(byPages);
-    if (stamp > byPages) {
-      learner.wholeUntil(stamp);
-    }
-    if (learner.isCurrent()) {
-      decidedMillis = readMillis;
-    }
-    if (gossip.isFollowing() && self.knowsTheTime()) {
-      readMillis = now - (self.nowMillis() - stamp);
-      heardMillis = Math.max(heardMillis, Math.min(answered, readMillis));
-    }
-    arrears.reached(stamp, self.nowMillis() - stamp, now);
-    // A node that works through a backlog has no recent pages yet, but is not cut off.
-    if (condition == Condition.SYNCING && (arrears.haveMovedAt(now) || !gossip.isFollowing())) {
-      startedMillis = Math.max(startedMillis, answered);
-    }
+  /** Tells whether the node holds the decisions whose evidence is gone. */
+  private boolean runLane(boolean isAway, long now) {
+    boolean hurries = now - evidence.talliedMillis() > PROMPT_MILLIS;
+    boolean hasTheOldDecisions =
+        !isAway || now - lane.currentMillis() <= MOST_LAG_MILLIS || laneSample.hasReadAMajority();
+    laneSample.resize(hurries, !hasTheOldDecisions && evidence.tallies());
+    lane.ask(self::send, hurries, now, self.nowMillis());
+    return hasTheOldDecisions;
   }
 
-  /** Only a node that has been listening all along can tell that it is cut off, and wait 30 s. */
-  private boolean isBehindByItsOwnFault() {
-    long now = self.uptimeMillis();
-    return now - decidedMillis >= STARVED_MILLIS && starvation.lastMillis(now) > decidedMillis;
-  }
-
-  /**
-   * What was learned before a break says nothing of what happened during it, so heads and
-   * credibility are asked for again. The blocks that a short break hides are in the news, as they
-   * are for a fresh node. Adopting them all is work enough to cause the next break.
-   */
-  private void breakOff(long silenceMillis) {
-    if (silenceMillis >= STALE_MILLIS || comparesBlocks()) {
-      nextSlice = CatchUp.FIRST_SLICE;
-    } else if (catchUp != null) {
-      nextSlice = catchUp.nextSlice();
+  private void unlessMalformed(Runnable reading) {
+    try {
+      reading.run();
+    } catch (MalformedException _) {
+      self.count("snapshots_malformed");
     }
-    catchUp = null;
-  }
-
-  /**
-   * Where one seat weighs several points, nodes can part over a block in ways that notices do not
-   * mend. Such a mesh is also small enough to compare its blocks again and again.
-   */
-  private boolean comparesBlocks() {
-    return self.roster().seatCount() <= self.profile().mostSeatsToCompare();
-  }
-
-  private long nextCheckMillis(long snapshotBytes, long now) {
-    long pauseMillis =
-        Math.clamp(snapshotBytes / COMPARED_BYTES_PER_MILLI, COMPARE_MILLIS, LONGEST_PAUSE_MILLIS);
-    return comparesBlocks() ? now + pauseMillis : Long.MAX_VALUE;
   }
 
   private void become(Condition next) {
-    if (condition != next) {
-      condition = next;
-      nextSlice = CatchUp.FIRST_SLICE;
-      alignment.postpone();
-      learner.setFresh(next == Condition.FRESH);
-      if (next != Condition.FRESH) {
-        show(next);
-      }
+    if (condition == next) {
+      return;
     }
-  }
-
-  private void show(Condition next) {
-    if (shown != next) {
-      shown = next;
-      onChange.accept(next);
+    if (next == Condition.FRESH) {
+      firstFreshMillis = Math.min(firstFreshMillis, self.nowMillis());
+    } else if (condition == Condition.FRESH) {
+      steadyMillis = self.uptimeMillis();
     }
+    condition = next;
+    tallier.setFresh(next == Condition.FRESH);
+    onChange.accept(next);
   }
 }

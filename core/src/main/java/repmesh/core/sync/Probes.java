@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
+import repmesh.core.quorum.Draws;
+import repmesh.core.quorum.Majority;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Probe;
@@ -35,6 +39,9 @@ public final class Probes {
   /** Under half, so that a sample's bad luck does not stop a node that reaches 60% of the seats. */
   private static final double ISLAND_SHARE = 0.45;
 
+  /** Longer than a round of probes, with room to spare. */
+  private static final long IN_TOUCH_MILLIS = 6_000;
+
   /** Time to dial a new sample. */
   private static final long ISLAND_MILLIS = 2_000;
 
@@ -52,7 +59,9 @@ public final class Probes {
 
   private final Every redraw = new Every(5_000);
   private final Every readTheTime = new Every(250);
+  private final Census census;
   private Sample sample = Sample.NOBODY;
+  private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
   private @Nullable Roster sampled;
   private long inReachMillis;
   private boolean warnedOfClock;
@@ -74,6 +83,7 @@ public final class Probes {
 
   public Probes(Self self) {
     this.self = self;
+    this.census = new Census(self);
   }
 
   public void probe(int peer, Probe probe) {
@@ -86,6 +96,7 @@ public final class Probes {
   }
 
   public void echo(int peer, Echo echo) {
+    census.echo(peer, echo);
     Contact contact = allContacts.get(peer);
     if (contact == null || !contact.askedAtByNonce.containsKey(echo.nonce())) {
       return;
@@ -105,6 +116,7 @@ public final class Probes {
   }
 
   public void linkUp(int peer) {
+    census.linkUp(peer);
     Contact contact = allContacts.get(peer);
     if (contact != null) {
       contact.dueMillis = 0;
@@ -122,7 +134,8 @@ public final class Probes {
   public void tick() {
     long now = self.uptimeMillis();
     // A sample can be mostly dead by bad luck when the mesh is not.
-    boolean unlucky = redraw.isDue(now) && now - majorityAnsweredMillis() > READING_LIFE_MILLIS;
+    boolean unlucky =
+        redraw.isDue(now) && now - answeredByMillis(contacts.size() / 2 + 1) > READING_LIFE_MILLIS;
     if (unlucky || !self.roster().equals(sampled)) {
       draw();
     }
@@ -130,6 +143,13 @@ public final class Probes {
       if (now >= entry.getValue().dueMillis) {
         ask(entry.getIntKey(), entry.getValue(), now);
       }
+    }
+    if (!sample.isEverySeat()
+        && now - answeredByMillis(majority.sure()) > periodMillis() + RETRY_MILLIS
+        && mayReachAMajority()) {
+      census.tick(sample);
+    } else {
+      census.stop();
     }
     if (areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
       inReachMillis = now;
@@ -158,25 +178,14 @@ public final class Probes {
         : areMoreThanAnIsland(others);
   }
 
-  /**
-   * The uptime since which more than half the sample, with this node if it has a seat, have
-   * answered.
-   */
+  /** The uptime since which more than half the seats, with this node, have surely answered. */
   long majorityAnsweredMillis() {
-    long[] answered =
-        LongStream.concat(
-                self.reporter().isSeated()
-                    ? LongStream.of(self.uptimeMillis())
-                    : LongStream.empty(),
-                contacts.values().stream().mapToLong(contact -> contact.answeredMillis))
-            .sorted()
-            .toArray();
-    return contacts.isEmpty() ? Long.MIN_VALUE / 2 : answered[(answered.length - 1) / 2];
+    return Math.max(answeredByMillis(majority.sure()), census.sureMillis());
   }
 
-  /** The part of the sample that has answered a question asked at that uptime or later. */
-  double shareAnsweredSince(long millis) {
-    return (double) countAnsweredSince(millis) / Math.max(1, contacts.size());
+  /** False if too few of the sample have answered of late for this node to be in a majority. */
+  boolean mayReachAMajority() {
+    return self.uptimeMillis() - answeredByMillis(majority.possible()) <= IN_TOUCH_MILLIS;
   }
 
   Sample sample() {
@@ -186,8 +195,11 @@ public final class Probes {
     return sample;
   }
 
-  private long countAnsweredSince(long millis) {
-    return contacts.values().stream().filter(contact -> contact.answeredMillis >= millis).count();
+  /** The uptime since which so many of the sample have answered. */
+  private long answeredByMillis(int members) {
+    var times = new LongArrayList(contacts.size());
+    contacts.values().forEach(contact -> times.add(contact.answeredMillis));
+    return Draws.highestBut(members - 1, times, Lag.LONG_AGO);
   }
 
   private boolean areMoreThanAnIsland(long others) {
@@ -195,18 +207,22 @@ public final class Probes {
   }
 
   private void draw() {
+    if (!self.roster().equals(sampled)) {
+      census.stop();
+    }
     sampled = self.roster();
-    sample = Sample.draw(self, self.profile().sampleSize());
+    sample = drawFrom(self.roster());
+    majority = Majority.of(sample, self.roster().seatCount(), self.reporter().isSeated());
     boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
     fill(contacts, sample);
-    fill(
-        listedContacts,
-        anyWait
-            ? Sample.draw(self, self.roster().at(Long.MAX_VALUE), self.profile().sampleSize())
-            : Sample.NOBODY);
+    fill(listedContacts, anyWait ? drawFrom(self.roster().at(Long.MAX_VALUE)) : Sample.NOBODY);
     allContacts
         .keySet()
         .removeIf((int seat) -> !contacts.containsKey(seat) && !listedContacts.containsKey(seat));
+  }
+
+  private Sample drawFrom(Roster roster) {
+    return Sample.draw(roster, self.number(), self.profile().sampleSize(), self.random());
   }
 
   private void fill(Int2ObjectMap<Contact> chosen, Sample drawn) {

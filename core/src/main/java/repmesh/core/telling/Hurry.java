@@ -2,9 +2,9 @@ package repmesh.core.telling;
 
 import java.util.ArrayList;
 import java.util.List;
+import repmesh.core.decision.Demand;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Demand;
 import repmesh.core.roster.Profile;
 
 /**

@@ -280,12 +280,7 @@ public final class Trust {
   /** After catching up on news. Up to {@code liarsAtMost} of the snapshots may be anything. */
   public void adopt(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
     advance(nowMillis);
-    List<Shown> peers = readAndLimitWeights(snapshots, liarsAtMost);
-    adoptClosed(peers, liarsAtMost);
-    verdicts.adoptOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
-    confirmations.adoptOpen(
-        peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);
-    isInformed = true;
+    List<Shown> peers = adoptCounts(snapshots, liarsAtMost);
     isEndingReplay = true;
     opinions.caughtUp(nowMillis);
     isRehearing = peers.size() > liarsAtMost && opinions.isReplaying();
@@ -295,6 +290,29 @@ public final class Trust {
     hearOutcomes(nowMillis);
     peerWeights.caughtUp();
     publish();
+  }
+
+  /** While the news is still coming: as {@link #adopt}, but nothing is heard yet. */
+  public void follow(List<byte[]> snapshots, int liarsAtMost, long nowMillis) {
+    advance(nowMillis);
+    adoptCounts(snapshots, liarsAtMost);
+    peerWeights.caughtUp();
+    publish();
+  }
+
+  /** False from an empty disk until the node has caught up. */
+  public boolean isInformed() {
+    return isInformed;
+  }
+
+  private List<Shown> adoptCounts(List<byte[]> snapshots, int liarsAtMost) {
+    List<Shown> peers = readAndLimitWeights(snapshots, liarsAtMost);
+    adoptClosed(peers, liarsAtMost);
+    verdicts.adoptOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
+    confirmations.adoptOpen(
+        peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);
+    isInformed = true;
+    return peers;
   }
 
   private List<Shown> readAndLimitWeights(List<byte[]> snapshots, int liarsAtMost) {

@@ -146,17 +146,46 @@ public sealed interface Message {
   /** Answers an {@link AskLastPage} with the stamp of the sender's last page, or 0. */
   record LastPage(long askedMillis, long stampMillis) implements Message {}
 
+  /** Asks for a summary of what a node holds. It first sends its papers, if they differ. */
+  record AskSummary(long request, Subject subject, long papersDigest) implements Message {
+    /** How far each log goes, or what each seat's record is. */
+    public enum Subject {
+      HEADS,
+      CREDIBILITY
+    }
+  }
+
+  /** Answers an {@link AskSummary}. */
+  record NodeSummary(long request, byte[] content) implements Message {}
+
+  // The decision lane: a node, and the first members of its sample.
+
   /**
-   * Asks for part of what a node holds, on behalf of one that is catching up. Parts that are slices
-   * of the blocks may be asked for several in a row.
+   * A place in a node's changes of its decisions.
+   *
+   * @param epoch names one run of that node, since its serials start anew with each
+   * @param resumeAfter in a reading of several answers, the last prefix that was looked at
    */
-  record AskSnapshot(long request, int part, int parts, long papersDigest) implements Message {}
+  record Cursor(long epoch, long serial, @Nullable Prefix resumeAfter) {
+    public static final Cursor START = new Cursor(0, 0, null);
+  }
 
-  /** Answers an {@link AskSnapshot}. */
-  record Snapshot(long request, byte[] content) implements Message {}
+  /**
+   * Asks for up to {@code limit} decisions that have changed since the cursor.
+   *
+   * @param lone some decisions of the sender that too few of its peers hold, or no bytes
+   */
+  record AskChanges(long request, Cursor cursor, int limit, byte[] lone) implements Message {}
 
-  /** The quorums that the sender holds on a few prefixes. A reply is about the same prefixes. */
-  record Compare(byte[] rows, boolean wantsReply) implements Message {}
+  /**
+   * Answers an {@link AskChanges}.
+   *
+   * @param next the sender's latest serial, and where to go on if these rows are not all
+   * @param lagMillis how long ago the sender last held all that there was to decide
+   * @param informedSinceMillis from when it would have learned of any quorum
+   */
+  record Changes(long request, Cursor next, byte[] rows, long lagMillis, long informedSinceMillis)
+      implements Message {}
 
   // Inquiry: a node that is asked why, and the witnesses of the logs.
 

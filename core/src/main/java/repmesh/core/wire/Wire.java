@@ -22,12 +22,13 @@ import repmesh.core.roster.Signer;
 import repmesh.core.wire.Message.Accused;
 import repmesh.core.wire.Message.AllAccused;
 import repmesh.core.wire.Message.AskAccused;
+import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
-import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.AskSummary;
 import repmesh.core.wire.Message.AskTail;
-import repmesh.core.wire.Message.Compare;
+import repmesh.core.wire.Message.Changes;
 import repmesh.core.wire.Message.DraftCopy;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Fetch;
@@ -44,6 +45,7 @@ import repmesh.core.wire.Message.Keep;
 import repmesh.core.wire.Message.Kept;
 import repmesh.core.wire.Message.Lack;
 import repmesh.core.wire.Message.LastPage;
+import repmesh.core.wire.Message.NodeSummary;
 import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Probe;
@@ -52,13 +54,12 @@ import repmesh.core.wire.Message.Pulled;
 import repmesh.core.wire.Message.Relay;
 import repmesh.core.wire.Message.Seal;
 import repmesh.core.wire.Message.Search;
-import repmesh.core.wire.Message.Snapshot;
 import repmesh.core.wire.Message.Tail;
 
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/8";
+  public static final String PROTOCOL = "repmesh/9";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -191,17 +192,18 @@ public final class Wire {
                 out.number(m.meshMillis());
               }),
           new Form<>(
-              AskSnapshot.class,
-              in -> new AskSnapshot(in.fixed64(), in.integer(), in.integer(), in.fixed64()),
+              AskSummary.class,
+              in ->
+                  new AskSummary(
+                      in.fixed64(), in.oneOf(List.of(AskSummary.Subject.values())), in.fixed64()),
               (m, out) -> {
                 out.fixed64(m.request());
-                out.number(m.part());
-                out.number(m.parts());
+                out.number(m.subject().ordinal());
                 out.fixed64(m.papersDigest());
               }),
           new Form<>(
-              Snapshot.class,
-              in -> new Snapshot(in.fixed64(), in.bytes()),
+              NodeSummary.class,
+              in -> new NodeSummary(in.fixed64(), in.bytes()),
               (m, out) -> {
                 out.fixed64(m.request());
                 out.bytes(m.content());
@@ -237,11 +239,13 @@ public final class Wire {
                 out.flag(m.whole());
               }),
           new Form<>(
-              Compare.class,
-              in -> new Compare(in.bytes(), in.flag()),
+              AskChanges.class,
+              in -> new AskChanges(in.fixed64(), readCursor(in), in.integer(), in.bytes()),
               (m, out) -> {
-                out.bytes(m.rows());
-                out.flag(m.wantsReply());
+                out.fixed64(m.request());
+                writeCursor(m.cursor(), out);
+                out.number(m.limit());
+                out.bytes(m.lone());
               }),
           new Form<>(
               AskLastPage.class,
@@ -275,7 +279,17 @@ public final class Wire {
               }),
           new Form<>(Accused.class, AccusedCode::read, AccusedCode::write),
           new Form<>(AskAccused.class, _ -> new AskAccused(), (_, _) -> {}),
-          new Form<>(AllAccused.class, AccusedCode::readAll, AccusedCode::writeAll));
+          new Form<>(AllAccused.class, AccusedCode::readAll, AccusedCode::writeAll),
+          new Form<>(
+              Changes.class,
+              in -> new Changes(in.fixed64(), readCursor(in), in.bytes(), in.number(), in.number()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                writeCursor(m.next(), out);
+                out.bytes(m.rows());
+                out.number(m.lagMillis());
+                out.number(m.informedSinceMillis());
+              }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 
@@ -327,6 +341,16 @@ public final class Wire {
   public static void writePosition(Position position, ByteWriter out) {
     out.number(position.reporter());
     out.number(position.number());
+  }
+
+  private static Message.Cursor readCursor(ByteReader in) {
+    return new Message.Cursor(in.fixed64(), in.number(), in.optional(Prefix::read));
+  }
+
+  private static void writeCursor(Message.Cursor cursor, ByteWriter out) {
+    out.fixed64(cursor.epoch());
+    out.number(cursor.serial());
+    out.optional(cursor.resumeAfter(), Prefix::write);
   }
 
   private static Holding readHolding(ByteReader in) {

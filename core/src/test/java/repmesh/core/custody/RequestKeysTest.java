@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import org.junit.jupiter.api.Test;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.gossip.Follower;
 import repmesh.core.host.MemoryDisk;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
-import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Seats;
@@ -57,7 +57,9 @@ class RequestKeysTest {
         Pages.of(node.self.roster(), 0, 8_000, Follower.START_MILLIS - 800_000, newsBytes);
     var theirs = new Vault(new MemoryDisk());
     log.forEach(theirs::put);
-    var pool = new Pool(Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});
+    var pool =
+        new DecisionEngine(
+            Rules.DEFAULT, node.self.roster(), 0, node.self.random(), (_, _, _) -> {});
     var teller =
         new Teller(
             pool, new NoCell(), new Rules(0.21, 0, 0), node.self.roster().seatCount(), new Salt(0));

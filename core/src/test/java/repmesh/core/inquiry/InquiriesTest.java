@@ -16,6 +16,8 @@ import org.junit.jupiter.api.Named;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import repmesh.core.decision.Allowlist;
+import repmesh.core.decision.State;
 import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
@@ -23,7 +25,6 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.Found;
@@ -201,7 +202,7 @@ final class InquiriesTest {
     assertThat(subject(address, false).others()).isEqualTo(Map.of(address, State.WATCH));
     assertThat(subject(address, true).others()).isEqualTo(Map.of(wide, State.BLOCK));
 
-    mesh.pool.allow(List.of(PREFIX), mesh.wallMillis());
+    mesh.pool.states().allow(new Allowlist(List.of(PREFIX)));
     assertThat(subject(address, false))
         .matches(allowed -> allowed.state() == State.ALLOWED && allowed.block() != null);
   }

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
@@ -23,7 +24,6 @@ import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Roster;
@@ -41,7 +41,7 @@ final class Witnesses implements Clock {
 
   final Directory directory;
   final Library library;
-  final Pool pool;
+  final DecisionEngine pool;
   final Inquiries inquiries;
   final int[] weights;
 
@@ -65,9 +65,10 @@ final class Witnesses implements Clock {
     asker = self(0);
     weights = new int[roster.seatCount()];
     Arrays.fill(weights, Weights.FULL);
-    pool = new Pool(Rules.DEFAULT, roster, 0, new SplittableRandom(1), (_, _, _) -> {});
+    pool = new DecisionEngine(Rules.DEFAULT, roster, 0, new SplittableRandom(1), (_, _, _) -> {});
     pool.reweigh(new Weights(weights), wallMillis());
-    pool.open(wallMillis());
+    pool.startTally(true, wallMillis());
+    pool.setFresh(true, wallMillis());
     inquiries =
         new Inquiries(
             asker,

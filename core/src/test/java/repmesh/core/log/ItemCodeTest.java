@@ -87,7 +87,7 @@ class ItemCodeTest {
       int age = random.nextBoolean() ? 0 : random.nextInt(Integer.MAX_VALUE);
       items.add(new News.Item(Kind.ATTACK, prefix, random.nextInt(101), age));
       if (seed % 2 == 0) {
-        notices.add(new Notice(prefix, true, false, random.nextLong(1L << random.nextInt(56))));
+        notices.add(new Notice(prefix, true, random.nextLong(1L << random.nextInt(56))));
       }
     }
     var news = new News(items, notices);

@@ -29,7 +29,7 @@ class NoticeTest {
   }
 
   private static Notice notice(int number, long quorumMillis) {
-    return new Notice(Prefix.v4(number << 8, 24), number % 2 == 0, number % 3 == 0, quorumMillis);
+    return new Notice(Prefix.v4(number << 8, 24), number % 2 == 0, quorumMillis);
   }
 
   private static byte[] encode(List<Notice> notices) {

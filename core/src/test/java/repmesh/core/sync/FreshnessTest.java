@@ -3,90 +3,116 @@ package repmesh.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.sync.Condition.FRESH;
 import static repmesh.core.sync.Condition.STALE;
-import static repmesh.core.sync.Condition.SYNCING;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import repmesh.core.Judgement;
+import repmesh.core.decision.Quorums;
+import repmesh.core.decision.State;
 import repmesh.core.gossip.Follower;
 import repmesh.core.log.Header;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message;
 
-class FreshnessTest implements QuickLearner {
+/** A node of three seats, whose two peers say only what a test has them say. */
+class FreshnessTest {
+  private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
+  private static final long NO_PAGES = -1;
+
   private final Follower node = new Follower(Seats.roster(1, 1, 1));
   private final Probes probes = new Probes(node.self);
   private final List<Condition> said = new ArrayList<>();
+  private final Judgement judgement =
+      new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
   private final Freshness freshness =
-      new Freshness(node.self, node.gossip, probes, this, said::add);
-  private boolean isSettled;
-  private boolean isOpen;
-  private long delayMillis = 2_500;
+      new Freshness(
+          node.self, node.gossip, probes, judgement, judgement.decisions().lane(), said::add);
+  private long peersLagMillis = Integer.MAX_VALUE;
 
   @Test
-  void aNodeThatIsBehindAfterALongCatchUpOpensItsPoolButSaysFreshOnlyOnceLevel() {
-    catchUpIn(12_000);
-    hearPeersFor(3_000, 0);
-    assertThat(isOpen).isTrue();
-    assertThat(freshness.condition()).isEqualTo(SYNCING);
-
-    delayMillis = 100;
-    hearPeersFor(1_500, 0);
-    assertThat(said).containsExactly(FRESH);
-  }
-
-  @Test
-  void aQuickCatchUpEndsAtOnce() {
-    catchUpIn(5_000);
-
-    assertThat(said).containsExactly(FRESH);
-  }
-
-  @Test
-  void aNodeThatIsCutOffWhileItLevelsMustCatchUpAgain() {
-    catchUpIn(12_000);
-    for (int tick = 0; tick < 100; tick++) {
-      node.uptimeMillis += 200;
-      freshness.tick();
-    }
-    assertThat(isOpen).isFalse();
+  void whenNobodyIsCurrentANodeTurnsFreshByItsOwnTally() {
+    hearPeersFor(3_000, NO_PAGES);
     assertThat(said).isEmpty();
+    hearPeersFor(1_000, 0);
 
-    hearPeersFor(3_000, 0);
     assertThat(said).containsExactly(FRESH);
+    assertThat(freshness.hasWholeEvidence()).isTrue();
   }
 
   @Test
-  void aNodeThatStaysFarBehindIsOverloadedUntilItHasCaughtUp() {
-    catchUpIn(5_000);
+  void theLaneAloneKeepsItFreshButItFindsNoQuorumThen() {
+    peersLagMillis = 500;
+    hearPeersFor(60_000, NO_PAGES);
+
+    assertThat(said).containsExactly(FRESH);
+    assertThat(freshness.hasWholeEvidence()).isFalse();
+    assertThat(stateAfterAnAccusation()).isNotEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aNodeThatIsTooLittleBehindToSayStaleStillFindsQuorums() {
+    hearPeersFor(3_000, 0);
+    hearPeersFor(20_000, 6_500);
+
+    assertThat(said).containsExactly(FRESH);
+    assertThat(stateAfterAnAccusation()).isEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aNodeThatIsFurtherBehindFindsNoneOnItsOldWeights() {
+    hearPeersFor(3_000, 0);
+    hearPeersFor(20_000, 8_500);
+
+    assertThat(said).containsExactly(FRESH, STALE);
+    assertThat(stateAfterAnAccusation()).isNotEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void itIsStaleAtOnceAfterALongPause() {
+    hearPeersFor(3_000, 0);
+    node.uptimeMillis += 9_000;
+
+    assertThat(freshness.condition()).isEqualTo(STALE);
+  }
+
+  @Test
+  void aNodeThatStaysFarBehindWithItsPeersIsOverloadedUntilItHasCaughtUp() {
+    hearPeersFor(5_000, 0);
     hearPeersFor(16_000, 8_000);
     assertThat(freshness.condition()).isEqualTo(STALE);
     assertThat(freshness.isOverloaded()).isFalse();
     hearPeersFor(4_000, 8_000);
     assertThat(freshness.isOverloaded()).isTrue();
-
-    delayMillis = 100;
     hearPeersFor(3_000, 0);
+
     assertThat(freshness.isOverloaded()).isFalse();
     assertThat(said).containsExactly(FRESH, STALE, FRESH);
   }
 
-  private void catchUpIn(long millis) {
-    hearPeersFor(millis, 0);
-    isSettled = true;
-    hearPeersFor(200, 0);
+  private State stateAfterAnAccusation() {
+    var news = new News(List.of(new News.Item(Kind.ATTACK, PREFIX, 100)), List.of());
+    judgement.decisions().count(1, node.self.nowMillis(), news, node.self.nowMillis());
+    return judgement.decisions().decide(PREFIX, node.self.nowMillis()).state();
   }
 
   private void hearPeersFor(long millis, long lateMillis) {
     for (long left = millis; left > 0; left -= 200) {
       node.uptimeMillis += 200;
       probes.tick();
+      judgement.tick();
       freshness.tick();
       for (int peer : List.of(1, 2)) {
         List.copyOf(node.sent).forEach(question -> answer(peer, question));
-        bringAPage(peer, node.wallMillis() - lateMillis);
+        if (lateMillis != NO_PAGES) {
+          bringAPage(peer, node.wallMillis() - lateMillis);
+        }
       }
       node.sent.clear();
     }
@@ -95,8 +121,12 @@ class FreshnessTest implements QuickLearner {
   private void answer(int peer, Message question) {
     if (question instanceof Message.Probe probe) {
       probes.echo(peer, new Message.Echo(probe.nonce(), node.wallMillis(), 0));
-    } else if (question instanceof Message.AskSnapshot ask) {
-      freshness.snapshot(peer, new Message.Snapshot(ask.request(), new byte[1]));
+    } else if (question instanceof Message.AskSummary ask) {
+      freshness.summary(peer, new Message.NodeSummary(ask.request(), new byte[1]));
+    } else if (question instanceof Message.AskChanges ask) {
+      byte[] none = Quorums.encode(List.of(), 0);
+      var cursor = new Message.Cursor(1, 0, null);
+      freshness.changes(peer, new Message.Changes(ask.request(), cursor, none, peersLagMillis, 0));
     }
   }
 
@@ -106,28 +136,5 @@ class FreshnessTest implements QuickLearner {
       Page page = Pages.after(node.self.roster(), head, 1, stampMillis, 0).getFirst();
       node.gossip.pulled(peer, new Message.Pulled(List.of(page.bulletin()), 1));
     }
-  }
-
-  @Override
-  public int lastPart() {
-    return CatchUp.FIRST_SLICE;
-  }
-
-  @Override
-  public void adopt(int part, List<byte[]> snapshots, int liarsAtMost) {}
-
-  @Override
-  public boolean settle() {
-    return isSettled;
-  }
-
-  @Override
-  public void setFresh(boolean fresh) {
-    isOpen = fresh;
-  }
-
-  @Override
-  public long delayMillis() {
-    return delayMillis;
   }
 }

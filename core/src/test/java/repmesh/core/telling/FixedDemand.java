@@ -1,9 +1,9 @@
 package repmesh.core.telling;
 
 import java.util.List;
+import repmesh.core.decision.Demand;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Demand;
 
 /** Says the same of every prefix. */
 final class FixedDemand implements Demand {

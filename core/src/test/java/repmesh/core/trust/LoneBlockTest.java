@@ -9,10 +9,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.State;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
-import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -30,8 +30,8 @@ class LoneBlockTest {
 
   private final Observer seat = caughtUp();
   private final Observer guest = new Observer(3);
-  private final Pool pool =
-      new Pool(
+  private final DecisionEngine pool =
+      new DecisionEngine(
           Rules.DEFAULT, ROSTER, Reporter.FIRST_GUEST, new SplittableRandom(1), (_, _, _) -> {});
 
   @Test
@@ -44,11 +44,11 @@ class LoneBlockTest {
 
     assertThat(guest.credibility(ACCUSER)).isOne();
     assertThat(seat.credibility(ACCUSER)).isLessThan(0.5);
-    assertThat(pool.stateOf(PREFIX)).isEqualTo(State.NONE);
+    assertThat(pool.states().of(PREFIX)).isEqualTo(State.NONE);
 
     catchOut(seat, 0);
     passSeconds(12);
-    assertThat(pool.stateOf(PREFIX)).isEqualTo(State.BLOCK);
+    assertThat(pool.states().of(PREFIX)).isEqualTo(State.BLOCK);
   }
 
   @Test
@@ -59,10 +59,10 @@ class LoneBlockTest {
     passSeconds(4);
 
     assertThat(guest.credibility(ACCUSER)).isOne();
-    assertThat(pool.stateOf(PREFIX)).isEqualTo(State.NONE);
+    assertThat(pool.states().of(PREFIX)).isEqualTo(State.NONE);
 
     passSeconds(8);
-    assertThat(pool.stateOf(PREFIX)).isEqualTo(State.BLOCK);
+    assertThat(pool.states().of(PREFIX)).isEqualTo(State.BLOCK);
   }
 
   /** Its peers may have compared sooner, and it must be able to second their calls. */
@@ -120,7 +120,8 @@ class LoneBlockTest {
     pool.reweigh(guest.trust.weights(), guest.nowMillis);
     var accusation = new News(List.of(new News.Item(ATTACK, PREFIX, 100)), List.of());
     pool.count(ACCUSER, guest.nowMillis, accusation, guest.nowMillis);
-    pool.open(guest.nowMillis);
+    pool.startTally(true, guest.nowMillis);
+    pool.setFresh(true, guest.nowMillis);
   }
 
   /** The guest compares credibility with the seats every 4 s. */

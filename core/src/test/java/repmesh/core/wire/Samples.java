@@ -37,8 +37,7 @@ final class Samples {
       List.of(new Entry(Kind.ATTACK, V4, Category.DDOS, 80), Entry.confirmation(V6, false));
   static final Body BODY = new Body(ENTRIES, List.of(new Body.Request(new RequestKey(1, 2), 0, 2)));
   static final News NEWS =
-      new News(
-          ENTRIES.stream().map(News.Item::of).toList(), List.of(new Notice(V4, true, false, 900)));
+      new News(ENTRIES.stream().map(News.Item::of).toList(), List.of(new Notice(V4, true, 900)));
 
   private static final Signer AUTHOR = new HashSigner(1);
   private static final Roster ROSTER =
@@ -117,9 +116,10 @@ final class Samples {
         new Message.Echo(-4, 1_000, 1),
         new Message.AskLastPage(5_000),
         new Message.LastPage(5_000, 1_000),
-        new Message.Compare(new byte[] {1, 2, 3}, true),
-        new Message.AskSnapshot(-5, 2, 3, 6),
-        new Message.Snapshot(-5, new byte[] {1, 2, 3}),
+        new Message.AskChanges(-5, new Message.Cursor(7, 300, V4), 9, new byte[] {1, 2, 3}),
+        new Message.Changes(-5, new Message.Cursor(7, 301, null), new byte[] {1, 2, 3}, 500, 0),
+        new Message.AskSummary(-5, Message.AskSummary.Subject.CREDIBILITY, 6),
+        new Message.NodeSummary(-5, new byte[] {1, 2, 3}),
         new Message.Search(-6, 7, V4, true, 1_000, 2_000, 300),
         new Message.Found(-6, page, 299, true));
   }

@@ -7,9 +7,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.HdrHistogram.Histogram;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.trust.Trust;
@@ -46,14 +46,14 @@ final class Cost {
   private final Histogram callNanos = new Histogram(3);
   private final Cast cast;
   private final Draw<Integer> seats;
-  private final Pool pool;
+  private final DecisionEngine pool;
   private long nowMillis = Viewer.START_MILLIS;
   private long spentNanos;
 
   private Cost(Arena arena) {
     cast = Cast.scattered(arena.nodes(), CANARIES, 1);
     seats = new Draw<>(cast.honest(), random);
-    pool = new Pool(Rules.DEFAULT, cast.roster(), 0, random, (_, _, _) -> {});
+    pool = new DecisionEngine(Rules.DEFAULT, cast.roster(), 0, random, (_, _, _) -> {});
   }
 
   static Table run(Arena arena) {

@@ -1,24 +1,24 @@
 package repmesh.lab.hostile;
 
-import java.util.Comparator;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.decision.Quorums;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
 import repmesh.core.wire.Message;
-import repmesh.core.wire.Message.AskSnapshot;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.AskSummary;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.NodeSummary;
 import repmesh.core.wire.Message.Position;
-import repmesh.core.wire.Message.Snapshot;
 import repmesh.core.wire.Wire;
+import repmesh.node.http.Route;
 
-/** Misleads a node that catches up: with nothing, with noise, or with a well-formed lie. */
+/** Misleads the nodes that have it in their samples: with nothing, noise, or a well-formed lie. */
 final class FalseSnapshots implements Tactic {
-  private static final int HEADS_PART = 0;
-  private static final int CREDIBILITY_PART = 1;
-
   private final Means means;
-  private int lies;
 
   FalseSnapshots(Means means) {
     this.means = means;
@@ -26,29 +26,36 @@ final class FalseSnapshots implements Tactic {
 
   @Override
   public void receive(int peer, Message message, Route onward) {
-    if (message instanceof Message.Compare compare && compare.wantsReply()) {
-      means.send(peer, new Message.Compare(blocks(), means.random().nextBoolean()));
-    } else if (!(message instanceof AskSnapshot ask) || ask.part() == CREDIBILITY_PART) {
-      onward.pass(peer, message);
-    } else if (means.random().nextInt(3) == 0) {
-      means.send(peer, new Snapshot(ask.request(), new byte[1]));
+    if (message instanceof AskSummary ask && ask.subject() == AskSummary.Subject.HEADS) {
+      byte[] content = means.random().nextInt(3) == 0 ? new byte[1] : heads();
+      means.send(peer, new NodeSummary(ask.request(), content));
     } else {
-      means.send(peer, new Snapshot(ask.request(), ask.part() == HEADS_PART ? heads() : blocks()));
+      onward.pass(peer, message);
     }
   }
 
-  /** Changes the numbers in the credibility table, and leaves its framing alone. */
   @Override
   public void send(int peer, Message message, Route onward) {
-    if (message instanceof Snapshot snapshot) {
-      byte[] content = snapshot.content().clone();
-      for (int i = content.length / 4; i < content.length; i++) {
-        content[i] ^= (byte) means.random().nextInt(0x80);
-      }
-      onward.pass(peer, new Snapshot(snapshot.request(), content));
-    } else {
-      onward.pass(peer, message);
+    onward.pass(
+        peer,
+        switch (message) {
+          case NodeSummary summary -> new NodeSummary(summary.request(), garble(summary.content()));
+          // It always says that it is current, and has been there to deny any quorum.
+          case Changes changes ->
+              new Changes(changes.request(), changes.next(), lie(peer, changes.rows()), 0, 0);
+          case AskChanges ask ->
+              new AskChanges(ask.request(), ask.cursor(), ask.limit(), encode(inventions(peer)));
+          default -> message;
+        });
+  }
+
+  /** Changes the numbers in the credibility table, and leaves its framing alone. */
+  private byte[] garble(byte[] content) {
+    byte[] garbled = content.clone();
+    for (int i = garbled.length / 4; i < garbled.length; i++) {
+      garbled[i] ^= (byte) means.random().nextInt(0x80);
     }
+    return garbled;
   }
 
   private byte[] heads() {
@@ -56,20 +63,39 @@ final class FalseSnapshots implements Tactic {
     return ByteWriter.encode(out -> out.list(heads, Wire::writePosition));
   }
 
-  /** Blocks the innocent, and lifts the accused. Times are written one higher, and 0 is never. */
-  private byte[] blocks() {
-    // A reader stops at the first row that is out of its order, so only every other lie has one.
-    var prefixes = new TreeSet<Prefix>(lies++ % 2 == 0 ? Pool.ORDER : Comparator.naturalOrder());
-    prefixes.addAll(means.accused());
-    prefixes.add(means.innocent());
-    var out = new ByteWriter();
-    for (Prefix prefix : prefixes) {
-      boolean blocks = prefix.equals(means.innocent());
-      prefix.write(out);
-      out.number(blocks ? means.wallMillis() : 0);
-      out.number(blocks ? 0 : means.wallMillis());
-      out.number(blocks ? means.wallMillis() : 0);
+  private byte[] lie(int peer, byte[] truth) {
+    return switch (means.random().nextInt(8)) {
+      case 0 -> new byte[1];
+      case 1, 2 -> encode(inventions(peer));
+      case 3, 4 -> encode(overtakenOnly(Quorums.decode(truth, Integer.MAX_VALUE)));
+      default -> encode(List.of());
+    };
+  }
+
+  /** Blocks the innocent. Of the accused, it tells some peers of blocks and the others of lifts. */
+  private List<Quorums> inventions(int peer) {
+    long now = means.wallMillis();
+    var rows = new ArrayList<>(List.of(new Quorums(means.innocent(), now, NEVER, now)));
+    for (Prefix prefix : means.accused()) {
+      rows.add(
+          peer % 3 == 0
+              ? new Quorums(prefix, now, NEVER, now)
+              : new Quorums(prefix, NEVER, now, NEVER));
     }
-    return out.toBytes();
+    return rows.subList(0, Math.min(rows.size(), 32));
+  }
+
+  /** Seconds the quorums that honest peers hold as overtaken, and keeps quiet about the newer. */
+  private static List<Quorums> overtakenOnly(List<Quorums> rows) {
+    return rows.stream()
+        .map(row ->
+            row.attackMillis() >= row.clearMillis()
+                ? new Quorums(row.prefix(), NEVER, row.clearMillis(), NEVER)
+                : new Quorums(row.prefix(), row.attackMillis(), NEVER, row.attackMillis()))
+        .toList();
+  }
+
+  private byte[] encode(List<Quorums> rows) {
+    return Quorums.encode(rows, means.wallMillis());
   }
 }

@@ -69,7 +69,12 @@ final class Flooding {
       case 0 -> new Message.Pull(List.of(new Position(log, edge)), means.anyOf(EDGES));
       case 1 -> new Message.Fetch(edge, log, flag, edge, small);
       case 2 -> new Message.Follow(List.of(log), flag);
-      case 3 -> new Message.AskSnapshot(edge, small, flag ? small : 1, edge);
+      case 3 ->
+          flag
+              ? new Message.AskSummary(
+                  edge, means.anyOf(List.of(Message.AskSummary.Subject.values())), edge)
+              : new Message.AskChanges(
+                  edge, new Message.Cursor(edge, edge, null), small, new byte[0]);
       case 4 -> new Message.Heads(edge, List.of(new Message.Head(log, edge, 0)), flag, edge, true);
       case 5 -> new Message.Lack(edge);
       case 6 -> new Message.Kept(edge);

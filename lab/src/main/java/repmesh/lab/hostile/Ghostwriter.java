@@ -55,7 +55,7 @@ final class Ghostwriter {
   /** Smears the innocent prefix and clears the accused, with a call or a second of each vote. */
   Page voteAndCall(long wantedMillis) {
     long stampMillis = Math.max(wantedMillis, last.stampMillis());
-    boolean second = means.random().nextBoolean();
+
     var items = new ArrayList<News.Item>();
     var notices = new ArrayList<Notice>();
     var prefixes = new LinkedHashSet<>(means.accused());
@@ -63,7 +63,7 @@ final class Ghostwriter {
     for (Prefix prefix : prefixes) {
       boolean attack = prefix.equals(means.innocent());
       items.add(new News.Item(attack ? Kind.ATTACK : Kind.CLEAR, prefix, Entry.CERTAIN));
-      notices.add(new Notice(prefix, attack, second, stampMillis));
+      notices.add(new Notice(prefix, attack, stampMillis));
     }
     return write(new News(items, notices), stampMillis);
   }

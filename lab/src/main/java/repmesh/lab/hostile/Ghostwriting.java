@@ -105,9 +105,9 @@ final class Ghostwriting {
                   var prefixes = new ArrayList<>(means.accused());
                   prefixes.add(means.innocent());
                   boolean attack = means.random().nextBoolean();
-                  boolean second = means.random().nextBoolean();
+
                   List<Notice> notices =
-                      prefixes.stream().map(it -> new Notice(it, attack, second, now)).toList();
+                      prefixes.stream().map(it -> new Notice(it, attack, now)).toList();
                   show(means, log.write(new News(List.of(), notices), now), means.peers());
                 }));
   }

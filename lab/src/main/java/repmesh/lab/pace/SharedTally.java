@@ -5,10 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import repmesh.core.decision.Demand;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Demand;
 import repmesh.core.quorum.Rules;
 
 /** What has been told, as all seats see it at once. Every seat weighs 1, and nothing expires. */

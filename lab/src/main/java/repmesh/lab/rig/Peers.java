@@ -13,9 +13,7 @@ import java.util.concurrent.TimeUnit;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
 import repmesh.core.log.Relayed;
-import repmesh.core.sync.CatchUp;
 import repmesh.core.wire.Message;
-import repmesh.core.wire.Message.AskSnapshot;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Pull;
 
@@ -121,11 +119,9 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Message.Heads heads -> partners.heads(line, heads);
       case Message.Probe probe ->
           line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis(), 0));
-      case AskSnapshot ask -> showSnapshot(line, ask);
-      case Message.Compare compare ->
-          view.compare(
-              compare.rows(),
-              rows -> wire.after(0, () -> line.send(new Message.Compare(rows, false))));
+      case Message.AskSummary ask -> showSummary(line, ask);
+      case Message.AskChanges ask ->
+          view.changes(ask, changes -> wire.after(0, () -> line.send(changes)));
       case Message.Accused accused -> cellmate.accused(accused);
       case Message.AskAccused _ -> cellmate.askAccused(line.seat);
       case Message.Tail _,
@@ -142,7 +138,8 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Echo _,
           Message.AskLastPage _,
           Message.LastPage _,
-          Message.Snapshot _ -> {
+          Message.Changes _,
+          Message.NodeSummary _ -> {
         // Answers, which cost the node its work and change nothing here.
       }
     }
@@ -179,13 +176,14 @@ final class Peers implements Line.Listener, AutoCloseable {
     line.send(new Message.Pulled(bulletins, served));
   }
 
-  private void showSnapshot(Line line, AskSnapshot ask) {
-    if (ask.part() == CatchUp.HEADS) {
-      line.send(new Message.Snapshot(ask.request(), partners.snapshot(line.seat)));
+  private void showSummary(Line line, Message.AskSummary ask) {
+    if (ask.subject() == Message.AskSummary.Subject.HEADS) {
+      line.send(new Message.NodeSummary(ask.request(), partners.snapshot(line.seat)));
     } else {
-      view.snapshot(
+      view.credibility(
           ask,
-          content -> wire.after(0, () -> line.send(new Message.Snapshot(ask.request(), content))));
+          content ->
+              wire.after(0, () -> line.send(new Message.NodeSummary(ask.request(), content))));
     }
   }
 }

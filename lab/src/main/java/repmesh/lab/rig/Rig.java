@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -27,9 +26,6 @@ import repmesh.node.config.RosterFile;
 public final class Rig implements AutoCloseable {
   private static final int VERDICTS_PER_SECOND_PER_SHIFT = 120_000;
   private static final int MOST_SHIFTS = 10;
-
-  /** About so many nodes have their turn in a lottery before they hear of the first. */
-  private static final int CALLERS = 3;
 
   /** How long something took or how late it was, in milliseconds. */
   public record Wait(long count, long p99Millis, long maxMillis) {}
@@ -181,21 +177,15 @@ public final class Rig implements AutoCloseable {
   }
 
   private final class Prompter implements View.Listener {
-    private final int[] honest = cast.simulated().filter(cast::isHonest).toArray();
-    private final SplittableRandom random = new SplittableRandom();
-
     @Override
     public void wanted(Prefix prefix) {
       shifts.forEach(shift -> shift.wanted(prefix));
     }
 
-    /** A pool knows its own seconds by their seat, but anyone's call will do. */
+    /** A node knows its own notices by their seat. */
     @Override
     public void noticed(Notice notice) {
-      for (int i = 0; i < (notice.second() ? 1 : CALLERS); i++) {
-        int seat = notice.second() ? view.seat : honest[random.nextInt(honest.length)];
-        shiftOf(seat).notice(seat, notice);
-      }
+      shiftOf(view.seat).notice(view.seat, notice);
     }
   }
 }

@@ -10,20 +10,18 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import repmesh.core.Judgement;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.Demand;
 import repmesh.core.host.Links;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Demand;
-import repmesh.core.pool.Pool;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
-import repmesh.core.sync.CatchUp;
 import repmesh.core.wire.Message;
 import repmesh.node.store.FileDisk;
 
@@ -64,7 +62,7 @@ final class View implements AutoCloseable {
   private final FileDisk disk;
   private final Self self;
   private final Judgement judgement;
-  private final Pool pool;
+  private final DecisionEngine pool;
   private final Gauges headrooms;
   private final int fullHeadroom;
 
@@ -87,9 +85,9 @@ final class View implements AutoCloseable {
             pulse.viewLate,
             pulse);
     disk = FileDisk.open(folder, task -> strand.after(0, task));
-    self = cast.self(seat, new NoLinks(), disk, new LuckiestOf(cast.seats()));
+    self = cast.self(seat, new NoLinks(), disk, new SplittableRandom());
     judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
-    pool = judgement.pool();
+    pool = judgement.decisions();
     pool.onWanted(wanted::add);
     fullHeadroom = pool.headroom(Flood.draw(new SplittableRandom(0)).prefix());
     headrooms = new Gauges(GAUGE_BITS, fullHeadroom);
@@ -104,10 +102,9 @@ final class View implements AutoCloseable {
     strand.after(
         0,
         () -> {
-          for (int part = CatchUp.HEADS + 1; part <= judgement.lastPart(); part++) {
-            judgement.adopt(part, List.of(), 0);
-          }
-          pool.open(self.nowMillis());
+          judgement.adoptCredibility(List.of(), 0);
+          judgement.startTally(true);
+          judgement.setFresh(true);
         });
   }
 
@@ -129,21 +126,22 @@ final class View implements AutoCloseable {
   }
 
   /** A node puts one question to its whole sample, and all of them give the same answer. */
-  void snapshot(Message.AskSnapshot ask, Consumer<byte[]> done) {
+  void credibility(Message.AskSummary ask, Consumer<byte[]> done) {
     strand.after(
         0,
         () -> {
           if (ask.request() != askedRequest) {
             askedRequest = ask.request();
-            answer = judgement.show(ask.part(), ask.parts());
+            answer = judgement.trust().snapshot();
           }
           done.accept(answer);
         });
   }
 
-  void compare(byte[] question, Consumer<byte[]> done) {
+  void changes(Message.AskChanges ask, Consumer<Message.Changes> done) {
     strand.after(
-        0, () -> done.accept(pool.doubts().answer(self.number(), question, self.nowMillis())));
+        0,
+        () -> done.accept(pool.lane().answer(ask, cast.usualHearingMillis(), 0, self.nowMillis())));
   }
 
   @Override
@@ -215,26 +213,6 @@ final class View implements AutoCloseable {
       return pool.isSated(prefix) ? SATED : BLOCKED;
     }
     return Math.max(0, headroom);
-  }
-
-  /** Draws the least of many fractions, so that one pool's lottery turn is the mesh's first. */
-  private static final class LuckiestOf implements RandomGenerator {
-    private final SplittableRandom random = new SplittableRandom();
-    private final int draws;
-
-    LuckiestOf(int draws) {
-      this.draws = draws;
-    }
-
-    @Override
-    public long nextLong() {
-      return random.nextLong();
-    }
-
-    @Override
-    public double nextDouble() {
-      return 1 - Math.pow(1 - random.nextDouble(), 1.0 / draws);
-    }
   }
 
   private static final class NoLinks implements Links {

@@ -49,14 +49,15 @@ class StarvedNodeTest {
   }
 
   @Test
-  void aShortPauseOrACutOfUnderThirtySecondsLeavesItFresh() {
+  void aShortPauseOrCutLeavesItFreshAndOneOfTenSecondsDoesNot() {
     starved.pause();
     mesh.runFor(4_000);
     starved.resume();
     assertThat(mesh.world().timeline().runUntil(() -> !isFresh(starved), 10_000)).isFalse();
 
     mesh.world().network().cut(List.of(starved), Way.BOTH);
-    assertThat(mesh.world().timeline().runUntil(() -> !isFresh(starved), 25_000)).isFalse();
+    assertThat(mesh.world().timeline().runUntil(() -> !isFresh(starved), 6_000)).isFalse();
+    assertThat(mesh.world().timeline().runUntil(() -> !isFresh(starved), 4_000)).isTrue();
   }
 
   private void checkItsAnswer() {

@@ -2,8 +2,8 @@ package repmesh.node.api;
 
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 
 /**
  * The latest changes, numbered from 0 and packed into 10 bytes each, or 18 among prefixes longer

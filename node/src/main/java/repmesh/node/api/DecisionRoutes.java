@@ -11,11 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
+import repmesh.core.decision.Block;
+import repmesh.core.decision.Decision;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Block;
-import repmesh.core.pool.Decision;
-import repmesh.core.pool.Pool;
-import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
@@ -34,8 +33,7 @@ final class DecisionRoutes {
   private static final int USUAL_NEWEST = 100;
   private static final int MOST_NEWEST = 1_000;
 
-  /** About 6,000 blocks of 400,000. */
-  private static final int SLICES_PER_STEP = 4;
+  private static final int DECISIONS_PER_STEP = 4_000;
 
   /** One walk of the pool at a time, so that the core sees to its peers between them. */
   private final Gate wholePool = new Gate(1);
@@ -86,7 +84,7 @@ final class DecisionRoutes {
     var pooled = new NewestBlocks(limit, network);
     NewestBlocks local = request.flag("local") ? new NewestBlocks(limit, network) : null;
     return slicedPool
-        .pass(1, () -> walk(0, pooled).thenCompose(_ -> addLocal(local)))
+        .pass(1, () -> walk(null, pooled).thenCompose(_ -> addLocal(local)))
         .thenApply(_ ->
             Listing.answer(
                 answers,
@@ -115,14 +113,12 @@ final class DecisionRoutes {
   }
 
   /** The core sees to its peers between the steps. */
-  private CompletableFuture<Void> walk(int firstSlice, NewestBlocks newest) {
-    if (firstSlice == Pool.SLICES) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return decided(node -> node.blocksIn(firstSlice, SLICES_PER_STEP))
+  private CompletableFuture<Void> walk(@Nullable Prefix after, NewestBlocks newest) {
+    return decided(node -> node.blocksAfter(after, DECISIONS_PER_STEP))
         .thenCompose(step -> {
-          newest.add(step.value, step.stale);
-          return walk(firstSlice + SLICES_PER_STEP, newest);
+          newest.add(step.value.blocks(), step.stale);
+          Prefix next = step.value.resumeAfter();
+          return next == null ? CompletableFuture.completedFuture(null) : walk(next, newest);
         });
   }
 

@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import repmesh.core.Status;
-import repmesh.core.pool.State;
+import repmesh.core.decision.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Json;

@@ -5,9 +5,9 @@ import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.Decision;
 import repmesh.core.inquiry.Explanation;
 import repmesh.core.inquiry.Subject;
-import repmesh.core.pool.Decision;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
 

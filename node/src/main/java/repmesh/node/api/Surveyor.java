@@ -2,7 +2,7 @@ package repmesh.node.api;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import repmesh.core.pool.State;
+import repmesh.core.decision.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.monitor.Chronicle;

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.pool.State;
+import repmesh.core.decision.State;
 
 /**
  * The enforcers that are switched on.

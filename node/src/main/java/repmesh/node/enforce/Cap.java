@@ -6,8 +6,8 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 import repmesh.core.table.SaltedMap;
 
 /**

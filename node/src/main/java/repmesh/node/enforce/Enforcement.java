@@ -8,9 +8,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
+import repmesh.core.decision.Allowlist;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Allowlist;
-import repmesh.core.pool.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
@@ -33,7 +33,7 @@ public final class Enforcement implements AutoCloseable {
     this.coreThread = coreThread;
     this.allowlist = new LiveAllowlist(config.allowlist(), config.allowlistFile());
     long leaseMillis = config.enforcing().leaseMillis();
-    var scales = new Weigher.Scales(coreThread, prefix -> core().supportInMemory(prefix));
+    var scales = new Weigher.Scales(coreThread, prefix -> core().support(prefix));
     for (Enforcing.Plan plan : config.enforcing().plans()) {
       var ledger = new Ledger(config.dataDir().resolve("enforced-" + plan.name()));
       enforcers.add(

@@ -9,8 +9,8 @@ import java.util.SequencedSet;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 import repmesh.core.table.SaltedSet;
 
 /**

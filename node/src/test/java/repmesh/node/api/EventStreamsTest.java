@@ -3,9 +3,9 @@ package repmesh.node.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static repmesh.core.pool.State.BLOCK;
-import static repmesh.core.pool.State.NONE;
-import static repmesh.core.pool.State.WATCH;
+import static repmesh.core.decision.State.BLOCK;
+import static repmesh.core.decision.State.NONE;
+import static repmesh.core.decision.State.WATCH;
 import static repmesh.node.http.RawClient.head;
 import static repmesh.node.http.Served.await;
 

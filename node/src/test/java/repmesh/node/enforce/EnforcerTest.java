@@ -1,10 +1,10 @@
 package repmesh.node.enforce;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static repmesh.core.pool.State.BLOCK;
-import static repmesh.core.pool.State.LOCAL;
-import static repmesh.core.pool.State.NONE;
-import static repmesh.core.pool.State.WATCH;
+import static repmesh.core.decision.State.BLOCK;
+import static repmesh.core.decision.State.LOCAL;
+import static repmesh.core.decision.State.NONE;
+import static repmesh.core.decision.State.WATCH;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,8 +23,8 @@ import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Allowlist;
 import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.Device;
 

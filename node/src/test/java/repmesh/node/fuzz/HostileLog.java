@@ -117,7 +117,7 @@ final class HostileLog {
         told.add(new News.Item(kind, prefix, confidence, kind == Kind.ATTACK ? age : 0));
       }
       if (recipe.is(Trait.NEWS, "notices") || recipe.is(Trait.NEWS, "called")) {
-        notices.add(new Notice(prefix, true, random.nextBoolean(), stampMillis - age));
+        notices.add(new Notice(prefix, true, stampMillis - age));
       }
     }
     return new News(told, notices);

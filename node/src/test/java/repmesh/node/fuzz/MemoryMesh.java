@@ -7,11 +7,11 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import repmesh.core.MeshNode;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.sync.Condition;
@@ -147,7 +147,8 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
         bytesToOthers += frame.length;
         lastRequest =
             switch (message) {
-              case Message.AskSnapshot ask -> ask.request();
+              case Message.AskSummary ask -> ask.request();
+              case Message.AskChanges ask -> ask.request();
               case Message.Fetch fetch -> fetch.request();
               default -> lastRequest;
             };

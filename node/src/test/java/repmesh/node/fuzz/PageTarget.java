@@ -33,7 +33,7 @@ final class PageTarget implements Target {
   public List<byte[]> seeds() {
     Page page = fullestPage(MemoryMesh.honestTraffic());
     Prefix prefix = Cast.VERDICTS.getLast().prefix();
-    var notices = new News(List.of(), List.of(new Notice(prefix, true, true, Cast.START_MILLIS)));
+    var notices = new News(List.of(), List.of(new Notice(prefix, true, Cast.START_MILLIS)));
     return List.of(
         page.news(),
         page.body(),

@@ -20,8 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import repmesh.core.wire.Message.NodeSummary;
 import repmesh.core.wire.Message.Probe;
-import repmesh.core.wire.Message.Snapshot;
 import repmesh.core.wire.Wire;
 import repmesh.node.crypto.Ed25519;
 
@@ -119,7 +119,7 @@ class HostilePeerTest {
     for (int seat = 2; seat < 16; seat++) {
       mesh.linkAs(seat, victim);
     }
-    var bulk = new Snapshot(1, new byte[256 << 10]);
+    var bulk = new NodeSummary(1, new byte[256 << 10]);
 
     victim.run(links -> IntStream.range(0, 100).forEach(_ -> links.send(2, bulk)));
     assertThat(victim.count("link_held_out_bytes"))
@@ -139,7 +139,7 @@ class HostilePeerTest {
     RawPeer peer = mesh.linkAs(2, victim);
     boolean congested =
         victim.ask(links -> {
-          links.send(2, new Snapshot(1, new byte[Network.CONGESTED_BYTES]));
+          links.send(2, new NodeSummary(1, new byte[Network.CONGESTED_BYTES]));
           return links.isCongested(2);
         });
 

@@ -23,8 +23,8 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import repmesh.core.roster.Invitation;
 import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.NodeSummary;
 import repmesh.core.wire.Message.Probe;
-import repmesh.core.wire.Message.Snapshot;
 import repmesh.core.wire.Wire;
 import repmesh.node.crypto.Ed25519;
 
@@ -62,12 +62,12 @@ class NetworkTest {
     Station b = mesh.start(1);
     byte[] content = new byte[Wire.MAX_FRAME_BYTES - 13];
     new Random(1).nextBytes(content);
-    assertThat(Wire.encode(new Snapshot(1, content))).hasSize(Wire.MAX_FRAME_BYTES);
+    assertThat(Wire.encode(new NodeSummary(1, content))).hasSize(Wire.MAX_FRAME_BYTES);
 
-    a.send(1, new Snapshot(1, content));
+    a.send(1, new NodeSummary(1, content));
 
     eventually(() -> !b.heard.isEmpty());
-    assertThat(((Snapshot) b.from(0).getFirst()).content()).isEqualTo(content);
+    assertThat(((NodeSummary) b.from(0).getFirst()).content()).isEqualTo(content);
   }
 
   @Test

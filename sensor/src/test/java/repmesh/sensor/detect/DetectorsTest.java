@@ -7,11 +7,11 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Allowlist;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 

@@ -7,10 +7,9 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
-import repmesh.core.log.News;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.pool.Pool;
-import repmesh.core.pool.State;
 import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.trust.Standing;
@@ -25,12 +24,10 @@ public final class Viewer {
   /** As often as a node ticks. */
   public static final long TICK_MILLIS = 50;
 
-  private static final long HEARTBEAT_MILLIS = 2_000;
-
   private record Due(Told page, long order) {}
 
   private final Cast cast;
-  private final Pool pool;
+  private final DecisionEngine pool;
   private final Trust trust;
   private final Set<Prefix> everBlocked = new HashSet<>();
   private final Set<Prefix> everLifted = new HashSet<>();
@@ -40,18 +37,21 @@ public final class Viewer {
               .thenComparingLong(Due::order));
   private Weights weights;
   private long nowMillis;
-  private long beatMillis;
+
   private long expected;
 
   public Viewer(Cast cast, long nowMillis) {
     this.cast = cast;
     this.nowMillis = nowMillis;
     int ownSeat = cast.honest().getFirst();
-    pool = new Pool(Rules.DEFAULT, cast.roster(), ownSeat, new SplittableRandom(0), this::changed);
+    pool =
+        new DecisionEngine(
+            Rules.DEFAULT, cast.roster(), ownSeat, new SplittableRandom(0), this::changed);
     trust = new Trust(cast.directory(0), pool, new Salt(0));
     weights = trust.weights();
     pool.reweigh(weights, nowMillis);
-    pool.open(nowMillis);
+    pool.startTally(true, nowMillis);
+    pool.setFresh(true, nowMillis);
   }
 
   public Trust trust() {
@@ -76,7 +76,7 @@ public final class Viewer {
         pool.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
         trust.count(page.seat(), page.stampMillis(), page.news(), nowMillis);
       }
-      beat();
+
       trust.tick(nowMillis);
       if (!trust.weights().equals(weights) || !trust.weights().isAttestedAs(weights)) {
         weights = trust.weights();
@@ -120,16 +120,6 @@ public final class Viewer {
 
   long countLifted(Set<Prefix> prefixes) {
     return prefixes.stream().filter(everLifted::contains).count();
-  }
-
-  /** Idle reporters seal empty pages. Without them the pool would take itself to be cut off. */
-  private void beat() {
-    if (nowMillis - beatMillis >= HEARTBEAT_MILLIS) {
-      beatMillis = nowMillis;
-      for (int seat = 0; seat < cast.seats(); seat++) {
-        pool.count(seat, nowMillis, News.NONE, nowMillis);
-      }
-    }
   }
 
   private void changed(Prefix prefix, State from, State to) {

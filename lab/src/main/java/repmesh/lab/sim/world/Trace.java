@@ -33,7 +33,8 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
       case Message.Heads heads ->
           "Heads "
               + heads.heads().stream().map(head -> head.reporter() + "#" + head.number()).toList();
-      case Message.Papers _, Message.Snapshot _, Message.Compare _ ->
+      case Message.Changes changes -> "Changes " + changes.next() + ", lag " + changes.lagMillis();
+      case Message.Papers _, Message.NodeSummary _, Message.AskChanges _ ->
           message.getClass().getSimpleName();
       default -> message.toString();
     };

@@ -1,0 +1,142 @@
+package repmesh.core.decision;
+
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Draws;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+
+/**
+ * The rows in which peers are ahead of this node. When more peers attest a state than can be liars,
+ * an honest node holds it, and so may this one.
+ */
+final class Attestations {
+  private record Attestation(PeerFeed feed, Quorums row) {}
+
+  private final HoldTimes times;
+  private final SaltedMap<Prefix, List<Attestation>> byPrefix;
+
+  Attestations(HoldTimes times, Salt salt) {
+    this.times = times;
+    this.byPrefix = new SaltedMap<>(salt);
+  }
+
+  /** Notes a peer's row in place of its last one, and tells whether it is ahead of this node's. */
+  boolean take(PeerFeed feed, Quorums row, Quorums held, long nowMillis) {
+    boolean isAhead = times.isAhead(row, held, nowMillis);
+    List<Attestation> all = byPrefix.get(row.prefix());
+    if (all != null && all.removeIf(earlier -> earlier.feed == feed)) {
+      feed.attested--;
+      if (!isAhead) {
+        feed.differences.remove(row.prefix());
+      }
+    }
+    if (isAhead) {
+      all = all != null ? all : byPrefix.computeIfAbsent(row.prefix(), _ -> new ArrayList<>(2));
+      all.add(new Attestation(feed, row));
+      feed.attested++;
+      noteDifference(all.getLast(), held, nowMillis);
+    } else if (all != null && all.isEmpty()) {
+      byPrefix.remove(row.prefix());
+    }
+    return isAhead;
+  }
+
+  /**
+   * The latest state that more peers attest than can be liars, if there is one.
+   *
+   * <p>A peer attests only the quorum that leads at it. Were the two times merged apart, liars
+   * could second the honest peers' overtaken clears, and keep quiet about the newer attack.
+   */
+  @Nullable Quorums attested(Prefix prefix, int liarsAtMost) {
+    List<Attestation> all = byPrefix.get(prefix);
+    if (all == null || all.size() <= liarsAtMost) {
+      return null;
+    }
+    long attack = highestBut(liarsAtMost, all, row -> row.blocks() ? row.attackMillis() : NEVER);
+    long clear = highestBut(liarsAtMost, all, row -> row.blocks() ? NEVER : row.clearMillis());
+    if (ATTACK.wins(attack, clear)) {
+      long overtaken = Math.min(attack, highestBut(liarsAtMost, all, Quorums::clearMillis));
+      // The most that a liar can make of this is that the block began here and now.
+      return new Quorums(prefix, attack, overtaken, highestBut(0, all, Quorums::sinceMillis));
+    }
+    long overtaken = Math.min(clear - 1, highestBut(liarsAtMost, all, Quorums::attackMillis));
+    return clear == NEVER ? null : new Quorums(prefix, overtaken, clear, NEVER);
+  }
+
+  /** The seats that attest the same stance as leads in this row. */
+  IntSet holdersOf(Quorums held) {
+    var holders = new IntOpenHashSet(2);
+    for (Attestation one : byPrefix.getOrDefault(held.prefix(), List.of())) {
+      if (one.row.hasTheLeaderOf(held)) {
+        holders.add(one.feed.seat);
+      }
+    }
+    return holders;
+  }
+
+  /** This node's row has changed, so some peers may not be ahead any more. */
+  void decided(Quorums held, long nowMillis) {
+    List<Attestation> all = byPrefix.get(held.prefix());
+    if (all != null) {
+      all.removeIf(one -> dropIf(!times.isAhead(one.row, held, nowMillis), one));
+      all.forEach(one -> noteDifference(one, held, nowMillis));
+      if (all.isEmpty()) {
+        byPrefix.remove(held.prefix());
+      }
+    }
+  }
+
+  void forgetExpired(long nowMillis) {
+    forget(one -> times.isEnding(one.row, nowMillis));
+  }
+
+  void forgetAllOf(PeerFeed feed) {
+    if (feed.attested > 0) {
+      forget(one -> one.feed == feed);
+    }
+  }
+
+  void clear() {
+    byPrefix.clear();
+  }
+
+  private void forget(Predicate<Attestation> test) {
+    byPrefix
+        .values()
+        .removeIf(all -> all.removeIf(one -> dropIf(test.test(one), one)) && all.isEmpty());
+  }
+
+  private void noteDifference(Attestation one, Quorums held, long nowMillis) {
+    boolean blocksHere = held.blocks() && !times.hasExpired(held.attackMillis(), nowMillis);
+    if (one.row.blocks() == blocksHere) {
+      one.feed.differences.remove(held.prefix());
+    } else {
+      one.feed.differences.putIfAbsent(held.prefix(), one.feed.progress());
+    }
+  }
+
+  private static boolean dropIf(boolean condition, Attestation one) {
+    if (condition) {
+      one.feed.attested--;
+      one.feed.differences.remove(one.row.prefix());
+    }
+    return condition;
+  }
+
+  private static long highestBut(int skipped, List<Attestation> all, ToLongFunction<Quorums> time) {
+    var times = new LongArrayList(all.size());
+    all.forEach(one -> times.add(time.applyAsLong(one.row)));
+    return Draws.highestBut(skipped, times, NEVER);
+  }
+}

@@ -1,0 +1,96 @@
+package repmesh.core.decision;
+
+import java.util.Collection;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Disk;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+
+/**
+ * Keeps the table on the disk as two values: a base with every row, and the rows that have changed
+ * since. Replayed news may not make the same block again, if weights or seats have changed
+ * meanwhile, so changes are saved at once for as long as that is cheap.
+ */
+public final class DecisionCheckpoint {
+  private static final String BASE = "decisions";
+  private static final String CHANGES = "decisions-changed";
+  private static final int BYTES_PER_MILLI = 20;
+  private static final long LONGEST_GAP_MILLIS = 5_000;
+
+  /** One value. Of two, the one with the higher number was saved later. */
+  private record Saved(long number, List<Quorums> rows) {}
+
+  private final Disk disk;
+  private final DecisionTable table;
+  private final Salt salt;
+  private long number;
+  private long savedSerial;
+
+  /** The serial of the newest base that is known to be on the disk. */
+  private long baseSerial;
+
+  /** A new base is written once as much has been written of changes as the last one took. */
+  private long bytesUntilNextBase;
+
+  private long dueMillis;
+
+  DecisionCheckpoint(Disk disk, DecisionTable table, Salt salt) {
+    this.disk = disk;
+    this.table = table;
+    this.salt = salt;
+  }
+
+  /** The rows as they were last saved. */
+  Collection<Quorums> load() {
+    Saved base = load(BASE);
+    Saved changes = load(CHANGES);
+    number = Math.max(base.number, changes.number);
+    var rows = new SaltedMap<Prefix, Quorums>(salt);
+    base.rows.forEach(row -> rows.put(row.prefix(), row));
+    if (changes.number > base.number) {
+      changes.rows.forEach(row -> rows.put(row.prefix(), row));
+    }
+    return rows.values();
+  }
+
+  public void saveIfDue(long uptimeMillis, long nowMillis) {
+    if (uptimeMillis >= dueMillis) {
+      dueMillis = uptimeMillis + Math.min(LONGEST_GAP_MILLIS, save(nowMillis) / BYTES_PER_MILLI);
+    }
+  }
+
+  /** Returns how many bytes it took. */
+  public int save(long nowMillis) {
+    long serial = table.serial();
+    if (disk.failure() != null) {
+      // What was written just before the failure may be lost.
+      savedSerial = Math.min(savedSerial, baseSerial);
+      return 0;
+    }
+    if (serial == savedSerial) {
+      return 0;
+    }
+    savedSerial = serial;
+    boolean isBase = bytesUntilNextBase <= 0;
+    List<Quorums> rows =
+        table.changedAfter(isBase ? 0 : baseSerial, null, Integer.MAX_VALUE).rows();
+    var out = new ByteWriter();
+    out.number(++number);
+    out.bytes(Quorums.encode(rows, nowMillis));
+    disk.save(isBase ? BASE : CHANGES, out.toBytes());
+    disk.syncSoon(() -> baseSerial = isBase ? Math.max(baseSerial, serial) : baseSerial);
+    bytesUntilNextBase = isBase ? out.size() : bytesUntilNextBase - out.size();
+    return out.size();
+  }
+
+  private Saved load(String name) {
+    byte[] bytes = disk.load(name);
+    return bytes == null
+        ? new Saved(0, List.of())
+        : ByteReader.decode(
+            bytes, in -> new Saved(in.number(), Quorums.decode(in.bytes(), Integer.MAX_VALUE)));
+  }
+}

@@ -1,0 +1,376 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.PrefixEvidence;
+import repmesh.core.evidence.Stance;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Every;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scale;
+import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
+import repmesh.core.roster.Roster;
+import repmesh.core.table.Salt;
+import repmesh.core.trust.Evidence;
+import repmesh.core.trust.Weights;
+
+/**
+ * Weighs verdicts and decides. Times are mesh time.
+ *
+ * <p>A block, or a lift, is a rise of one of a prefix's two times in the {@link DecisionTable}.
+ * There are three ways for that, and each is one call of {@code table.merge} in this file:
+ *
+ * <ol>
+ *   <li>This node's own tally reaches the threshold ({@link OwnTally}).
+ *   <li>Enough seats back a quorum at the edge of the threshold ({@link EdgeAgreement}).
+ *   <li>More of its private sample attest it than can be liars ({@link DecisionLane}).
+ * </ol>
+ *
+ * <p>At a start, the rows that it had saved are merged back. A time falls only when its hold ends,
+ * or when no other node can follow it ({@link LoneDecisions}).
+ */
+public final class DecisionEngine implements Evidence, Demand {
+  /** How long before a change of roster a quorum may have been found, and not yet have spread. */
+  private static final long SPREADING_MILLIS = 30_000;
+
+  private static final int EXPIRIES_PER_TICK = 2_000;
+
+  /** Hears of every change of state, at once. It must not call the engine. */
+  public interface Listener {
+    void changed(Prefix prefix, State from, State to);
+  }
+
+  private final HoldTimes times;
+  private final int ownSeat;
+  private final Salt salt;
+  private final Scales scales;
+  private final EvidenceStore evidence;
+  private final DecisionTable table;
+  private final OwnTally ownTally;
+  private final EdgeAgreement agreement;
+  private final DecisionLane lane;
+  private final ReviewQueue reviews;
+  private final Satiety satiety;
+  private final StateView states;
+  private final LocalDecisions local;
+  private final Every forgetNotices = new Every(10_000);
+
+  /** The present as of the last call, for the calls that do not give it. */
+  private long lastMillis;
+
+  public DecisionEngine(
+      Rules rules, Roster roster, int ownSeat, RandomGenerator random, Listener listener) {
+    this.ownSeat = ownSeat;
+    times = new HoldTimes(rules);
+    salt = Salt.draw(random);
+    scales = new Scales(rules, roster);
+    evidence = new EvidenceStore(rules, scales, salt, this::watchFlipped);
+    table = new DecisionTable(times, salt, this::decided);
+    ownTally = new OwnTally(rules, ownSeat, scales);
+    agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
+    lane = new DecisionLane(times, table, new LaneOwner(), salt, random);
+    reviews = new ReviewQueue(times, scales, evidence, table, salt, this::review);
+    satiety = new Satiety(rules, scales);
+    states = new StateView(times, salt, evidence, table, listener);
+    local = new LocalDecisions(rules.lifeMillis(), states);
+  }
+
+  /** Counts one page, this node's own too. Logs come interleaved in any order. */
+  public void count(int seat, long stampMillis, News news, long nowMillis) {
+    lastMillis = nowMillis;
+    long horizonMillis = nowMillis - times.rules().memoryMillis();
+    evidence.prefetch(news.items());
+    for (News.Item item : news.items()) {
+      long loggedMillis = stampMillis - item.ageMillis();
+      if (item.kind() != Kind.CONFIRM_ATTACK
+          && item.confidence() > 0
+          && loggedMillis >= horizonMillis) {
+        countVerdict(seat, loggedMillis, item, nowMillis);
+      }
+    }
+    reviews.reviewWhatMayBlock(nowMillis);
+    // Others' logs need not reach every node, so only the seats that count are heard.
+    for (Notice notice : scales.seats().has(seat) ? news.notices() : List.<Notice>of()) {
+      long quorumMillis = notice.quorumMillis();
+      if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + HoldTimes.AHEAD_MILLIS) {
+        var topic = new Topic(notice.prefix(), Stance.of(notice.attack()));
+        int seats = agreement.heard().add(seat, topic, quorumMillis);
+        reviews.noticed(seat, notice.prefix(), seats > scales.seats().liarsAtMost(), nowMillis);
+      }
+    }
+  }
+
+  /** Takes the roster in force, which may be the same as before. */
+  public void admit(Roster roster, long nowMillis) {
+    Roster before = scales.seats().roster();
+    scales.admit(roster);
+    if (!roster.hasTheSeatsOf(before)) {
+      reviews.barFell();
+      reviewAgreements(nowMillis);
+      // A node that learns late of seats that have joined has been wrong ever since they did.
+      long changedMillis = Math.min(nowMillis, roster.firstJoinedAfter(before));
+      table.ledSince(changedMillis - SPREADING_MILLIS).forEach(lane::doubt);
+    }
+  }
+
+  /** A new table. The first comes before any news. */
+  public void reweigh(Weights weights, long nowMillis) {
+    scales.tick(nowMillis);
+    scales.reweigh(weights, nowMillis);
+  }
+
+  /** A fork was proved, just before the seat's weight drops. No more of its news will come. */
+  public void forked(int seat, long nowMillis) {
+    scales.tick(nowMillis);
+    scales.forked(seat);
+    reviewAgreements(nowMillis);
+  }
+
+  /**
+   * The evidence is whole and the weights are of the present, so the node finds quorums by itself.
+   *
+   * @param wasAway whether its weights until now were never those of the mesh
+   */
+  public void startTally(boolean wasAway, long nowMillis) {
+    scales.start(wasAway, nowMillis);
+    reviews.reviewAll();
+  }
+
+  /** New verdicts on old weights could make a block that no other node would follow. */
+  public void stopTally() {
+    scales.stop();
+  }
+
+  /** How far the tally is behind the evidence. */
+  public long reviewLagMillis(long nowMillis) {
+    return reviews.lagMillis(nowMillis);
+  }
+
+  /** Until the node is fresh for the first time, only local decisions show. */
+  public void setFresh(boolean fresh, long nowMillis) {
+    ownTally.setWaitsToLift(fresh);
+    if (fresh && !states.isOpen()) {
+      table.tick(Integer.MAX_VALUE, nowMillis);
+      states.open();
+    }
+    states.useLog();
+  }
+
+  /** Called every 50 ms or so. */
+  public void tick(long nowMillis) {
+    beginTick(nowMillis);
+    for (boolean hasMore = true; hasMore; ) {
+      hasMore = step(nowMillis);
+    }
+  }
+
+  /** A {@link #tick} that leaves its reviews to {@link #step}, so that news need not wait. */
+  public void beginTick(long nowMillis) {
+    lastMillis = nowMillis;
+    scales.tick(nowMillis);
+    states.tick(nowMillis);
+    // Until then the clock may be wrong, and must not end the blocks from the disk.
+    if (states.isOpen()) {
+      table.tick(EXPIRIES_PER_TICK, nowMillis);
+    }
+    agreement.own().tick(nowMillis);
+    if (forgetNotices.isDue(nowMillis)) {
+      agreement.heard().forgetBefore(nowMillis - times.rules().memoryMillis());
+    }
+    evidence.tick(nowMillis);
+    reviews.tick(nowMillis);
+  }
+
+  /** Does a little of the tick, and tells whether there is more. */
+  public boolean step(long nowMillis) {
+    return reviews.step(nowMillis);
+  }
+
+  /** Merges back what was saved on this disk, and returns what keeps it there from now on. */
+  public DecisionCheckpoint restore(Disk disk, long nowMillis) {
+    var checkpoint = new DecisionCheckpoint(disk, table, salt);
+    for (Quorums saved : checkpoint.load()) {
+      table.merge(saved, Math.min(nowMillis, saved.leadingMillis() + times.rules().lifeMillis()));
+      if (saved.leadingMillis() < nowMillis - times.rules().memoryMillis()) {
+        lane.trust(saved.prefix());
+      }
+    }
+    return checkpoint;
+  }
+
+  public DecisionLane lane() {
+    return lane;
+  }
+
+  /** The states of prefixes, as the listener last heard them. */
+  public StateView states() {
+    return states;
+  }
+
+  public LocalDecisions local() {
+    return local;
+  }
+
+  /** The weights in use. */
+  public Scales scales() {
+    return scales;
+  }
+
+  /** Brings the prefix up to date first, so the listener may hear of it. */
+  public Decision decide(Prefix prefix, long nowMillis) {
+    states.expireAccusation(prefix, nowMillis);
+    if (!states.isOpen()) {
+      return new Decision(prefix, states.of(prefix), 0, 0, 0);
+    }
+    WarmPrefix warm = reviews.find(prefix);
+    if (warm != null) {
+      reviews.review(warm, nowMillis);
+    }
+    table.expire(prefix, nowMillis);
+    evidence.checkWatch(prefix, nowMillis);
+    PrefixEvidence verdicts = evidence.read(prefix, nowMillis);
+    return new Decision(
+        prefix,
+        states.of(prefix),
+        scales.seats().share(verdicts.live(ATTACK)),
+        scales.seats().share(verdicts.live(CLEAR)),
+        verdicts.liveSites());
+  }
+
+  /** The support, with no effect on the prefix's state. */
+  public double support(Prefix prefix, long nowMillis) {
+    return scales.seats().share(evidence.read(prefix, nowMillis).live(ATTACK));
+  }
+
+  @Override
+  public boolean isSated(Prefix prefix) {
+    WarmPrefix warm = reviews.find(prefix);
+    return warm != null && warm.sated;
+  }
+
+  /** Names who hears when a prefix stops being sated. It must not call the engine. */
+  public void onWanted(Consumer<Prefix> listener) {
+    satiety.onWanted(listener);
+  }
+
+  @Override
+  public int headroom(Prefix prefix) {
+    WarmPrefix warm = reviews.find(prefix);
+    if (table.get(prefix).blocks() && (warm == null || warm.challengedMillis == NOT_DUE)) {
+      return BLOCKED;
+    }
+    long byBound = scales.seats().threshold() / Weights.FULL - evidence.bound(prefix, ATTACK);
+    long byTally = warm == null ? 0 : (warm.dueRise - scales.rise()) / Weights.FULL;
+    return (int) Math.max(0, Math.max(byBound, byTally));
+  }
+
+  @Override
+  public boolean hasNotices() {
+    return states.isOpen() && agreement.own().hasReady();
+  }
+
+  @Override
+  public List<Notice> takeNotices(int max) {
+    return hasNotices() ? agreement.own().take(max) : List.of();
+  }
+
+  /** Benign confirmations come as clear verdicts. */
+  @Override
+  public void forEachVerdict(Prefix prefix, Visitor visitor) {
+    evidence.read(prefix, lastMillis).forEachVerdict(visitor);
+  }
+
+  @Override
+  public long diskWork() {
+    return 0;
+  }
+
+  private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
+    if (seat == ownSeat) {
+      local.logged(item, stampMillis, nowMillis);
+    }
+    Stance stance = Stance.of(item.kind() == Kind.ATTACK);
+    int confidence = item.confidence();
+    int bound = evidence.add(item.prefix(), stance, seat, confidence, stampMillis, nowMillis);
+    Seats seats = scales.seats();
+    long warmBound =
+        seats.threshold() / Weights.FULL - times.rules().profile().warmHeadroom(seats.count());
+    if (stance == ATTACK && bound >= warmBound && bound - confidence < warmBound) {
+      satiety.wanted(item.prefix());
+    }
+    WarmPrefix warm = reviews.counted(item.prefix(), stance, seat, confidence, bound, nowMillis);
+    if (warm != null && stance == ATTACK && satiety.isWorthReview(warm, confidence, bound)) {
+      reviews.reviewSoon(warm, nowMillis);
+    }
+  }
+
+  /** Returns when the prefix is to be reviewed again. */
+  private long review(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
+    if (scales.isCurrent()) {
+      table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
+    }
+    table.merge(agreement.carried(warm.prefix), nowMillis);
+    long dueMillis = agreement.review(warm, verdicts, nowMillis);
+    if (!scales.isCurrent()) {
+      return dueMillis;
+    }
+    Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
+    warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
+    long satietyMillis =
+        satiety.review(warm, verdicts, evidence.bound(warm.prefix, CLEAR), nowMillis);
+    return Math.min(dueMillis, Math.min(ownTally.liftMillis(warm), satietyMillis));
+  }
+
+  /** What notices and claims come to depends on who has a seat, and on who has forked. */
+  private void reviewAgreements(long nowMillis) {
+    reviews.reviewThose(
+        warm ->
+            warm.isOverclaimed(ATTACK)
+                || warm.isOverclaimed(CLEAR)
+                || agreement.heard().hasAny(warm.prefix),
+        nowMillis);
+  }
+
+  private void decided(Quorums before, Quorums after, long nowMillis) {
+    lane.decided(before, after, nowMillis);
+    reviews.decided(before, after, nowMillis);
+    states.decided(before, after);
+  }
+
+  private void watchFlipped(Prefix prefix, boolean watched) {
+    states.watchFlipped(prefix, watched);
+  }
+
+  private final class LaneOwner implements DecisionLane.Owner {
+    @Override
+    public void attested(Quorums quorums, long nowMillis) {
+      table.merge(quorums, nowMillis);
+    }
+
+    @Override
+    public void claimed(Quorums quorums, long nowMillis) {
+      reviews.claimed(quorums, nowMillis);
+    }
+
+    @Override
+    public boolean couldCarry(Quorums held, long nowMillis) {
+      return agreement.couldCarry(held, evidence.read(held.prefix(), nowMillis), nowMillis);
+    }
+
+    @Override
+    public void withdraw(Prefix prefix, long nowMillis) {
+      table.withdraw(prefix, nowMillis);
+    }
+  }
+}

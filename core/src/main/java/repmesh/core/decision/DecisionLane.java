@@ -1,0 +1,278 @@
+package repmesh.core.decision;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Every;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Draws;
+import repmesh.core.quorum.Sample;
+import repmesh.core.table.Salt;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.Cursor;
+
+/**
+ * The one loop by which nodes compare decisions. A node asks the first members of its private
+ * sample, again and again, what has changed since its cursor. From cursor 0 that is a catch-up.
+ *
+ * <p>Liars can always answer that nothing is new. So the lane shows that this node is current only
+ * when more members than can be liars are current and have nothing that it lacks. While too few
+ * are, it takes in more of the sample, up to every seat. It never replaces the silent ones, which
+ * would enrich the liars.
+ */
+public final class DecisionLane {
+  /** The most rows of all members that may wait to be borne out. */
+  private static final int MOST_ATTESTED = 1 << 17;
+
+  private static final int MOST_ROWS_PER_ANSWER = 8_192;
+
+  /** The gaps between two questions, for each member: with the own tally current, and without. */
+  private static final long USUAL_MILLIS = 32;
+
+  private static final long HURRIED_MILLIS = 6;
+
+  /** A lane of fewer members asks each no more often than a lane of so many. */
+  private static final int PACED_MEMBERS = 32;
+
+  private static final long TIMEOUT_MILLIS = 2_000;
+  private static final long CHECK_MILLIS = 250;
+  private static final long SWEEP_MILLIS = 2_000;
+
+  /** Sends to a peer. */
+  public interface Sender {
+    void send(int peer, Message message);
+  }
+
+  /** What the lane needs of the node's other parts. */
+  interface Owner extends LoneDecisions.Owner {
+    /** An honest node holds these quorums. */
+    void attested(Quorums quorums, long nowMillis);
+
+    /** A seat says that it holds these quorums. */
+    void claimed(Quorums quorums, long nowMillis);
+  }
+
+  private final long epoch;
+  private final DecisionTable table;
+  private final Owner owner;
+  private final Attestations attestations;
+  private final LoneDecisions lone;
+  private final RandomGenerator random;
+  private final Salt salt;
+  private final Int2ObjectMap<PeerFeed> feeds = new Int2ObjectLinkedOpenHashMap<>();
+  private final Every check = new Every(CHECK_MILLIS);
+  private final Every sweep = new Every(SWEEP_MILLIS);
+  private Sample members = Sample.NOBODY;
+  private byte[] shown = {};
+  private long uptimeMillis;
+  private long adoptedMillis = PeerFeed.Progress.NONE.readMillis();
+
+  DecisionLane(
+      HoldTimes times, DecisionTable table, Owner owner, Salt salt, RandomGenerator random) {
+    this.epoch = random.nextLong() | 1;
+    this.table = table;
+    this.owner = owner;
+    this.salt = salt;
+    this.random = random;
+    this.attestations = new Attestations(times, salt);
+    this.lone = new LoneDecisions(times.rules().memoryMillis(), table, owner, salt);
+  }
+
+  /** Starts from cursor 0 with a new sample, as after a change of the roster. */
+  public void restart(Sample sample) {
+    feeds.clear();
+    attestations.clear();
+    lone.forgetHolders();
+    resize(sample);
+  }
+
+  /** Takes more or fewer members of the same sample. */
+  public void resize(Sample sample) {
+    members = sample;
+    var seats = new IntOpenHashSet(sample.seats());
+    feeds.values().stream()
+        .filter(feed -> !seats.contains(feed.seat))
+        .forEach(attestations::forgetAllOf);
+    feeds.keySet().retainAll(seats);
+    sample
+        .seats()
+        .forEach((int seat) -> feeds.computeIfAbsent(seat, _ -> new PeerFeed(seat, salt)));
+  }
+
+  public Sample members() {
+    return members;
+  }
+
+  /** Asks the members that are due. {@code hurries} while nothing else keeps this node current. */
+  public void ask(Sender sender, boolean hurries, long uptimeMillis, long nowMillis) {
+    this.uptimeMillis = uptimeMillis;
+    if (sweep.isDue(uptimeMillis)) {
+      attestations.forgetExpired(nowMillis);
+    }
+    if (check.isDue(uptimeMillis)) {
+      List<Quorums> rows =
+          lone.check(feeds.values(), members.liarsAtMost(), uptimeMillis, nowMillis);
+      shown = rows.isEmpty() ? new byte[0] : Quorums.encode(rows, nowMillis);
+    }
+    long periodMillis = periodMillis(hurries);
+    for (PeerFeed feed : feeds.values()) {
+      // A member that is far ahead of the others waits until they have borne it out.
+      int room = Math.min(quota() - feed.attested, MOST_ROWS_PER_ANSWER);
+      if (2 * feed.attested <= quota() && feed.isDue(periodMillis, TIMEOUT_MILLIS, uptimeMillis)) {
+        sender.send(feed.seat, feed.ask(random.nextLong(), room, shown, uptimeMillis));
+      }
+    }
+  }
+
+  /** How often each member is asked. */
+  public long periodMillis(boolean hurries) {
+    return Math.max(PACED_MEMBERS, feeds.size()) * (hurries ? HURRIED_MILLIS : USUAL_MILLIS);
+  }
+
+  public void linkUp(int peer) {
+    PeerFeed feed = feeds.get(peer);
+    if (feed != null) {
+      feed.linkUp();
+    }
+  }
+
+  /** Throws {@link MalformedException} if an answer that was asked for is garbled. */
+  public void take(int peer, Changes answer, long uptimeMillis, long nowMillis) {
+    this.uptimeMillis = uptimeMillis;
+    PeerFeed feed = feeds.get(peer);
+    int limit = feed == null ? 0 : feed.limitOf(answer);
+    if (feed == null || limit == 0) {
+      return;
+    }
+    List<Quorums> rows = Quorums.decode(answer.rows(), limit);
+    if (feed.isNewEpoch(answer)) {
+      attestations.forgetAllOf(feed);
+    }
+    rows.forEach(row -> take(feed, row, nowMillis));
+    feed.advance(answer, 4 * rows.size() > MOST_ROWS_PER_ANSWER);
+  }
+
+  /**
+   * Answers a peer's question, which may be anything.
+   *
+   * @param lagMillis how long ago this node last held all that there was to decide
+   * @param informedSinceMillis from when it would have learned of any quorum
+   */
+  public Changes answer(AskChanges ask, long lagMillis, long informedSinceMillis, long nowMillis) {
+    Cursor from = ask.cursor().epoch() == epoch ? ask.cursor() : Cursor.START;
+    int limit = Math.clamp(ask.limit(), 1, MOST_ROWS_PER_ANSWER);
+    DecisionTable.Batch batch = table.changedAfter(from.serial(), from.resumeAfter(), limit);
+    return new Changes(
+        ask.request(),
+        new Cursor(epoch, table.serial(), batch.resumeAfter()),
+        Quorums.encode(batch.rows(), nowMillis),
+        Math.clamp(lagMillis, 0, Integer.MAX_VALUE),
+        Math.clamp(informedSinceMillis, 0, ByteReader.MAX_NUMBER));
+  }
+
+  /** Looks at the lone decisions that a seat has shown. Throws {@link MalformedException}. */
+  public void hearLone(AskChanges ask, long nowMillis) {
+    if (ask.lone().length > 0) {
+      Quorums.decode(ask.lone(), LoneDecisions.MOST_SHOWN)
+          .forEach(row -> owner.claimed(row, nowMillis));
+    }
+  }
+
+  /** The uptime up to which this node holds all that there was to decide, by its members' word. */
+  public long currentMillis() {
+    return byMoreThanTheLiars(feed -> feed.settled().currentMillis());
+  }
+
+  /** The uptime up to which it holds all that an honest member held, current or not. */
+  public long settledMillis() {
+    return byMoreThanTheLiars(feed -> feed.settled().readMillis());
+  }
+
+  /** The uptime at which it last took a quorum from its members. */
+  public long adoptedMillis() {
+    return adoptedMillis;
+  }
+
+  /** Whether a third of the members are in the middle of a long reading. */
+  public boolean isReadingMany() {
+    return 3 * feeds.values().stream().filter(PeerFeed::isReading).count() > feeds.size();
+  }
+
+  /** Whether all that the member held at that uptime, or later, has been read. */
+  public boolean hasRead(int seat, long sinceMillis) {
+    return feeds.containsKey(seat) && feeds.get(seat).progress().readMillis() >= sinceMillis;
+  }
+
+  /** Whether the member has said that it was current at that uptime, or later. */
+  public boolean saysItIsCurrent(int seat, long sinceMillis) {
+    return feeds.containsKey(seat) && feeds.get(seat).progress().currentMillis() >= sinceMillis;
+  }
+
+  /** Whether the member has ever caught up. */
+  public boolean isInformed(int seat) {
+    return feeds.containsKey(seat) && feeds.get(seat).informedSinceMillis() < ByteReader.MAX_NUMBER;
+  }
+
+  /** Whether a decision of this node is about to be withdrawn, unless it spreads. */
+  public boolean holdsADeniedDecision(long nowMillis) {
+    lone.check(feeds.values(), members.liarsAtMost(), uptimeMillis, nowMillis);
+    return lone.anyIsDenied();
+  }
+
+  /** This node's row has changed. */
+  void decided(Quorums before, Quorums after, long nowMillis) {
+    if (!after.hasTheLeaderOf(before)) {
+      IntSet holders = attestations.holdersOf(after);
+      if (after.isEmpty() || holders.size() > members.liarsAtMost()) {
+        lone.remove(after.prefix());
+      } else {
+        lone.add(after.prefix(), holders, uptimeMillis);
+      }
+    }
+    attestations.decided(after, nowMillis);
+  }
+
+  /** The decision is to be borne out again, by members that have yet to be read. */
+  void doubt(Prefix prefix) {
+    lone.add(prefix, new IntOpenHashSet(2), uptimeMillis);
+  }
+
+  /** The decision is too old for anyone to check. */
+  void trust(Prefix prefix) {
+    lone.remove(prefix);
+  }
+
+  private void take(PeerFeed feed, Quorums row, long nowMillis) {
+    Quorums held = table.get(row.prefix());
+    lone.compare(feed.seat, row, held, members.liarsAtMost());
+    if (attestations.take(feed, row, held, nowMillis)) {
+      Quorums attested = attestations.attested(row.prefix(), members.liarsAtMost());
+      if (attested != null) {
+        adoptedMillis = uptimeMillis;
+        owner.attested(attested, nowMillis);
+        held = table.get(row.prefix());
+      }
+    }
+    if (row.attackMillis() > held.attackMillis() || row.clearMillis() > held.clearMillis()) {
+      owner.claimed(row, nowMillis);
+    }
+  }
+
+  private int quota() {
+    return Math.max(2, MOST_ATTESTED / Math.max(PACED_MEMBERS, feeds.size()));
+  }
+
+  private long byMoreThanTheLiars(ToLongFunction<PeerFeed> time) {
+    var times = new LongArrayList(feeds.size());
+    feeds.values().forEach(feed -> times.add(time.applyAsLong(feed)));
+    return Draws.highestBut(members.liarsAtMost(), times, PeerFeed.Progress.NONE.readMillis());
+  }
+}

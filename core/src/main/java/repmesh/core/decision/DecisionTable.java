@@ -1,0 +1,219 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+
+/**
+ * All that this node has decided. Each change that a reader should hear of gets the next serial, so
+ * that peers, and the disk, can ask for what has changed since the last that they saw.
+ */
+final class DecisionTable {
+  /** So many rows are looked at for one answer, however few of them have changed. */
+  private static final int MOST_SCANNED = 16_384;
+
+  /** Hears of every change, at once. It may read the table. */
+  interface Listener {
+    void changed(Quorums before, Quorums after, long nowMillis);
+  }
+
+  /** Some rows, and the prefix after which more may follow. */
+  record Batch(List<Quorums> rows, @Nullable Prefix resumeAfter) {}
+
+  private static final class Row extends TimerQueue.Timer {
+    Quorums quorums;
+    long serial;
+
+    /** The leading time as of {@link #serial}. */
+    long publishedMillis;
+
+    /** When the stance that leads took the lead here. */
+    long ledSinceMillis;
+
+    /** A row that is withdrawn stays until then, so that its readers hear of that. */
+    long endMillis;
+
+    Row(Quorums quorums) {
+      this.quorums = quorums;
+    }
+  }
+
+  private final HoldTimes times;
+  private final Listener listener;
+
+  /** In the order of their serials. */
+  private final SaltedMap<Prefix, Row> byChange;
+
+  private final TreeMap<Prefix, Row> byPrefix = new TreeMap<>();
+  private final TimerQueue<Row> timers = new TimerQueue<>();
+  private long serial;
+
+  DecisionTable(HoldTimes times, Salt salt, Listener listener) {
+    this.times = times;
+    this.byChange = new SaltedMap<>(salt);
+    this.listener = listener;
+  }
+
+  Quorums get(Prefix prefix) {
+    Row row = byChange.get(prefix);
+    return row == null ? Quorums.none(prefix) : row.quorums;
+  }
+
+  /** Raises the prefix's times to these. There is no other way for a block to begin. */
+  void merge(Quorums found, long nowMillis) {
+    Quorums held = get(found.prefix());
+    long attackMillis = Math.max(held.attackMillis(), unlessExpired(found, ATTACK, nowMillis));
+    long clearMillis = Math.max(held.clearMillis(), unlessExpired(found, CLEAR, nowMillis));
+    if (attackMillis != held.attackMillis() || clearMillis != held.clearMillis()) {
+      long sinceMillis = found.sinceMillis() == NEVER ? nowMillis : found.sinceMillis();
+      replace(held, attackMillis, clearMillis, Math.min(sinceMillis, nowMillis), nowMillis);
+    }
+  }
+
+  /** Takes back the leading quorum. Only for one that no other node can follow. */
+  void withdraw(Prefix prefix, long nowMillis) {
+    Quorums held = get(prefix);
+    if (held.blocks()) {
+      replace(held, NEVER, held.clearMillis(), NEVER, nowMillis);
+    } else if (!held.isEmpty()) {
+      replace(held, unlessExpired(held, ATTACK, nowMillis), NEVER, nowMillis, nowMillis);
+    }
+  }
+
+  /** Ends the rows whose hold is over, and publishes the times that have become final. */
+  void tick(int mostRows, long nowMillis) {
+    Row row;
+    for (int left = mostRows; left > 0 && (row = timers.due(nowMillis)) != null; left--) {
+      if (nowMillis >= row.endMillis) {
+        remove(row, nowMillis);
+      } else {
+        publish(row);
+        timers.schedule(row, row.endMillis);
+      }
+    }
+  }
+
+  /** Ends one prefix's hold, if that is overdue. */
+  void expire(Prefix prefix, long nowMillis) {
+    Row row = byChange.get(prefix);
+    if (row != null && nowMillis >= row.endMillis) {
+      remove(row, nowMillis);
+    }
+  }
+
+  /** The serial of the latest change. */
+  long serial() {
+    return serial;
+  }
+
+  /**
+   * The rows that have changed after a serial. If they are more than the limit they come in the
+   * order of their prefixes, which is the same at every node.
+   */
+  Batch changedAfter(long afterSerial, @Nullable Prefix resumeAfter, int limit) {
+    if (resumeAfter == null && serial - afterSerial <= limit) {
+      List<Row> newest = byChange.lastValuesWhile(row -> row.serial > afterSerial);
+      return new Batch(newest.stream().map(row -> row.quorums).toList(), null);
+    }
+    return scan(afterSerial, resumeAfter, limit);
+  }
+
+  /** The next rows in the order of their prefixes. */
+  Batch after(@Nullable Prefix resumeAfter, int limit) {
+    return scan(0, resumeAfter, limit);
+  }
+
+  /** In the order of their prefixes. */
+  Stream<Quorums> all() {
+    return byPrefix.values().stream().map(row -> row.quorums);
+  }
+
+  /** The prefixes whose leading stance took the lead here at that time or later. */
+  List<Prefix> ledSince(long millis) {
+    return byPrefix.values().stream()
+        .filter(row -> row.ledSinceMillis >= millis && !row.quorums.isEmpty())
+        .map(row -> row.quorums.prefix())
+        .toList();
+  }
+
+  private Batch scan(long afterSerial, @Nullable Prefix resumeAfter, int limit) {
+    var rows = new ArrayList<Quorums>();
+    int scanned = 0;
+    for (Row row :
+        (resumeAfter == null ? byPrefix : byPrefix.tailMap(resumeAfter, false)).values()) {
+      if (row.serial > afterSerial) {
+        rows.add(row.quorums);
+      }
+      if (rows.size() >= limit || ++scanned >= Math.max(limit, MOST_SCANNED)) {
+        return new Batch(rows, row.quorums.prefix());
+      }
+    }
+    return new Batch(rows, null);
+  }
+
+  private long unlessExpired(Quorums quorums, Stance stance, long nowMillis) {
+    long millis = quorums.millisOf(stance);
+    return times.hasExpired(millis, nowMillis) ? NEVER : millis;
+  }
+
+  private void replace(
+      Quorums before, long attackMillis, long clearMillis, long sinceMillis, long nowMillis) {
+    Row row = byChange.get(before.prefix());
+    if (row == null) {
+      row = new Row(before);
+      byPrefix.put(before.prefix(), row);
+    }
+    long blockedMillis = before.blocks() ? before.sinceMillis() : sinceMillis;
+    var after =
+        new Quorums(
+            before.prefix(),
+            attackMillis,
+            clearMillis,
+            ATTACK.wins(attackMillis, clearMillis) ? blockedMillis : NEVER);
+    row.quorums = after;
+    if (!after.hasTheLeaderOf(before)) {
+      row.ledSinceMillis = nowMillis;
+    }
+    if (!after.isEmpty()) {
+      row.endMillis = times.untilMillis(after.leadingMillis());
+    }
+    long finalMillis = times.finalMillis(after.leadingMillis());
+    // Liars can have any block counted again at any time, so not every small rise goes out.
+    boolean isSmallRenewal =
+        after.blocks()
+            && before.blocks()
+            && clearMillis == before.clearMillis()
+            && nowMillis < finalMillis
+            && attackMillis - row.publishedMillis < times.renewalMillis() / 2;
+    if (!isSmallRenewal) {
+      publish(row);
+    }
+    timers.schedule(row, nowMillis < finalMillis ? finalMillis : row.endMillis);
+    listener.changed(before, after, nowMillis);
+  }
+
+  private void publish(Row row) {
+    row.serial = ++serial;
+    row.publishedMillis = row.quorums.leadingMillis();
+    byChange.putAndMoveToLast(row.quorums.prefix(), row);
+  }
+
+  private void remove(Row row, long nowMillis) {
+    Prefix prefix = row.quorums.prefix();
+    byChange.remove(prefix);
+    byPrefix.remove(prefix);
+    timers.schedule(row, NOT_DUE);
+    listener.changed(row.quorums, Quorums.none(prefix), nowMillis);
+  }
+}

@@ -1,0 +1,200 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import repmesh.core.evidence.PrefixEvidence;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scale;
+import repmesh.core.quorum.Scales;
+import repmesh.core.table.Salt;
+
+/**
+ * Keeps nodes together at the edge of the threshold, where their weights differ by up to a point.
+ * It is Bracha's reliable broadcast of a quorum's time, and starts only if someone is left behind.
+ *
+ * <pre>
+ * a node that                                             does this
+ * lacks a quorum that a peer claims, and sees the floor   backs it with a notice, after a moment
+ * hears a notice, and sees the floor                      backs it, unless it is beyond doubt
+ * hears notices from more seats than can be liars         backs it
+ * hears notices from twice as many, and one more          holds the quorum
+ * </pre>
+ *
+ * <p>The first two apply only to a time that makes a difference: to which quorum wins, or to when
+ * the block ends.
+ */
+final class EdgeAgreement {
+  /** How long a node gives the evidence for a claimed quorum, beyond its lag, to arrive. */
+  private static final long GRACE_MILLIS = 1_000;
+
+  /** How old the weights behind a new quorum may be by the time that it is backed. */
+  private static final long WEIGHTS_LAG_MILLIS = 20_000;
+
+  private final HoldTimes times;
+  private final int ownSeat;
+  private final Scales scales;
+  private final OwnTally ownTally;
+  private final NoticeTable heard;
+  private final NoticeQueue own;
+
+  /** One stance. {@code plausible} is the latest claimed quorum that reaches the floor here. */
+  private record Side(
+      Topic topic, NoticeTable.Count notices, long held, long plausible, long waiting) {
+    /** The latest quorum that an honest node may be acting on, or is about to. */
+    long known() {
+      return Math.max(Math.max(held, plausible), waiting);
+    }
+
+    Stance stance() {
+      return topic.stance();
+    }
+  }
+
+  EdgeAgreement(HoldTimes times, int ownSeat, Scales scales, OwnTally ownTally, Salt salt) {
+    this.times = times;
+    this.ownSeat = ownSeat;
+    this.scales = scales;
+    this.ownTally = ownTally;
+    this.heard = new NoticeTable(ownSeat, scales, salt);
+    this.own = new NoticeQueue(salt);
+  }
+
+  NoticeTable heard() {
+    return heard;
+  }
+
+  NoticeQueue own() {
+    return own;
+  }
+
+  /** The quorums that enough notices have backed. */
+  Quorums carried(Prefix prefix) {
+    return new Quorums(
+        prefix,
+        heard.count(new Topic(prefix, ATTACK)).carried(),
+        heard.count(new Topic(prefix, CLEAR)).carried(),
+        NEVER);
+  }
+
+  /**
+   * The most that another node may have weighed each seat. A first quorum is claimed at once, but
+   * one that follows another may have been counted long before it came to matter.
+   */
+  Scale scaleOthersMayUse(Quorums held, long nowMillis) {
+    long earlierMillis = Math.min(held.attackMillis(), held.clearMillis());
+    return scales.highestSince((held.isEmpty() ? nowMillis : earlierMillis) - WEIGHTS_LAG_MILLIS);
+  }
+
+  /** Whether other nodes could come to back the quorum that leads here. */
+  boolean couldCarry(Quorums held, PrefixEvidence evidence, long nowMillis) {
+    Stance leader = held.leader();
+    Scale scale = scaleOthersMayUse(held, nowMillis);
+    long millis = evidence.quorumMillis(leader, scale, scales.seats().floor(), NEVER);
+    return leader.wins(millis, held.millisOf(leader.rival()));
+  }
+
+  /** Wants the notices that are due, and returns when to look again. */
+  long review(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
+    Scale scale = scaleOthersMayUse(warm.held, nowMillis);
+    long floor = scales.seats().floor();
+    boolean isChallenged =
+        warm.held.blocks() && evidence.since(CLEAR, scale, warm.held.attackMillis() + 1) >= floor;
+    warm.challengedMillis = isChallenged ? Math.min(warm.challengedMillis, nowMillis) : NOT_DUE;
+    if (!scales.seats().has(ownSeat)) {
+      return NOT_DUE;
+    }
+    Side attack = side(warm, ATTACK, evidence, scale);
+    Side clear = side(warm, CLEAR, evidence, scale);
+    boolean isBehind =
+        Math.min(askMillis(attack, clear, nowMillis), askMillis(clear, attack, nowMillis))
+            <= nowMillis;
+    warm.behindMillis = isBehind ? Math.min(warm.behindMillis, nowMillis) : NOT_DUE;
+    return Math.min(
+        back(warm, attack, clear, evidence, nowMillis),
+        back(warm, clear, attack, evidence, nowMillis));
+  }
+
+  private Side side(WarmPrefix warm, Stance stance, PrefixEvidence evidence, Scale scale) {
+    var topic = new Topic(warm.prefix, stance);
+    NoticeTable.Count notices = heard.count(topic);
+    warm.claim(stance, notices.latest());
+    long held = warm.held.millisOf(stance);
+    long claimed = warm.claimedMillis(stance);
+    long reached =
+        claimed > held ? evidence.quorumMillis(stance, scale, scales.seats().floor(), held) : NEVER;
+    warm.setOverclaimed(stance, claimed > Math.max(held, reached));
+    long waiting = stance == CLEAR ? warm.waitingClearMillis : NEVER;
+    return new Side(topic, notices, held, Math.min(claimed, Math.max(held, reached)), waiting);
+  }
+
+  private long back(
+      WarmPrefix warm, Side side, Side rival, PrefixEvidence evidence, long nowMillis) {
+    // Short of more notices than can be lies, a lift waits for the accusers here as anywhere.
+    boolean wouldLift = side.stance() == CLEAR && warm.challengedMillis != NOT_DUE;
+    long earliestMillis = wouldLift ? warm.challengedMillis + ownTally.answerMillis() : 0;
+    long answer = Math.min(side.notices.latest(), side.known());
+    long answerMillis =
+        Math.max(earliestMillis, answerMillis(answer, side, rival, evidence, nowMillis));
+    long backed = Math.max(side.notices.vouched(), answerMillis <= nowMillis ? answer : NEVER);
+    if (backed > side.notices.own() && !isOver(backed, nowMillis)) {
+      return own.want(side.topic, backed, nowMillis);
+    }
+    long askMillis = askMillis(side, rival, nowMillis);
+    if (askMillis <= nowMillis) {
+      // Nobody waits in a contest, or one disagreement would run into the next.
+      boolean isContest = warm.held.clearMillis() != NEVER;
+      long graceMillis = isContest ? 0 : GRACE_MILLIS + scales.lagMillis();
+      boolean liftsByItself = wouldLift && warm.overtakenMillis != NOT_DUE && !isContest;
+      askMillis =
+          liftsByItself ? NOT_DUE : Math.max(earliestMillis, warm.behindMillis + graceMillis);
+    }
+    return askMillis <= nowMillis
+        ? own.want(side.topic, side.plausible, nowMillis)
+        : Math.min(answerMillis <= nowMillis ? NOT_DUE : answerMillis, askMillis);
+  }
+
+  /** Were every node to answer, one liar's notice on any block would draw one from each seat. */
+  private long answerMillis(
+      long answer, Side side, Side rival, PrefixEvidence evidence, long nowMillis) {
+    long backed = side.notices.own();
+    long millis = mattersFrom(side.stance(), answer, backed, rival, nowMillis);
+    if (millis > nowMillis) {
+      return millis;
+    }
+    long beyondDoubt =
+        evidence.quorumMillis(
+            side.stance(), scales.current(), scales.seats().beyondDoubt(), backed);
+    return mattersFrom(side.stance(), answer, Math.max(beyondDoubt, backed), rival, nowMillis);
+  }
+
+  /** A node that is behind would make every seat answer for what is already on its way to it. */
+  private long askMillis(Side side, Side rival, long nowMillis) {
+    return scales.isCurrent() && side.plausible > side.notices.own()
+        ? mattersFrom(side.stance(), side.plausible, side.held, rival, nowMillis)
+        : NOT_DUE;
+  }
+
+  /** From when a node that holds the later quorum would part from one that holds the earlier. */
+  private long mattersFrom(Stance stance, long later, long earlier, Side rival, long nowMillis) {
+    if (later <= earlier || isOver(later, nowMillis) || !stance.wins(later, rival.held)) {
+      return NOT_DUE;
+    }
+    if (!stance.wins(earlier, rival.known())) {
+      return stance == ATTACK || rival.known() != NEVER ? nowMillis : NOT_DUE;
+    }
+    if (stance == CLEAR || later <= earlier + HoldTimes.TOLERANCE_MILLIS) {
+      return NOT_DUE;
+    }
+    return Math.min(times.finalMillis(later), times.untilMillis(earlier) - HoldTimes.ROUND_MILLIS);
+  }
+
+  /** Its hold has ended, or its notices would be dropped before an agreement could end. */
+  private boolean isOver(long quorumMillis, long nowMillis) {
+    return quorumMillis < nowMillis - times.rules().memoryMillis() + HoldTimes.ROUND_MILLIS
+        || times.hasExpired(quorumMillis, nowMillis);
+  }
+}

@@ -1,0 +1,129 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+
+/**
+ * This node's recent blocks and lifts, until more of its peers hold them than can be liars.
+ *
+ * <p>Nearly all spread within a second. One that does not is shown to the peers, who back it if it
+ * reaches the floor. If it does not, it can never spread: it was made in the instant of a change of
+ * roster, or with a liar's vote that a power loss has taken. Once most peers deny it, it is
+ * withdrawn.
+ */
+final class LoneDecisions {
+  /** How many are shown with one question. */
+  static final int MOST_SHOWN = 32;
+
+  /** Peers have had time to find a quorum for themselves. */
+  private static final long SHOW_AFTER_MILLIS = 1_000;
+
+  /** Time for peers to take it from their own samples, if enough hold it after all. */
+  private static final long DENIED_MILLIS = 4_000;
+
+  private static final int MOST_CHECKED = 2_000;
+
+  private static final class Lone {
+    final IntSet holders;
+    final long decidedMillis;
+    long deniedMillis = NOT_DUE;
+
+    Lone(IntSet holders, long decidedMillis) {
+      this.holders = holders;
+      this.decidedMillis = decidedMillis;
+    }
+  }
+
+  /** What this class needs of the node's other parts. */
+  interface Owner {
+    /** Whether the evidence that is here could make other nodes back the quorum that leads. */
+    boolean couldCarry(Quorums held, long nowMillis);
+
+    void withdraw(Prefix prefix, long nowMillis);
+  }
+
+  private final long memoryMillis;
+  private final DecisionTable table;
+  private final Owner owner;
+  private final SaltedMap<Prefix, Lone> lone;
+  private int denied;
+
+  LoneDecisions(long memoryMillis, DecisionTable table, Owner owner, Salt salt) {
+    this.memoryMillis = memoryMillis;
+    this.table = table;
+    this.owner = owner;
+    this.lone = new SaltedMap<>(salt);
+  }
+
+  void add(Prefix prefix, IntSet holders, long uptimeMillis) {
+    remove(prefix);
+    lone.put(prefix, new Lone(holders, uptimeMillis));
+  }
+
+  void remove(Prefix prefix) {
+    Lone gone = lone.remove(prefix);
+    denied -= gone != null && gone.deniedMillis != NOT_DUE ? 1 : 0;
+  }
+
+  /** A peer has shown its row. */
+  void compare(int seat, Quorums theirs, Quorums held, int liarsAtMost) {
+    Lone one = lone.isEmpty() ? null : lone.get(held.prefix());
+    if (one != null && !theirs.hasTheLeaderOf(held)) {
+      one.holders.remove(seat);
+    } else if (one != null && one.holders.add(seat) && one.holders.size() > liarsAtMost) {
+      remove(held.prefix());
+    }
+  }
+
+  /** The peers that were counted are no longer the sample. */
+  void forgetHolders() {
+    lone.values().forEach(one -> one.holders.clear());
+  }
+
+  /** Whether one is about to be withdrawn, unless it spreads. */
+  boolean anyIsDenied() {
+    return denied > 0;
+  }
+
+  /** Looks at some of them in turn, and returns those to show to peers. */
+  List<Quorums> check(
+      Collection<PeerFeed> feeds, int liarsAtMost, long uptimeMillis, long nowMillis) {
+    var shown = new ArrayList<Quorums>();
+    for (int left = Math.min(lone.size(), MOST_CHECKED); left > 0; left--) {
+      Prefix prefix = lone.firstKey();
+      Lone one = lone.getAndMoveToLast(prefix);
+      Quorums held = table.get(prefix);
+      if (uptimeMillis - one.decidedMillis > memoryMillis) {
+        remove(prefix);
+        continue;
+      }
+      long deniers = feeds.stream().filter(feed -> denies(feed, one, held)).count();
+      boolean isDenied =
+          deniers > Math.max(liarsAtMost, feeds.size() / 2) && !owner.couldCarry(held, nowMillis);
+      denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
+      one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
+      if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
+        owner.withdraw(prefix, nowMillis);
+        remove(prefix);
+      } else if (uptimeMillis - one.decidedMillis >= SHOW_AFTER_MILLIS
+          && shown.size() < MOST_SHOWN) {
+        shown.add(held);
+      }
+    }
+    return shown;
+  }
+
+  /** That it lacks a quorum means nothing from a node that was not there to learn of it. */
+  private static boolean denies(PeerFeed feed, Lone one, Quorums held) {
+    return feed.progress().readMillis() >= one.decidedMillis
+        && feed.informedSinceMillis() <= held.leadingMillis()
+        && !one.holders.contains(feed.seat);
+  }
+}

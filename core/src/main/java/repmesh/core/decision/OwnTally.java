@@ -1,0 +1,112 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import repmesh.core.evidence.PrefixEvidence;
+import repmesh.core.evidence.Stance;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scale;
+import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
+
+/**
+ * Finds quorums in this node's own evidence, at the threshold and on its own weights.
+ *
+ * <p>A newer attack quorum counts at once. A clear quorum that would lift a block first waits for
+ * the accusers' answer: they tell little of a prefix that is blocked, and liars can top up old
+ * clears in an instant.
+ */
+final class OwnTally {
+  /** Time for a page of every accuser, in a mesh that keeps up. */
+  private static final long ANSWER_MILLIS = 3_000;
+
+  /** Longer, so that a contest does not flap, yet short enough for the newer quorum to win. */
+  private static final long CONTESTED_MILLIS = 7_000;
+
+  /** A quorum whose evidence goes sooner than this is left alone: others could not check it. */
+  private static final long CHECKING_MILLIS = 25_000;
+
+  private final Rules rules;
+  private final int ownSeat;
+  private final Scales scales;
+  private boolean waitsToLift;
+
+  OwnTally(Rules rules, int ownSeat, Scales scales) {
+    this.rules = rules;
+    this.ownSeat = ownSeat;
+    this.scales = scales;
+  }
+
+  /** A node that has been away cannot tell how long ago the others began to wait. */
+  void setWaitsToLift(boolean waits) {
+    waitsToLift = waits;
+  }
+
+  /** The newest quorums that this node may act on now. */
+  Quorums count(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
+    Quorums held = warm.held;
+    long attackMillis = find(ATTACK, held, evidence, nowMillis);
+    long clearMillis = find(CLEAR, held, evidence, nowMillis);
+    boolean wouldLift = held.blocks() && CLEAR.wins(clearMillis, attackMillis);
+    warm.overtakenMillis = wouldLift ? Math.min(warm.overtakenMillis, nowMillis) : NOT_DUE;
+    boolean waits = wouldLift && nowMillis < liftMillis(warm);
+    warm.waitingClearMillis = waits ? clearMillis : NEVER;
+    return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
+  }
+
+  /** When the clears that have overtaken a block will lift it. */
+  long liftMillis(WarmPrefix warm) {
+    if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {
+      return NOT_DUE;
+    }
+    long contestMillis = warm.held.clearMillis() == NEVER ? 0 : CONTESTED_MILLIS;
+    return warm.overtakenMillis + (waitsToLift ? Math.max(answerMillis(), contestMillis) : 0);
+  }
+
+  /** How long accusers take to be heard, once clears have given them a reason to speak. */
+  long answerMillis() {
+    return Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
+  }
+
+  /** How much more it takes, at least, before another review could change anything. */
+  long shortfall(WarmPrefix warm, PrefixEvidence evidence, Scale othersMayUse) {
+    Quorums held = warm.held;
+    long floor = scales.seats().floor();
+    long shortfall = Long.MAX_VALUE;
+    if (!held.leads(CLEAR)) {
+      // Clears that are overtaken count too: they end local decisions, and make a contest.
+      shortfall = floor - peak(CLEAR, evidence, othersMayUse, floor, held.clearMillis());
+    }
+    if (!held.blocks()) {
+      boolean isClaimed = warm.hasClaimBeyondItsOwn(ATTACK);
+      long bar = isClaimed ? floor : bar();
+      Scale scale = isClaimed ? othersMayUse : scales.current();
+      long afterMillis = Math.max(NEVER, held.clearMillis() - 1);
+      shortfall = Math.min(shortfall, bar - peak(ATTACK, evidence, scale, bar, afterMillis));
+    }
+    return Math.max(1, shortfall);
+  }
+
+  /** Nobody follows a node without a seat, so it leaves the edge of the threshold to the seats. */
+  private long bar() {
+    Seats seats = scales.seats();
+    return seats.has(ownSeat) ? seats.threshold() : seats.beyondDoubt();
+  }
+
+  private long find(Stance stance, Quorums held, PrefixEvidence evidence, long nowMillis) {
+    long heldMillis = held.millisOf(stance);
+    long afterMillis = Math.max(heldMillis, nowMillis - rules.memoryMillis() + CHECKING_MILLIS);
+    return Math.max(
+        heldMillis, evidence.quorumMillis(stance, scales.current(), bar(), afterMillis));
+  }
+
+  /** More than a life of verdicts is held, and their sum can stay over the bar with no quorum. */
+  private long peak(
+      Stance stance, PrefixEvidence evidence, Scale scale, long bar, long afterMillis) {
+    long sum = evidence.since(stance, scale, afterMillis + 1);
+    return sum + scales.seats().onePoint() > bar ? evidence.peak(stance, scale, afterMillis) : sum;
+  }
+}

@@ -1,0 +1,125 @@
+package repmesh.core.decision;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.Cursor;
+
+/** How far this node has read one peer's decisions. Times are this node's uptime. */
+final class PeerFeed {
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  /**
+   * What has been read of a peer's table.
+   *
+   * @param readMillis every change that the peer had made by then has been read
+   * @param currentMillis the peer said that those were all that there was to decide until then
+   */
+  record Progress(long readMillis, long currentMillis) {
+    static final Progress NONE = new Progress(LONG_AGO, LONG_AGO);
+  }
+
+  final int seat;
+
+  /** How many of its rows are in the {@link Attestations}. */
+  int attested;
+
+  /**
+   * Those of them that would change a prefix's state, oldest first, each with the progress from
+   * before it came.
+   */
+  final SaltedMap<Prefix, Progress> differences;
+
+  private Cursor cursor = Cursor.START;
+  private Progress progress = Progress.NONE;
+
+  /** What the cursor and the progress become once a reading of several answers has ended. */
+  private long nextSerial;
+
+  private Progress nextProgress = Progress.NONE;
+  private long informedSinceMillis = Long.MAX_VALUE;
+  private @Nullable AskChanges open;
+  private long askedMillis = LONG_AGO;
+  private long sentMillis = LONG_AGO;
+  private boolean isBusy;
+
+  PeerFeed(int seat, Salt salt) {
+    this.seat = seat;
+    this.differences = new SaltedMap<>(salt);
+  }
+
+  Progress progress() {
+    return progress;
+  }
+
+  /** The progress up to which this node holds all that the peer does. */
+  Progress settled() {
+    return differences.isEmpty() ? progress : differences.values().iterator().next();
+  }
+
+  /** In mesh time: from when the peer would have learned of any quorum. */
+  long informedSinceMillis() {
+    return informedSinceMillis;
+  }
+
+  /** Whether a reading of several answers is under way. */
+  boolean isReading() {
+    return cursor.resumeAfter() != null;
+  }
+
+  /** Whether to ask now, given how long to wait after an answer and for one. */
+  boolean isDue(long periodMillis, long timeoutMillis, long uptimeMillis) {
+    long waitMillis = open != null ? timeoutMillis : isBusy ? 0 : periodMillis;
+    return uptimeMillis - sentMillis >= waitMillis;
+  }
+
+  /** The question may have been lost with the last link. */
+  void linkUp() {
+    sentMillis = LONG_AGO;
+  }
+
+  /** A question that is still open is put again as it was, so that a slow answer still counts. */
+  AskChanges ask(long request, int limit, byte[] lone, long uptimeMillis) {
+    if (open == null) {
+      open = new AskChanges(request, cursor, limit, lone);
+      askedMillis = uptimeMillis;
+    }
+    sentMillis = uptimeMillis;
+    return open;
+  }
+
+  /** The most rows that this answer may hold, or 0 if it was not asked for. */
+  int limitOf(Changes answer) {
+    return open != null && open.request() == answer.request() ? open.limit() : 0;
+  }
+
+  /** Whether the peer has started anew, so that what it said before no longer stands. */
+  boolean isNewEpoch(Changes answer) {
+    return answer.next().epoch() != cursor.epoch();
+  }
+
+  /** Moves on, after the rows of an answer that was asked for have been taken. */
+  void advance(Changes answer, boolean isBusy) {
+    Cursor next = answer.next();
+    if (isNewEpoch(answer)) {
+      cursor = new Cursor(next.epoch(), 0, null);
+    }
+    // What changes while a long reading goes on may lie before its place, and is left to the next.
+    if (cursor.resumeAfter() == null) {
+      nextSerial = next.serial();
+      nextProgress = new Progress(askedMillis, askedMillis - answer.lagMillis());
+    }
+    if (next.resumeAfter() == null) {
+      progress = nextProgress;
+    }
+    long serial = next.resumeAfter() == null ? nextSerial : cursor.serial();
+    this.isBusy = isBusy || isReading() || next.resumeAfter() != null || sentMillis != askedMillis;
+    cursor = new Cursor(next.epoch(), serial, next.resumeAfter());
+    informedSinceMillis = answer.informedSinceMillis();
+
+    open = null;
+  }
+}

@@ -1,0 +1,261 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.PrefixEvidence;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scales;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.trust.Weights;
+
+/**
+ * Says when each warm prefix is to be reviewed. A review reads all of a prefix's evidence, so it is
+ * made only when it could change something, and only so many are made at a time.
+ */
+final class ReviewQueue {
+  /** How long a review that cannot block is put off, so that one serves many pages. */
+  private static final long BATCH_MILLIS = 100;
+
+  /** Work is counted in verdicts read. A review costs this much even if there are none. */
+  private static final int REVIEW_WORK = 50;
+
+  /** About 2 ms. */
+  private static final int WORK_PER_STEP = 15_000;
+
+  /** For the reviews that are due, and as much again for those that may block and cannot wait. */
+  private static final int WORK_PER_TICK = 400_000;
+
+  /** How far ahead of its share of reviews a seat may get. */
+  private static final long BURST_MILLIS = 60_000;
+
+  private static final long RISE_CHECK_MILLIS = 500;
+  private static final int SHARDS_PER_TICK = 4;
+
+  /** Reviews a prefix, and returns when to do so again. */
+  interface Reviewer {
+    long review(WarmPrefix warm, PrefixEvidence evidence, long nowMillis);
+  }
+
+  private final HoldTimes times;
+  private final Scales scales;
+  private final EvidenceStore evidence;
+  private final DecisionTable table;
+  private final Reviewer reviewer;
+  private final SaltedMap<Prefix, WarmPrefix> warmPrefixes;
+  private final SaltedMap<Prefix, WarmPrefix> mayBlock;
+  private final TimerQueue<WarmPrefix> timers = new TimerQueue<>();
+  private final Int2LongMap paidUntilMillis = new Int2LongOpenHashMap();
+  private long dueWorkLeft;
+  private long urgentWorkLeft = WORK_PER_TICK;
+  private long checkedRise;
+  private long riseCheckedMillis;
+  private int shardsToSearch;
+  private int nextShard;
+
+  ReviewQueue(
+      HoldTimes times,
+      Scales scales,
+      EvidenceStore evidence,
+      DecisionTable table,
+      Salt salt,
+      Reviewer reviewer) {
+    this.times = times;
+    this.scales = scales;
+    this.evidence = evidence;
+    this.table = table;
+    this.reviewer = reviewer;
+    this.mayBlock = new SaltedMap<>(salt);
+    this.warmPrefixes = new SaltedMap<>(salt);
+  }
+
+  @Nullable WarmPrefix find(Prefix prefix) {
+    return warmPrefixes.get(prefix);
+  }
+
+  /**
+   * A verdict has been added, which has brought its stance to that bound. Most are far too cold.
+   */
+  @Nullable WarmPrefix counted(
+      Prefix prefix, Stance stance, int seat, int confidence, int bound, long nowMillis) {
+    if (bound < scales.leastBound()) {
+      return null;
+    }
+    WarmPrefix warm = open(prefix, nowMillis);
+    if (!scales.isCurrent()) {
+      return warm;
+    }
+    if (!warm.held.leads(stance)) {
+      // The verdicts that brought the bound this far were not taken off the shortfall.
+      boolean wasCold = bound - confidence < scales.leastBound();
+      long most = scales.seats().has(seat) ? (long) Weights.FULL * confidence : 0;
+      warm.dueRise = wasCold ? 0 : warm.dueRise - most;
+      if (scales.rise() >= warm.dueRise && stance == ATTACK) {
+        mayBlock.putIfAbsent(prefix, warm);
+      } else if (scales.rise() >= warm.dueRise) {
+        reviewSoon(warm, nowMillis);
+      }
+    } else if (stance == CLEAR || warm.challengedMillis != NOT_DUE) {
+      reviewSoon(warm, nowMillis);
+    } else {
+      long recountMillis = times.recountMillis(warm.held.attackMillis(), nowMillis);
+      timers.hasten(warm, Math.max(recountMillis, nowMillis + BATCH_MILLIS));
+    }
+    return warm;
+  }
+
+  /** A page has been counted. Its verdicts may block, so those reviews are not put off. */
+  void reviewWhatMayBlock(long nowMillis) {
+    while (!mayBlock.isEmpty()) {
+      WarmPrefix warm = mayBlock.removeFirst();
+      if (urgentWorkLeft > 0) {
+        urgentWorkLeft -= review(warm, nowMillis);
+      } else {
+        timers.hasten(warm, nowMillis);
+      }
+    }
+  }
+
+  /** A seat says that there is such a quorum. That is worth a look only if there may be. */
+  void claimed(Quorums claim, long nowMillis) {
+    if (claim.leadingMillis() > nowMillis + HoldTimes.AHEAD_MILLIS
+        || !reaches(claim.prefix(), scales.leastBoundWithForkers())) {
+      return;
+    }
+    WarmPrefix warm = open(claim.prefix(), nowMillis);
+    warm.claim(ATTACK, claim.attackMillis());
+    warm.claim(CLEAR, claim.clearMillis());
+    // To claim still more changes nothing. The evidence for it will call for a review.
+    if (times.isAhead(claim, warm.held, nowMillis) && !warm.isOverclaimed(claim.leader())) {
+      timers.hasten(warm, nowMillis);
+    }
+  }
+
+  /** {@code isVouched}: more seats have a notice on it than can be liars, whatever its evidence. */
+  void noticed(int seat, Prefix prefix, boolean isVouched, long nowMillis) {
+    if (isVouched
+        || (reaches(prefix, scales.leastBoundWithForkers()) && mayPrompt(seat, nowMillis))) {
+      timers.hasten(open(prefix, nowMillis), nowMillis + BATCH_MILLIS / 2);
+    }
+  }
+
+  /** The table's row has changed. */
+  void decided(Quorums before, Quorums after, long nowMillis) {
+    WarmPrefix warm = warmPrefixes.get(after.prefix());
+    if (warm != null) {
+      warm.held = after;
+      if (!after.hasTheLeaderOf(before)) {
+        warm.overtakenMillis = NOT_DUE;
+        warm.behindMillis = NOT_DUE;
+        reviewSoon(warm, nowMillis);
+      }
+    }
+  }
+
+  void reviewSoon(WarmPrefix warm, long nowMillis) {
+    timers.hasten(warm, nowMillis + BATCH_MILLIS);
+  }
+
+  /** Verdicts have come that nobody looked at. Until all are reviewed, the tally is behind. */
+  void reviewAll() {
+    warmPrefixes.values().forEach(warm -> timers.hasten(warm, 0));
+  }
+
+  void reviewThose(Predicate<WarmPrefix> test, long nowMillis) {
+    warmPrefixes.values().stream().filter(test).forEach(warm -> timers.hasten(warm, nowMillis));
+  }
+
+  /** Prefixes that were too cold for a quorum may not be any more. */
+  void barFell() {
+    shardsToSearch = evidence.shardCount();
+  }
+
+  /** How long the longest overdue review has waited. */
+  long lagMillis(long nowMillis) {
+    return Math.max(0, nowMillis - Math.min(nowMillis, timers.firstDueMillis()));
+  }
+
+  void tick(long nowMillis) {
+    // One review can cost more than a tick allows, and is paid for by the next.
+    urgentWorkLeft = Math.min(urgentWorkLeft, 0) + WORK_PER_TICK;
+    dueWorkLeft = Math.min(dueWorkLeft, 0) + WORK_PER_TICK;
+    for (int i = 0; i < SHARDS_PER_TICK && shardsToSearch > 0; i++, shardsToSearch--) {
+      search(nextShard, nowMillis);
+      nextShard = (nextShard + 1) % evidence.shardCount();
+    }
+    if (scales.rise() != checkedRise
+        && Math.abs(nowMillis - riseCheckedMillis) >= RISE_CHECK_MILLIS) {
+      checkedRise = scales.rise();
+      riseCheckedMillis = nowMillis;
+      reviewThose(warm -> checkedRise >= warm.dueRise, nowMillis);
+    }
+  }
+
+  /** Makes a few of the reviews that are due, and tells whether this tick has room for more. */
+  boolean step(long nowMillis) {
+    long leftAfterwards = Math.max(0, dueWorkLeft - WORK_PER_STEP);
+    for (WarmPrefix due; dueWorkLeft > leftAfterwards && (due = timers.due(nowMillis)) != null; ) {
+      dueWorkLeft -= review(due, nowMillis);
+    }
+    return dueWorkLeft > 0 && timers.due(nowMillis) != null;
+  }
+
+  /** Returns the work done. */
+  long review(WarmPrefix warm, long nowMillis) {
+    PrefixEvidence verdicts = evidence.read(warm.prefix, nowMillis);
+    long work = REVIEW_WORK + verdicts.size();
+    long dueMillis = reviewer.review(warm, verdicts, nowMillis);
+    if (dueMillis == NOT_DUE && !reaches(warm.prefix, scales.leastBound())) {
+      timers.schedule(warm, NOT_DUE);
+      warmPrefixes.remove(warm.prefix);
+    } else {
+      long coldMillis = nowMillis + times.rules().memoryMillis();
+      timers.schedule(warm, Math.clamp(dueMillis, nowMillis + 1, coldMillis));
+    }
+    return work;
+  }
+
+  private void search(int shard, long nowMillis) {
+    var found = new ArrayList<Prefix>();
+    evidence.forEachReaching(shard, scales.leastBound(), found::add);
+    for (Prefix prefix : found) {
+      WarmPrefix warm = open(prefix, nowMillis);
+      if (!warm.held.blocks() || evidence.bound(prefix, CLEAR) >= scales.leastBound()) {
+        timers.hasten(warm, nowMillis);
+      }
+    }
+  }
+
+  private boolean reaches(Prefix prefix, int bound) {
+    return evidence.bound(prefix, ATTACK) >= bound || evidence.bound(prefix, CLEAR) >= bound;
+  }
+
+  /** The seats share a thousand reviews a second that are made on their word alone. */
+  private boolean mayPrompt(int seat, long nowMillis) {
+    long paidMillis = Math.max(paidUntilMillis.get(seat), nowMillis);
+    if (paidMillis > nowMillis + BURST_MILLIS) {
+      return false;
+    }
+    paidUntilMillis.put(seat, paidMillis + scales.seats().count());
+    return true;
+  }
+
+  private WarmPrefix open(Prefix prefix, long nowMillis) {
+    WarmPrefix warm = warmPrefixes.get(prefix);
+    if (warm == null) {
+      warm = new WarmPrefix(table.get(prefix));
+      warmPrefixes.put(prefix, warm);
+      timers.schedule(warm, nowMillis);
+    }
+    return warm;
+  }
+}

@@ -1,0 +1,14 @@
+package repmesh.core.decision;
+
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
+
+/** One side of one prefix. */
+record Topic(Prefix prefix, Stance stance) implements Salted {
+  @Override
+  public long hash(Salt salt) {
+    return salt.mix(prefix.hash(salt), stance.ordinal());
+  }
+}

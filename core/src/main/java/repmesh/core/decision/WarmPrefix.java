@@ -1,0 +1,72 @@
+package repmesh.core.decision;
+
+import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Prefix;
+
+/**
+ * A prefix that has, or may soon have, the evidence for a quorum. It is reviewed when it is due.
+ */
+final class WarmPrefix extends TimerQueue.Timer {
+  final Prefix prefix;
+
+  /** The table's row, kept here since every verdict needs it. */
+  Quorums held;
+
+  /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
+  long dueRise;
+
+  /** Since when clears have overtaken the block at the floor, as they may have at any node. */
+  long challengedMillis = NOT_DUE;
+
+  /** Since when they have overtaken it at the threshold, by this node's own weights. */
+  long overtakenMillis = NOT_DUE;
+
+  /** The time of that quorum of clears, while it waits. */
+  long waitingClearMillis = NEVER;
+
+  /** Since when a peer has claimed a quorum that this node finds plausible, and lacks. */
+  long behindMillis = NOT_DUE;
+
+  /** Whether it needs no more accusations for now. */
+  boolean sated;
+
+  private long claimedAttackMillis = NEVER;
+  private long claimedClearMillis = NEVER;
+
+  /** For each stance: whether the last review found more claimed than the evidence bears out. */
+  private final boolean[] isOverclaimed = new boolean[2];
+
+  WarmPrefix(Quorums held) {
+    this.prefix = held.prefix();
+    this.held = held;
+  }
+
+  /** The latest quorum that any seat has said there is. It may be a lie. */
+  long claimedMillis(Stance stance) {
+    return stance == ATTACK ? claimedAttackMillis : claimedClearMillis;
+  }
+
+  void claim(Stance stance, long quorumMillis) {
+    if (stance == ATTACK) {
+      claimedAttackMillis = Math.max(claimedAttackMillis, quorumMillis);
+    } else {
+      claimedClearMillis = Math.max(claimedClearMillis, quorumMillis);
+    }
+  }
+
+  boolean isOverclaimed(Stance stance) {
+    return isOverclaimed[stance.ordinal()];
+  }
+
+  void setOverclaimed(Stance stance, boolean is) {
+    isOverclaimed[stance.ordinal()] = is;
+  }
+
+  boolean hasClaimBeyondItsOwn(Stance stance) {
+    return claimedMillis(stance) > held.millisOf(stance);
+  }
+}

@@ -1,0 +1,73 @@
+package repmesh.core.quorum;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.random.RandomGenerator;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+
+/**
+ * Seats other than this node's, drawn in private, so that liars cannot arrange to be most of it. It
+ * is the first members of a shuffle of them all, and can take in more or fewer of that.
+ */
+public final class Sample {
+  public static final Sample NOBODY = new Sample(IntList.of(), 0, 0);
+
+  private static final double ODDS = 1e-9;
+
+  private final IntList shuffled;
+  private final int liarsInAll;
+  private final IntList seats;
+  private final int liarsAtMost;
+
+  private Sample(IntList shuffled, int liarsInAll, int size) {
+    this.shuffled = shuffled;
+    this.liarsInAll = liarsInAll;
+    this.seats = shuffled.subList(0, Math.min(size, shuffled.size()));
+    this.liarsAtMost = liarsAmong(seats.size(), shuffled.size(), liarsInAll);
+  }
+
+  public static Sample draw(Roster roster, int ownNumber, int size, RandomGenerator random) {
+    var others =
+        new IntArrayList(
+            roster.seats().stream()
+                .mapToInt(Reporter::number)
+                .filter(seat -> seat != ownNumber)
+                .toArray());
+    Collections.shuffle(others, random);
+    return new Sample(others, roster.liarsAtMost(), size);
+  }
+
+  /** The first so many of the same shuffle. */
+  public Sample resized(int size) {
+    return new Sample(shuffled, liarsInAll, size);
+  }
+
+  public IntList seats() {
+    return seats;
+  }
+
+  public int size() {
+    return seats.size();
+  }
+
+  public boolean isEverySeat() {
+    return seats.size() == shuffled.size();
+  }
+
+  public int liarsAtMost() {
+    return liarsAtMost;
+  }
+
+  /** So many answers that the honest outnumber the liars, and with this node are most of it. */
+  public int majority() {
+    int needed = Math.max(2 * liarsAtMost + 1, (size() + 1) / 2);
+    return isEverySeat() ? Math.min(size(), needed) : needed;
+  }
+
+  /** The number of liars that a draw exceeds with odds below one in a billion. */
+  static int liarsAmong(int drawn, int seats, int liars) {
+    return Draws.liarsAmong(drawn, seats, liars, ODDS);
+  }
+}

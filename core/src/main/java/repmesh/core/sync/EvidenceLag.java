@@ -1,0 +1,246 @@
+package repmesh.core.sync;
+
+import static repmesh.core.sync.Lag.AWAY_MILLIS;
+import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
+import static repmesh.core.sync.Lag.LONG_AGO;
+import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Every;
+import repmesh.core.host.Self;
+import repmesh.core.quorum.Sample;
+import repmesh.core.wire.Message.AskSummary;
+import repmesh.core.wire.Message.NodeSummary;
+
+/**
+ * Tells how far this node's evidence is whole, and lets it tally only while that is recent.
+ *
+ * <p>While it tallies, most logs being recent is enough. Once it has fallen behind, it first pulls
+ * every page that its sample has. If it was away for long it then takes their credibility too,
+ * since the weights that it has are ones that the mesh has left behind.
+ */
+final class EvidenceLag {
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  /** How long weights take to reflect the news. */
+  private static final long LEARNING_MILLIS = 1_500;
+
+  /** The last pages of a retired key come only by a poll, once others have them. */
+  private static final long SPREAD_MILLIS = 1_500;
+
+  private static final long LEAST_GAP_MILLIS = 4_000;
+
+  /** For each row of each answer. It keeps the polls' traffic near 20 kB/s. */
+  private static final long GAP_MILLIS_PER_ROW = 3;
+
+  private final Self self;
+  private final Gossip gossip;
+  private final Probes probes;
+  private final Tallier tallier;
+  private final SilentSeats silentSeats;
+  private final MissingPages missingPages;
+  private final Every review = new Every(200);
+  private @Nullable SamplePoll heads;
+  private @Nullable SamplePoll credibility;
+  private boolean tallies;
+  private boolean wasAway = true;
+  private boolean isPulling;
+
+  /** How many seats the last poll of heads had to ask. */
+  private int sufficientSize;
+
+  // Each is an uptime.
+  private long readMillis = LONG_AGO;
+  private long wholeMillis = LONG_AGO;
+  private long caughtUpMillis = NOT_YET;
+  private long headsPolledMillis = LONG_AGO;
+  private long credibilityPolledMillis = LONG_AGO;
+  private long headsDueMillis;
+  private long credibilityDueMillis;
+
+  EvidenceLag(Self self, Gossip gossip, Probes probes, SilentSeats silentSeats, Tallier tallier) {
+    this.self = self;
+    this.gossip = gossip;
+    this.probes = probes;
+    this.tallier = tallier;
+    this.silentSeats = silentSeats;
+    this.missingPages = new MissingPages(self, gossip);
+  }
+
+  boolean tallies() {
+    return tallies;
+  }
+
+  /** The uptime up to which this node has counted all that there was, by itself. */
+  long talliedMillis() {
+    return tallies
+        ? Math.min(wholeMillis, self.uptimeMillis() - tallier.reviewLagMillis())
+        : LONG_AGO;
+  }
+
+  /** When the last poll of heads began. Those who answer one first send any newer roster. */
+  long headsPolledMillis() {
+    return headsPolledMillis;
+  }
+
+  long credibilityPolledMillis() {
+    return credibilityPolledMillis;
+  }
+
+  /** The uptime at which a page that was known to be missing last came. */
+  long pulledMillis() {
+    return missingPages.pulledMillis();
+  }
+
+  /** Stops the tally if it is time to. After a pause this must come before anything is counted. */
+  void lapse() {
+    long lagMillis = self.uptimeMillis() - wholeMillis;
+    if (tallies && lagMillis >= MOST_LAG_MILLIS) {
+      tallies = false;
+      caughtUpMillis = NOT_YET;
+      isPulling = false;
+      tallier.stopTally();
+    }
+    if (!tallies && !wasAway && lagMillis >= AWAY_MILLIS) {
+      wasAway = true;
+      tallier.stopLearning();
+    }
+  }
+
+  /** What was asked before a break, or of the sample of an old roster, shows nothing. */
+  void restartPolls() {
+    heads = null;
+    credibility = null;
+    isPulling = false;
+    caughtUpMillis = NOT_YET;
+    headsDueMillis = self.uptimeMillis() + SPREAD_MILLIS;
+  }
+
+  void take(int peer, NodeSummary summary) {
+    polls().forEach(poll -> poll.take(peer, summary));
+  }
+
+  void linkUp(int peer) {
+    polls().forEach(poll -> poll.ask(peer));
+  }
+
+  /** Looks at how far the logs go. */
+  void measure() {
+    long now = self.uptimeMillis();
+    if (!review.isDue(now) || !gossip.isFollowing() || !self.knowsTheTime()) {
+      return;
+    }
+    long stamp = self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
+    // Seats that cannot write are asked for their word only once their pages are all here.
+    stamp = isPulling && !tallies ? stamp : silentSeats.extend(stamp);
+    readMillis = now - Math.max(0, self.nowMillis() - stamp);
+    if (tallies) {
+      wholeMillis = Math.max(wholeMillis, readMillis);
+      tallier.setEvidenceLag(now - wholeMillis);
+    }
+  }
+
+  /**
+   * Takes the next step, for a node that is in touch with the mesh.
+   *
+   * @param headsSinceMillis a poll of heads from then or later is needed
+   * @param credibilitySinceMillis the same for credibility
+   */
+  void advance(long headsSinceMillis, long credibilitySinceMillis) {
+    long now = self.uptimeMillis();
+    if (caughtUpMillis != NOT_YET && now - caughtUpMillis > 2 * MOST_LAG_MILLIS) {
+      caughtUpMillis = NOT_YET;
+    }
+    heads = heads != null && heads.isOutdated() ? null : heads;
+    credibility = credibility != null && credibility.isOutdated() ? null : credibility;
+    pollHeads(headsSinceMillis, now);
+    if (headsPolledMillis >= headsSinceMillis) {
+      boolean isToAdopt = !tallies && wasAway && caughtUpMillis != NOT_YET;
+      pollCredibility(isToAdopt ? caughtUpMillis : credibilitySinceMillis, now);
+    }
+    boolean hasLearned =
+        caughtUpMillis != NOT_YET
+            && (wasAway
+                ? credibilityPolledMillis >= caughtUpMillis
+                : now - caughtUpMillis >= LEARNING_MILLIS);
+    if (!tallies && hasLearned && now - readMillis <= FRESH_LAG_MILLIS) {
+      tallies = true;
+      wholeMillis = readMillis;
+      missingPages.forgetStalls();
+      tallier.startTally(wasAway);
+      wasAway = false;
+    }
+  }
+
+  private void pollHeads(long sinceMillis, long now) {
+    boolean isToCatchUp = !tallies && !isPulling && caughtUpMillis == NOT_YET;
+    if (heads == null
+        && (isToCatchUp || headsPolledMillis < sinceMillis || (tallies && now >= headsDueMillis))) {
+      heads = poll(AskSummary.Subject.HEADS);
+    }
+    if (heads != null && heads.advance()) {
+      missingPages.expect(heads.answers(), heads.liarsAtMost());
+      headsPolledMillis = heads.startedMillis();
+      sufficientSize = heads.size();
+      // One that began just after a change of roster does not stand for the one that is to come.
+      headsDueMillis =
+          headsPolledMillis < headsDueMillis && headsDueMillis < now + SPREAD_MILLIS
+              ? headsDueMillis
+              : nextPollMillis(now);
+      heads = null;
+      isPulling = true;
+    }
+    if (isPulling && missingPages.pull()) {
+      isPulling = false;
+      // More pages have piled up during a long pull.
+      if (caughtUpMillis == NOT_YET && now - headsPolledMillis < MOST_LAG_MILLIS) {
+        caughtUpMillis = now;
+      }
+    } else if (isPulling && missingPages.giveUpIfStuck()) {
+      isPulling = false;
+    }
+  }
+
+  private void pollCredibility(long sinceMillis, long now) {
+    if (credibility == null
+        && (credibilityPolledMillis < sinceMillis || now >= credibilityDueMillis)) {
+      credibility = poll(AskSummary.Subject.CREDIBILITY);
+    }
+    if (credibility == null || !credibility.advance()) {
+      return;
+    }
+    List<byte[]> answers = List.copyOf(credibility.answers().values());
+    if (!wasAway) {
+      tallier.alignCredibility(answers, credibility.liarsAtMost());
+    } else if (credibility.startedMillis() >= caughtUpMillis) {
+      tallier.adoptCredibility(answers, credibility.liarsAtMost());
+    } else {
+      tallier.followCredibility(answers, credibility.liarsAtMost());
+    }
+    credibilityPolledMillis = credibility.startedMillis();
+    credibilityDueMillis = nextPollMillis(now);
+    credibility = null;
+  }
+
+  /** Nodes that started together must not ask together. */
+  private long nextPollMillis(long now) {
+    long rows = (long) self.roster().rows().size() * probes.sample().size();
+    long gapMillis = Math.max(LEAST_GAP_MILLIS, GAP_MILLIS_PER_ROW * rows);
+    return now + gapMillis + self.random().nextLong(gapMillis / 8);
+  }
+
+  private SamplePoll poll(AskSummary.Subject subject) {
+    Sample sample = probes.sample();
+    if (self.uptimeMillis() - headsPolledMillis < AWAY_MILLIS && sufficientSize > sample.size()) {
+      sample = sample.resized(sufficientSize);
+    }
+    return new SamplePoll(self, sample, subject, tallier.papersDigest());
+  }
+
+  private Stream<SamplePoll> polls() {
+    return Stream.concat(Stream.ofNullable(heads), Stream.ofNullable(credibility));
+  }
+}

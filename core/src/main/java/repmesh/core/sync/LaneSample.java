@@ -1,0 +1,110 @@
+package repmesh.core.sync;
+
+import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
+import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+import repmesh.core.decision.DecisionLane;
+import repmesh.core.host.Self;
+import repmesh.core.quorum.InformedQuorum;
+import repmesh.core.quorum.Sample;
+
+/** Says how much of the private sample the {@link DecisionLane} takes in. */
+final class LaneSample {
+  /** The lane starts with enough members for a good quarter of them to be silent. */
+  private static final double ANSWERING_SHARE = 0.72;
+
+  /** With fewer members current than this, more of them would not be enough either. */
+  private static final double PROMISING_SHARE = 0.4;
+
+  /** Time for a difference to be settled, and for new members to be dialled and read. */
+  private static final long PATIENCE_MILLIS = 1_500;
+
+  /** Liars can make a reading last for ever. */
+  private static final long LONGEST_READING_MILLIS = 10_000;
+
+  private static final long NARROW_MILLIS = 600_000;
+
+  private final Self self;
+  private final DecisionLane lane;
+  private int leastSize;
+  private long resizedMillis;
+  private long sufficedMillis;
+  private long majorityMillis = Long.MAX_VALUE;
+
+  LaneSample(Self self, DecisionLane lane) {
+    this.self = self;
+    this.lane = lane;
+  }
+
+  void restart(Sample sample) {
+    Sample members = sample.resized(Math.max(1, self.profile().sampleSize() / 4));
+    while (!members.isEverySeat() && ANSWERING_SHARE * members.size() <= members.liarsAtMost()) {
+      members = members.resized(members.size() + 1);
+    }
+    leastSize = members.size();
+    lane.restart(members);
+    rest();
+  }
+
+  /** The lane is not in use, so it cannot be found too narrow. */
+  void rest() {
+    resizedMillis = self.uptimeMillis();
+    sufficedMillis = resizedMillis;
+    majorityMillis = Long.MAX_VALUE;
+  }
+
+  /**
+   * Whether the node has just read most of the members, and among them those who know the mesh's
+   * past. It then holds every old decision that it can come by, although nobody may be current.
+   */
+  boolean hasReadAMajority() {
+    long now = self.uptimeMillis();
+    Sample members = lane.members();
+    IntPredicate isRead = seat -> lane.hasRead(seat, now - MOST_LAG_MILLIS);
+    long read = members.seats().intStream().filter(isRead).count();
+    boolean isEnough =
+        read >= members.majority()
+            && InformedQuorum.isReached(
+                self.roster(), members, self.reporter(), isRead, isRead.and(lane::isInformed));
+    majorityMillis = isEnough ? Math.min(majorityMillis, now) : Long.MAX_VALUE;
+    return isEnough && (read == members.size() || now - majorityMillis >= SamplePoll.GRACE_MILLIS);
+  }
+
+  /**
+   * @param hurries whether only the lane can keep the node current
+   * @param needsAMajority whether the node waits for {@link #hasReadAMajority}
+   */
+  void resize(boolean hurries, boolean needsAMajority) {
+    long now = self.uptimeMillis();
+    Sample members = lane.members();
+    if (suffices(hurries, needsAMajority, now)) {
+      sufficedMillis = now;
+    }
+    if (now - sufficedMillis >= PATIENCE_MILLIS && !members.isEverySeat()) {
+      lane.resize(members.resized(2 * members.size()));
+      rest();
+    } else if (now - resizedMillis >= NARROW_MILLIS && members.size() > leastSize && !hurries) {
+      lane.resize(members.resized(Math.max(leastSize, members.size() / 2)));
+      rest();
+    }
+  }
+
+  private boolean suffices(boolean hurries, boolean needsAMajority, long now) {
+    if (now - lane.adoptedMillis() < PATIENCE_MILLIS / 3
+        || (now - resizedMillis < LONGEST_READING_MILLIS && lane.isReadingMany())) {
+      return true;
+    }
+    long sinceMillis = now - FRESH_LAG_MILLIS;
+    IntList seats = lane.members().seats();
+    boolean lacksCurrentMembers =
+        hurries
+            && lane.currentMillis() < sinceMillis
+            && seats.intStream().filter(seat -> lane.saysItIsCurrent(seat, sinceMillis)).count()
+                > PROMISING_SHARE * seats.size();
+    return lane.settledMillis() >= now - lane.periodMillis(hurries) - PATIENCE_MILLIS
+        && !lacksCurrentMembers
+        && !(needsAMajority && majorityMillis == Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,113 @@
+package repmesh.core.sync;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import repmesh.core.host.Self;
+import repmesh.core.quorum.InformedQuorum;
+import repmesh.core.quorum.Sample;
+import repmesh.core.wire.Message.AskSummary;
+import repmesh.core.wire.Message.NodeSummary;
+
+/** One question to a private sample. While too few answer, it takes in more seats. */
+final class SamplePoll {
+  private static final long ASK_AGAIN_MILLIS = 2_000;
+
+  /** Once enough have answered, how long to wait for everyone else. */
+  static final long GRACE_MILLIS = 500;
+
+  /** With no new answer for this long, the sample is too small. */
+  private static final long STUCK_MILLIS = 1_500;
+
+  /** Heads and credibility take less than this for each row of the roster. */
+  private static final int BYTES_PER_ROW = 200;
+
+  private static final int LEAST_BYTES = 64 << 10;
+
+  private final Self self;
+  private final AskSummary question;
+  private final long startedMillis;
+  private final Int2ObjectMap<byte[]> answers = new Int2ObjectLinkedOpenHashMap<>();
+  private Sample sample;
+  private long askAtMillis;
+  private long progressedMillis;
+  private long enoughAtMillis = Long.MAX_VALUE;
+
+  SamplePoll(Self self, Sample sample, AskSummary.Subject subject, long papersDigest) {
+    this.self = self;
+    this.sample = sample;
+    this.question = new AskSummary(self.random().nextLong(), subject, papersDigest);
+    this.startedMillis = self.uptimeMillis();
+    this.progressedMillis = startedMillis;
+  }
+
+  /** Every answer is from this uptime or later. */
+  long startedMillis() {
+    return startedMillis;
+  }
+
+  Int2ObjectMap<byte[]> answers() {
+    return answers;
+  }
+
+  /** How many seats it has taken in. */
+  int size() {
+    return sample.size();
+  }
+
+  /** Its answers are too old to go with any that may still come. */
+  boolean isOutdated() {
+    return self.uptimeMillis() - progressedMillis > Lag.MOST_LAG_MILLIS;
+  }
+
+  int liarsAtMost() {
+    return sample.liarsAtMost();
+  }
+
+  void take(int peer, NodeSummary summary) {
+    int largestBytes = LEAST_BYTES + BYTES_PER_ROW * self.roster().rows().size();
+    if (summary.request() == question.request()
+        && summary.content().length <= largestBytes
+        && sample.seats().contains(peer)
+        && answers.putIfAbsent(peer, summary.content()) == null) {
+      self.rations().refund(peer, summary.content().length);
+      progressedMillis = self.uptimeMillis();
+    }
+  }
+
+  void ask(int peer) {
+    if (!answers.containsKey(peer) && sample.seats().contains(peer)) {
+      self.send(peer, question);
+    }
+  }
+
+  /** Asks those who have yet to answer, and tells whether enough have. */
+  boolean advance() {
+    long now = self.uptimeMillis();
+    if (hasEnough()) {
+      enoughAtMillis = Math.min(enoughAtMillis, now);
+      return answers.size() == sample.size() || now - enoughAtMillis >= GRACE_MILLIS;
+    }
+    if (now - progressedMillis > STUCK_MILLIS && !sample.isEverySeat()) {
+      sample = sample.resized(2 * sample.size());
+      progressedMillis = now;
+      askAtMillis = now;
+    }
+    if (now >= askAtMillis) {
+      askAtMillis = now + ASK_AGAIN_MILLIS;
+      sample.seats().forEach((int peer) -> ask(peer));
+    }
+    return false;
+  }
+
+  private boolean hasEnough() {
+    // A node that has never caught up shows no credibility.
+    return answers.size() >= sample.majority()
+        && (question.subject() != AskSummary.Subject.CREDIBILITY
+            || InformedQuorum.isReached(
+                self.roster(),
+                sample,
+                self.reporter(),
+                answers::containsKey,
+                peer -> answers.containsKey(peer) && answers.get(peer).length > 0));
+  }
+}

@@ -1,0 +1,33 @@
+package repmesh.core.sync;
+
+import java.util.List;
+
+/** What weighs the evidence, as far as the code that keeps it current needs to know. */
+public interface Tallier {
+  /** The evidence is whole, and the weights are of the present. */
+  void startTally(boolean wasAway);
+
+  void stopTally();
+
+  /** The node has missed too much to learn credibility from the news alone. */
+  void stopLearning();
+
+  /** Takes the peers' credibility, to show while the news that it rests on is still coming. */
+  void followCredibility(List<byte[]> snapshots, int liarsAtMost);
+
+  /** Takes the peers' credibility once the news is all here, and learns by itself from then on. */
+  void adoptCredibility(List<byte[]> snapshots, int liarsAtMost);
+
+  /** For a node that has missed nothing. Left alone, nodes' weights drift apart. */
+  void alignCredibility(List<byte[]> snapshots, int liarsAtMost);
+
+  /** How long ago the evidence was last known to be whole. */
+  void setEvidenceLag(long millis);
+
+  /** How far the tally is behind the evidence. */
+  long reviewLagMillis();
+
+  void setFresh(boolean fresh);
+
+  long papersDigest();
+}

@@ -1,0 +1,239 @@
+package repmesh.core.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.decision.TestNode.PREFIX;
+import static repmesh.core.decision.TestNode.START_MILLIS;
+import static repmesh.core.evidence.Stance.NEVER;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CLEAR;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Sample;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.Cursor;
+
+/** A node of 10 seats, of which one may lie, reads three peers. */
+class DecisionLaneTest {
+  private final TestNode peer = TestNode.open(Rules.DEFAULT, 10);
+  private final TestNode empty = TestNode.open(Rules.DEFAULT, 10);
+  private final TestNode node = new TestNode(Rules.DEFAULT, TestNode.roster(10), 0, 1);
+  private final DecisionLane lane = node.engine.lane();
+  private final List<Function<AskChanges, @Nullable Changes>> members = new ArrayList<>();
+  private int rowsRead;
+
+  @BeforeEach
+  void drawTheSample() {
+    lane.restart(Sample.draw(TestNode.roster(10), 0, 3, new SplittableRandom(1)));
+    node.engine.setFresh(true, node.nowMillis);
+  }
+
+  @Test
+  void moreAnswersThanCanBeLiesMakeABlockWithNoEvidenceAtAll() {
+    peer.tell(ATTACK, 0, 3);
+    readFor(500, peer::answer, peer::answer, empty::answer);
+
+    assertThat(node.blocks()).hasSize(1).isEqualTo(peer.blocks());
+  }
+
+  @Test
+  void aLiarCannotBlockEvenByRepeatingARow() {
+    var row = new Quorums(PREFIX, START_MILLIS, NEVER, START_MILLIS);
+    readFor(5_000, says(row, row, row), empty::answer, empty::answer);
+
+    assertThat(node.history()).isEmpty();
+  }
+
+  @Test
+  void aLiarCanNeitherLiftNorProlongABlock() {
+    peer.tell(ATTACK, 0, 3);
+    for (long clearMillis : new long[] {NEVER, START_MILLIS + 9_000}) {
+      var lie = new Quorums(PREFIX, START_MILLIS + 5_000, clearMillis, 0);
+      readFor(2_000, says(lie), peer::answer, peer::answer);
+
+      assertThat(node.blocks()).hasSize(1).isEqualTo(peer.blocks());
+    }
+  }
+
+  @Test
+  void aQuorumThatPeersHoldOnlyAsOvertakenMakesNoState() {
+    long at = START_MILLIS;
+    var blocked = new Quorums(PREFIX, at - 300, NEVER, at - 300);
+    readFor(500, says(blocked), says(blocked), says());
+    var overtakenClear = new Quorums(PREFIX, at, at - 200, at - 300);
+    readFor(5_000, says(overtakenClear), says(new Quorums(PREFIX, NEVER, at - 200, NEVER)), says());
+    assertThat(node.history()).containsExactly(State.BLOCK);
+
+    Prefix other = Prefix.v4(0, 24);
+    var overtakenAttack = new Quorums(other, at - 200, at, NEVER);
+    readFor(5_000, says(overtakenAttack), says(new Quorums(other, at - 200, NEVER, at)), says());
+    assertThat(node.blocks()).extracting(Block::prefix).containsExactly(PREFIX);
+  }
+
+  @Property(tries = 200)
+  void anyBytesFromALiarChangeNothing(@ForAll byte[] lie) {
+    var test = new DecisionLaneTest();
+    test.drawTheSample();
+    test.peer.tell(ATTACK, 0, 3);
+    test.readFor(
+        500,
+        ask -> new Changes(ask.request(), new Cursor(1, 1, null), lie, 0, 0),
+        test.peer::answer,
+        test.peer::answer);
+
+    assertThat(test.node.blocks()).hasSize(1).isEqualTo(test.peer.blocks());
+  }
+
+  @Test
+  void aStrangersAnswerAndOneThatWasNotAskedForCountForNothing() {
+    byte[] rows =
+        Quorums.encode(List.of(new Quorums(PREFIX, START_MILLIS, NEVER, 0)), START_MILLIS);
+    readFor(500, _ -> null, _ -> null, _ -> null);
+    for (int seat = 1; seat < 10; seat++) {
+      lane.take(seat, new Changes(0, Cursor.START, rows, 0, 0), 0, START_MILLIS);
+    }
+
+    assertThat(node.history()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void aLiftDoesNotWaitOnceAnHonestPeerHasMadeIt(int lifters, int blocks) {
+    node.open();
+    node.tell(ATTACK, 0, 3);
+    node.pass(15_000);
+    node.tell(CLEAR, 3, 6);
+    var lifted = new Quorums(PREFIX, START_MILLIS, START_MILLIS + 15_000, NEVER);
+    readFor(500, says(lifted), lifters > 1 ? says(lifted) : says(), says());
+
+    assertThat(node.blocks()).hasSize(blocks);
+  }
+
+  @Test
+  void fromCursorZeroItIsACatchUpAndAfterThatOnlyChangesAreSent() {
+    blockAtThePeer(0, 20_000);
+    readFor(2_000, peer::answer, peer::answer, peer::answer);
+    assertThat(node.blocks()).hasSize(20_000).isEqualTo(peer.blocks());
+
+    rowsRead = 0;
+    blockAtThePeer(20_000, 20_005);
+    readFor(5_000, peer::answer, peer::answer, peer::answer);
+    assertThat(node.blocks()).hasSize(20_005);
+    assertThat(rowsRead).isEqualTo(3 * 5);
+  }
+
+  @Test
+  void whatChangesBehindTheCursorOfALongReadingIsNotLost() {
+    blockAtThePeer(1, 20_000);
+    readFor(100, peer::answer, peer::answer, peer::answer);
+    assertThat(node.blocks()).hasSizeBetween(1, 19_000);
+    blockAtThePeer(0, 1);
+    readFor(2_000, peer::answer, peer::answer, peer::answer);
+
+    assertThat(node.blocks()).hasSize(20_000);
+  }
+
+  @Test
+  void aMemberThatNobodyBearsOutIsReadNoFurther() {
+    blockAtThePeer(0, 20_000);
+    readFor(5_000, peer::answer, empty::answer, empty::answer);
+    assertThat(rowsRead).isLessThanOrEqualTo(4_096);
+
+    readFor(5_000, peer::answer, peer::answer, empty::answer);
+    assertThat(node.blocks()).hasSize(20_000);
+  }
+
+  @Test
+  void aLiarWhoSaysThatNothingIsNewDoesNotMakeTheNodeCurrent() {
+    peer.tell(ATTACK, 0, 3);
+    readFor(5_000, says(), peer::answer, _ -> null);
+    assertThat(lane.currentMillis()).isNegative();
+
+    readFor(5_000, says(), peer::answer, peer::answer);
+    assertThat(node.blocks()).hasSize(1);
+    assertThat(lane.currentMillis()).isGreaterThan(node.uptimeMillis() - 500);
+  }
+
+  @Test
+  void aNodeIsNoMoreCurrentThanAnHonestMember() {
+    peer.lagMillis = 20_000;
+    readFor(5_000, says(), peer::answer, peer::answer);
+
+    assertThat(node.uptimeMillis() - lane.currentMillis()).isBetween(20_000L, 20_500L);
+  }
+
+  @Test
+  void aNodeThatHasNoEvidenceEndsARenewedBlockWithItsPeers() {
+    peer.tell(ATTACK, 0, 3);
+    readFor(100_000, peer::answer, peer::answer, says());
+    peer.tell(ATTACK, 3, 6);
+    readFor(Rules.DEFAULT.memoryMillis(), peer::answer, peer::answer, says());
+
+    assertThat(peer.blocks().getFirst().untilMillis()).isGreaterThan(START_MILLIS + 4_290_000);
+    assertThat(node.blocks()).isEqualTo(peer.blocks());
+  }
+
+  @Test
+  void aBlockThatIsRenewedAllTheTimeIsSentOnlyAFewTimesInALife() {
+    for (int second = 0; second < 600; second++) {
+      peer.tell(ATTACK, 0, 3);
+      peer.decide();
+      readFor(1_000, peer::answer, _ -> null, _ -> null);
+    }
+
+    assertThat(rowsRead).isBetween(4, 9);
+  }
+
+  private void blockAtThePeer(int from, int to) {
+    IntStream.range(from, to)
+        .forEach(n -> peer.tell(ATTACK, Prefix.v4(n << 8, 24), 0, 3, peer.nowMillis));
+    for (int tick = 0; tick < 20; tick++) {
+      peer.tick();
+    }
+  }
+
+  private Function<AskChanges, @Nullable Changes> says(Quorums... rows) {
+    byte[] bytes = Quorums.encode(List.of(rows), START_MILLIS);
+    return ask -> new Changes(ask.request(), new Cursor(1, 1, null), bytes, 0, 0);
+  }
+
+  private void readFor(
+      long millis,
+      Function<AskChanges, @Nullable Changes> first,
+      Function<AskChanges, @Nullable Changes> second,
+      Function<AskChanges, @Nullable Changes> third) {
+    members.clear();
+    members.addAll(List.of(first, second, third));
+    for (long left = millis; left > 0; left -= TestNode.TICK_MILLIS) {
+      List.of(peer, node).forEach(each -> each.pass(TestNode.TICK_MILLIS));
+      lane.ask(this::answer, true, node.uptimeMillis(), node.nowMillis);
+    }
+  }
+
+  private void answer(int seat, Message ask) {
+    Changes answer = members.get(lane.members().seats().indexOf(seat)).apply((AskChanges) ask);
+    try {
+      if (answer != null) {
+        lane.take(seat, answer, node.uptimeMillis(), node.nowMillis);
+        rowsRead += Quorums.decode(answer.rows(), Integer.MAX_VALUE).size();
+      }
+    } catch (MalformedException _) {
+      // As a node would, which counts it.
+    }
+  }
+}
