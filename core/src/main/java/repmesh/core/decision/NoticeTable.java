@@ -56,7 +56,7 @@ final class NoticeTable {
     Int2LongMap times = byTopic.computeIfAbsent(topic, _ -> new Int2LongOpenHashMap(1));
     times.mergeLong(seat, quorumMillis, Math::max);
     SaltedSet<Topic> topics = bySeat.computeIfAbsent(seat, _ -> new SaltedSet<>(salt));
-    topics.addLast(topic);
+    topics.addAndMoveToLast(topic);
     if (topics.size() > Math.max(LEAST_FOR_A_SEAT, MOST_NOTICES / scales.seats().count())) {
       forget(seat, topics.removeFirst());
     }

@@ -27,7 +27,7 @@ final class ReviewQueue {
   private static final long BATCH_MILLIS = 100;
 
   /** Work is counted in verdicts read. A review costs this much even if there are none. */
-  private static final int REVIEW_WORK = 50;
+  private static final long REVIEW_WORK = 50;
 
   /** About 2 ms. */
   private static final int WORK_PER_STEP = 15_000;
