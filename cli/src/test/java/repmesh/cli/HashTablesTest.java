@@ -53,7 +53,7 @@ class HashTablesTest {
           core.sync.Probes node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
           node.http.Server node.logbook.Logbook node.net.Lobby node.net.Switchboard
-          node.store.FileScratch sensor.read.JsonFields
+          sensor.read.JsonFields
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """

@@ -291,11 +291,6 @@ public final class DecisionEngine implements Evidence, Demand {
     evidence.read(prefix, lastMillis).forEachVerdict(visitor);
   }
 
-  @Override
-  public long diskWork() {
-    return 0;
-  }
-
   private void countVerdict(int seat, long stampMillis, News.Item item, long nowMillis) {
     if (seat == ownSeat) {
       local.logged(item, stampMillis, nowMillis);

@@ -1,13 +1,11 @@
 /**
- * Holds who said what of each prefix, within a bound on memory, and adds it up. It decides watches,
- * but no block.
+ * Holds who said what of each prefix, in memory, and adds it up. It decides watches, but no block.
  *
- * <p>{@link repmesh.core.evidence.Cabinet} is the way in. Every prefix that was reported has a
- * {@code Dossier} of {@code Mark}s, which a {@code Tally} adds up. What does not fit in memory goes
- * to a {@code Cellar}, which keeps the marks on the scratch disk and an upper bound for each
- * prefix. The {@code Desk} has those that were read back.
+ * <p>{@link repmesh.core.evidence.EvidenceStore} is the way in, and {@link
+ * repmesh.core.evidence.PrefixEvidence} tallies what is read from it. The rest packs verdicts into
+ * {@code Shard}s. What bounds the memory is each reporter's {@link repmesh.core.log.Quota}.
  *
- * <p>It touches the scratch disk only. Time is always an argument.
+ * <p>It touches nothing outside itself. Time is always an argument.
  */
 @NullMarked
 package repmesh.core.evidence;

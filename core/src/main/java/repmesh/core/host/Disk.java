@@ -12,8 +12,6 @@ public interface Disk {
   /** Whole sealed pages, kept until an operator archives them. Covered by {@link #sync}. */
   Shelf vault();
 
-  Scratch scratch();
-
   /** Replaces a named value, atomically. Covered by {@link #sync}. Some change with every page. */
   void save(String name, byte[] value);
 

@@ -17,7 +17,6 @@ package repmesh.core.roster;
  * @param mostSeatsToDial up to this many seats, dialling them all for one search is cheap
  * @param fewestSeatsToHoldBack a smaller mesh can afford to hear every verdict
  * @param untoldPercent under this share of a cell may leave a cold prefix untold
- * @param fewestSeatsToSpill a mesh of this size starts with its evidence on the disk
  * @param loadFactor each seat stands for this many in the budgets that pace pages and messages
  */
 public record Profile(
@@ -29,10 +28,9 @@ public record Profile(
     int mostSeatsToDial,
     int fewestSeatsToHoldBack,
     int untoldPercent,
-    int fewestSeatsToSpill,
     int loadFactor) {
   public static final Profile STANDARD =
-      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 0, 300, 1);
+      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 0, 1);
 
   /**
    * The modes of the largest mesh, at any size. The sample must be over twice the liars that it can
@@ -49,7 +47,6 @@ public record Profile(
         0,
         0,
         STANDARD.untoldPercent,
-        0,
         loadFactor);
   }
 
@@ -64,7 +61,6 @@ public record Profile(
         mostSeatsToDial,
         fewestSeatsToHoldBack,
         percent,
-        fewestSeatsToSpill,
         loadFactor);
   }
 

@@ -14,7 +14,4 @@ public interface Evidence {
    * come as a clear verdict.
    */
   void forEachVerdict(Prefix prefix, Visitor visitor);
-
-  /** Only grows: what reading from the disk has cost, as the verdicts it could have visited. */
-  long diskWork();
 }

@@ -20,9 +20,4 @@ record EvidenceBySeat(Evidence byKey, Supplier<Roster> roster) implements Eviden
                 confidence,
                 stampMillis));
   }
-
-  @Override
-  public long diskWork() {
-    return byKey.diskWork();
-  }
 }

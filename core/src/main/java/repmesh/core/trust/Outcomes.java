@@ -174,7 +174,6 @@ final class Outcomes {
         Arrays.stream(confirmers, 0, count)
             .allMatch(next -> Confirmers.stampMillis(next) < caughtUpMillis);
     var ofVerdicts = new Marks.Findings(Minutes.firstOpen(nowMillis), isOld);
-    long diskWorkBefore = evidence.diskWork();
     evidence.forEachVerdict(
         prefix,
         (seat, attack, confidence, stampMillis) -> {
@@ -186,7 +185,6 @@ final class Outcomes {
             }
           }
         });
-    work += evidence.diskWork() - diskWorkBefore;
     heard.verdicts.enter(ofVerdicts, verdicts);
     var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis), isOld);
     for (int i = 0; i < count; i++) {

@@ -7,7 +7,7 @@ import repmesh.core.table.SaltedMap;
 
 /**
  * The seats' verdicts on the prefixes that were heard last. In a large mesh, hundreds confirm one
- * prefix within a second, and its evidence may be on the disk, so they share one reading of it.
+ * prefix within a second, so they share one reading of it.
  */
 final class Transcripts {
   private static final int MOST_KEPT = 256;
@@ -47,9 +47,9 @@ final class Transcripts {
     return transcript;
   }
 
-  /** Only grows: the verdicts read, and what it took to find them on the disk. */
+  /** Only grows: the verdicts read. */
   long work() {
-    return verdictsRead + evidence.diskWork();
+    return verdictsRead;
   }
 
   /** Whatever is asked for next is read afresh. */

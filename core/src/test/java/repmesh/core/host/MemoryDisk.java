@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** A disk whose syncs complete when the test says so. */
 public final class MemoryDisk implements Disk {
   private final MemoryShelf vault = new MemoryShelf();
-  private final Scratch scratch = new MemoryScratch(0);
+
   private final Map<String, byte[]> values = new HashMap<>();
   private final List<Runnable> syncs = new ArrayList<>();
   public int loads;
@@ -25,11 +25,6 @@ public final class MemoryDisk implements Disk {
   @Override
   public Shelf vault() {
     return vault;
-  }
-
-  @Override
-  public Scratch scratch() {
-    return scratch;
   }
 
   @Override

@@ -26,7 +26,10 @@ final class Observer implements Evidence {
   final List<Told> heard = new ArrayList<>();
   long nowMillis;
   int evidenceReads;
-  long diskWorkPerRead;
+
+  /** Verdicts of no confidence, which make every reading dear and change nothing. */
+  int paddingPerRead;
+
   private final Map<Prefix, List<Told>> verdicts = new HashMap<>();
 
   Observer(int seats) {
@@ -93,14 +96,12 @@ final class Observer implements Evidence {
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {
     evidenceReads++;
+    for (int i = 0; i < paddingPerRead; i++) {
+      visitor.verdict(0, true, 0, nowMillis);
+    }
     for (Told told : verdicts.getOrDefault(prefix, List.of())) {
       visitor.verdict(told.seat(), told.kind() == Kind.ATTACK, 100, told.stampMillis());
     }
-  }
-
-  @Override
-  public long diskWork() {
-    return evidenceReads * diskWorkPerRead;
   }
 
   void pass(int ticks, long tickMillis) {

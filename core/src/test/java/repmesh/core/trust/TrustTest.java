@@ -49,7 +49,7 @@ class TrustTest {
   @Test
   void aTickMakesFewReadingsThatAreDearAndLaterTicksMakeTheRest() {
     var mesh = new Observer(11);
-    mesh.diskWorkPerRead = 100_000;
+    mesh.paddingPerRead = 100_000;
     mesh.tell(0, ATTACK, 0, 100);
     mesh.tellAll(6, 11, CONFIRM_BENIGN, 0, 100);
 

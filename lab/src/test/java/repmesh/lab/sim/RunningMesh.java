@@ -28,7 +28,7 @@ record RunningMesh(World world) {
         new World(
             IntStream.range(0, seats).map(seat -> seat % 4).boxed().toList(),
             Rules.DEFAULT,
-            new Physics(60, 5, 5, 50, false, false),
+            new Physics(60, 5, 5, 50, false),
             new SplittableRandom(1),
             trace);
     world.members().forEach(Machine::start);

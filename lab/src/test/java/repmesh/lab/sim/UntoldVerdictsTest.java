@@ -46,7 +46,7 @@ class UntoldVerdictsTest {
         new World(
             IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
             Rules.DEFAULT.with(Profile.scaledDown(SEATS, 1, 1).leavingUntold(12)),
-            new Physics(60, 5, 5, 50, false, false),
+            new Physics(60, 5, 5, 50, false),
             new SplittableRandom(1),
             Trace.NONE);
     var mesh = new RunningMesh(world);

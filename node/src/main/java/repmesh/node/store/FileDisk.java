@@ -16,7 +16,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
-import repmesh.core.host.Scratch;
 import repmesh.core.host.Shelf;
 import repmesh.node.logbook.Logbook;
 
@@ -42,7 +41,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final JournalFiles files;
   private final Journal journal;
   private final Vault vault;
-  private final FileScratch scratch;
   private final Upkeep upkeep;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
@@ -83,18 +81,12 @@ public final class FileDisk implements Disk, AutoCloseable {
     journal = new Journal(dataDir, files, sizes);
     var volumes = new Volumes(store, sizes.volumePages());
     vault = new Vault(journal, volumes);
-    scratch = new FileScratch(dataDir.resolve("scratch"), store.drive(), this::flushScratchSoon);
     upkeep = new Upkeep(store, files, vault, volumes);
   }
 
   @Override
   public Shelf vault() {
     return vault;
-  }
-
-  @Override
-  public Scratch scratch() {
-    return scratch;
   }
 
   @Override
@@ -141,7 +133,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   public void close() {
     journal.stop();
     threads.close();
-    attempt(scratch::close);
     files.close();
     attempt(lock::close);
   }
@@ -151,7 +142,6 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   void doChores(long scrubBytes) throws IOException {
-    attempt(scratch::flush);
     upkeep.scrub(scrubBytes);
     if (failure() == null) {
       upkeep.emptyJournal();
@@ -199,10 +189,6 @@ public final class FileDisk implements Disk, AutoCloseable {
       callbackQueued.set(false);
       callBackIfDue();
     }
-  }
-
-  private void flushScratchSoon() {
-    threads.execute(() -> attempt(scratch::flush));
   }
 
   private void every(long millis, Chore chore) {

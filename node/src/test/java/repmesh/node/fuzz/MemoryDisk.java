@@ -5,15 +5,12 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
-import repmesh.core.host.MemoryScratch;
-import repmesh.core.host.Scratch;
 import repmesh.node.store.PlainShelf;
 
 /** A disk that never fails. */
-record MemoryDisk(PlainShelf vault, Scratch scratch, Map<String, byte[]> values, Executor later)
-    implements Disk {
+record MemoryDisk(PlainShelf vault, Map<String, byte[]> values, Executor later) implements Disk {
   MemoryDisk(Executor later) {
-    this(new PlainShelf(), new MemoryScratch(1 << 20), new HashMap<>(), later);
+    this(new PlainShelf(), new HashMap<>(), later);
   }
 
   @Override

@@ -7,16 +7,10 @@ import java.util.random.RandomGenerator;
  *
  * @param wideAreaMillis one way, between two sites
  * @param encodes whether messages travel as bytes, which is slower
- * @param spills whether every other node has so little memory that its evidence goes to disk
  */
 public record Physics(
-    int wideAreaMillis,
-    int jitterMillis,
-    int syncMillis,
-    int skewMillis,
-    boolean encodes,
-    boolean spills) {
-  public static final Physics TYPICAL = new Physics(60, 5, 5, 50, true, true);
+    int wideAreaMillis, int jitterMillis, int syncMillis, int skewMillis, boolean encodes) {
+  public static final Physics TYPICAL = new Physics(60, 5, 5, 50, true);
 
   public static Physics draw(RandomGenerator random) {
     return new Physics(
@@ -24,7 +18,6 @@ public record Physics(
         random.nextInt(1, 30),
         random.nextInt(1, 40),
         random.nextInt(1, 300),
-        random.nextInt(4) == 0,
-        random.nextInt(3) == 0);
+        random.nextInt(4) == 0);
   }
 }

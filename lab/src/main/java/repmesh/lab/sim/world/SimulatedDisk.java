@@ -8,14 +8,10 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
-import repmesh.core.host.MemoryScratch;
-import repmesh.core.host.Scratch;
 import repmesh.core.host.Shelf;
 
 /** A disk as a cache over a medium. Only a sync moves writes to the medium for certain. */
 public final class SimulatedDisk implements Disk {
-  private static final long LITTLE_MEMORY_BYTES = 2 << 10;
-  private static final long MUCH_MEMORY_BYTES = 8 << 20;
 
   /** What one layer of the disk holds. */
   private record Layer(SimulatedShelf vault, Map<String, byte[]> values) {
@@ -37,7 +33,6 @@ public final class SimulatedDisk implements Disk {
   private final Layer medium = blankLayer();
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private final Deque<Waiter> waiters = new ArrayDeque<>();
-  private Scratch scratch = new MemoryScratch(MUCH_MEMORY_BYTES);
   private long writes;
   private long lostMillis = -1;
   private int slowerMillis;
@@ -48,17 +43,11 @@ public final class SimulatedDisk implements Disk {
     this.world = world;
     this.machine = machine;
     this.random = random;
-    emptyScratch();
   }
 
   @Override
   public Shelf vault() {
     return cache.vault;
-  }
-
-  @Override
-  public Scratch scratch() {
-    return scratch;
   }
 
   @Override
@@ -139,7 +128,6 @@ public final class SimulatedDisk implements Disk {
   /** The process is gone, and with it any of the writes that no sync had covered. */
   void crash(boolean powerLost) {
     waiters.clear();
-    emptyScratch();
     failure = null;
     double odds = random.nextBoolean() ? 1 : random.nextDouble();
     unsynced.removeIf(_ -> random.nextDouble() < odds);
@@ -148,14 +136,6 @@ public final class SimulatedDisk implements Disk {
     }
     cache.copyFrom(medium);
     unsynced.forEach(write -> write.apply.accept(cache));
-  }
-
-  private void emptyScratch() {
-    scratch =
-        new MemoryScratch(
-            world.physics().spills() && machine.number() % 2 == 0
-                ? LITTLE_MEMORY_BYTES
-                : MUCH_MEMORY_BYTES);
   }
 
   private void putInVault(int reporter, long number, byte[] page) {

@@ -45,7 +45,7 @@ class SilentReportersTest {
       new World(
           IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
           new Rules(0.21, 300_000, 60_000, Profile.scaledDown(SEATS, SEATS, 1).leavingUntold(12)),
-          new Physics(60, 5, 5, 50, false, false),
+          new Physics(60, 5, 5, 50, false),
           new SplittableRandom(1),
           Trace.NONE);
   private final List<Machine> live = world.members().subList(GHOSTS, SEATS);
