@@ -41,6 +41,8 @@ final class ReviewQueue {
   private static final long RISE_CHECK_MILLIS = 500;
   private static final int SHARDS_PER_TICK = 4;
 
+  private static final int NO_SEARCH = -1;
+
   /** Reviews a prefix, and returns when to do so again. */
   interface Reviewer {
     long review(WarmPrefix warm, PrefixEvidence evidence, long nowMillis);
@@ -59,8 +61,10 @@ final class ReviewQueue {
   private long urgentWorkLeft = WORK_PER_TICK;
   private long checkedRise;
   private long riseCheckedMillis;
-  private int shardsToSearch;
-  private int nextShard;
+  private boolean isSearchDue;
+
+  /** A search goes from the first shard to the last, since those that split move to the end. */
+  private int nextShard = NO_SEARCH;
 
   ReviewQueue(
       HoldTimes times,
@@ -176,7 +180,7 @@ final class ReviewQueue {
 
   /** Prefixes that were too cold for a quorum may not be any more. */
   void barFell() {
-    shardsToSearch = evidence.shardCount();
+    isSearchDue = true;
   }
 
   /** How long the longest overdue review has waited. */
@@ -188,9 +192,13 @@ final class ReviewQueue {
     // One review can cost more than a tick allows, and is paid for by the next.
     urgentWorkLeft = Math.min(urgentWorkLeft, 0) + WORK_PER_TICK;
     dueWorkLeft = Math.min(dueWorkLeft, 0) + WORK_PER_TICK;
-    for (int i = 0; i < SHARDS_PER_TICK && shardsToSearch > 0; i++, shardsToSearch--) {
+    if (isSearchDue && nextShard == NO_SEARCH) {
+      isSearchDue = false;
+      nextShard = 0;
+    }
+    for (int i = 0; i < SHARDS_PER_TICK && nextShard != NO_SEARCH; i++) {
       search(nextShard, nowMillis);
-      nextShard = (nextShard + 1) % evidence.shardCount();
+      nextShard = nextShard + 1 < evidence.shardCount() ? nextShard + 1 : NO_SEARCH;
     }
     if (scales.rise() != checkedRise
         && Math.abs(nowMillis - riseCheckedMillis) >= RISE_CHECK_MILLIS) {

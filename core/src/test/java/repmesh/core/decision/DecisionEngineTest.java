@@ -388,6 +388,26 @@ class DecisionEngineTest {
   }
 
   @Test
+  void aBarThatFallsDuringAFloodMissesNoPrefixThoughShardsSplit() {
+    TestNode small = TestNode.open(Rules.DEFAULT, 11);
+    for (int n = 0; n < 500; n++) {
+      small.tell(ATTACK, Prefix.v4(n, 32), 0, 2, small.nowMillis);
+    }
+    for (int n = 0; n < 400_000; n++) {
+      small.tell(ATTACK, Prefix.v4(1_000 + n, 32), 3, 4, small.nowMillis);
+      if (n == 100_000) {
+        small.engine.admit(TestNode.roster(11).retire("seat-5").retire("seat-6"), small.nowMillis);
+      }
+      if (n > 100_000 && n % 20_000 == 0) {
+        small.pass(TestNode.TICK_MILLIS);
+      }
+    }
+    small.pass(5_000);
+
+    assertThat(small.blocks()).hasSize(500);
+  }
+
+  @Test
   void aRosterThatShrinksLowersTheBar() {
     TestNode small = TestNode.open(Rules.DEFAULT, 11);
     small.tell(ATTACK, 0, 2);
