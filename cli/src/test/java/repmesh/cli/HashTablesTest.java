@@ -44,7 +44,7 @@ class HashTablesTest {
       Map.of(
           "its keys are salted numbers",
           """
-          core.custody.RequestKeys core.evidence.Desk core.evidence.Drawer core.trust.Docket
+          core.custody.RequestKeys core.trust.Docket
           core.trust.Finds core.untold.LogScan
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
@@ -61,7 +61,7 @@ class HashTablesTest {
           core.inquiry.Exhibits core.inquiry.Explanation core.inquiry.Sweep core.quorum.Seats
           core.roster.Directory node.api.StatusRoutes node.monitor.Chronicle node.monitor.Survey
           node.monitor.BlockOutlook node.proof.ProofCheck
-          core.custody.RecoveryQuorum core.sync.InformedQuorum
+          core.custody.RecoveryQuorum core.quorum.InformedQuorum
           """,
           "its keys are the operator's: settings, a log's columns, and requests with a token",
           """
