@@ -10,18 +10,18 @@ final class BitVector {
   private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BITS);
 
   private final PagePool pool;
-  private long[][] pages = new long[4][];
-
-  /** It always has the word of the next bit to be appended, and the rest of that word is zero. */
-  private long[] lastPage;
-
+  private int[] pages = new int[4];
   private int size;
+
+  /** The word of the next bit to be appended. It always exists, and the rest of it is zero. */
+  private long[] lastSlab;
+
+  private int lastWord;
 
   BitVector(PagePool pool) {
     this.pool = pool;
-    lastPage = pool.take();
-    lastPage[0] = 0;
-    pages[0] = lastPage;
+    lastSlab = addPage();
+    lastSlab[lastWord] = 0;
   }
 
   /** In bits. */
@@ -31,10 +31,11 @@ final class BitVector {
 
   /** The 64 bits from there on. Those beyond the end may be anything. */
   long peek(int at) {
-    long[] page = pages[at >>> PAGE_SHIFT];
-    int word = wordOf(at);
-    long next = word + 1 < PAGE_WORDS ? page[word + 1] : firstWordAfter(at);
-    return (page[word] >>> at) | (next << 1 << ~at);
+    int page = pages[at >>> PAGE_SHIFT];
+    long[] slab = pool.slabOf(page);
+    int word = PagePool.startOf(page) + wordOf(at);
+    long next = wordOf(at) + 1 < PAGE_WORDS ? slab[word + 1] : firstWordAfter(at);
+    return (slab[word] >>> at) | (next << 1 << ~at);
   }
 
   long get(int at, int width) {
@@ -43,8 +44,10 @@ final class BitVector {
 
   /** Overwrites a field. The value must fit its width. */
   void set(int at, int width, long value) {
-    long[] page = pages[at >>> PAGE_SHIFT];
-    page[wordOf(at)] = (page[wordOf(at)] & ~(mask(width) << at)) | (value << at);
+    int page = pages[at >>> PAGE_SHIFT];
+    long[] slab = pool.slabOf(page);
+    int word = PagePool.startOf(page) + wordOf(at);
+    slab[word] = (slab[word] & ~(mask(width) << at)) | (value << at);
     int written = Long.SIZE - at % Long.SIZE;
     if (written < width) {
       set(at + written, width - written, value >>> written);
@@ -55,19 +58,25 @@ final class BitVector {
   void append(long value, int width) {
     int at = size;
     size = Math.addExact(size, width);
-    lastPage[wordOf(at)] |= value << at;
+    lastSlab[lastWord] |= value << at;
     if (wordOf(size) != wordOf(at)) {
+      lastWord++;
       if (wordOf(size) == 0) {
-        addPage();
+        lastSlab = addPage();
       }
-      lastPage[wordOf(size)] = value >>> 1 >>> ~at;
+      lastSlab[lastWord] = value >>> 1 >>> ~at;
     }
+  }
+
+  /** Loads the place where the next field will go. */
+  long touchEnd() {
+    return lastSlab[lastWord];
   }
 
   /** Gives the pages back. Nothing may be called after this. */
   void release() {
-    for (int page = 0; page <= size >>> PAGE_SHIFT; page++) {
-      pool.give(pages[page]);
+    for (int index = 0; index <= size >>> PAGE_SHIFT; index++) {
+      pool.give(pages[index]);
     }
   }
 
@@ -76,15 +85,19 @@ final class BitVector {
   }
 
   private long firstWordAfter(int at) {
-    int page = (at >>> PAGE_SHIFT) + 1;
-    return page <= size >>> PAGE_SHIFT ? pages[page][0] : 0;
+    int index = (at >>> PAGE_SHIFT) + 1;
+    return index <= size >>> PAGE_SHIFT
+        ? pool.slabOf(pages[index])[PagePool.startOf(pages[index])]
+        : 0;
   }
 
-  private void addPage() {
-    int page = size >>> PAGE_SHIFT;
-    pages = page < pages.length ? pages : Arrays.copyOf(pages, 2 * page);
-    lastPage = pool.take();
-    pages[page] = lastPage;
+  /** Returns its slab. */
+  private long[] addPage() {
+    int index = size >>> PAGE_SHIFT;
+    pages = index < pages.length ? pages : Arrays.copyOf(pages, 2 * index);
+    pages[index] = pool.take();
+    lastWord = PagePool.startOf(pages[index]);
+    return pool.slabOf(pages[index]);
   }
 
   private static int wordOf(int at) {

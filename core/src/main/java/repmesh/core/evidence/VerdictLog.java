@@ -117,7 +117,7 @@ final class VerdictLog {
 
   /** Loads the place where the next verdict will go. */
   long touch() {
-    return bits.peek(bits.size());
+    return bits.touchEnd();
   }
 
   void release() {
