@@ -11,7 +11,7 @@ import repmesh.core.quorum.InformedQuorum;
 import repmesh.core.quorum.Sample;
 
 /** Says how much of the private sample the {@link DecisionLane} takes in. */
-final class LaneSample {
+public final class LaneSample {
   /** The lane starts with enough members for a good quarter of them to be silent. */
   private static final double ANSWERING_SHARE = 0.72;
 
@@ -38,11 +38,17 @@ final class LaneSample {
     this.lane = lane;
   }
 
-  void restart(Sample sample) {
-    Sample members = sample.resized(Math.max(1, self.profile().sampleSize() / 4));
+  /** The members that a lane starts with, of a sample that the profile gives this size. */
+  public static Sample firstMembers(Sample sample, int sampleSize) {
+    Sample members = sample.resized(Math.max(1, sampleSize / 4));
     while (!members.isEverySeat() && ANSWERING_SHARE * members.size() <= members.liarsAtMost()) {
       members = members.resized(members.size() + 1);
     }
+    return members;
+  }
+
+  void restart(Sample sample) {
+    Sample members = firstMembers(sample, self.profile().sampleSize());
     leastSize = members.size();
     lane.restart(members);
     rest();

@@ -1,12 +1,14 @@
 package repmesh.lab.rig;
 
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import repmesh.core.log.Page;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Cells;
+import repmesh.core.sync.LaneSample;
+import repmesh.core.wire.Message.AskSummary;
+import repmesh.core.wire.Message.Changes;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Probe;
@@ -23,6 +25,11 @@ final class Callers {
   private static final long ROTATE_MILLIS = 2_000;
   private static final long RENEW_MILLIS = 10_000;
 
+  /** A node polls its sample for heads, and for credibility, after so long for each row of each. */
+  private static final long SUMMARY_MILLIS_PER_ROW = 3;
+
+  private static final long LEAST_SUMMARY_MILLIS = 4_000;
+
   /** An author checks one of its witnesses this often. */
   private static final long SPOT_CHECK_MILLIS = 5_000;
 
@@ -31,6 +38,7 @@ final class Callers {
   private final Exchange exchange;
   private final Library library;
   private final Partners partners;
+  private final LaneReaders readers;
   private final Cells cells;
   private final SplittableRandom random = new SplittableRandom();
   private final Follow witnessed;
@@ -42,6 +50,7 @@ final class Callers {
     this.exchange = exchange;
     this.library = library;
     this.partners = partners;
+    readers = new LaneReaders(wire, exchange);
     cells = cast.directory.cells();
     witnessed =
         new Follow(
@@ -50,11 +59,16 @@ final class Callers {
   }
 
   void start() {
-    var sample = new ArrayList<>(cast.simulated().boxed().toList());
-    Collections.shuffle(sample, random);
-    for (int seat : sample.subList(0, Math.min(SAMPLE, sample.size()))) {
+    Sample sample = Sample.draw(cast.directory.roster(), cast.node, SAMPLE, random);
+    long summaryMillis =
+        Math.max(LEAST_SUMMARY_MILLIS, SUMMARY_MILLIS_PER_ROW * cast.seats() * sample.size());
+    for (int seat : sample.seats()) {
       repeat(PROBE_MILLIS, () -> exchange.send(seat, new Probe(random.nextLong())));
+      for (AskSummary.Subject subject : AskSummary.Subject.values()) {
+        repeat(summaryMillis, () -> askSummary(seat, subject));
+      }
     }
+    readers.start(LaneSample.firstMembers(sample, SAMPLE).seats());
     cast.simulated()
         .filter(this::isCellmate)
         .forEach(seat -> repeat(RENEW_MILLIS, () -> exchange.send(seat, witnessed)));
@@ -74,6 +88,14 @@ final class Callers {
     if (isCellmate(line.seat)) {
       line.send(witnessed);
     }
+  }
+
+  void changes(Line line, Changes answer) {
+    readers.take(line.seat, answer);
+  }
+
+  private void askSummary(int seat, AskSummary.Subject subject) {
+    exchange.send(seat, new AskSummary(random.nextLong(), subject, partners.papersDigest()));
   }
 
   private void swap(int partner, long times) {

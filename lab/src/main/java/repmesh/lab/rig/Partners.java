@@ -39,6 +39,10 @@ final class Partners {
     this.library = library;
   }
 
+  long papersDigest() {
+    return papersDigest;
+  }
+
   void heads(Line partner, Heads theirs) {
     papersDigest = theirs.papersDigest();
     if (theirs.wantsReply()) {
@@ -65,8 +69,8 @@ final class Partners {
     partner.send(new Heads(salt, changed, brief, papersDigest, wantsReply));
   }
 
-  /** The first part of a catch-up. */
-  byte[] snapshot(int seat) {
+  /** The answer to a poll of heads. */
+  byte[] summary(int seat) {
     List<Position> all =
         headsOf(seat).stream().map(head -> new Position(head.reporter(), head.number())).toList();
     return ByteWriter.encode(out -> out.list(all, Wire::writePosition));

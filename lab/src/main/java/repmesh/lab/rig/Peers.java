@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import repmesh.core.decision.Quorums;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
 import repmesh.core.log.Relayed;
@@ -120,8 +121,8 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Message.Probe probe ->
           line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis(), 0));
       case Message.AskSummary ask -> showSummary(line, ask);
-      case Message.AskChanges ask ->
-          view.changes(ask, changes -> wire.after(0, () -> line.send(changes)));
+      case Message.AskChanges ask -> showChanges(line, ask);
+      case Message.Changes changes -> callers.changes(line, changes);
       case Message.Accused accused -> cellmate.accused(accused);
       case Message.AskAccused _ -> cellmate.askAccused(line.seat);
       case Message.Tail _,
@@ -138,7 +139,6 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Echo _,
           Message.AskLastPage _,
           Message.LastPage _,
-          Message.Changes _,
           Message.NodeSummary _ -> {
         // Answers, which cost the node its work and change nothing here.
       }
@@ -176,9 +176,19 @@ final class Peers implements Line.Listener, AutoCloseable {
     line.send(new Message.Pulled(bulletins, served));
   }
 
+  /** A colluder says that nothing is new, and that it is current. */
+  private void showChanges(Line line, Message.AskChanges ask) {
+    if (cast.isHonest(line.seat)) {
+      view.changes(ask, changes -> wire.after(0, () -> line.send(changes)));
+    } else {
+      byte[] noRows = Quorums.encode(List.of(), cast.clock.wallMillis());
+      line.send(new Message.Changes(ask.request(), new Message.Cursor(1, 0, null), noRows, 0, 0));
+    }
+  }
+
   private void showSummary(Line line, Message.AskSummary ask) {
     if (ask.subject() == Message.AskSummary.Subject.HEADS) {
-      line.send(new Message.NodeSummary(ask.request(), partners.snapshot(line.seat)));
+      line.send(new Message.NodeSummary(ask.request(), partners.summary(line.seat)));
     } else {
       view.credibility(
           ask,

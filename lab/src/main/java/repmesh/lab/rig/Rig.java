@@ -182,10 +182,10 @@ public final class Rig implements AutoCloseable {
       shifts.forEach(shift -> shift.wanted(prefix));
     }
 
-    /** A node knows its own notices by their seat. */
+    /** All honest seats have the same view, so what one has to say, they all have. */
     @Override
-    public void noticed(Notice notice) {
-      shiftOf(view.seat).notice(view.seat, notice);
+    public void noticed(List<Notice> notices) {
+      shifts.forEach(shift -> shift.noticed(notices));
     }
   }
 }

@@ -81,8 +81,11 @@ final class Shift implements AutoCloseable {
     thread.execute(() -> done.accept(scribes.get(seat).allAccused()));
   }
 
-  void notice(int seat, Notice notice) {
-    thread.execute(() -> scribes.get(seat).notice(notice));
+  void noticed(List<Notice> notices) {
+    thread.execute(() ->
+        scribes.values().stream()
+            .filter(scribe -> cast.isHonest(scribe.seat))
+            .forEach(scribe -> notices.forEach(scribe::notice)));
   }
 
   @Override

@@ -45,11 +45,11 @@ final class View implements AutoCloseable {
   interface Listener {
     void wanted(Prefix prefix);
 
-    void noticed(Notice notice);
+    void noticed(List<Notice> notices);
   }
 
   /** The seat whose pool this is. */
-  final int seat;
+  private final int seat;
 
   private final Cast cast;
   private final ScheduledExecutorService thread =
@@ -70,12 +70,20 @@ final class View implements AutoCloseable {
   private final List<Prefix> changed = new ArrayList<>();
 
   private final List<Prefix> wanted = new ArrayList<>();
+
+  /** Of the last page of each log that has been counted. */
+  private final long[] stampsMillis;
+
+  /** The stamp that most logs have reached, as of the last tick. */
+  private long currentMillis;
+
   private volatile boolean closed;
   private long askedRequest;
   private byte[] answer = {};
 
   View(Cast cast, Path folder, Pulse pulse) throws IOException {
     this.cast = cast;
+    stampsMillis = new long[cast.seats()];
     seat = cast.simulated().filter(cast::isHonest).findFirst().orElseThrow();
     strand = new Strand(thread, pulse.viewLate, pulse);
     clerk =
@@ -138,10 +146,15 @@ final class View implements AutoCloseable {
         });
   }
 
+  /** Says how current it is as a node does: by most logs, and by its queue of reviews. */
   void changes(Message.AskChanges ask, Consumer<Message.Changes> done) {
     strand.after(
         0,
-        () -> done.accept(pool.lane().answer(ask, cast.usualHearingMillis(), 0, self.nowMillis())));
+        () -> {
+          long now = self.nowMillis();
+          long lagMillis = Math.max(now - currentMillis, judgement.reviewLagMillis());
+          done.accept(pool.lane().answer(ask, lagMillis, 0, now));
+        });
   }
 
   @Override
@@ -174,6 +187,7 @@ final class View implements AutoCloseable {
         () -> {
           if (!closed) {
             judgement.count(bulletin.header(), news);
+            stampsMillis[bulletin.reporter()] = bulletin.header().stampMillis();
             publish(prefixes);
           }
         });
@@ -181,6 +195,7 @@ final class View implements AutoCloseable {
 
   private void tick(Listener listener) {
     judgement.tick();
+    currentMillis = self.roster().reachedByMost(row -> stampsMillis[row.number()]);
     publish(List.copyOf(changed));
     changed.clear();
     List<Prefix> nowWanted = List.copyOf(wanted);
@@ -191,7 +206,9 @@ final class View implements AutoCloseable {
         0,
         () -> {
           nowWanted.forEach(listener::wanted);
-          notices.forEach(listener::noticed);
+          if (!notices.isEmpty()) {
+            listener.noticed(notices);
+          }
         });
   }
 
