@@ -4,8 +4,11 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import repmesh.core.decision.Block;
+import java.util.stream.IntStream;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Page;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.trust.Evidence;
@@ -14,7 +17,7 @@ import repmesh.core.trust.Weights;
 /**
  * One question's search for signed verdicts. For a live verdict the pool says whose log to look in,
  * and when. For a block whose quorum is no longer alive, every seat's log is searched around the
- * quorum's time.
+ * quorum's time. For a cold prefix, which is mostly untold, every seat's is searched over a life.
  *
  * <p>A witness can hide a page but not invent one. So the witnesses in this node's cell are asked
  * first, and while something is missing those of another cell, for a few rounds.
@@ -57,6 +60,8 @@ final class Inquiry {
     exhibits.aliveTogether(rules.lifeMillis()).forEach(this::leadTo);
     if (isHeldOver) {
       leadToQuorum(quorumMillis);
+    } else if (mayBeUntold(subject.decision().support())) {
+      roster.seats().forEach(this::leadToUntold);
     }
     this.sweep = new Sweep(means, subject.prefix(), round, List.copyOf(leads), this::found);
   }
@@ -116,6 +121,20 @@ final class Inquiry {
     long sinceMillis = untilMillis - Statement.ROUNDING_MILLIS;
     leads.add(
         new Lead(counted.reporter(), counted.said().attack(), sinceMillis, untilMillis, true, 0));
+  }
+
+  /** Only the logs themselves show who accuses a cold prefix. */
+  private boolean mayBeUntold(double support) {
+    int seats = roster.seatCount();
+    Cells cells = means.self().directory().cells();
+    return (rules.threshold() - support) * seats * Entry.CERTAIN
+            > rules.profile().warmHeadroom(seats)
+        && IntStream.range(0, cells.count())
+            .anyMatch(cell -> rules.profile().leavesUntold(seats, cells.members(cell).size()));
+  }
+
+  private void leadToUntold(Reporter log) {
+    leads.add(new Lead(log, true, atMillis - rules.lifeMillis() + 1, atMillis, false, 0));
   }
 
   private void leadToQuorum(long quorumMillis) {

@@ -25,6 +25,8 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.Found;
@@ -104,6 +106,23 @@ final class InquiriesTest {
     assertThat(mesh.why(WHY).exhibits())
         .singleElement()
         .matches(each -> each.signed() && each.said().category() == Category.DDOS);
+  }
+
+  @Test
+  void theAccusersOfAColdPrefixAreFoundThoughTheyHaveNotTold() {
+    Rules rules = Rules.DEFAULT.with(Profile.scaledDown(17, 2, 1).leavingUntold(12));
+    var large = new Witnesses(Seats.roster(10, 10, 10, 10), 0, rules);
+    var entry = new Entry(Kind.ATTACK, PREFIX, Category.DDOS, 80);
+    large.write(2, List.of(entry), List.of());
+    large.pass(6 * MINUTE);
+    large.write(3, List.of(entry), List.of());
+    large.say(Kind.ATTACK, PREFIX, 100, 30, 31);
+    large.pass(6 * MINUTE);
+
+    Explanation why = large.why(WHY);
+
+    assertThat(accusers(why)).containsExactlyInAnyOrder(3, 30);
+    assertThat(why.support(true)).isCloseTo(1.8 / 40, within(1e-9));
   }
 
   @Test

@@ -60,23 +60,22 @@ final class Witnesses implements Clock {
   private long uptimeMillis;
 
   Witnesses(Roster roster, int noisePerPage) {
-    directory = new Directory(roster);
+    this(roster, noisePerPage, Rules.DEFAULT);
+  }
+
+  Witnesses(Roster roster, int noisePerPage, Rules rules) {
+    directory = new Directory(roster, rules.profile());
     library = new Library(roster, noisePerPage, this::wallMillis);
     asker = self(0);
     weights = new int[roster.seatCount()];
     Arrays.fill(weights, Weights.FULL);
-    pool = new DecisionEngine(Rules.DEFAULT, roster, 0, new SplittableRandom(1), (_, _, _) -> {});
+    pool = new DecisionEngine(rules, roster, 0, new SplittableRandom(1), (_, _, _) -> {});
     pool.reweigh(new Weights(weights), wallMillis());
     pool.startTally(true, wallMillis());
     pool.setFresh(true, wallMillis());
     inquiries =
         new Inquiries(
-            asker,
-            Rules.DEFAULT,
-            new Vault(library),
-            pool,
-            () -> new Weights(weights),
-            library::head);
+            asker, rules, new Vault(library), pool, () -> new Weights(weights), library::head);
     pass(30 * 60_000);
   }
 
