@@ -1,5 +1,7 @@
 package repmesh.lab.rig;
 
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntList;
@@ -28,6 +30,10 @@ final class Shift implements AutoCloseable {
   private final Pulse pulse;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("rig-shift").factory());
+
+  /** The thread's own queue would put these behind every tick that it has fallen behind with. */
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
   private volatile long fromMillis = Long.MAX_VALUE;
   private volatile long untilMillis;
 
@@ -66,7 +72,7 @@ final class Shift implements AutoCloseable {
   }
 
   void wanted(Prefix prefix) {
-    thread.execute(() -> {
+    tasks.add(() -> {
       long now = cast.clock.uptimeMillis();
       scribes.values().forEach(scribe -> scribe.wanted(prefix, now));
     });
@@ -74,15 +80,15 @@ final class Shift implements AutoCloseable {
 
   /** The real node, whose cell is here, has announced these. */
   void heardFromNode(SimulatedCell cell, IntList fingerprints) {
-    thread.execute(() -> cell.hear(cast.node, fingerprints));
+    tasks.add(() -> cell.hear(cast.node, fingerprints));
   }
 
   void allAccused(int seat, Consumer<AllAccused> done) {
-    thread.execute(() -> done.accept(scribes.get(seat).allAccused()));
+    tasks.add(() -> done.accept(scribes.get(seat).allAccused()));
   }
 
   void noticed(List<Notice> notices) {
-    thread.execute(() ->
+    tasks.add(() ->
         scribes.values().stream()
             .filter(scribe -> cast.isHonest(scribe.seat))
             .forEach(scribe -> notices.forEach(scribe::notice)));
@@ -97,6 +103,9 @@ final class Shift implements AutoCloseable {
   private void tick() {
     long now = cast.clock.uptimeMillis();
     cells.forEach(cell -> cell.advanceTo(now));
+    for (Runnable task = tasks.poll(); task != null; task = tasks.poll()) {
+      task.run();
+    }
     boolean playing = now >= fromMillis;
     long lateMillis =
         playing
