@@ -141,9 +141,7 @@ public final class MeshNode implements Inbox {
             gossip.forkCheck(),
             gossip::witnessed,
             gossip.logs()::counts);
-    this.cellmates =
-        new Cellmates(
-            self, rules, gossip.logs()::stampMillis, () -> condition() == Condition.FRESH);
+    this.cellmates = new Cellmates(self, rules, gossip.logs()::stampMillis);
     this.teller =
         new Teller(
             judgement.decisions(),

@@ -23,7 +23,7 @@ record PoolNeeds(Self self, Rules rules, DecisionEngine pool, Teller teller) imp
 
   @Override
   public boolean isWanted(Prefix prefix) {
-    return teller.isWanted(prefix);
+    return teller.isWanted(prefix, self.nowMillis());
   }
 
   @Override

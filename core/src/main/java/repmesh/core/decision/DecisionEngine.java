@@ -44,6 +44,8 @@ public final class DecisionEngine implements Evidence, Demand {
   /** How long before a change of roster a quorum may have been found, and not yet have spread. */
   private static final long SPREADING_MILLIS = 30_000;
 
+  private static final long OVERDUE_MILLIS = 3_000;
+
   private static final int EXPIRIES_PER_TICK = 2_000;
 
   /** Hears of every change of state, at once. It must not call the engine. */
@@ -61,10 +63,11 @@ public final class DecisionEngine implements Evidence, Demand {
   private final EdgeAgreement agreement;
   private final DecisionLane lane;
   private final ReviewQueue reviews;
-  private final Satiety satiety;
   private final StateView states;
   private final LocalDecisions local;
   private final Every forgetNotices = new Every(10_000);
+
+  private Consumer<Prefix> onWanted = _ -> {};
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -81,7 +84,6 @@ public final class DecisionEngine implements Evidence, Demand {
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, new LaneOwner(), salt, random);
     reviews = new ReviewQueue(times, scales, evidence, table, salt, this::review);
-    satiety = new Satiety(rules, scales);
     states = new StateView(times, salt, evidence, table, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
   }
@@ -254,14 +256,21 @@ public final class DecisionEngine implements Evidence, Demand {
   }
 
   @Override
-  public boolean isSated(Prefix prefix) {
-    WarmPrefix warm = reviews.find(prefix);
-    return warm != null && warm.sated;
+  public boolean isCurrent() {
+    return scales.isCurrent() && reviews.lagMillis(lastMillis) < OVERDUE_MILLIS;
   }
 
-  /** Names who hears when a prefix stops being sated. It must not call the engine. */
+  @Override
+  public long quietUntilMillis(Prefix prefix) {
+    WarmPrefix warm = reviews.find(prefix);
+    return warm == null || !warm.held.blocks() || lane.isLone(prefix)
+        ? NONE_QUIET
+        : warm.renewal.quietUntilMillis();
+  }
+
+  /** Names who hears when a prefix turns warm, or less quiet. It must not call the engine. */
   public void onWanted(Consumer<Prefix> listener) {
-    satiety.onWanted(listener);
+    onWanted = listener;
   }
 
   @Override
@@ -302,10 +311,13 @@ public final class DecisionEngine implements Evidence, Demand {
     long warmBound =
         seats.threshold() / Weights.FULL - times.rules().profile().warmHeadroom(seats.count());
     if (stance == ATTACK && bound >= warmBound && bound - confidence < warmBound) {
-      satiety.wanted(item.prefix());
+      onWanted.accept(item.prefix());
     }
     WarmPrefix warm = reviews.counted(item.prefix(), stance, seat, confidence, bound, nowMillis);
-    if (warm != null && stance == ATTACK && satiety.isWorthReview(warm, confidence, bound)) {
+    if (warm != null
+        && stance == ATTACK
+        && warm.held.blocks()
+        && warm.renewal.told(confidence, seats.threshold() / Weights.FULL)) {
       reviews.reviewSoon(warm, nowMillis);
     }
   }
@@ -322,9 +334,21 @@ public final class DecisionEngine implements Evidence, Demand {
     }
     Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
-    long satietyMillis =
-        satiety.review(warm, verdicts, evidence.bound(warm.prefix, CLEAR), nowMillis);
-    return Math.min(dueMillis, Math.min(ownTally.liftMillis(warm), satietyMillis));
+    return Math.min(dueMillis, Math.min(ownTally.liftMillis(warm), reviewRenewal(warm, nowMillis)));
+  }
+
+  private long reviewRenewal(WarmPrefix warm, long nowMillis) {
+    long beforeMillis = warm.renewal.quietUntilMillis();
+    long dueMillis = NOT_DUE;
+    if (warm.held.blocks() && evidence.bound(warm.prefix, CLEAR) < scales.leastBound()) {
+      dueMillis = warm.renewal.review(warm.held.attackMillis(), nowMillis);
+    } else {
+      warm.renewal.wantAll();
+    }
+    if (warm.renewal.quietUntilMillis() < beforeMillis) {
+      onWanted.accept(warm.prefix);
+    }
+    return dueMillis;
   }
 
   /** What notices and claims come to depends on who has a seat, and on who has forked. */

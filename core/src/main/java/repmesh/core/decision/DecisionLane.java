@@ -227,6 +227,11 @@ public final class DecisionLane {
     return lone.anyIsDenied();
   }
 
+  /** Whether too few members have borne the decision out, so that it may yet be withdrawn. */
+  boolean isLone(Prefix prefix) {
+    return lone.has(prefix);
+  }
+
   /** This node's row has changed. */
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {

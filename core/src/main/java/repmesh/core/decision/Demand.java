@@ -9,11 +9,17 @@ public interface Demand {
   /** The {@link #headroom} of a prefix that is blocked already. */
   int BLOCKED = Integer.MAX_VALUE;
 
+  long ALL_QUIET = Long.MAX_VALUE;
+  long NONE_QUIET = Long.MIN_VALUE;
+
+  /** Whether this node has heard and weighed the news. Until then it cannot tell what is needed. */
+  boolean isCurrent();
+
   /**
-   * Whether the prefix is blocked and uncontested, with so much support that it would stay blocked
-   * without the liars'. More accusations then change nothing.
+   * The stamp up to which accusations of the prefix can change nothing for now, since it is blocked
+   * and uncontested, here and at this node's peers.
    */
-  boolean isSated(Prefix prefix);
+  long quietUntilMillis(Prefix prefix);
 
   /** How much more support would block the prefix, at the least, in hundredths of a seat. */
   int headroom(Prefix prefix);

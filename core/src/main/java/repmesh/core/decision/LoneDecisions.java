@@ -67,6 +67,10 @@ final class LoneDecisions {
     lone.put(prefix, new Lone(holders, uptimeMillis));
   }
 
+  boolean has(Prefix prefix) {
+    return !lone.isEmpty() && lone.containsKey(prefix);
+  }
+
   void remove(Prefix prefix) {
     Lone gone = lone.remove(prefix);
     denied -= gone != null && gone.deniedMillis != NOT_DUE ? 1 : 0;

@@ -260,7 +260,7 @@ final class ReviewQueue {
   private WarmPrefix open(Prefix prefix, long nowMillis) {
     WarmPrefix warm = warmPrefixes.get(prefix);
     if (warm == null) {
-      warm = new WarmPrefix(table.get(prefix));
+      warm = new WarmPrefix(table.get(prefix), times.rules().lifeMillis());
       warmPrefixes.put(prefix, warm);
       timers.schedule(warm, nowMillis);
     }

@@ -31,8 +31,7 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** Since when a peer has claimed a quorum that this node finds plausible, and lacks. */
   long behindMillis = NOT_DUE;
 
-  /** Whether it needs no more accusations for now. */
-  boolean sated;
+  final Renewal renewal;
 
   private long claimedAttackMillis = NEVER;
   private long claimedClearMillis = NEVER;
@@ -40,7 +39,8 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** For each stance: whether the last review found more claimed than the evidence bears out. */
   private final boolean[] isOverclaimed = new boolean[2];
 
-  WarmPrefix(Quorums held) {
+  WarmPrefix(Quorums held, long lifeMillis) {
+    this.renewal = new Renewal(lifeMillis, held.prefix().hashCode());
     this.prefix = held.prefix();
     this.held = held;
   }

@@ -3,7 +3,6 @@ package repmesh.core.telling;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
@@ -19,7 +18,6 @@ public final class Cellmates implements Cell {
   private final Self self;
   private final Rules rules;
   private final IntToLongFunction lastPageMillis;
-  private final BooleanSupplier isCurrent;
   private IntList members = IntList.of();
   private @Nullable CellTally tally;
   private int ownPlace;
@@ -29,16 +27,11 @@ public final class Cellmates implements Cell {
 
   private IntList unsent = new IntArrayList();
 
-  /**
-   * @param lastPageMillis the stamp of the last page that this node has of a log
-   * @param isCurrent whether this node has heard the mesh's news, and so knows what is cold
-   */
-  public Cellmates(
-      Self self, Rules rules, IntToLongFunction lastPageMillis, BooleanSupplier isCurrent) {
+  /** {@code lastPageMillis} gives the stamp of the last page that this node has of a log. */
+  public Cellmates(Self self, Rules rules, IntToLongFunction lastPageMillis) {
     this.self = self;
     this.rules = rules;
     this.lastPageMillis = lastPageMillis;
-    this.isCurrent = isCurrent;
     directoryChanged();
   }
 
@@ -63,7 +56,7 @@ public final class Cellmates implements Cell {
 
   @Override
   public boolean announce(int fingerprint) {
-    if (tally == null || !isCurrent.getAsBoolean()) {
+    if (tally == null) {
       return false;
     }
     unsent.add(fingerprint);

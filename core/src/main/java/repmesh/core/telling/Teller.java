@@ -1,6 +1,5 @@
 package repmesh.core.telling;
 
-import it.unimi.dsi.fastutil.ints.IntRBTreeSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
 import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedIntSet;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 import repmesh.core.telling.HeldBack.Accusation;
@@ -31,7 +31,7 @@ import repmesh.core.telling.HeldBack.Accusation;
  *
  * <pre>
  * held back as   while                                           and
- * quiet          the prefix is blocked, and needs no more
+ * quiet          the prefix is blocked, here and at its peers    its hold is not due for renewal
  * cold           told support is over 13 points from a block     under 12% of the cell accuse it
  * </pre>
  *
@@ -45,6 +45,9 @@ public final class Teller implements Telling {
 
   /** All that is held back is looked at this often, whatever events were missed. */
   private static final long SWEEP_MILLIS = 4_000;
+
+  /** The next sweep goes through everything at once. */
+  private static final long NONE_SWEPT = Long.MIN_VALUE;
 
   /** Whole seconds pack better, and only recent verdicts can decide which quorum is newer. */
   private static final long EXACT_AGE_MILLIS = 10_000;
@@ -92,7 +95,7 @@ public final class Teller implements Telling {
     this.heldBack = new HeldBack(lifeMillis, salt);
     this.wanted = new SaltedSet<>(salt);
     this.releasedMillis = new SaltedMap<>(salt);
-    this.kept = new IntRBTreeSet();
+    this.kept = new SaltedIntSet(salt);
   }
 
   /** The roster has this many seats now. */
@@ -101,15 +104,18 @@ public final class Teller implements Telling {
     hurry.resize(seats);
   }
 
-  /** Whether the mesh needs to hear every accusation of the prefix. */
-  public boolean isWanted(Prefix prefix) {
-    return !isQuiet(prefix) && !isCold(prefix);
+  /** Whether the mesh needs to hear an accusation of the prefix that has this stamp. */
+  public boolean isWanted(Prefix prefix, long stampMillis) {
+    return !isQuiet(prefix, stampMillis) && !isCold(prefix);
   }
 
-  /** The prefix is no longer quiet, or no longer cold. */
+  /** The prefix is less quiet than it was, or no longer cold. */
   public void wanted(Prefix prefix, long uptimeMillis) {
-    if (!heldBack.of(prefix).isEmpty() && wanted.add(prefix)) {
+    if (kept.remove(Fingerprint.of(prefix))) {
       hurry.urge(uptimeMillis);
+    }
+    if (demand.isCurrent()) {
+      heldBack.of(prefix).forEach(held -> wantUnlessQuiet(held, uptimeMillis));
     }
   }
 
@@ -129,8 +135,8 @@ public final class Teller implements Telling {
       unsealed.kept().remove(fingerprint);
     }
     for (Accusation held : heldBack.withFingerprint(fingerprint)) {
-      if (!isQuiet(held.prefix())) {
-        wanted(held.prefix(), uptimeMillis);
+      if (demand.headroom(held.prefix()) != Demand.BLOCKED) {
+        want(held.prefix(), uptimeMillis);
       }
     }
   }
@@ -139,14 +145,18 @@ public final class Teller implements Telling {
    * Goes on through what is held back. Weights and rosters can warm a prefix with no news of it.
    */
   public void sweep(long nowMillis, long uptimeMillis) {
+    if (!demand.isCurrent()) {
+      sweptBuckets = NONE_SWEPT;
+      return;
+    }
     long due = uptimeMillis * HeldBack.BUCKETS / SWEEP_MILLIS;
     for (long next = Math.max(sweptBuckets, due - HeldBack.BUCKETS); next < due; next++) {
       heldBack.visit(
-          (int) (next % HeldBack.BUCKETS),
+          Math.floorMod(next, HeldBack.BUCKETS),
           nowMillis,
           held -> {
-            if (isWanted(held.prefix())) {
-              wanted(held.prefix(), uptimeMillis);
+            if (isWanted(held.prefix(), held.stampMillis())) {
+              want(held.prefix(), uptimeMillis);
             }
           });
     }
@@ -156,17 +166,8 @@ public final class Teller implements Telling {
   @Override
   public void posted(List<Entry> entries, long uptimeMillis) {
     for (Entry entry : entries) {
-      if (entry.kind() != Kind.ATTACK) {
-        continue;
-      }
-      hurry.posted(entry.prefix(), uptimeMillis);
-      if (hasRecalled() && isCold(entry.prefix())) {
-        int fingerprint = Fingerprint.of(entry.prefix());
-        if (cell.announce(fingerprint)) {
-          kept.add(fingerprint);
-        } else {
-          crowded(fingerprint, uptimeMillis);
-        }
+      if (entry.kind() == Kind.ATTACK && !keepsCold(entry.prefix(), uptimeMillis)) {
+        hurry.posted(entry.prefix(), uptimeMillis);
       }
     }
   }
@@ -193,12 +194,12 @@ public final class Teller implements Telling {
     var page =
         new Unsealed(stampMillis, new ArrayList<>(), new ArrayList<>(), kept, new ArrayList<>());
     unsealed = page;
-    kept = new IntRBTreeSet();
+    kept = new SaltedIntSet(salt);
     var items = new ArrayList<News.Item>();
     for (Entry entry : entries) {
       Prefix prefix = entry.prefix();
       boolean mayWait = entry.kind() == Kind.ATTACK && heldBack.hasRoomFor(prefix);
-      if (mayWait && isQuiet(prefix)) {
+      if (mayWait && isQuiet(prefix, stampMillis)) {
         page.quiet().add(entry);
       } else if (mayWait && page.kept().contains(Fingerprint.of(prefix)) && isCold(prefix)) {
         page.cold().add(entry);
@@ -209,7 +210,7 @@ public final class Teller implements Telling {
     List<Notice> notices = demand.takeNotices(room - items.size());
     release(page, items, room - notices.size());
     var news = new News(items, notices);
-    boolean isBehind = page.released().size() < wanted.size() || (holdsBack() && !hasRecalled());
+    boolean isBehind = page.released().size() < wanted.size() || (holdsBack() && !isInformed());
     return isBehind ? news.markedBehind() : news;
   }
 
@@ -222,12 +223,15 @@ public final class Teller implements Telling {
     }
     page.released().forEach(heldBack::remove);
     page.released().forEach(wanted::remove);
-    page.quiet().forEach(entry -> hold(entry, stampMillis, !isQuiet(entry.prefix()), uptimeMillis));
+    page.quiet()
+        .forEach(
+            entry -> hold(entry, stampMillis, !isQuiet(entry.prefix(), stampMillis), uptimeMillis));
     int[] fingerprints = new int[page.cold().size()];
     for (int i = 0; i < fingerprints.length; i++) {
       Entry entry = page.cold().get(i);
       fingerprints[i] = Fingerprint.of(entry.prefix());
-      boolean isDue = !page.kept().contains(fingerprints[i]) || isWanted(entry.prefix());
+      boolean isDue =
+          !page.kept().contains(fingerprints[i]) || isWanted(entry.prefix(), stampMillis);
       hold(entry, stampMillis, isDue, uptimeMillis);
     }
     unchecked.add(new Unchecked(stampMillis, fingerprints));
@@ -236,6 +240,7 @@ public final class Teller implements Telling {
   @Override
   public void recall(Page page, long uptimeMillis) {
     long stampMillis = page.header().stampMillis();
+    sweptBuckets = NONE_SWEPT;
     newestRecalledMillis = Math.max(newestRecalledMillis, stampMillis);
     if (releasedMillis == null) {
       releasedMillis = new SaltedMap<>(salt);
@@ -247,7 +252,7 @@ public final class Teller implements Telling {
       Prefix prefix = entry.prefix();
       if (!told.contains(News.Item.of(entry))
           && releasedMillis.getOrDefault(prefix, 0L) <= stampMillis) {
-        hold(entry, stampMillis, wasChecked ? isWanted(prefix) : !isQuiet(prefix), uptimeMillis);
+        hold(entry, stampMillis, !wasChecked, uptimeMillis);
       }
     }
     for (News.Item item : told) {
@@ -291,8 +296,26 @@ public final class Teller implements Telling {
     return seats >= profile.fewestSeatsToHoldBack();
   }
 
-  private boolean isQuiet(Prefix prefix) {
-    return holdsBack() && demand.isSated(prefix);
+  private boolean keepsCold(Prefix prefix, long uptimeMillis) {
+    if (!isInformed() || !isCold(prefix)) {
+      return false;
+    }
+    int fingerprint = Fingerprint.of(prefix);
+    if (cell.announce(fingerprint)) {
+      kept.add(fingerprint);
+      return true;
+    }
+    crowded(fingerprint, uptimeMillis);
+    return false;
+  }
+
+  /** Whether it knows both what it has left untold, and what the mesh needs. */
+  private boolean isInformed() {
+    return hasRecalled() && demand.isCurrent();
+  }
+
+  private boolean isQuiet(Prefix prefix, long stampMillis) {
+    return holdsBack() && stampMillis <= demand.quietUntilMillis(prefix);
   }
 
   private boolean isCold(Prefix prefix) {
@@ -303,7 +326,19 @@ public final class Teller implements Telling {
   private void hold(Entry entry, long stampMillis, boolean isDue, long uptimeMillis) {
     heldBack.add(new Accusation(entry.prefix(), entry.confidence(), stampMillis));
     if (isDue) {
-      wanted(entry.prefix(), uptimeMillis);
+      want(entry.prefix(), uptimeMillis);
+    }
+  }
+
+  private void wantUnlessQuiet(Accusation held, long uptimeMillis) {
+    if (!isQuiet(held.prefix(), held.stampMillis())) {
+      want(held.prefix(), uptimeMillis);
+    }
+  }
+
+  private void want(Prefix prefix, long uptimeMillis) {
+    if (wanted.add(prefix)) {
+      hurry.urge(uptimeMillis);
     }
   }
 

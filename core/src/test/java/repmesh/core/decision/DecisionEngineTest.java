@@ -308,30 +308,6 @@ class DecisionEngineTest {
   }
 
   @Test
-  void aSatedPrefixIsWantedAgainBeforeItsSupportFallsAndWhenClearsGather() {
-    var wanted = new ArrayList<Prefix>();
-    node.tell(ATTACK, 0, 40);
-    node.engine.onWanted(wanted::add);
-    node.pass(1_000);
-    assertThat(node.engine.isSated(PREFIX)).isFalse();
-    node.tell(ATTACK, 40, 45);
-    node.pass(1_000);
-    assertThat(node.engine.isSated(PREFIX)).isTrue();
-    assertThat(node.engine.headroom(PREFIX)).isEqualTo(Demand.BLOCKED);
-    node.pass(LIFE - 7_000);
-    assertThat(wanted).containsExactly(PREFIX);
-
-    node.pass(Rules.DEFAULT.memoryMillis());
-    node.tell(ATTACK, 0, 45);
-    node.pass(1_000);
-    assertThat(node.engine.isSated(PREFIX)).isTrue();
-    wanted.clear();
-    node.tell(CLEAR, 50, 70);
-    node.pass(200);
-    assertThat(wanted).containsExactly(PREFIX);
-  }
-
-  @Test
   void aTieBlocks() {
     node.tell(CLEAR, 30, 60);
     node.tell(ATTACK, 0, 21);

@@ -162,7 +162,7 @@ class ColdVerdictsTest {
 
   @Test
   void aNodeThatIsBehindTheNewsTakesNothingForCold() {
-    cell.members.getFirst().isCurrent = false;
+    cell.demand.isCurrent = false;
 
     cell.accuseSlowly(PREFIX, 0);
 

@@ -7,7 +7,8 @@ import repmesh.core.log.Prefix;
 
 /** Says the same of every prefix. */
 final class FixedDemand implements Demand {
-  boolean sated;
+  boolean isCurrent = true;
+  long quietUntilMillis = NONE_QUIET;
   int headroom;
 
   FixedDemand(int seats) {
@@ -15,13 +16,18 @@ final class FixedDemand implements Demand {
   }
 
   @Override
-  public boolean isSated(Prefix prefix) {
-    return sated;
+  public boolean isCurrent() {
+    return isCurrent;
+  }
+
+  @Override
+  public long quietUntilMillis(Prefix prefix) {
+    return quietUntilMillis;
   }
 
   @Override
   public int headroom(Prefix prefix) {
-    return sated ? BLOCKED : headroom;
+    return quietUntilMillis == NONE_QUIET ? headroom : BLOCKED;
   }
 
   @Override

@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.decision.Demand;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
@@ -57,7 +58,7 @@ class TellerTest {
     long due = teller.dueMillis(now, true);
     assertThat(due).isLessThanOrEqualTo(now + PACE.hurryMillis());
 
-    view.sated = true;
+    view.quietUntilMillis = Demand.ALL_QUIET;
     assertThat(teller.dueMillis(due, true)).isEqualTo(now + PACE.idleMillis());
   }
 
@@ -109,11 +110,11 @@ class TellerTest {
 
   @Test
   void whatWasHeldBackIsToldWithItsAgeOnceItIsWanted() {
-    view.sated = true;
+    view.quietUntilMillis = Demand.ALL_QUIET;
     assertThat(tell(100_000, attack(70))).isEmpty();
     assertThat(tell(200_000, attack(90))).isEmpty();
     assertThat(tell(300_000, attack(60))).isEmpty();
-    view.sated = false;
+    view.quietUntilMillis = Demand.NONE_QUIET;
     teller.wanted(PREFIX, 400_000);
 
     assertThat(teller.hasNews()).isTrue();
@@ -142,9 +143,9 @@ class TellerTest {
   void aPageSaysThatItIsBehindUntilAllIsRecalledAndHasFoundRoom() {
     assertThat(teller.tell(List.of(), 1_000, 1_000, 10).behind()).isTrue();
     teller.recalledAll();
-    view.sated = true;
+    view.quietUntilMillis = Demand.ALL_QUIET;
     tell(2_000, attack(70));
-    view.sated = false;
+    view.quietUntilMillis = Demand.NONE_QUIET;
     teller.wanted(PREFIX, 3_000);
 
     assertThat(teller.tell(List.of(), 3_000, 3_000, 0).behind()).isTrue();
@@ -152,8 +153,40 @@ class TellerTest {
   }
 
   @Test
+  void aRenewalTellsTheNewestAccusationsFirst() {
+    Prefix other = Prefix.parse("192.0.2.0/24");
+    view.quietUntilMillis = Demand.ALL_QUIET;
+    tell(100_000, new Entry(Kind.ATTACK, other, Category.SCAN, 70));
+    tell(200_000, attack(70));
+
+    view.quietUntilMillis = 150_000;
+    teller.wanted(PREFIX, 300_000);
+    teller.wanted(other, 300_000);
+
+    assertThat(tell(300_000)).extracting(News.Item::prefix).containsExactly(PREFIX);
+  }
+
+  @Test
+  void aNodeThatIsBehindTheNewsSaysSoAndKeepsWhatItHoldsUntilItIsCurrent() {
+    teller.recalledAll();
+    view.quietUntilMillis = Demand.ALL_QUIET;
+    tell(100_000, attack(70));
+    view.isCurrent = false;
+    view.quietUntilMillis = Demand.NONE_QUIET;
+    view.headroom = 0;
+    teller.wanted(PREFIX, 200_000);
+    teller.sweep(200_000, 200_000);
+    assertThat(teller.tell(List.of(), 200_000, 200_000, 10)).isEqualTo(News.NONE.markedBehind());
+
+    view.isCurrent = true;
+    teller.sweep(200_050, 200_050);
+
+    assertThat(tell(201_000)).extracting(News.Item::prefix).containsExactly(PREFIX);
+  }
+
+  @Test
   void aSmallMeshHearsEverything() {
-    view.sated = true;
+    view.quietUntilMillis = Demand.ALL_QUIET;
     teller.resize(100);
     assertThat(tell(100_000, attack(70))).containsExactly(News.Item.of(attack(70)));
   }

@@ -51,7 +51,6 @@ final class TestCell implements Clock {
     final List<Page> log = new ArrayList<>();
     final List<News.Item> told = new ArrayList<>();
     boolean isAlive = true;
-    boolean isCurrent = true;
     boolean withdrawsDrafts;
     private final int seat;
     private final List<Entry> waiting = new ArrayList<>();
@@ -70,7 +69,7 @@ final class TestCell implements Clock {
           new Host(
               TestCell.this, this, new MemoryDisk(), Seats.signer(seat), Seats.VERIFIER, random);
       var self = new Self(host, seat, directory, _ -> {});
-      var cellmates = new Cellmates(self, rules, TestCell.this::lastPageMillis, () -> isCurrent);
+      var cellmates = new Cellmates(self, rules, TestCell.this::lastPageMillis);
       teller =
           new Teller(demand, cellmates, rules, directory.roster().seatCount(), Salt.draw(random));
       exchange = new CellExchange(self, cellmates, teller);

@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.State;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -25,6 +28,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.telling.Pace;
 import repmesh.core.telling.Teller;
+import repmesh.core.trust.Weights;
 import repmesh.lab.traffic.Event;
 import repmesh.lab.traffic.Generator;
 import repmesh.lab.traffic.Scenario;
@@ -32,22 +36,29 @@ import repmesh.lab.traffic.Sensor;
 import repmesh.lab.traffic.Workload;
 
 /**
- * Times blocks and counts what is told, when all honest seats share one tally, which hears a page
- * after about a fixed lag. Liars say nothing. Run it with {@code scripts/pace-model}.
+ * Times blocks and counts what is told, when all honest seats share one real tally, which hears a
+ * page after about a fixed lag. Liars say nothing. Run it with {@code scripts/pace-model}.
  */
 public final class PaceModel {
-  private static final int TIMED_SECONDS = 60;
+  /** A verdict's life. The steady state is timed over the second and the third. */
+  private static final int STEADY_SECONDS = 600;
+
   private static final int STEP_MILLIS = 5;
+  private static final int TICK_MILLIS = 50;
+  private static final Set<String> TIMED = Set.of("slow", "wide", "whitewashed", "lifted");
 
   private final Generator trace;
-  private final long timedFromMillis;
+  private final Workload workload;
   private final int lagMillis;
-  private final SharedTally tally;
+  private final int threshold;
+  private final DecisionEngine engine;
+  private final OwnSample sample;
+  private final List<Prefix> wanted = new ArrayList<>();
   private final List<SimulatedCell> cells;
   private final List<Sender> reporters = new ArrayList<>();
   private final Queue<Sent> onTheirWay =
       new PriorityQueue<>(Comparator.comparingLong(Sent::heardAtMillis));
-  private final Map<Prefix, SharedTally.Support> posted = new HashMap<>();
+  private final Map<Prefix, Integer> posted = new HashMap<>();
   private final Map<Prefix, Event> deciding = new HashMap<>();
   private final Map<String, LongArrayList> waitsByTag = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(0);
@@ -56,24 +67,30 @@ public final class PaceModel {
   private long timedEntries;
   private long timedItems;
 
-  private record Sent(long heardAtMillis, int seat, List<News.Item> items) {}
+  private record Sent(long heardAtMillis, int seat, long stampMillis, News news) {}
 
   private record Sender(int seat, Teller teller, List<Entry> waiting) {}
 
   private PaceModel(Workload workload, Rules rules, int lagMillis) {
     this.trace = new Generator(workload);
-    this.timedFromMillis = workload.timedFromMillis();
+    this.workload = workload;
     this.lagMillis = lagMillis;
     int seats = workload.nodes();
-    tally = new SharedTally(rules, seats, this::wanted, this::blocked);
     var directory = new Directory(rosterOf(trace.sensors()));
+    threshold = (int) Math.round(rules.threshold() * Entry.CERTAIN * seats);
+    engine = new DecisionEngine(rules, directory.roster(), 0, random, this::changed);
+    engine.reweigh(new Weights(IntStream.range(0, seats).map(_ -> Weights.FULL).toArray()), 0);
+    engine.startTally(true, 0);
+    engine.setFresh(true, 0);
+    engine.onWanted(wanted::add);
+    sample = new OwnSample(engine.lane(), directory.roster());
     cells =
         IntStream.range(0, directory.cells().count())
             .mapToObj(cell -> new SimulatedCell(directory, cell, rules))
             .toList();
     for (int seat = 0; seat < seats; seat++) {
       SimulatedCell cell = cells.get(directory.cells().cellOf(directory.get(seat)));
-      var teller = new Teller(tally, cell.seenBy(seat), rules, seats, new Salt(seat));
+      var teller = new Teller(engine, cell.seenBy(seat), rules, seats, new Salt(seat));
       cell.join(seat, teller, _ -> {});
       teller.recalledAll();
       teller.tell(List.of(), 0, -random.nextLong(Pace.of(seats).idleMillis()), 0);
@@ -85,13 +102,13 @@ public final class PaceModel {
   static void main(String[] args) {
     var workload =
         new Workload(
-            args.length > 6 ? Scenario.STEADY : Scenario.BURST,
+            args.length > 5 ? Scenario.STEADY : Scenario.BURST,
             Integer.parseInt(args[0]),
-            args.length > 5 ? Integer.parseInt(args[5]) : 40,
-            TIMED_SECONDS,
+            args.length > 5 ? STEADY_SECONDS : 40,
+            args.length > 5 ? 2 * STEADY_SECONDS : 60,
             Long.parseLong(args[3]),
             Workload.DEFAULT_RATE,
-            args.length > 6 ? Double.parseDouble(args[6]) : Workload.DEFAULT_ZIPF,
+            args.length > 5 ? Double.parseDouble(args[5]) : Workload.DEFAULT_ZIPF,
             Workload.DEFAULT_LIAR_SHARE,
             0,
             0);
@@ -122,7 +139,9 @@ public final class PaceModel {
   private void print() {
     System.out.printf(
         "pages/s %d, accusations/s %d, of them told %d%n",
-        timedPages / TIMED_SECONDS, timedEntries / TIMED_SECONDS, timedItems / TIMED_SECONDS);
+        timedPages / workload.seconds(),
+        timedEntries / workload.seconds(),
+        timedItems / workload.seconds());
     waitsByTag.forEach((tag, waits) -> {
       waits.sort(null);
       System.out.printf(
@@ -136,13 +155,10 @@ public final class PaceModel {
 
   private void post(Event event) {
     Entry entry = event.entry();
-    if (!deciding.containsKey(entry.prefix())) {
-      var support = posted.computeIfAbsent(entry.prefix(), _ -> new SharedTally.Support());
-      support.add(event.sensor(), entry.confidence());
-      if (support.sum >= tally.threshold()) {
-        deciding.put(entry.prefix(), event);
-        posted.remove(entry.prefix());
-      }
+    // In these stories no sensor accuses twice, and all is over within a verdict's life.
+    if (TIMED.contains(event.label().tag())
+        && posted.merge(entry.prefix(), entry.confidence(), Integer::sum) >= threshold) {
+      deciding.putIfAbsent(entry.prefix(), event);
     }
     Sender reporter = reporters.get(event.sensor());
     reporter.waiting.add(entry);
@@ -152,8 +168,16 @@ public final class PaceModel {
   private void step() {
     while (!onTheirWay.isEmpty() && onTheirWay.element().heardAtMillis <= nowMillis) {
       Sent page = onTheirWay.remove();
-      page.items.forEach(item -> tally.count(page.seat, item));
+      engine.count(page.seat, page.stampMillis, page.news, nowMillis);
     }
+    if (nowMillis % TICK_MILLIS == 0) {
+      engine.tick(nowMillis);
+      sample.read(nowMillis, nowMillis);
+    }
+    for (Prefix prefix : wanted) {
+      reporters.forEach(reporter -> reporter.teller.wanted(prefix, nowMillis));
+    }
+    wanted.clear();
     cells.forEach(cell -> cell.advanceTo(nowMillis));
     for (Sender reporter : reporters) {
       if (reporter.teller.dueMillis(nowMillis, true) <= nowMillis) {
@@ -166,7 +190,7 @@ public final class PaceModel {
     News news = reporter.teller.tell(reporter.waiting, nowMillis, nowMillis, News.MAX_ITEMS);
     reporter.teller.sealed(nowMillis, nowMillis);
     long heardAtMillis = nowMillis + lagMillis * 3 / 4 + random.nextInt(lagMillis / 2);
-    onTheirWay.add(new Sent(heardAtMillis, reporter.seat, news.items()));
+    onTheirWay.add(new Sent(heardAtMillis, reporter.seat, nowMillis, news));
     if (isTimed(nowMillis)) {
       timedPages++;
       timedEntries += reporter.waiting.size();
@@ -175,13 +199,9 @@ public final class PaceModel {
     reporter.waiting.clear();
   }
 
-  private void wanted(Prefix prefix) {
-    reporters.forEach(reporter -> reporter.teller.wanted(prefix, nowMillis));
-  }
-
-  private void blocked(Prefix prefix) {
+  private void changed(Prefix prefix, State from, State to) {
     Event event = deciding.get(prefix);
-    if (event != null && isTimed(event.atMillis())) {
+    if (to == State.BLOCK && event != null && isTimed(event.atMillis())) {
       for (String tag : List.of("all", event.label().tag())) {
         waitsByTag.computeIfAbsent(tag, _ -> new LongArrayList()).add(nowMillis - event.atMillis());
       }
@@ -189,7 +209,7 @@ public final class PaceModel {
   }
 
   private boolean isTimed(long millis) {
-    return millis >= timedFromMillis && millis < timedFromMillis + TIMED_SECONDS * 1_000;
+    return millis >= workload.timedFromMillis() && millis < workload.timedUntilMillis();
   }
 
   private static Roster rosterOf(List<Sensor> sensors) {

@@ -118,8 +118,13 @@ final class Scribe implements Demand {
   }
 
   @Override
-  public boolean isSated(Prefix prefix) {
-    return view.isSated(prefix);
+  public boolean isCurrent() {
+    return true;
+  }
+
+  @Override
+  public long quietUntilMillis(Prefix prefix) {
+    return view.quietUntilMillis(prefix);
   }
 
   @Override

@@ -23,6 +23,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
 import repmesh.core.wire.Message;
+import repmesh.lab.pace.OwnSample;
 import repmesh.node.store.FileDisk;
 
 /**
@@ -37,9 +38,10 @@ final class View implements AutoCloseable {
   /** Room for twice the prefixes of the target's trace. */
   private static final int GAUGE_BITS = 23;
 
-  // In place of a headroom.
-  private static final int SATED = Gauges.MAX_VALUE;
-  private static final int BLOCKED = SATED - 1;
+  /**
+   * In place of a headroom: this for a block, plus the second of the run up to which it is quiet.
+   */
+  private static final int BLOCKED = Gauges.MAX_VALUE / 2;
 
   /** Hears what the seats are to say. Called on one thread. */
   interface Listener {
@@ -64,6 +66,8 @@ final class View implements AutoCloseable {
   private final Judgement judgement;
   private final DecisionEngine pool;
   private final Gauges headrooms;
+  private final OwnSample sample;
+  private final long startMillis;
   private final int fullHeadroom;
 
   /** The pool may not be asked while it tells of a change. */
@@ -97,6 +101,8 @@ final class View implements AutoCloseable {
     judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
     pool = judgement.decisions();
     pool.onWanted(wanted::add);
+    sample = new OwnSample(pool.lane(), self.roster());
+    startMillis = self.nowMillis();
     fullHeadroom = pool.headroom(Flood.draw(new SplittableRandom(0)).prefix());
     headrooms = new Gauges(GAUGE_BITS, fullHeadroom);
   }
@@ -129,8 +135,12 @@ final class View implements AutoCloseable {
     return headroom >= BLOCKED ? Demand.BLOCKED : headroom;
   }
 
-  boolean isSated(Prefix prefix) {
-    return headrooms.get(prefix) == SATED;
+  long quietUntilMillis(Prefix prefix) {
+    int gauge = headrooms.get(prefix);
+    if (gauge <= BLOCKED) {
+      return Demand.NONE_QUIET;
+    }
+    return gauge == Gauges.MAX_VALUE ? Demand.ALL_QUIET : startMillis + 1_000L * (gauge - BLOCKED);
   }
 
   /** A node puts one question to its whole sample, and all of them give the same answer. */
@@ -196,6 +206,7 @@ final class View implements AutoCloseable {
   private void tick(Listener listener) {
     judgement.tick();
     currentMillis = self.roster().reachedByMost(row -> stampsMillis[row.number()]);
+    sample.read(self.uptimeMillis(), self.nowMillis());
     publish(List.copyOf(changed));
     changed.clear();
     List<Prefix> nowWanted = List.copyOf(wanted);
@@ -227,7 +238,8 @@ final class View implements AutoCloseable {
   private int gauge(Prefix prefix) {
     int headroom = pool.headroom(prefix);
     if (headroom == Demand.BLOCKED) {
-      return pool.isSated(prefix) ? SATED : BLOCKED;
+      long quietMillis = Math.max(startMillis, pool.quietUntilMillis(prefix)) - startMillis;
+      return (int) Math.min(Gauges.MAX_VALUE, BLOCKED + quietMillis / 1_000);
     }
     return Math.max(0, headroom);
   }
