@@ -30,7 +30,7 @@ public record Profile(
     int untoldPercent,
     int loadFactor) {
   public static final Profile STANDARD =
-      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 0, 1);
+      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 12, 1);
 
   /**
    * The modes of the largest mesh, at any size. The sample must be over twice the liars that it can
