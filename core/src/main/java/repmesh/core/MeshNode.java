@@ -156,7 +156,8 @@ public final class MeshNode implements Inbox {
     this.cellExchange = new CellExchange(self, cellmates, teller);
     this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.decisions().local());
-    this.repair = new Repair(self, vault, fetcher, witness, gossip.logs()::head, this::condition);
+    this.repair =
+        new Repair(self, vault, fetcher, witness, gossip.logs()::head, freshness::hasWholeEvidence);
     this.inquiries =
         new Inquiries(
             self,

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
@@ -17,7 +17,6 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
-import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.Inventory;
 
@@ -35,7 +34,10 @@ public final class Repair {
   private final Fetcher fetcher;
   private final Witness witness;
   private final IntFunction<Header> heads;
-  private final Supplier<Condition> condition;
+
+  /** Until the node has followed every log to the present, the heads are not the ends. */
+  private final BooleanSupplier hasAllHeads;
+
   private final Inventories inventories;
   private final Backfill backfill;
   private final Every review = new Every(LogRepair.REVIEW_MILLIS);
@@ -59,13 +61,13 @@ public final class Repair {
       Fetcher fetcher,
       Witness witness,
       IntFunction<Header> heads,
-      Supplier<Condition> condition) {
+      BooleanSupplier hasAllHeads) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
     this.witness = witness;
     this.heads = heads;
-    this.condition = condition;
+    this.hasAllHeads = hasAllHeads;
     var age = new MeshAge(self, vault);
     this.inventories = new Inventories(self, vault, age);
     this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
@@ -138,7 +140,7 @@ public final class Repair {
   }
 
   private boolean canWork() {
-    return condition.get() == Condition.FRESH && self.disk().failure() == null;
+    return hasAllHeads.getAsBoolean() && self.disk().failure() == null;
   }
 
   /** New guests can wait for the next review, or a liar could have one made at every tick. */

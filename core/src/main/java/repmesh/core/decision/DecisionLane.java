@@ -201,6 +201,14 @@ public final class DecisionLane {
     return adoptedMillis;
   }
 
+  /** How many members have answered since that uptime, and still hold a state that it lacks. */
+  public long differingSince(long sinceMillis) {
+    return feeds.values().stream()
+        .filter(feed -> feed.progress().readMillis() >= sinceMillis)
+        .filter(feed -> feed.settled().readMillis() < sinceMillis)
+        .count();
+  }
+
   /** Whether a third of the members are in the middle of a long reading. */
   public boolean isReadingMany() {
     return 3 * feeds.values().stream().filter(PeerFeed::isReading).count() > feeds.size();

@@ -42,6 +42,11 @@ final class Census {
     return sureMillis;
   }
 
+  /** Whether the last round, or the one under way, has found a majority. */
+  boolean showsAMajority() {
+    return self.uptimeMillis() - sureMillis <= REST_MILLIS + ROUND_MILLIS;
+  }
+
   /** The usual sample can tell again, or is of another roster. */
   void stop() {
     sample = Sample.NOBODY;

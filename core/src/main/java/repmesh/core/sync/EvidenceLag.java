@@ -1,6 +1,7 @@
 package repmesh.core.sync;
 
 import static repmesh.core.sync.Lag.AWAY_MILLIS;
+import static repmesh.core.sync.Lag.CUT_OFF_MILLIS;
 import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
 import static repmesh.core.sync.Lag.LONG_AGO;
 import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
@@ -18,15 +19,18 @@ import repmesh.core.wire.Message.NodeSummary;
 /**
  * Tells how far this node's evidence is whole, and lets it tally only while that is recent.
  *
- * <p>While it tallies, most logs being recent is enough. Once it has fallen behind, it first pulls
- * every page that its sample has. If it was away for long it then takes their credibility too,
- * since the weights that it has are ones that the mesh has left behind.
+ * <p>While it tallies, most logs being recent is enough. Once it has fallen behind, it then also
+ * pulls every page that its sample has. If it was away for long it then takes their credibility
+ * too, since the weights that it has are ones that the mesh has left behind.
  */
 final class EvidenceLag {
   private static final long NOT_YET = Long.MAX_VALUE;
 
   /** How long weights take to reflect the news. */
   private static final long LEARNING_MILLIS = 1_500;
+
+  /** Time for those who were cut off with this node to come by the pages that it has. */
+  private static final long LEVELLING_MILLIS = 500;
 
   /** The last pages of a retired key come only by a poll, once others have them. */
   private static final long SPREAD_MILLIS = 1_500;
@@ -48,6 +52,7 @@ final class EvidenceLag {
   private boolean tallies;
   private boolean wasAway = true;
   private boolean isPulling;
+  private boolean isStuck;
 
   /** How many seats the last poll of heads had to ask. */
   private int sufficientSize;
@@ -55,6 +60,10 @@ final class EvidenceLag {
   // Each is an uptime.
   private long readMillis = LONG_AGO;
   private long wholeMillis = LONG_AGO;
+
+  /** From when a poll finds the sample level with the mesh, as this node now is with most logs. */
+  private long levelMillis = NOT_YET;
+
   private long caughtUpMillis = NOT_YET;
   private long headsPolledMillis = LONG_AGO;
   private long credibilityPolledMillis = LONG_AGO;
@@ -100,6 +109,7 @@ final class EvidenceLag {
     long lagMillis = self.uptimeMillis() - wholeMillis;
     if (tallies && lagMillis >= MOST_LAG_MILLIS) {
       tallies = false;
+      levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
       isPulling = false;
       tallier.stopTally();
@@ -136,7 +146,15 @@ final class EvidenceLag {
     long stamp = self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
     // Seats that cannot write are asked for their word only once their pages are all here.
     stamp = isPulling && !tallies ? stamp : silentSeats.extend(stamp);
-    readMillis = now - Math.max(0, self.nowMillis() - stamp);
+    long byLogs = now - Math.max(0, self.nowMillis() - stamp);
+    readMillis =
+        Math.max(readMillis, Math.min(byLogs, probes.majorityAnsweredMillis() + CUT_OFF_MILLIS));
+    if (now - readMillis > FRESH_LAG_MILLIS) {
+      levelMillis = NOT_YET;
+      caughtUpMillis = NOT_YET;
+    } else {
+      levelMillis = Math.min(levelMillis, now + LEVELLING_MILLIS);
+    }
     if (tallies) {
       wholeMillis = Math.max(wholeMillis, readMillis);
       tallier.setEvidenceLag(now - wholeMillis);
@@ -151,9 +169,7 @@ final class EvidenceLag {
    */
   void advance(long headsSinceMillis, long credibilitySinceMillis) {
     long now = self.uptimeMillis();
-    if (caughtUpMillis != NOT_YET && now - caughtUpMillis > 2 * MOST_LAG_MILLIS) {
-      caughtUpMillis = NOT_YET;
-    }
+
     heads = heads != null && heads.isOutdated() ? null : heads;
     credibility = credibility != null && credibility.isOutdated() ? null : credibility;
     pollHeads(headsSinceMillis, now);
@@ -176,7 +192,9 @@ final class EvidenceLag {
   }
 
   private void pollHeads(long sinceMillis, long now) {
-    boolean isToCatchUp = !tallies && !isPulling && caughtUpMillis == NOT_YET;
+    boolean isWorthAsking =
+        now >= levelMillis || now - headsPolledMillis > MOST_LAG_MILLIS * 2 || isStuck;
+    boolean isToCatchUp = !tallies && !isPulling && caughtUpMillis == NOT_YET && isWorthAsking;
     if (heads == null
         && (isToCatchUp || headsPolledMillis < sinceMillis || (tallies && now >= headsDueMillis))) {
       heads = poll(AskSummary.Subject.HEADS);
@@ -192,15 +210,19 @@ final class EvidenceLag {
               : nextPollMillis(now);
       heads = null;
       isPulling = true;
+      isStuck = false;
     }
     if (isPulling && missingPages.pull()) {
       isPulling = false;
       // More pages have piled up during a long pull.
-      if (caughtUpMillis == NOT_YET && now - headsPolledMillis < MOST_LAG_MILLIS) {
+      if (caughtUpMillis == NOT_YET
+          && headsPolledMillis >= levelMillis
+          && now - headsPolledMillis < MOST_LAG_MILLIS) {
         caughtUpMillis = now;
       }
     } else if (isPulling && missingPages.giveUpIfStuck()) {
       isPulling = false;
+      isStuck = true;
     }
   }
 

@@ -202,7 +202,7 @@ public final class Freshness {
     }
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
       long byEither = Math.max(lane.currentMillis(), evidence.talliedMillis());
-      long inTouchUntilMillis = answeredMillis + AWAY_MILLIS - MOST_LAG_MILLIS;
+      long inTouchUntilMillis = answeredMillis + Lag.CUT_OFF_MILLIS;
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
     if (condition != Condition.FRESH

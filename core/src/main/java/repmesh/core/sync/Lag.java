@@ -14,6 +14,12 @@ final class Lag {
   /** After this, the news that a node has missed may not make up for what it has missed. */
   static final long AWAY_MILLIS = 3 * PROMISED_MILLIS;
 
+  /**
+   * Pages can be relayed by anyone. So a node counts as current for no longer than this after most
+   * seats last answered it directly, and is stale within the 30 s that are promised.
+   */
+  static final long CUT_OFF_MILLIS = 30_000 - MOST_LAG_MILLIS;
+
   /** An uptime before all others. */
   static final long LONG_AGO = Long.MIN_VALUE / 2;
 

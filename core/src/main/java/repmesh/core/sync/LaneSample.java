@@ -18,6 +18,9 @@ public final class LaneSample {
   /** With fewer members current than this, more of them would not be enough either. */
   private static final double PROMISING_SHARE = 0.4;
 
+  /** If more members than this differ, they are unlikely to be liars, and more would prove it. */
+  private static final double DIFFERING_SHARE = 0.25;
+
   /** Time for a difference to be settled, and for new members to be dialled and read. */
   private static final long PATIENCE_MILLIS = 1_500;
 
@@ -109,7 +112,9 @@ public final class LaneSample {
             && lane.currentMillis() < sinceMillis
             && seats.intStream().filter(seat -> lane.saysItIsCurrent(seat, sinceMillis)).count()
                 > PROMISING_SHARE * seats.size();
-    return lane.settledMillis() >= now - lane.periodMillis(hurries) - PATIENCE_MILLIS
+    long recentMillis = now - lane.periodMillis(hurries) - PATIENCE_MILLIS;
+    return lane.settledMillis() >= recentMillis
+        && lane.differingSince(recentMillis) <= DIFFERING_SHARE * seats.size()
         && !lacksCurrentMembers
         && !(needsAMajority && majorityMillis == Long.MAX_VALUE);
   }

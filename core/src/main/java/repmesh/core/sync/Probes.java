@@ -58,6 +58,7 @@ public final class Probes {
   private final Int2ObjectMap<Contact> allContacts = new Int2ObjectLinkedOpenHashMap<>();
 
   private final Every redraw = new Every(5_000);
+  private final Every redrawSoon = new Every(2 * RETRY_MILLIS);
   private final Every readTheTime = new Every(250);
   private final Census census;
   private Sample sample = Sample.NOBODY;
@@ -134,8 +135,11 @@ public final class Probes {
   public void tick() {
     long now = self.uptimeMillis();
     // A sample can be mostly dead by bad luck when the mesh is not.
+    long mostMillis = now - answeredByMillis(contacts.size() / 2 + 1);
     boolean unlucky =
-        redraw.isDue(now) && now - answeredByMillis(contacts.size() / 2 + 1) > READING_LIFE_MILLIS;
+        mostMillis > periodMillis() + RETRY_MILLIS && census.showsAMajority()
+            ? redrawSoon.isDue(now)
+            : redraw.isDue(now) && mostMillis > READING_LIFE_MILLIS;
     if (unlucky || !self.roster().equals(sampled)) {
       draw();
     }

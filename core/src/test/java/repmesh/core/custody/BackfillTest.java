@@ -18,7 +18,6 @@ import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.shelf.Vault;
-import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.Fetch;
@@ -48,7 +47,7 @@ class BackfillTest {
               _ -> {},
               _ -> true),
           Header::origin,
-          () -> Condition.FRESH);
+          () -> true);
   private final Map<Integer, Vault> vaults = new HashMap<>();
   private final Map<Integer, List<Holding>> claims = new HashMap<>();
   private final Set<Integer> down = new HashSet<>();

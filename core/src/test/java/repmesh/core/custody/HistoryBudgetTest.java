@@ -12,7 +12,6 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Seats;
-import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.Fetch;
@@ -95,8 +94,7 @@ class HistoryBudgetTest {
             node.gossip.forkCheck(),
             _ -> {},
             _ -> true);
-    return new Repair(
-        node.self, node.vault, fetcher, witness, Header::origin, () -> Condition.FRESH);
+    return new Repair(node.self, node.vault, fetcher, witness, Header::origin, () -> true);
   }
 
   private long held() {

@@ -12,7 +12,6 @@ import repmesh.core.log.Pages;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
 import repmesh.core.shelf.Vault;
-import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.Fetch;
@@ -32,7 +31,7 @@ class RepairAfterGrowthTest {
       new Witness(
           node.self, node.vault, node.recent, fetcher, node.gossip.forkCheck(), _ -> {}, _ -> true);
   private final Repair repair =
-      new Repair(node.self, node.vault, fetcher, witness, Header::origin, () -> Condition.FRESH);
+      new Repair(node.self, node.vault, fetcher, witness, Header::origin, () -> true);
   private final Vault founders = new Vault(new MemoryDisk());
   private final Vault empty = new Vault(new MemoryDisk());
   private boolean foundersAnswer;

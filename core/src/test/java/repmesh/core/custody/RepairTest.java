@@ -9,7 +9,6 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.roster.Seats;
-import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message.Pulled;
 
 class RepairTest {
@@ -33,7 +32,7 @@ class RepairTest {
           new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
           witness,
           node.gossip.logs()::head,
-          () -> Condition.FRESH);
+          () -> true);
 
   @Test
   void aDraftWhoseSealCameOnlyWithTheNewsIsKeptAsAPage() {
