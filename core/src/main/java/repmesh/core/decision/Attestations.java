@@ -1,6 +1,7 @@
 package repmesh.core.decision;
 
 import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
@@ -119,7 +120,8 @@ final class Attestations {
 
   private void noteDifference(Attestation one, Quorums held, long nowMillis) {
     boolean blocksHere = held.blocks() && !times.hasExpired(held.attackMillis(), nowMillis);
-    if (one.row.blocks() == blocksHere) {
+    // Clears that lift nothing here may yet be all that stands against an older attack quorum.
+    if (one.row.blocks() ? blocksHere : held.leads(CLEAR)) {
       one.feed.differences.remove(held.prefix());
     } else {
       one.feed.differences.putIfAbsent(held.prefix(), one.feed.progress());

@@ -337,10 +337,15 @@ public final class DecisionEngine implements Evidence, Demand {
     return Math.min(dueMillis, Math.min(ownTally.liftMillis(warm), reviewRenewal(warm, nowMillis)));
   }
 
+  /** Other nodes may have counted forkers' clears, so a lift can be carried with fewer here. */
+  private boolean mayBeContested(WarmPrefix warm) {
+    return evidence.bound(warm.prefix, CLEAR) >= scales.leastBoundWithForkers();
+  }
+
   private long reviewRenewal(WarmPrefix warm, long nowMillis) {
     long beforeMillis = warm.renewal.quietUntilMillis();
     long dueMillis = NOT_DUE;
-    if (warm.held.blocks() && evidence.bound(warm.prefix, CLEAR) < scales.leastBound()) {
+    if (warm.held.blocks() && !mayBeContested(warm)) {
       dueMillis = warm.renewal.review(warm.held.attackMillis(), nowMillis);
     } else {
       warm.renewal.wantAll();
@@ -351,13 +356,14 @@ public final class DecisionEngine implements Evidence, Demand {
     return dueMillis;
   }
 
-  /** What notices and claims come to depends on who has a seat, and on who has forked. */
+  /** What notices, claims and clears come to depends on who has a seat, and on who has forked. */
   private void reviewAgreements(long nowMillis) {
     reviews.reviewThose(
         warm ->
             warm.isOverclaimed(ATTACK)
                 || warm.isOverclaimed(CLEAR)
-                || agreement.heard().hasAny(warm.prefix),
+                || agreement.heard().hasAny(warm.prefix)
+                || (warm.held.blocks() && mayBeContested(warm)),
         nowMillis);
   }
 

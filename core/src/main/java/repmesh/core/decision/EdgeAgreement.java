@@ -184,7 +184,7 @@ final class EdgeAgreement {
       return NOT_DUE;
     }
     if (!stance.wins(earlier, rival.known())) {
-      return stance == ATTACK || rival.known() != NEVER ? nowMillis : NOT_DUE;
+      return nowMillis;
     }
     if (stance == CLEAR || later <= earlier + HoldTimes.TOLERANCE_MILLIS) {
       return NOT_DUE;

@@ -92,6 +92,9 @@ final class ReviewQueue {
   @Nullable WarmPrefix counted(
       Prefix prefix, Stance stance, int seat, int confidence, int bound, long nowMillis) {
     if (bound < scales.leastBound()) {
+      if (stance == CLEAR) {
+        noteFewClears(prefix, confidence, bound, nowMillis);
+      }
       return null;
     }
     WarmPrefix warm = open(prefix, nowMillis);
@@ -230,6 +233,15 @@ final class ReviewQueue {
       timers.schedule(warm, Math.clamp(dueMillis, nowMillis + 1, coldMillis));
     }
     return work;
+  }
+
+  /** With what forkers may have told others, they may have begun to contest a block. */
+  private void noteFewClears(Prefix prefix, int confidence, int bound, long nowMillis) {
+    int least = scales.leastBoundWithForkers();
+    WarmPrefix warm = bound >= least && bound - confidence < least ? find(prefix) : null;
+    if (warm != null) {
+      reviewSoon(warm, nowMillis);
+    }
   }
 
   private void search(int shard, long nowMillis) {

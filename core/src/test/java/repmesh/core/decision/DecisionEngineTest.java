@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -305,6 +306,25 @@ class DecisionEngineTest {
     node.open();
 
     assertThat(node.blocks()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void accusersSpeakUpForClearsThatForkersMayHaveToppedUpElsewhere(boolean forksFirst) {
+    node.tell(ATTACK, 0, 30);
+    node.pass(1_000);
+    var wanted = new ArrayList<Prefix>();
+    node.engine.onWanted(wanted::add);
+    Runnable fork =
+        () -> IntStream.range(80, 90).forEach(seat -> node.engine.forked(seat, node.nowMillis));
+    Runnable clear = () -> node.tell(CLEAR, 40, 50);
+    (forksFirst ? fork : clear).run();
+    node.pass(1_000);
+    assertThat(wanted).isEmpty();
+    (forksFirst ? clear : fork).run();
+    node.pass(200);
+
+    assertThat(wanted).containsExactly(PREFIX);
   }
 
   @Test

@@ -170,6 +170,14 @@ class DecisionLaneTest {
   }
 
   @Test
+  void aNodeThatLacksALiftIsNotCurrentThoughItLacksTheBlockToo() {
+    var lifted = new Quorums(PREFIX, START_MILLIS - 200, START_MILLIS, NEVER);
+    readFor(5_000, says(), says(lifted), _ -> null);
+
+    assertThat(lane.currentMillis()).isNegative();
+  }
+
+  @Test
   void aNodeIsNoMoreCurrentThanAnHonestMember() {
     peer.lagMillis = 20_000;
     readFor(5_000, says(), peer::answer, peer::answer);
