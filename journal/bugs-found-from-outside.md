@@ -120,6 +120,14 @@ the simulator, and one from outside, on real processes. The simulator's new epis
 | A guest's weight for a seat rose by 0.125 for 9 s, at that node only, and it blocked alone for the whole hold | It was a documented limit. Debts were compared, and the shared debt turns a small difference in one seat's into a large one in another's weight: one seed in 10,000 | No weight is used above [what peers attest](attested-weights.md) | `LoneBlockTest.aWeightThatRises...` |
 | A node that started just after a rise used it at once, while its peers waited 7 s. The roster grew before they followed | The wait was tested only on a node that was running: one seed in 10,000 | Peers attest a rise only once it has lasted | `LoneBlockTest.aNodeThatStartsDuringARise...` |
 
+## Found in the second core
+
+A reviewer who wrote none of it attacked the decision lane on the day that it landed. Figures are simulated.
+
+| bug | why no check saw it | fix | test |
+|---|---|---|---|
+| The lane doubled at every pause, every short cut, and every 11 s of a long reading, and each new member is read from the start. Eight cuts of 5 s had a node of 3,000 dial every seat; so could any restart or change of roster, with enough blocks | No test had both a sample and a large table, and none looked at the lane's size | Patience is counted in time that the node has run, and grows with its table. A lane in which more than twice the liars have answered of late is wide enough | `LaneSampleTest` |
+
 ## Not mended
 
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).

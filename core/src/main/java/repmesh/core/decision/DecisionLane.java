@@ -209,9 +209,14 @@ public final class DecisionLane {
         .count();
   }
 
-  /** Whether a third of the members are in the middle of a long reading. */
+  /** Whether a quarter of the members are in the middle of a long reading. */
   public boolean isReadingMany() {
-    return 3 * feeds.values().stream().filter(PeerFeed::isReading).count() > feeds.size();
+    return 4 * feeds.values().stream().filter(PeerFeed::isReading).count() > feeds.size();
+  }
+
+  /** How many answers it takes to read a table as large as this node's. */
+  public int answersForAllRows() {
+    return Math.ceilDiv(table.size(), quota());
   }
 
   /** Whether all that the member held at that uptime, or later, has been read. */

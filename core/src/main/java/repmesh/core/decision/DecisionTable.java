@@ -112,6 +112,10 @@ final class DecisionTable {
     }
   }
 
+  int size() {
+    return byPrefix.size();
+  }
+
   /** The serial of the latest change. */
   long serial() {
     return serial;

@@ -3,7 +3,6 @@ package repmesh.core.sync;
 import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
 import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
 
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
 import repmesh.core.decision.DecisionLane;
 import repmesh.core.host.Self;
@@ -24,8 +23,11 @@ public final class LaneSample {
   /** Time for a difference to be settled, and for new members to be dialled and read. */
   private static final long PATIENCE_MILLIS = 1_500;
 
-  /** Liars can make a reading last for ever. */
-  private static final long LONGEST_READING_MILLIS = 10_000;
+  /** Liars can make a reading last for ever, so it gets this much for each answer that it needs. */
+  private static final long ANSWER_MILLIS = 1_000;
+
+  /** The rest of a longer gap between two looks is this node's delay, and not its members'. */
+  private static final long LONGEST_TICK_MILLIS = 100;
 
   private static final long NARROW_MILLIS = 600_000;
 
@@ -33,7 +35,12 @@ public final class LaneSample {
   private final DecisionLane lane;
   private int leastSize;
   private long resizedMillis;
-  private long sufficedMillis;
+  private long lookedMillis;
+
+  /** For how long the members have not been enough, and how much of that time had no excuse. */
+  private long lackingMillis;
+
+  private long stuckMillis;
   private long majorityMillis = Long.MAX_VALUE;
 
   LaneSample(Self self, DecisionLane lane) {
@@ -60,7 +67,8 @@ public final class LaneSample {
   /** The lane is not in use, so it cannot be found too narrow. */
   void rest() {
     resizedMillis = self.uptimeMillis();
-    sufficedMillis = resizedMillis;
+    lackingMillis = 0;
+    stuckMillis = 0;
     majorityMillis = Long.MAX_VALUE;
   }
 
@@ -72,7 +80,7 @@ public final class LaneSample {
     long now = self.uptimeMillis();
     Sample members = lane.members();
     IntPredicate isRead = seat -> lane.hasRead(seat, now - MOST_LAG_MILLIS);
-    long read = members.seats().intStream().filter(isRead).count();
+    long read = count(isRead);
     boolean isEnough =
         read >= members.majority()
             && InformedQuorum.isReached(
@@ -88,10 +96,11 @@ public final class LaneSample {
   void resize(boolean hurries, boolean needsAMajority) {
     long now = self.uptimeMillis();
     Sample members = lane.members();
-    if (suffices(hurries, needsAMajority, now)) {
-      sufficedMillis = now;
-    }
-    if (now - sufficedMillis >= PATIENCE_MILLIS && !members.isEverySeat()) {
+    long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
+    lookedMillis = now;
+    lackingMillis = suffices(hurries, needsAMajority, now) ? 0 : lackingMillis + tickMillis;
+    stuckMillis = lackingMillis == 0 || isGettingOn(now) ? 0 : stuckMillis + tickMillis;
+    if (stuckMillis >= PATIENCE_MILLIS && !members.isEverySeat()) {
       lane.resize(members.resized(2 * members.size()));
       rest();
     } else if (now - resizedMillis >= NARROW_MILLIS && members.size() > leastSize && !hurries) {
@@ -100,22 +109,37 @@ public final class LaneSample {
     }
   }
 
+  private boolean isGettingOn(long now) {
+    return now - lane.adoptedMillis() < PATIENCE_MILLIS / 3
+        || (lane.isReadingMany()
+            && lackingMillis < PATIENCE_MILLIS + ANSWER_MILLIS * lane.answersForAllRows());
+  }
+
   private boolean suffices(boolean hurries, boolean needsAMajority, long now) {
-    if (now - lane.adoptedMillis() < PATIENCE_MILLIS / 3
-        || (now - resizedMillis < LONGEST_READING_MILLIS && lane.isReadingMany())) {
-      return true;
-    }
+    long askedMillis = now - lane.periodMillis(hurries);
     long sinceMillis = now - FRESH_LAG_MILLIS;
-    IntList seats = lane.members().seats();
+    long current = count(seat -> lane.saysItIsCurrent(seat, sinceMillis));
     boolean lacksCurrentMembers =
         hurries
             && lane.currentMillis() < sinceMillis
-            && seats.intStream().filter(seat -> lane.saysItIsCurrent(seat, sinceMillis)).count()
-                > PROMISING_SHARE * seats.size();
-    long recentMillis = now - lane.periodMillis(hurries) - PATIENCE_MILLIS;
-    return lane.settledMillis() >= recentMillis
-        && lane.differingSince(recentMillis) <= DIFFERING_SHARE * seats.size()
+            && current > PROMISING_SHARE * lane.members().size()
+            && !outvoteTheLiars(current);
+    boolean lacksAnswers =
+        lane.settledMillis() < askedMillis - PATIENCE_MILLIS
+            && !outvoteTheLiars(count(seat -> lane.hasRead(seat, askedMillis - MOST_LAG_MILLIS)));
+    return !lacksAnswers
+        && lane.differingSince(askedMillis - PATIENCE_MILLIS)
+            <= DIFFERING_SHARE * lane.members().size()
         && !lacksCurrentMembers
         && !(needsAMajority && majorityMillis == Long.MAX_VALUE);
+  }
+
+  /** The honest among so many members can attest a block by themselves, so more would not help. */
+  private boolean outvoteTheLiars(long members) {
+    return members > 2L * lane.members().liarsAtMost();
+  }
+
+  private long count(IntPredicate test) {
+    return lane.members().seats().intStream().filter(test).count();
   }
 }

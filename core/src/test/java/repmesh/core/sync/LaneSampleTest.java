@@ -1,0 +1,146 @@
+package repmesh.core.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.decision.DecisionLane;
+import repmesh.core.decision.Quorums;
+import repmesh.core.gossip.Follower;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Sample;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Seats;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.Cursor;
+
+/** A node of 3,000 seats that has only the lane. Its honest peers all hold the same blocks. */
+class LaneSampleTest {
+  private static final Roster ROSTER = Seats.roster(IntStream.range(0, 40).map(_ -> 75).toArray());
+  private static final long TICK_MILLIS = 50;
+
+  private record Answer(long atMillis, int seat, Changes changes) {}
+
+  private final Follower node = new Follower(ROSTER);
+  private final DecisionEngine engine =
+      new DecisionEngine(Rules.DEFAULT, ROSTER, 0, new SplittableRandom(1), (_, _, _) -> {});
+  private final DecisionLane lane = engine.lane();
+  private final LaneSample laneSample = new LaneSample(node.self, lane);
+  private final Sample sample = Sample.draw(ROSTER, 0, 128, new SplittableRandom(1));
+  private final TreeMap<Prefix, Quorums> blocks = new TreeMap<>();
+  private final ArrayDeque<Answer> underWay = new ArrayDeque<>();
+  private long roundTripMillis = 100;
+  private IntPredicate answers = _ -> true;
+  private int leastSize;
+
+  @BeforeEach
+  void start() {
+    engine.setFresh(true, node.wallMillis());
+    laneSample.restart(sample);
+    leastSize = lane.members().size();
+  }
+
+  @Test
+  void itWidensWhileTooFewAnswer() {
+    blockAtThePeers(10);
+    answers = seat -> seat % 2 == 0;
+    runFor(10_000);
+    assertThat(lane.members().size()).isBetween(128, 512);
+    assertThat(blocksHere()).isEqualTo(10);
+    assertThat(lagMillis()).isLessThan(Lag.FRESH_LAG_MILLIS);
+  }
+
+  @Test
+  void aLongReadingOfBlocksThatItHoldsAlreadyDoesNotWidenIt() {
+    blockAtThePeers(60_000);
+    runFor(5_000);
+    assertThat(blocksHere()).isEqualTo(60_000);
+    roundTripMillis = 800;
+    laneSample.restart(sample);
+    runFor(40_000);
+    assertThat(lane.members().size()).isEqualTo(leastSize);
+    assertThat(lagMillis()).isLessThan(Lag.FRESH_LAG_MILLIS);
+  }
+
+  @Test
+  void pausesDoNotWidenIt() {
+    for (int pause = 0; pause < 8; pause++) {
+      runFor(5_000);
+      node.uptimeMillis += 5_000;
+    }
+    assertThat(lane.members().size()).isEqualTo(leastSize);
+  }
+
+  @Test
+  void shortCutsWidenItNoFurtherThanToWhereLiarsCannotMatter() {
+    for (int cut = 0; cut < 8; cut++) {
+      answers = _ -> true;
+      runFor(5_000);
+      answers = _ -> false;
+      runFor(5_000);
+    }
+    assertThat(lane.members().size()).isLessThanOrEqualTo(256);
+  }
+
+  private void blockAtThePeers(int count) {
+    long quorumMillis = node.wallMillis() - 1_200_000;
+    IntStream.range(0, count)
+        .mapToObj(n -> Prefix.v4(n << 8, 24))
+        .forEach(it -> blocks.put(it, new Quorums(it, quorumMillis, NEVER, quorumMillis)));
+  }
+
+  private int blocksHere() {
+    return engine.states().blocks(null, Integer.MAX_VALUE, node.wallMillis()).blocks().size();
+  }
+
+  private long lagMillis() {
+    return node.uptimeMillis - lane.currentMillis();
+  }
+
+  private void runFor(long millis) {
+    for (long left = millis; left > 0; left -= TICK_MILLIS) {
+      node.uptimeMillis += TICK_MILLIS;
+      while (!underWay.isEmpty() && underWay.element().atMillis <= node.uptimeMillis) {
+        Answer next = underWay.remove();
+        lane.take(next.seat, next.changes, node.uptimeMillis, node.wallMillis());
+      }
+      engine.tick(node.wallMillis());
+      laneSample.resize(true, false);
+      lane.ask(this::ask, true, node.uptimeMillis, node.wallMillis());
+    }
+  }
+
+  private void ask(int seat, Message ask) {
+    if (answers.test(seat)) {
+      underWay.add(new Answer(node.uptimeMillis + roundTripMillis, seat, truth((AskChanges) ask)));
+    }
+  }
+
+  private Changes truth(AskChanges ask) {
+    Prefix after = ask.cursor().resumeAfter();
+    List<Quorums> rows =
+        (after == null ? blocks : blocks.tailMap(after, false))
+            .entrySet().stream()
+                .limit(ask.cursor().serial() == 0 ? ask.limit() : 0)
+                .map(Map.Entry::getValue)
+                .toList();
+    return changes(ask, rows, rows.size() == ask.limit());
+  }
+
+  private Changes changes(AskChanges ask, List<Quorums> rows, boolean hasMore) {
+    var next = new Cursor(1, 1, hasMore ? rows.getLast().prefix() : null);
+    return new Changes(ask.request(), next, Quorums.encode(rows, node.wallMillis()), 0, 0);
+  }
+}
