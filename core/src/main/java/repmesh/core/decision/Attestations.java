@@ -22,7 +22,8 @@ import repmesh.core.table.SaltedMap;
  * an honest node holds it, and so may this one.
  */
 final class Attestations {
-  private record Attestation(PeerFeed feed, Quorums row) {}
+  /** {@code afterSerial} is the cursor from which the row would be read again. */
+  private record Attestation(PeerFeed feed, Quorums row, long afterSerial) {}
 
   private final HoldTimes times;
   private final SaltedMap<Prefix, List<Attestation>> byPrefix;
@@ -44,7 +45,7 @@ final class Attestations {
     }
     if (isAhead) {
       all = all != null ? all : byPrefix.computeIfAbsent(row.prefix(), _ -> new ArrayList<>(2));
-      all.add(new Attestation(feed, row));
+      all.add(new Attestation(feed, row, feed.serial()));
       feed.attested++;
       noteDifference(all.getLast(), held, nowMillis);
     } else if (all != null && all.isEmpty()) {
@@ -106,6 +107,15 @@ final class Attestations {
     if (feed.attested > 0) {
       forget(one -> one.feed == feed);
     }
+  }
+
+  /** Forgets these peers' rows, and has them read again. */
+  void rewind(Predicate<PeerFeed> test) {
+    byPrefix.values().stream()
+        .flatMap(List::stream)
+        .filter(one -> test.test(one.feed))
+        .forEach(one -> one.feed.rewind(one.afterSerial));
+    forget(one -> test.test(one.feed));
   }
 
   void clear() {

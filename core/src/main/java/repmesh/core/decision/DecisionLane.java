@@ -118,15 +118,16 @@ public final class DecisionLane {
       attestations.forgetExpired(nowMillis);
     }
     if (check.isDue(uptimeMillis)) {
+      rewindThoseThatWait();
       List<Quorums> rows =
           lone.check(feeds.values(), members.liarsAtMost(), uptimeMillis, nowMillis);
       shown = rows.isEmpty() ? new byte[0] : Quorums.encode(rows, nowMillis);
     }
     long periodMillis = periodMillis(hurries);
     for (PeerFeed feed : feeds.values()) {
-      // A member that is far ahead of the others waits until they have borne it out.
       int room = Math.min(quota() - feed.attested, MOST_ROWS_PER_ANSWER);
-      if (2 * feed.attested <= quota() && feed.isDue(periodMillis, TIMEOUT_MILLIS, uptimeMillis)) {
+      if (!waits(feed) && feed.isDue(periodMillis, TIMEOUT_MILLIS, uptimeMillis)) {
+        feed.hasRoom();
         sender.send(feed.seat, feed.ask(random.nextLong(), room, shown, uptimeMillis));
       }
     }
@@ -281,6 +282,25 @@ public final class DecisionLane {
     }
     if (row.attackMillis() > held.attackMillis() || row.clearMillis() > held.clearMillis()) {
       owner.claimed(row, nowMillis);
+    }
+  }
+
+  /** A member that is far ahead of the others waits until they have borne it out. */
+  private boolean waits(PeerFeed feed) {
+    return 2 * feed.attested > quota();
+  }
+
+  /** Members that stop at different prefixes wait for each other. From the lowest, they overlap. */
+  private void rewindThoseThatWait() {
+    List<PeerFeed> waiting = feeds.values().stream().filter(this::waits).toList();
+    var seats = new IntOpenHashSet();
+    for (PeerFeed feed : waiting) {
+      if (waiting.size() > 1 && feed.endsItsWait(TIMEOUT_MILLIS, uptimeMillis)) {
+        seats.add(feed.seat);
+      }
+    }
+    if (!seats.isEmpty()) {
+      attestations.rewind(feed -> seats.contains(feed.seat));
     }
   }
 

@@ -46,6 +46,9 @@ final class PeerFeed {
   private long sentMillis = LONG_AGO;
   private boolean isBusy;
 
+  /** How many of its waits to be borne out have ended in vain, since it last kept up. */
+  private int rewinds;
+
   PeerFeed(int seat, Salt salt) {
     this.seat = seat;
     this.differences = new SaltedMap<>(salt);
@@ -74,6 +77,31 @@ final class PeerFeed {
   boolean isDue(long periodMillis, long timeoutMillis, long uptimeMillis) {
     long waitMillis = open != null ? timeoutMillis : isBusy ? 0 : periodMillis;
     return uptimeMillis - sentMillis >= waitMillis;
+  }
+
+  /** The serial after which the present reading began. */
+  long serial() {
+    return cursor.serial();
+  }
+
+  /** Each wait is twice the last, until it is longer than the others take to get as far. */
+  boolean endsItsWait(long firstWaitMillis, long uptimeMillis) {
+    boolean isOver = (uptimeMillis - sentMillis) >> rewinds >= firstWaitMillis;
+    rewinds += isOver ? 1 : 0;
+    return isOver;
+  }
+
+  /** It has room for more rows. That shows nothing until it has been read to the end. */
+  void hasRoom() {
+    rewinds = isBusy ? rewinds : 0;
+  }
+
+  /** The rows after that serial are about to be forgotten, and are to be read again. */
+  void rewind(long serial) {
+    progress = settled();
+    cursor = new Cursor(cursor.epoch(), Math.min(serial, cursor.serial()), null);
+    open = null;
+    isBusy = true;
   }
 
   /** The question may have been lost with the last link. */

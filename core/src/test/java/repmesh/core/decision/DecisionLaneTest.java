@@ -148,6 +148,38 @@ class DecisionLaneTest {
     assertThat(node.blocks()).hasSize(20_000);
   }
 
+  /** One peer has been read while it had only the upper half, and the other is read from below. */
+  @Test
+  void membersThatWaitToBeBorneOutAtDifferentPlacesDoNotWaitForEachOther() {
+    blockAtThePeer(10_000, 20_000);
+    readFor(3_000, peer::answer, _ -> null, says());
+    blockAtThePeer(0, 10_000);
+    readFor(10_000, peer::answer, peer::answer, says());
+    assertThat(node.blocks()).hasSize(20_000);
+  }
+
+  /** 10,000 prefixes cross each second. One peer is half a second late, and then catches up. */
+  @Test
+  void aFloodReachesANodeThatHasOnlyTheLane() {
+    var late = TestNode.open(Rules.DEFAULT, 10);
+    for (int n = 0; n < 100_000; n += 500) {
+      flood(peer, n);
+      flood(late, n - 5_000);
+      late.pass(TestNode.TICK_MILLIS);
+      readFor(TestNode.TICK_MILLIS, peer::answer, late::answer, says());
+    }
+    IntStream.range(190, 200).forEach(step -> flood(late, 500 * step));
+    late.pass(1_000);
+    readFor(10_000, peer::answer, late::answer, says());
+    assertThat(node.blocks().size()).isEqualTo(100_000);
+  }
+
+  private static void flood(TestNode at, int from) {
+    for (int n = Math.max(0, from); n < from + 500; n++) {
+      at.tell(ATTACK, Prefix.v4((n * 0x9E3779B1) << 8, 24), 0, 3, START_MILLIS);
+    }
+  }
+
   @Test
   void aMemberThatNobodyBearsOutIsReadNoFurther() {
     blockAtThePeer(0, 20_000);
