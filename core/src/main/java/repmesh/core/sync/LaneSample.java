@@ -23,7 +23,7 @@ public final class LaneSample {
   /** Time for a difference to be settled, and for new members to be dialled and read. */
   private static final long PATIENCE_MILLIS = 1_500;
 
-  /** Liars can make a reading last for ever, so it gets this much for each answer that it needs. */
+  /** Liars can drag a catch-up out for ever, so it gets this much for each answer that it needs. */
   private static final long ANSWER_MILLIS = 1_000;
 
   /** The rest of a longer gap between two looks is this node's delay, and not its members'. */
@@ -110,9 +110,8 @@ public final class LaneSample {
   }
 
   private boolean isGettingOn(long now) {
-    return now - lane.adoptedMillis() < PATIENCE_MILLIS / 3
-        || (lane.isReadingMany()
-            && lackingMillis < PATIENCE_MILLIS + ANSWER_MILLIS * lane.answersForAllRows());
+    return (now - lane.adoptedMillis() < PATIENCE_MILLIS / 3 || lane.isReadingMany())
+        && lackingMillis < PATIENCE_MILLIS + ANSWER_MILLIS * lane.answersForAllRows();
   }
 
   private boolean suffices(boolean hurries, boolean needsAMajority, long now) {

@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.decision.DecisionEngine;
@@ -44,6 +46,11 @@ class LaneSampleTest {
   private long roundTripMillis = 100;
   private IntPredicate answers = _ -> true;
   private int leastSize;
+
+  /**
+   * What the liars answer, if they lie. They are ten of the first members, as at one node in 11.
+   */
+  private @Nullable List<Quorums> lie;
 
   @BeforeEach
   void start() {
@@ -94,6 +101,19 @@ class LaneSampleTest {
     assertThat(lane.members().size()).isLessThanOrEqualTo(256);
   }
 
+  /** They second one more block with each answer, so that the node never stops taking some. */
+  @Test
+  void liarsCannotKeepItNarrowByATrickleOfTruths() {
+    blockAtThePeers(1_000);
+    Iterator<Quorums> truths = blocks.values().iterator();
+    for (int step = 0; step < 50; step++) {
+      lie = List.of(truths.next());
+      runFor(400);
+    }
+    assertThat(blocksHere()).isEqualTo(1_000);
+    assertThat(lagMillis()).isLessThan(Lag.FRESH_LAG_MILLIS);
+  }
+
   private void blockAtThePeers(int count) {
     long quorumMillis = node.wallMillis() - 1_200_000;
     IntStream.range(0, count)
@@ -122,9 +142,13 @@ class LaneSampleTest {
     }
   }
 
-  private void ask(int seat, Message ask) {
-    if (answers.test(seat)) {
-      underWay.add(new Answer(node.uptimeMillis + roundTripMillis, seat, truth((AskChanges) ask)));
+  private void ask(int seat, Message message) {
+    if (answers.test(seat) && message instanceof AskChanges ask) {
+      Changes changes =
+          lie != null && sample.seats().subList(0, 10).contains(seat)
+              ? changes(ask, lie, false)
+              : truth(ask);
+      underWay.add(new Answer(node.uptimeMillis + roundTripMillis, seat, changes));
     }
   }
 
