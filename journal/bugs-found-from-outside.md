@@ -129,6 +129,7 @@ A reviewer who wrote none of it attacked the decision lane on the day that it la
 | The lane doubled at every pause, every short cut, and every 11 s of a long reading, and each new member is read from the start. Eight cuts of 5 s had a node of 3,000 dial every seat; so could any restart or change of roster, with enough blocks | No test had both a sample and a large table, and none looked at the lane's size | Patience is counted in time that the node has run, and grows with its table. A lane in which more than twice the liars have answered of late is wide enough | `LaneSampleTest` |
 | In a flood, members filled their quotas at different places in the order of prefixes, and waited for each other for good. A node that had only the lane stopped at 93,053 of 100,000 blocks | Every test read tables that stood still, from the same start | A member that has waited in vain is read again from its oldest waiting row, each time after twice as long | `DecisionLaneTest.aFloodReaches...`, `...DoNotWaitForEachOther` |
 | At the one node in 11 whose first members hold ten liars, they could keep the lane narrow, and the node from being fresh, by seconding one block every 400 ms | The simulated liars lie or are silent, and never tell the truth slowly | Taking blocks excuses a narrow lane only for a time in proportion to the table | `LaneSampleTest.liarsCannotKeepItNarrow...` |
+| At the same nodes, liars could date a block's quorum back, and so choose when its hold ended. The node said `fresh`, and asked more peers only once the block was gone | A peer that was ahead only in time was no difference, and the test of a false date had enough honest members | It is a difference from 30 s before the hold ends | `LaneSampleTest.liarsCannotEndAHoldEarly...` |
 
 ## Not mended
 

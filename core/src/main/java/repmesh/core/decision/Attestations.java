@@ -22,6 +22,12 @@ import repmesh.core.table.SaltedMap;
  * an honest node holds it, and so may this one.
  */
 final class Attestations {
+  /**
+   * Liars who make up the count can date a quorum back. So a peer whose block goes on differs from
+   * this long before the block ends here, which leaves time to ask more peers.
+   */
+  private static final long FORESIGHT_MILLIS = 30_000;
+
   /** {@code afterSerial} is the cursor from which the row would be read again. */
   private record Attestation(PeerFeed feed, Quorums row, long afterSerial) {}
 
@@ -99,8 +105,13 @@ final class Attestations {
     }
   }
 
-  void forgetExpired(long nowMillis) {
+  /** Forgets the rows whose hold is over, and looks for the holds that are about to end here. */
+  void sweep(DecisionTable table, long nowMillis) {
     forget(one -> times.isEnding(one.row, nowMillis));
+    byPrefix.forEach((prefix, all) -> {
+      Quorums held = table.get(prefix);
+      all.forEach(one -> noteDifference(one, held, nowMillis));
+    });
   }
 
   void forgetAllOf(PeerFeed feed) {
@@ -129,7 +140,8 @@ final class Attestations {
   }
 
   private void noteDifference(Attestation one, Quorums held, long nowMillis) {
-    boolean blocksHere = held.blocks() && !times.hasExpired(held.attackMillis(), nowMillis);
+    long soonMillis = nowMillis + FORESIGHT_MILLIS;
+    boolean blocksHere = held.blocks() && !times.hasExpired(held.attackMillis(), soonMillis);
     // Clears that lift nothing here may yet be all that stands against an older attack quorum.
     if (one.row.blocks() ? blocksHere : held.leads(CLEAR)) {
       one.feed.differences.remove(held.prefix());

@@ -115,7 +115,7 @@ public final class DecisionLane {
   public void ask(Sender sender, boolean hurries, long uptimeMillis, long nowMillis) {
     this.uptimeMillis = uptimeMillis;
     if (sweep.isDue(uptimeMillis)) {
-      attestations.forgetExpired(nowMillis);
+      attestations.sweep(table, nowMillis);
     }
     if (check.isDue(uptimeMillis)) {
       rewindThoseThatWait();

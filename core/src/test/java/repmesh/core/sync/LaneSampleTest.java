@@ -114,6 +114,19 @@ class LaneSampleTest {
     assertThat(lagMillis()).isLessThan(Lag.FRESH_LAG_MILLIS);
   }
 
+  @Test
+  void liarsCannotEndAHoldEarlyByDatingItsQuorumBack() {
+    blockAtThePeers(1);
+    long endMillis = node.wallMillis() + 60_000;
+    long quorumMillis = endMillis - Rules.DEFAULT.lifeMillis() - Rules.DEFAULT.holdMillis();
+    lie = List.of(new Quorums(blocks.firstKey(), quorumMillis, NEVER, quorumMillis));
+    runFor(500);
+    while (node.wallMillis() < endMillis + 10_000) {
+      assertThat(blocksHere()).isOne();
+      runFor(TICK_MILLIS);
+    }
+  }
+
   private void blockAtThePeers(int count) {
     long quorumMillis = node.wallMillis() - 1_200_000;
     IntStream.range(0, count)
