@@ -137,7 +137,7 @@ public final class Probes {
     // A sample can be mostly dead by bad luck when the mesh is not.
     long mostMillis = now - answeredByMillis(contacts.size() / 2 + 1);
     boolean unlucky =
-        mostMillis > periodMillis() + RETRY_MILLIS && census.showsAMajority()
+        (mostMillis > periodMillis() + RETRY_MILLIS && census.showsAMajority())
             ? redrawSoon.isDue(now)
             : redraw.isDue(now) && mostMillis > READING_LIFE_MILLIS;
     if (unlucky || !self.roster().equals(sampled)) {
