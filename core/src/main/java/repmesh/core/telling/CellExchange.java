@@ -37,6 +37,8 @@ public final class CellExchange {
   private final Int2LongMap mayAskAtMillis = new Int2LongOpenHashMap();
   private long sentMeshMillis;
   private long sentAtMillis;
+  private long seenBundledAtMillis;
+  private long latestMillis = Long.MAX_VALUE;
 
   public CellExchange(Self self, Cellmates cellmates, Teller teller) {
     this.self = self;
@@ -55,15 +57,19 @@ public final class CellExchange {
       return Long.MAX_VALUE;
     }
     long now = self.uptimeMillis();
+    boolean hasJustBundled = bundledAtMillis != seenBundledAtMillis;
+    seenBundledAtMillis = bundledAtMillis;
+    if (!cellmates.hasUnsent() && askers.isEmpty() && now < sentAtMillis + HEARTBEAT_MILLIS) {
+      return sentAtMillis + HEARTBEAT_MILLIS;
+    }
     long beat = Followers.bundleMillis(self.profile().loadOf(cellmates.members().size()));
-    boolean hasWork = cellmates.hasUnsent() || !askers.isEmpty();
-    long fromMillis = sentAtMillis + (hasWork ? 1 : HEARTBEAT_MILLIS);
-    long latestMillis = fromMillis + 2 * beat;
-    if (now < latestMillis && bundledAtMillis < fromMillis) {
+    latestMillis = Math.min(latestMillis, now + beat + beat / 4);
+    if (!hasJustBundled && now < latestMillis) {
       return latestMillis;
     }
     send();
     sentAtMillis = now;
+    latestMillis = Long.MAX_VALUE;
     return now + HEARTBEAT_MILLIS;
   }
 

@@ -10,6 +10,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -150,6 +151,8 @@ final class Exchange {
         .addLast(
             new IdleStateHandler(0, 1, 0),
             station.tls.newHandler(dialled, handshakes),
+            // A real node writes all that one turn has for a peer at once.
+            new FlushConsolidationHandler(MOST_WAITING, true),
             new LengthFieldBasedFrameDecoder(
                 Wire.MAX_FRAME_BYTES + Integer.BYTES, 0, Integer.BYTES, 0, Integer.BYTES),
             line);

@@ -24,7 +24,7 @@ import repmesh.node.config.RosterFile;
 
 /** All the seats of a cluster but one, simulated. */
 public final class Rig implements AutoCloseable {
-  private static final int VERDICTS_PER_SECOND_PER_SHIFT = 120_000;
+  private static final int VERDICTS_PER_SECOND_PER_SHIFT = 80_000;
   private static final int MOST_SHIFTS = 10;
 
   /** How long something took or how late it was, in milliseconds. */
