@@ -2,6 +2,9 @@ package repmesh.core.telling;
 
 /** What a reporter asks of its cell about a cold prefix, which it names by {@link Fingerprint}. */
 public interface Cell {
+  /** False if the cell is too small for even one accusation to stay untold. */
+  boolean leavesUntold();
+
   /**
    * Lets the cellmates know of an accusation, and says whether it may stay untold for now. If more
    * of them accuse the same later, {@link Teller#crowded} hears of it.

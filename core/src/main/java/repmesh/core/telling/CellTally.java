@@ -52,6 +52,11 @@ public final class CellTally {
     }
   }
 
+  /** So many accusers are too many. */
+  public int limit() {
+    return limit;
+  }
+
   public BitSet accusers(int fingerprint, long nowMillis) {
     return live.accusers(fingerprint, nowMillis);
   }

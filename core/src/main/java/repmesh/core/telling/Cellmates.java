@@ -55,6 +55,11 @@ public final class Cellmates implements Cell {
   }
 
   @Override
+  public boolean leavesUntold() {
+    return tally != null;
+  }
+
+  @Override
   public boolean announce(int fingerprint) {
     if (tally == null) {
       return false;

@@ -120,7 +120,7 @@ public final class Teller implements Telling {
   }
 
   /** Whether an accusation with that fingerprint is untold, logged or not. */
-  public boolean holds(int fingerprint) {
+  boolean holds(int fingerprint) {
     return kept.contains(fingerprint)
         || (unsealed != null && unsealed.kept().contains(fingerprint))
         || !heldBack.withFingerprint(fingerprint).isEmpty();
@@ -155,8 +155,8 @@ public final class Teller implements Telling {
           Math.floorMod(next, HeldBack.BUCKETS),
           nowMillis,
           held -> {
-            if (isWanted(held.prefix(), held.stampMillis())) {
-              want(held.prefix(), uptimeMillis);
+            if (!cell.leavesUntold() || !isCold(held.prefix())) {
+              wantUnlessQuiet(held, uptimeMillis);
             }
           });
     }
@@ -198,11 +198,11 @@ public final class Teller implements Telling {
     var items = new ArrayList<News.Item>();
     for (Entry entry : entries) {
       Prefix prefix = entry.prefix();
-      boolean mayWait = entry.kind() == Kind.ATTACK && heldBack.hasRoomFor(prefix);
-      if (mayWait && isQuiet(prefix, stampMillis)) {
-        page.quiet().add(entry);
-      } else if (mayWait && page.kept().contains(Fingerprint.of(prefix)) && isCold(prefix)) {
-        page.cold().add(entry);
+      boolean isCold = page.kept().contains(Fingerprint.of(prefix)) && isCold(prefix);
+      if (entry.kind() == Kind.ATTACK
+          && (isCold || isQuiet(prefix, stampMillis))
+          && heldBack.hasRoomFor(prefix)) {
+        (isCold ? page.cold() : page.quiet()).add(entry);
       } else {
         items.add(News.Item.of(entry));
       }

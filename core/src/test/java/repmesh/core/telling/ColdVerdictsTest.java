@@ -37,7 +37,31 @@ class ColdVerdictsTest {
     small.accuseSlowly(PREFIX, 0);
 
     assertThat(small.members.getFirst().hasTold(PREFIX)).isTrue();
-    assertThat(small.messages).isZero();
+    assertThat(small.sentAtMillis).isEmpty();
+  }
+
+  @Test
+  void aCellThatHasBecomeTooSmallTellsWhatItHeld() {
+    cell.accuseSlowly(PREFIX, 0, 1);
+
+    cell.shrinkTo(8);
+    cell.runFor(5_000);
+
+    assertThat(cell.untold(PREFIX)).isZero();
+  }
+
+  @Test
+  void cellmatesAreToldOnlyAsBundlesLeave() {
+    cell.bundleMillis = 40;
+    cell.runFor(100);
+    cell.sentAtMillis.clear();
+
+    for (int i = 1; i <= 20; i++) {
+      cell.members.getFirst().accuse(Prefix.v4(i << 24, 24));
+      cell.runFor(100);
+    }
+
+    assertThat(cell.sentAtMillis).isNotEmpty().allMatch(millis -> millis % 40 == 0);
   }
 
   @Test

@@ -38,10 +38,11 @@ final class TestCell implements Clock {
   final FixedDemand demand;
   final List<Member> members = new ArrayList<>();
   BiPredicate<Integer, Integer> loses = (_, _) -> false;
-  int messages;
+  long bundleMillis = STEP_MILLIS;
+  final List<Long> sentAtMillis = new ArrayList<>();
   private final Rules rules =
       new Rules(0.21, LIFE_MILLIS, 0, Profile.scaledDown(9, 1, 1).leavingUntold(12));
-  private final Directory directory;
+  private Directory directory;
   private final Queue<Sent> onTheWire = new ArrayDeque<>();
   private long uptimeMillis;
 
@@ -126,7 +127,7 @@ final class TestCell implements Clock {
       if (teller.dueMillis(uptimeMillis, !waiting.isEmpty()) <= uptimeMillis) {
         seal();
       }
-      exchange.poll(uptimeMillis);
+      exchange.poll(uptimeMillis / bundleMillis * bundleMillis);
     }
 
     private void receive(int peer, Message message) {
@@ -139,7 +140,7 @@ final class TestCell implements Clock {
 
     @Override
     public void send(int peer, Message message) {
-      messages++;
+      sentAtMillis.add(uptimeMillis);
       onTheWire.add(new Sent(seat, peer, Wire.encode(message)));
     }
 
@@ -165,6 +166,13 @@ final class TestCell implements Clock {
       members.add(new Member(members.size()));
     }
     runFor(5_000);
+  }
+
+  /** The members' next lives have a roster in which only so many of them are left. */
+  void shrinkTo(int seats) {
+    directory = new Directory(Seats.roster(seats), rules.profile());
+    members.subList(seats, members.size()).forEach(member -> member.isAlive = false);
+    members.subList(0, seats).forEach(Member::start);
   }
 
   void runFor(long millis) {

@@ -36,6 +36,17 @@ public final class SimulatedCell {
       this.place = place;
     }
 
+    void crowd(int fingerprint) {
+      if (teller != null && tally.isCrowded(place, fingerprint, nowMillis)) {
+        teller.crowded(fingerprint, nowMillis);
+      }
+    }
+
+    @Override
+    public boolean leavesUntold() {
+      return leavesUntold;
+    }
+
     @Override
     public boolean announce(int fingerprint) {
       if (leavesUntold) {
@@ -60,14 +71,6 @@ public final class SimulatedCell {
     for (int place = 0; place < members.length; place++) {
       members[place] = new Member(place);
     }
-  }
-
-  public IntList seats() {
-    return seats;
-  }
-
-  public boolean leavesUntold() {
-    return leavesUntold;
   }
 
   public Cell seenBy(int seat) {
@@ -100,19 +103,20 @@ public final class SimulatedCell {
     }
   }
 
-  /** An accusation that leaves its author's view uncrowded crowds no other's. */
+  /**
+   * An accusation that leaves its author's view uncrowded crowds no other's. Beyond the cell's
+   * limit the others have told already.
+   */
   private void spread(int from, int fingerprint) {
     tally.add(from, fingerprint, 0, nowMillis);
-    if (tally.isCrowded(from, fingerprint, nowMillis)) {
-      BitSet accusers = tally.accusers(fingerprint, nowMillis);
-      for (int at = accusers.nextSetBit(0); at >= 0; at = accusers.nextSetBit(at + 1)) {
-        Teller teller = members[at].teller;
-        if (teller != null
-            && teller.holds(fingerprint)
-            && tally.isCrowded(at, fingerprint, nowMillis)) {
-          teller.crowded(fingerprint, nowMillis);
-        }
-      }
+    if (!tally.isCrowded(from, fingerprint, nowMillis)) {
+      return;
+    }
+    BitSet accusers = tally.accusers(fingerprint, nowMillis);
+    if (accusers.cardinality() > tally.limit()) {
+      members[from].crowd(fingerprint);
+    } else {
+      accusers.stream().forEach(place -> members[place].crowd(fingerprint));
     }
   }
 }

@@ -223,6 +223,11 @@ final class Scribe implements Demand {
   /** A colluder that ignores the rule, and leaves nothing cold untold. */
   private static final class NoRoom implements Cell {
     @Override
+    public boolean leavesUntold() {
+      return false;
+    }
+
+    @Override
     public boolean announce(int fingerprint) {
       return false;
     }
