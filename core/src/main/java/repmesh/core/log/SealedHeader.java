@@ -1,5 +1,7 @@
 package repmesh.core.log;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -23,6 +25,18 @@ public record SealedHeader(Header header, byte[] seal) {
 
   boolean isSignedBy(Key author, Hash mesh, Verifier verifier) {
     return verifier.verify(author, Domain.SEAL.message(mesh, header::write), seal);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SealedHeader that
+        && header.equals(that.header)
+        && Arrays.equals(seal, that.seal);
+  }
+
+  @Override
+  public int hashCode() {
+    return header.hashCode();
   }
 
   public static SealedHeader read(ByteReader in) {

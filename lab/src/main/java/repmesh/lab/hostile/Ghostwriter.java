@@ -22,8 +22,6 @@ import repmesh.core.roster.Signer;
 
 /** Seals pages on one branch of a log, with no draft and no witness. */
 final class Ghostwriter {
-  private static final byte[] NO_ENTRIES = ByteWriter.encode(new Body(List.of(), List.of())::write);
-
   private final Means means;
   private final Signer signer;
   private Header last;
@@ -69,6 +67,11 @@ final class Ghostwriter {
   }
 
   Page write(News news, long wantedMillis) {
+    return write(List.of(), news, wantedMillis);
+  }
+
+  Page write(List<Entry> entries, News news, long wantedMillis) {
+    byte[] body = ByteWriter.encode(new Body(entries, List.of())::write);
     long stampMillis = Math.max(wantedMillis, last.stampMillis());
     byte[] newsBytes = ByteWriter.encode(news::write);
     Allowance allowance = Allowance.toWrite(means.node().directory().roster(), last.reporter());
@@ -78,14 +81,14 @@ final class Ghostwriter {
             last.number() + 1,
             last.stampMillis(),
             stampMillis,
-            allowance.paidUntil(last.paidUntilMillis(), stampMillis, news.size()),
+            allowance.paidUntil(
+                last.paidUntilMillis(), stampMillis, Math.max(entries.size(), news.size())),
             allowance.quota().usedUntil(last, stampMillis, news),
             last.nextSeq(),
-            0,
+            entries.size(),
             last.number() == 0 ? Hash.NONE : last.hash(),
-            EntryTree.hashOf(NO_ENTRIES),
+            EntryTree.hashOf(body),
             Hash.of(newsBytes));
-    return new Page(
-        last, newsBytes, NO_ENTRIES, SealedHeader.sign(last, means.mesh(), signer).seal());
+    return new Page(last, newsBytes, body, SealedHeader.sign(last, means.mesh(), signer).seal());
   }
 }

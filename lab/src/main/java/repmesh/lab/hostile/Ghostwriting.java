@@ -159,7 +159,7 @@ final class Ghostwriting {
   }
 
   /** From the strike on, the honest node inside gets no receipts, so it seals nothing more. */
-  private static Tactic takeOver(Means means, Consumer<Ghostwriter> play) {
+  static Tactic takeOver(Means means, Consumer<Ghostwriter> play) {
     return new Tactic() {
       private boolean taken;
 
@@ -183,7 +183,7 @@ final class Ghostwriting {
     return List.of(means.pact().victim());
   }
 
-  private static void show(Means means, Page page, List<Integer> peers) {
+  static void show(Means means, Page page, List<Integer> peers) {
     var relay = new Relay(List.of(page.bulletin()));
     peers.forEach(peer -> means.send(peer, relay));
   }

@@ -37,6 +37,10 @@ public enum Trick {
   TWIN_GUESTS,
   /** Sends pages, proofs and rosters in others' names. */
   FORGE,
+  /** Passes on accusations of an innocent prefix that other seats never made. */
+  FORGE_EXCERPTS,
+  /** Logs accusations with the victim alone, and leaves it to the victim to tell them. */
+  LEAVE_UNTOLD,
   REPLAY,
   /** Gives receipts for pages that it does not store. */
   STORE_NOTHING,
@@ -85,6 +89,8 @@ public enum Trick {
       case FALSE_QUORUMS -> Ghostwriting.falseQuorums(means);
       case TWIN_GUESTS -> Ghostwriting.twinGuests(means);
       case FORGE -> new Forging(means);
+      case FORGE_EXCERPTS -> Quoting.forge(means);
+      case LEAVE_UNTOLD -> Quoting.leaveUntold(means);
       case REPLAY -> new Replaying(means);
       case STORE_NOTHING -> FalseWitness.storeNothing(means);
       case LIE_ABOUT_TAILS -> FalseWitness.lieAboutTails(means);

@@ -38,6 +38,20 @@ class CostRegressionTest {
     assertIsPaidFor(recipe);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "message=Relay pages=16 items=10000 news=excerpts",
+        "message=Relay pages=16 items=10000 news=excerpts count=3000 prefixes=same-hash ages=random",
+        "message=Relay frames=64 fresh=no items=10000 news=excerpts from=guest",
+        "message=Keep frames=16 items=10000 news=untold prefixes=long",
+        "message=Keep frames=16 items=10000 news=untold prefixes=one confidences=falling",
+        "message=Keep frames=1000 items=1 news=untold",
+      })
+  void excerptsAndTheEntriesThatCallForThemArePaidFor(String recipe) {
+    assertIsPaidFor(recipe);
+  }
+
   static Stream<String> messages() {
     return Recipe.MESSAGES.stream();
   }

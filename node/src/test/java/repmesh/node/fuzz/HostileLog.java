@@ -1,7 +1,9 @@
 package repmesh.node.fuzz;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
+import java.util.List;
 import java.util.SplittableRandom;
 import repmesh.core.bytes.BitWriter;
 import repmesh.core.bytes.ByteWriter;
@@ -11,6 +13,7 @@ import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.EntryTree;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -63,15 +66,18 @@ final class HostileLog {
     long stamp = Math.clamp(last.paidUntilMillis(), earliest, nowMillis);
     News news = news(stamp);
     byte[] newsBytes = recipe.is(Trait.PADDING, "news") ? padded() : ByteWriter.encode(news::write);
-    int entries = recipe.is(Trait.PADDING, "body") ? news.items().size() : 0;
-    byte[] body = body(entries);
+    List<Entry> untold =
+        recipe.is(Trait.NEWS, "untold") ? accusations(recipe.number(Trait.ITEMS)) : List.of();
+    boolean padsBody = recipe.is(Trait.PADDING, "body");
+    int entries = padsBody ? news.items().size() : untold.size();
+    byte[] body = padsBody ? body(entries) : ByteWriter.encode(new Body(untold, List.of())::write);
     var header =
         new Header(
             last.reporter(),
             last.number() + 1,
             last.stampMillis(),
             stamp,
-            allowance.paidUntil(last.paidUntilMillis(), stamp, news.size()),
+            allowance.paidUntil(last.paidUntilMillis(), stamp, Math.max(entries, news.size())),
             allowance.quota().usedUntil(last, stamp, news),
             last.nextSeq(),
             entries,
@@ -99,7 +105,51 @@ final class HostileLog {
     };
   }
 
+  private List<Entry> accusations(int count) {
+    var entries = new ArrayList<Entry>();
+    while (entries.size() < count) {
+      int confidence = Entry.CERTAIN - along(Trait.CONFIDENCES, Entry.CERTAIN);
+      entries.add(new Entry(Kind.ATTACK, nextPrefix(), Category.SCAN, confidence));
+    }
+    return entries;
+  }
+
+  /** Of pages in the liar's name that it never logged: small ones, or else a few of the largest. */
+  private News excerpts(long stampMillis) {
+    var excerpts = new ArrayList<Excerpt>();
+    int entries = Math.min(recipe.number(Trait.COUNT), Header.MAX_ENTRIES);
+    for (int size = 0; size < recipe.number(Trait.ITEMS); size += excerpts.getLast().size()) {
+      byte[] body = ByteWriter.encode(new Body(accusations(entries), List.of())::write);
+      long stamp = stampMillis - along(Trait.AGES, SPAN_MILLIS);
+      var header =
+          new Header(
+              Cast.LIAR,
+              drawn,
+              0,
+              stamp,
+              stamp,
+              stamp,
+              1,
+              entries,
+              Hash.NONE,
+              EntryTree.hashOf(body),
+              Hash.NONE);
+      var offsets = new BitSet();
+      offsets.set(0, Math.min(entries, 1 + random.nextInt(2) * (Excerpt.MAX_ENTRIES - 1)));
+      excerpts.add(
+          Excerpt.of(
+              new Page(header, new byte[0], body, new byte[Signer.SIGNATURE_BYTES]), offsets));
+    }
+    return News.NONE.carrying(excerpts);
+  }
+
   private News news(long stampMillis) {
+    if (recipe.is(Trait.NEWS, "excerpts")) {
+      return excerpts(stampMillis);
+    }
+    if (recipe.is(Trait.NEWS, "untold")) {
+      return News.NONE.markedBehind();
+    }
     var told = new ArrayList<News.Item>();
     var notices = new ArrayList<Notice>();
     Kind kind =

@@ -2,6 +2,7 @@ package repmesh.node.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -11,6 +12,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
@@ -38,6 +40,8 @@ final class PageTarget implements Target {
         page.news(),
         page.body(),
         ByteWriter.encode(notices::write),
+        ByteWriter.encode(
+            News.NONE.carrying(List.of(Excerpt.of(page, BitSet.valueOf(new long[] {1}))))::write),
         ByteWriter.encode(prefix::write));
   }
 
@@ -63,7 +67,10 @@ final class PageTarget implements Target {
     } catch (MalformedException _) {
       return;
     }
-    assertThat(ByteWriter.encode(new News(news.items().reversed(), news.notices())::write))
+    assertThat(
+            ByteWriter.encode(
+                new News(news.items().reversed(), news.notices(), news.excerpts(), news.behind())
+                    ::write))
         .isEqualTo(input);
     assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
   }
@@ -73,7 +80,9 @@ final class PageTarget implements Target {
     News news = News.read(in);
     return new News(
         news.items().stream().sorted(Comparator.comparing(News.Item::toString)).toList(),
-        news.notices());
+        news.notices(),
+        news.excerpts(),
+        news.behind());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */

@@ -31,7 +31,7 @@ record Recipe(Map<Trait, String> choices) {
     /** How many invitations, and how many proofs of forks. */
     PAPERS("0 8 8000"),
     ITEMS("1 100 2000 10000"),
-    NEWS("attacks clears confirmed benign notices called"),
+    NEWS("attacks clears confirmed benign notices called excerpts untold"),
     PREFIXES("scattered one few consecutive long same-hash same-rank"),
     AGES("none rising falling random"),
     CONFIDENCES("same rising falling random"),
