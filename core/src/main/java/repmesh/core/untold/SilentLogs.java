@@ -12,9 +12,6 @@ import repmesh.core.log.News;
  * dead, cut off, unable to write or behind with telling is all the same here.
  */
 final class SilentLogs {
-  /** How much later than its heartbeat a healthy reporter's page may come. */
-  private static final long LATE_MILLIS = 1_500;
-
   /** By log, the stamp of the last page that was not behind. */
   private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
 
@@ -28,7 +25,7 @@ final class SilentLogs {
 
   /** A healthy reporter now seals a page at least this often. */
   void expectEvery(long gapMillis) {
-    patienceMillis = gapMillis + LATE_MILLIS;
+    patienceMillis = gapMillis + UntoldVerdicts.LATE_MILLIS;
   }
 
   /** When the log fell silent, or will if nothing more comes. */

@@ -14,6 +14,9 @@ import repmesh.core.telling.Pace;
 
 /** Counts the excerpts that others carry, and chooses those that this node's pages do. */
 public final class UntoldVerdicts {
+  /** How much later than its heartbeat a healthy reporter's page may come. */
+  public static final long LATE_MILLIS = 1_500;
+
   /**
    * Excerpts leave alone what the quota reserves for this node's own untold accusations, but for so
    * much of a page. That is less than the quota gains meanwhile.

@@ -152,6 +152,12 @@ public final class Rig implements AutoCloseable {
                 s -> new Scribe(s, cast, view, cells.get(cast.cellOf(s)), peers.streams(), pulse))
             .toList();
     scribes.forEach(scribe -> refused[scribe.seat] = scribe.refused());
+    for (Scribe scribe : scribes) {
+      if (trace.faults().stream().anyMatch(fault -> fault.targets().contains(scribe.seat))) {
+        scribe.leaveTo(
+            new Carriers(scribe.seat, cast, (seat, excerpt) -> shiftOf(seat).carry(seat, excerpt)));
+      }
+    }
     var feed = new Feed(trace.events(seats), tap, pulse);
     List<SimulatedCell> own =
         IntStream.range(0, cells.size()).filter(hasCell).mapToObj(cells::get).toList();

@@ -1,5 +1,6 @@
 package repmesh.lab.rig;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -12,6 +13,7 @@ import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Entry;
 import repmesh.core.log.EntryTree;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -25,7 +27,9 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.table.Salt;
 import repmesh.core.telling.Cell;
 import repmesh.core.telling.CellExchange;
+import repmesh.core.telling.Pace;
 import repmesh.core.telling.Teller;
+import repmesh.core.untold.UntoldVerdicts;
 import repmesh.core.wire.Message.AllAccused;
 import repmesh.lab.pace.SimulatedCell;
 
@@ -46,6 +50,10 @@ final class Scribe implements Demand {
   private final List<Entry> entries = new ArrayList<>();
   private final List<Body.Request> requests = new ArrayList<>();
   private final BitSet refused = new BitSet();
+  private final ArrayDeque<Excerpt> excerpts = new ArrayDeque<>();
+  private final Pace pace;
+  private @Nullable Carriers carriers;
+  private long carriedAtMillis;
   private int offered;
   private int offeredAtDraft;
   private Header last;
@@ -64,6 +72,7 @@ final class Scribe implements Demand {
     boolean isHeard = cast.cellOf(seat) == cast.cellOf(cast.node);
     cell.join(seat, teller, isHeard ? one -> streams.announced(seat, one) : _ -> {});
     allowance = Allowance.toWrite(cast.directory.roster(), seat);
+    pace = Pace.of(cast.seats());
     random = new SplittableRandom(seat);
     last = Header.origin(seat);
   }
@@ -86,6 +95,15 @@ final class Scribe implements Demand {
     return CellExchange.allHeld(teller, cast.clock.wallMillis());
   }
 
+  /** This seat is to die, and these witnesses will speak for it. */
+  void leaveTo(Carriers witnesses) {
+    carriers = witnesses;
+  }
+
+  void carry(Excerpt excerpt) {
+    excerpts.add(excerpt);
+  }
+
   void notice(Notice notice) {
     notices.add(notice);
   }
@@ -102,10 +120,12 @@ final class Scribe implements Demand {
     }
     if (!cast.isAlive(seat)) {
       loseWhatWaits();
+      haveWitnessesSpeak(uptimeMillis, stampMillis);
       return null;
     }
+    boolean carries = !excerpts.isEmpty() && uptimeMillis >= carriedAtMillis + pace.hurryMillis();
     if (uptimeMillis < freeAtMillis
-        || uptimeMillis < teller.dueMillis(uptimeMillis, !entries.isEmpty())) {
+        || (!carries && uptimeMillis < teller.dueMillis(uptimeMillis, !entries.isEmpty()))) {
       return null;
     }
     if (floods) {
@@ -169,6 +189,31 @@ final class Scribe implements Demand {
     requests.clear();
   }
 
+  private void haveWitnessesSpeak(long uptimeMillis, long stampMillis) {
+    if (carriers == null
+        || stampMillis - carriers.lastStampMillis()
+            < pace.heartbeatMillis() + UntoldVerdicts.LATE_MILLIS) {
+      return;
+    }
+    carriers.passOnTail(prefix -> headroom(prefix) == BLOCKED);
+    if (teller.hasNews()) {
+      carriers.passOn(
+          teller.tell(List.of(), stampMillis, uptimeMillis, News.MAX_ITEMS).items(), stampMillis);
+      teller.sealed(stampMillis, uptimeMillis);
+    }
+  }
+
+  private News withExcerpts(News own, int room, long uptimeMillis) {
+    var taken = new ArrayList<Excerpt>();
+    int left = (room - own.size()) * 3 / 4;
+    while (!excerpts.isEmpty() && excerpts.getFirst().size() <= left) {
+      left -= excerpts.getFirst().size();
+      taken.add(excerpts.removeFirst());
+    }
+    carriedAtMillis = taken.isEmpty() && excerpts.isEmpty() ? carriedAtMillis : uptimeMillis;
+    return own.carrying(taken);
+  }
+
   /** Leaves half the allowance for the colluder's part in the trace. */
   private void flood(long uptimeMillis, long stampMillis) {
     long due = cast.floodPerSecond(seat) * (uptimeMillis - floodedAtMillis) / 1_000;
@@ -184,11 +229,14 @@ final class Scribe implements Demand {
 
   /** Only a witness ever sees the entries, so those of other logs are not written out. */
   private Page draft(long uptimeMillis, long stampMillis, int room) {
-    News news = teller.tell(entries, stampMillis, uptimeMillis, Math.min(room, News.MAX_ITEMS));
+    int newsRoom = Math.min(room, News.MAX_ITEMS);
+    News news =
+        withExcerpts(
+            teller.tell(entries, stampMillis, uptimeMillis, newsRoom), newsRoom, uptimeMillis);
     teller.sealed(stampMillis, uptimeMillis);
     byte[] newsBytes = ByteWriter.encode(news::write);
     byte[] body =
-        cast.nodeWitnesses(seat)
+        cast.nodeWitnesses(seat) || carriers != null
             ? ByteWriter.encode(new Body(entries, requests)::write)
             : new byte[0];
     last =
@@ -211,8 +259,12 @@ final class Scribe implements Demand {
     var page =
         new Page(
             last, newsBytes, body, SealedHeader.sign(last, cast.meshId(), cast.key(seat)).seal());
+    if (carriers != null) {
+      carriers.sealed(page);
+    }
     pulse.pages.increment();
-    pulse.items.add(news.size());
+    pulse.items.add(news.items().size() + news.notices().size());
+    news.excerpts().forEach(excerpt -> pulse.items.add(excerpt.items().size()));
     pulse.newsBytes.add(newsBytes.length);
     Sequel relayed = Sequel.of(page.bulletin());
     pulse.headerBytes.add(

@@ -10,6 +10,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
@@ -85,6 +86,10 @@ final class Shift implements AutoCloseable {
 
   void allAccused(int seat, Consumer<AllAccused> done) {
     tasks.add(() -> done.accept(scribes.get(seat).allAccused()));
+  }
+
+  void carry(int seat, Excerpt excerpt) {
+    tasks.add(() -> scribes.get(seat).carry(excerpt));
   }
 
   void noticed(List<Notice> notices) {

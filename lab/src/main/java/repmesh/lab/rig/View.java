@@ -17,6 +17,7 @@ import repmesh.core.decision.Demand;
 import repmesh.core.host.Links;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
+import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
@@ -191,13 +192,20 @@ final class View implements AutoCloseable {
             : new News(
                 all.items().stream().filter(item -> !Flood.contains(item.prefix())).toList(),
                 all.notices());
+    count(bulletin.header(), news);
+    all.excerpts()
+        .forEach(excerpt -> count(excerpt.header(), new News(excerpt.items(), List.of())));
+  }
+
+  private void count(Header page, News news) {
     List<Prefix> prefixes = news.items().stream().map(News.Item::prefix).toList();
     strand.after(
         0,
         () -> {
           if (!closed) {
-            judgement.count(bulletin.header(), news);
-            stampsMillis[bulletin.reporter()] = bulletin.header().stampMillis();
+            judgement.count(page, news);
+            stampsMillis[page.reporter()] =
+                Math.max(stampsMillis[page.reporter()], page.stampMillis());
             publish(prefixes);
           }
         });
