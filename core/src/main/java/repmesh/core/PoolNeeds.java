@@ -28,7 +28,7 @@ record PoolNeeds(Self self, Rules rules, DecisionEngine pool, Teller teller) imp
 
   @Override
   public boolean isBlocked(Prefix prefix) {
-    return pool.headroom(prefix) == Demand.BLOCKED;
+    return pool.headroom(prefix) == Demand.BLOCKED && !pool.mayBeContested(prefix);
   }
 
   @Override

@@ -338,14 +338,14 @@ public final class DecisionEngine implements Evidence, Demand {
   }
 
   /** Other nodes may have counted forkers' clears, so a lift can be carried with fewer here. */
-  private boolean mayBeContested(WarmPrefix warm) {
-    return evidence.bound(warm.prefix, CLEAR) >= scales.leastBoundWithForkers();
+  public boolean mayBeContested(Prefix prefix) {
+    return evidence.bound(prefix, CLEAR) >= scales.leastBoundWithForkers();
   }
 
   private long reviewRenewal(WarmPrefix warm, long nowMillis) {
     long beforeMillis = warm.renewal.quietUntilMillis();
     long dueMillis = NOT_DUE;
-    if (warm.held.blocks() && !mayBeContested(warm)) {
+    if (warm.held.blocks() && !mayBeContested(warm.prefix)) {
       dueMillis = warm.renewal.review(warm.held.attackMillis(), nowMillis);
     } else {
       warm.renewal.wantAll();
@@ -363,7 +363,7 @@ public final class DecisionEngine implements Evidence, Demand {
             warm.isOverclaimed(ATTACK)
                 || warm.isOverclaimed(CLEAR)
                 || agreement.heard().hasAny(warm.prefix)
-                || (warm.held.blocks() && mayBeContested(warm)),
+                || (warm.held.blocks() && mayBeContested(warm.prefix)),
         nowMillis);
   }
 

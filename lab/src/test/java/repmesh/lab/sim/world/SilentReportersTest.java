@@ -11,6 +11,8 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.State;
@@ -40,6 +42,7 @@ class SilentReportersTest {
   private static final int GHOSTS = 9;
   private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
   private static final Entry ACCUSATION = accusation(ATTACKER, 100);
+  private static final Entry CLEAR = new Entry(Kind.CLEAR, ATTACKER, Category.SCAN, 100);
 
   private final World world =
       new World(
@@ -165,6 +168,24 @@ class SilentReportersTest {
         .allMatch(it -> it.node().blocks().getFirst().untilMillis() == accusedMillis + 360_000);
   }
 
+  /** The clears are a quorum from the time of the first, which the dead have answered since. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4, 5})
+  void oldClearsThatAreToppedUpNeverLiftWhatTheDeadHaveAccusedSince(int oldClears) {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(20_000);
+    post(live.subList(0, oldClears), CLEAR);
+    runFor(20_000);
+    ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    runFor(20_000);
+
+    post(live.subList(oldClears, 6), CLEAR);
+
+    world.timeline().runUntil(() -> !live.stream().allMatch(SilentReportersTest::blocks), 15_000);
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
   /** The one holder is given more than it may pass on, by a liar that never tells. */
   @Test
   void aFloodOfUntoldAccusationsIsCappedAndHoldsUpNoOtherLog() {
@@ -233,7 +254,11 @@ class SilentReportersTest {
   }
 
   private void accuse(List<Machine> accusers) {
-    accusers.forEach(it -> it.call(node -> node.post(List.of(ACCUSATION), null, _ -> {})));
+    post(accusers, ACCUSATION);
+  }
+
+  private static void post(List<Machine> sensors, Entry verdict) {
+    sensors.forEach(it -> it.call(node -> node.post(List.of(verdict), null, _ -> {})));
   }
 
   private void heartbeats(List<Machine> ghosts, int seconds, News news) {
