@@ -412,7 +412,9 @@ public final class MeshNode implements Inbox {
     fetcher.tick();
     inquiries.tick();
     teller.sweep(self.nowMillis(), self.uptimeMillis());
-    untold.tick();
+    if (gossip.keepsUp()) {
+      untold.tick();
+    }
     author.tick();
     repair.setRecovered(author.isWritable());
     repair.tick();

@@ -174,6 +174,11 @@ final class Gaps {
     }
   }
 
+  /** This node was not running, so its open requests have had no chance to be answered. */
+  void restartPatience() {
+    open.replaceAll((_, request) -> new Request(request.logs(), self.uptimeMillis()));
+  }
+
   /** Sends what there is room for. Only for when no news waits. */
   void flush() {
     if (byLog.isEmpty() && open.isEmpty()) {

@@ -99,6 +99,14 @@ public final class Gossip {
     return unreplayed.isEmpty();
   }
 
+  /**
+   * False while this node is short of CPU, and until it has filled in most of what it shed. Work
+   * that can wait should then, and a log that seems silent may not be.
+   */
+  public boolean keepsUp() {
+    return self.spareTime().hasAny(self.uptimeMillis()) && !gaps.areManyShed();
+  }
+
   /** A page that this node witnesses. Its seal has been checked. */
   public void witnessed(Page page) {
     pushed(self.number(), page.bulletin());
@@ -197,7 +205,7 @@ public final class Gossip {
       pulledAtMillis = now;
       pulls.flush();
     }
-    if (arrivals.isEmpty()) {
+    if (arrivals.isEmpty() && self.spareTime().hasAny(now)) {
       gaps.flush();
     }
     long due = Math.min(nextSwap, followers.flush());
@@ -211,6 +219,9 @@ public final class Gossip {
 
   public void tick() {
     logs.save();
+    if (self.spareTime().tick(self.uptimeMillis())) {
+      gaps.restartPatience();
+    }
     if (isFollowing()) {
       sources.tick();
     }
@@ -220,11 +231,16 @@ public final class Gossip {
     for (int taken = 0; taken < BATCHES_PER_POLL && !arrivals.isEmpty(); ) {
       Arrivals.Batch batch = arrivals.takeNext();
       int log = batch.pages.getFirst().reporter();
+      if (gaps.isShed(log)) {
+        continue;
+      }
       if (self.uptimeMillis() - batch.sinceMillis < SHED_MILLIS) {
         recent.chargeReads(self.rations(), batch.peer, () -> take(batch));
         taken++;
       } else if (sources.isSource(batch.peer, log)) {
-        gaps.shed(log);
+        // Finding each of its logs late in turn would take the time that the node lacks.
+        sources.logsFrom(batch.peer).forEach(gaps::shed);
+        sources.settle();
       }
     }
   }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
@@ -93,6 +94,10 @@ final class Sources {
     return current.get(log) == peer;
   }
 
+  IntStream logsFrom(int peer) {
+    return current.keySet().intStream().filter(log -> isSource(peer, log));
+  }
+
   /** A new page of the log came unasked. */
   void wasPrompt(int log) {
     if (!lateInARow.isEmpty()) {
@@ -165,11 +170,18 @@ final class Sources {
     if (changed || repeat) {
       grievances.values().removeIf(grievance -> grievance.isOver(now));
       assign(self.directory().reporters().stream(), repeat);
-    } else if (!unsettled.isEmpty()) {
-      assign(unsettled.intStream().mapToObj(self.directory()::get), false);
+      unsettled.clear();
     }
     changed = false;
-    unsettled.clear();
+    settle();
+  }
+
+  /** Tells sources now of the logs that have been paused or moved. */
+  void settle() {
+    if (!unsettled.isEmpty()) {
+      assign(unsettled.intStream().mapToObj(self.directory()::get), false);
+      unsettled.clear();
+    }
   }
 
   private void assign(Stream<Reporter> reporters, boolean repeat) {

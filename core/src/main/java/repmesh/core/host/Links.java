@@ -4,8 +4,9 @@ import repmesh.core.roster.Directory;
 import repmesh.core.wire.Message;
 
 /**
- * Authenticated, ordered links to peers, who are named by reporter number. What is sent may be lost
- * when a link fails, so the core asks again for whatever it needs.
+ * Authenticated links to peers, who are named by reporter number. Messages keep their order, except
+ * that others overtake those that {@link repmesh.core.wire.Wire#canWait}. What is sent may be lost
+ * when a link fails or the peer is short of CPU, so the core asks again for whatever it needs.
  */
 public interface Links {
   /**

@@ -26,6 +26,7 @@ public final class Self {
   private final Consumer<String> warnings;
   private final Rations rations;
   private final Queueing queueing = new Queueing();
+  private final SpareTime spareTime = new SpareTime();
   private final Map<String, long[]> counts = new HashMap<>();
   private List<Message> toItself = new ArrayList<>();
   private Directory directory;
@@ -97,6 +98,10 @@ public final class Self {
 
   public Queueing queueing() {
     return queueing;
+  }
+
+  public SpareTime spareTime() {
+    return spareTime;
   }
 
   /** For timeouts. */

@@ -129,12 +129,12 @@ class GapsTest {
     node.gossip.poll();
     node.gossip.tick();
     assertThat(node.heard).isEmpty();
-    assertThat(node.sent).contains(new Follow(List.of(AUTHOR), false));
+    assertThat(subscriptions()).containsExactly(false);
 
-    run(1_000, (_, pull) -> fromTheVault(pull));
+    run(2_000, (_, pull) -> fromTheVault(pull));
     node.gossip.tick();
     assertThat(node.gossip.logs().reached(AUTHOR)).isEqualTo(PAGES);
-    assertThat(node.sent).contains(new Follow(List.of(AUTHOR), true));
+    assertThat(subscriptions()).endsWith(true);
   }
 
   @Test
@@ -158,10 +158,32 @@ class GapsTest {
     node.gossip.poll();
     node.gossip.tick();
 
-    run(2_000, (_, _) -> null);
+    run(4_000, (_, _) -> null);
     node.gossip.tick();
 
-    assertThat(node.sent).contains(new Follow(List.of(AUTHOR), true));
+    assertThat(subscriptions()).endsWith(true);
+  }
+
+  @Test
+  void aNodeWhoseTicksAreLateAsksForNothingUntilTheyAreOnTime() {
+    node.gossip.tick();
+    node.gossip.want(CLAIMANT, AUTHOR, PAGES);
+    for (int i = 0; i < 20; i++) {
+      node.uptimeMillis += 500;
+      node.gossip.tick();
+      assertThat(node.sent(Pull.class)).isEmpty();
+    }
+
+    run(1_000, (_, pull) -> fromTheVault(pull));
+    assertThat(node.gossip.logs().reached(AUTHOR)).isEqualTo(PAGES);
+  }
+
+  /** Whether each message about following the author's log starts or stops it. */
+  private List<Boolean> subscriptions() {
+    return node.sent.stream()
+        .filter(it -> it instanceof Follow follow && follow.reporters().contains(AUTHOR))
+        .map(it -> ((Follow) it).on())
+        .toList();
   }
 
   private Pulled fromTheVault(Pull pull) {

@@ -1,7 +1,6 @@
 package repmesh.node.net;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -103,7 +102,7 @@ final class Link {
     channel
         .config()
         .setTcpNoDelay(true)
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(2))
+        .setRecvByteBufAllocator(new ReadSizes(traffic))
         .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
         .setWriteBufferWaterMark(UNSENT);
     channel.pipeline().addLast(meter, new Frames());
@@ -241,7 +240,8 @@ final class Link {
       } finally {
         ReferenceCountUtil.release(bytes);
       }
-      if (intake.hasFrame() && intake.bytes() > READ_AHEAD_BYTES) {
+      int mostBytes = traffic.hasReadEnoughForATurn() ? ReadSizes.SMALL_BYTES : READ_AHEAD_BYTES;
+      if (intake.hasFrame() && intake.bytes() > mostBytes) {
         channel.config().setAutoRead(false);
       }
       owner.readable(Link.this);

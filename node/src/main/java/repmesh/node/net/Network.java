@@ -49,6 +49,7 @@ public final class Network implements Links, AutoCloseable {
   private final FairQueue otherReaders = new FairQueue();
   private final ArrayDeque<Peer> writers = new ArrayDeque<>();
   private final InetSocketAddress address;
+  private long turnedNanos = System.nanoTime();
   private @Nullable Inbox inbox;
   private @Nullable Future<?> ticks;
 
@@ -174,17 +175,20 @@ public final class Network implements Links, AutoCloseable {
   }
 
   private long turn(LongSupplier poll) {
-    deliver(Priority.PROMPT, promptReaders);
-    deliver(Priority.CAN_WAIT, otherReaders);
+    traffic.bytesInAtLastTurn = traffic.bytesIn;
+    // On a slow machine, reading the sockets must not outrun the reading of what they brought.
+    deliver(Priority.PROMPT, promptReaders, Math.max(SLICE_NANOS, System.nanoTime() - turnedNanos));
+    deliver(Priority.CAN_WAIT, otherReaders, SLICE_NANOS);
     long dueMillis = poll.getAsLong();
     flush();
+    turnedNanos = System.nanoTime();
     return Math.min(dueMillis, switchboard.dial());
   }
 
-  private void deliver(Priority priority, FairQueue readers) {
+  private void deliver(Priority priority, FairQueue readers, long sliceNanos) {
     long startNanos = System.nanoTime();
     long nowNanos = startNanos;
-    while (!readers.isEmpty() && nowNanos - startNanos < SLICE_NANOS) {
+    while (!readers.isEmpty() && nowNanos - startNanos < sliceNanos) {
       Peer peer = switchboard.peer(readers.next());
       Link link = peer == null ? null : peer.link;
       if (peer == null || link == null || !link.hasFrame(priority)) {

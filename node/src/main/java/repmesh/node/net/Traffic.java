@@ -2,7 +2,10 @@ package repmesh.node.net;
 
 /** What all links together have carried, and what they hold in memory now. */
 final class Traffic {
+  private static final int TURN_BYTES = 256 << 10;
+
   long bytesIn;
+  long bytesInAtLastTurn;
   long bytesOut;
   long messagesIn;
   long messagesOut;
@@ -18,4 +21,8 @@ final class Traffic {
 
   /** Queued, on a link or for one, and not yet handed to a socket. */
   long heldOutBytes;
+
+  boolean hasReadEnoughForATurn() {
+    return bytesIn - bytesInAtLastTurn >= TURN_BYTES;
+  }
 }

@@ -1,0 +1,33 @@
+package repmesh.node.net;
+
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+
+/**
+ * Says how much to read from a socket at a time. Every ready socket is read before the core's next
+ * turn, so once much has been read since the last, the rest get only a little. A node that is far
+ * behind thus still answers small messages soon.
+ */
+final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
+  static final int SMALL_BYTES = 4 << 10;
+  private static final int LARGE_BYTES = 64 << 10;
+
+  private final Traffic traffic;
+
+  ReadSizes(Traffic traffic) {
+    super(2);
+    this.traffic = traffic;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Netty has no other type to return.
+  public Handle newHandle() {
+    return new MaxMessageHandle() {
+      @Override
+      public int guess() {
+        return !traffic.hasReadEnoughForATurn() && lastBytesRead() >= SMALL_BYTES
+            ? LARGE_BYTES
+            : SMALL_BYTES;
+      }
+    };
+  }
+}
