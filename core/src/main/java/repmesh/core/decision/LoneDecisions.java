@@ -28,7 +28,8 @@ final class LoneDecisions {
   /** Time for peers to take it from their own samples, if enough hold it after all. */
   private static final long DENIED_MILLIS = 4_000;
 
-  private static final int MOST_CHECKED = 2_000;
+  /** How many members are looked at in one check, for all decisions together. */
+private static final int MOST_CHECKED = 16_000;
 
   private static final class Lone {
     final IntSet holders;
@@ -46,7 +47,10 @@ final class LoneDecisions {
     /** Whether the evidence that is here could make other nodes back the quorum that leads. */
     boolean couldCarry(Quorums held, long nowMillis);
 
-    void withdraw(Prefix prefix, long nowMillis);
+    /** Whether all the evidence is here. */
+boolean tallies();
+
+void withdraw(Prefix prefix, long nowMillis);
   }
 
   private final long memoryMillis;
@@ -100,7 +104,7 @@ final class LoneDecisions {
   List<Quorums> check(
       Collection<PeerFeed> feeds, int liarsAtMost, long uptimeMillis, long nowMillis) {
     var shown = new ArrayList<Quorums>();
-    for (int left = Math.min(lone.size(), MOST_CHECKED); left > 0; left--) {
+    for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1); left > 0; left--) {
       Prefix prefix = lone.firstKey();
       Lone one = lone.getAndMoveToLast(prefix);
       Quorums held = table.get(prefix);
@@ -108,7 +112,10 @@ final class LoneDecisions {
         remove(prefix);
         continue;
       }
-      long deniers = feeds.stream().filter(feed -> denies(feed, one, held)).count();
+      int deniers = 0;
+      for (PeerFeed feed : feeds) {
+        deniers += denies(feed, one, held) ? 1 : 0;
+      }
       boolean isDenied =
           deniers > Math.max(liarsAtMost, feeds.size() / 2) && !owner.couldCarry(held, nowMillis);
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
@@ -124,9 +131,13 @@ final class LoneDecisions {
     return shown;
   }
 
-  /** That it lacks a quorum means nothing from a node that was not there to learn of it. */
-  private static boolean denies(PeerFeed feed, Lone one, Quorums held) {
-    return feed.progress().readMillis() >= one.decidedMillis
+  /**
+   * That it lacks a quorum means nothing from a node that was not there to learn of it. Nor does it
+   * from one that is behind, unless this node can see for itself that the votes are not there.
+   */
+  private boolean denies(PeerFeed feed, Lone one, Quorums held) {
+    PeerFeed.Progress progress = feed.progress();
+    return (owner.tallies() ? progress.readMillis() : progress.currentMillis()) >= one.decidedMillis
         && feed.informedSinceMillis() <= held.leadingMillis()
         && !one.holders.contains(feed.seat);
   }

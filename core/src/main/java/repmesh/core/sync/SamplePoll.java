@@ -15,8 +15,11 @@ final class SamplePoll {
   /** Once enough have answered, how long to wait for everyone else. */
   static final long GRACE_MILLIS = 500;
 
-  /** With no new answer for this long, the sample is too small. */
-  private static final long STUCK_MILLIS = 1_500;
+  /** With no new answer for this long, and too few members in reach, the sample is too small. */
+  private static final long DIALLING_MILLIS = 1_500;
+
+  /** The same if they are in reach. They may only be slow, and more questions would not help. */
+  private static final long STUCK_MILLIS = 4_000;
 
   /** Heads and credibility take less than this for each row of the roster. */
   private static final int BYTES_PER_ROW = 200;
@@ -87,7 +90,7 @@ final class SamplePoll {
       enoughAtMillis = Math.min(enoughAtMillis, now);
       return answers.size() == sample.size() || now - enoughAtMillis >= GRACE_MILLIS;
     }
-    if (now - progressedMillis > STUCK_MILLIS && !sample.isEverySeat()) {
+    if (!sample.isEverySeat() && isTooSmall(now - progressedMillis)) {
       sample = sample.resized(2 * sample.size());
       progressedMillis = now;
       askAtMillis = now;
@@ -97,6 +100,13 @@ final class SamplePoll {
       sample.seats().forEach((int peer) -> ask(peer));
     }
     return false;
+  }
+
+  private boolean isTooSmall(long stillMillis) {
+    return stillMillis > STUCK_MILLIS
+        || (stillMillis > DIALLING_MILLIS
+            && (answers.size() >= sample.majority()
+                || sample.seats().intStream().filter(self::isLinked).count() < sample.majority()));
   }
 
   private boolean hasEnough() {

@@ -22,7 +22,11 @@ public final class Trust {
   /** For so long, claims are still being scored. */
   public static final long REPLAY_MILLIS = Minutes.OPEN * Minutes.MILLIS;
 
+  
+  /** Weights are worked out so often, and in a large mesh at the cost of as many seats a second. */
   private static final long PUBLISH_EVERY_MILLIS = 500;
+
+  private static final int ROWS_PUBLISHED_PER_MILLI = 2;
 
   /** More than two honest nodes' mesh times differ. */
   private static final long SKEW_MILLIS = 2_000;
@@ -372,7 +376,8 @@ public final class Trust {
   }
 
   private boolean isTimeToPublish(long nowMillis) {
-    boolean isTime = nowMillis / PUBLISH_EVERY_MILLIS != publishedMillis / PUBLISH_EVERY_MILLIS;
+    long periodMillis = Math.max(PUBLISH_EVERY_MILLIS, rows() / ROWS_PUBLISHED_PER_MILLI);
+    boolean isTime = nowMillis / periodMillis != publishedMillis / periodMillis;
     publishedMillis = nowMillis;
     return isTime;
   }

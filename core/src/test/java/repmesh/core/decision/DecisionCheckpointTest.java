@@ -97,6 +97,22 @@ class DecisionCheckpointTest {
     assertThat(wasDenied).isEqualTo(blocks == 0);
   }
 
+  @Test
+  void peersThatAreBehindTakeNoBlockFromANodeWhoseEvidenceIsStillComing() {
+    blockAndSave(0, 1);
+    after.engine.restore(disk, START_MILLIS);
+    after.engine.lane().restart(Sample.draw(TestNode.roster(10), 0, 9, new SplittableRandom(1)));
+    TestNode behind = TestNode.open(Rules.DEFAULT, 10);
+    behind.lagMillis = 60_000;
+    for (int tick = 0; tick < 400; tick++) {
+      after.pass(TestNode.TICK_MILLIS);
+      after.read(_ -> behind);
+    }
+    after.open();
+
+    assertThat(after.blocks()).hasSize(1);
+  }
+
   private int blockAndSave(int from, int to) {
     IntStream.range(from, to)
         .forEach(n -> before.tell(ATTACK, Prefix.v4(n << 8, 24), 0, 3, START_MILLIS));
