@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntLists;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
@@ -18,12 +19,16 @@ public final class Cells {
   private final List<IntList> cells = new ArrayList<>();
   private final int[] cellOfRow;
 
+  /** A new key takes its seat's place, or it would move the witnesses of every log. */
+  private final int[] seatOfRow;
+
   public Cells(Roster roster, Profile profile) {
     int seats = roster.seatCount();
     double size = (double) seats / profile.witnessesFor(seats);
     var sites = new TreeMap<String, IntList>();
-    roster
-        .seats()
+    seatOfRow = roster.rows().stream().mapToInt(Reporter::seat).toArray();
+    roster.seats().stream()
+        .sorted(Comparator.comparingInt(Reporter::seat))
         .forEach(
             seat -> sites.computeIfAbsent(seat.site(), _ -> new IntArrayList()).add(seat.number()));
     var tinySites = new IntArrayList();
@@ -53,6 +58,7 @@ public final class Cells {
   }
 
   private Cells(Cells parts, int count) {
+    seatOfRow = parts.seatOfRow;
     int[] joined = new int[parts.count()];
     int seats = parts.cells.stream().mapToInt(IntList::size).sum();
     int placed = 0;
@@ -104,7 +110,8 @@ public final class Cells {
     long firstRank = -1;
     for (int i = 0; i < members.size(); i++) {
       int member = members.getInt(i);
-      long rank = member == log ? 0 : HashCommon.murmurHash3((long) log << 32 | member) >>> 1;
+      long rank =
+          member == log ? 0 : HashCommon.murmurHash3((long) log << 32 | seatOfRow[member]) >>> 1;
       if (rank > firstRank && able.test(member)) {
         first = member;
         firstRank = rank;

@@ -30,6 +30,22 @@ class CellsTest {
     assertThat(placed).isEqualTo(roster.seats().stream().map(Reporter::number).toList());
   }
 
+  /** An author that has lost its disk waits for its witnesses, so they must be who they were. */
+  @Example
+  void aNewKeyMovesNoWitnessButItself() {
+    Roster before = Seats.roster(20, 15, 9);
+    Roster after = before.rotate("s3", Seats.signer(99).key());
+    var old = new Cells(before, Profile.STANDARD);
+    var cells = new Cells(after, Profile.STANDARD);
+
+    for (int log = 4; log < before.seatCount(); log++) {
+      for (int cell = 0; cell < old.count(); cell++) {
+        assertThat(after.rows().get(cells.witness(cell, log)).seat())
+            .isEqualTo(old.witness(cell, log));
+      }
+    }
+  }
+
   @Example
   void inASmallMeshEveryoneIsACell() {
     assertThat(new Cells(Seats.roster(3), Profile.STANDARD).count()).isEqualTo(3);
