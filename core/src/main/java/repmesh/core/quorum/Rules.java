@@ -31,6 +31,14 @@ public record Rules(double threshold, long lifeMillis, long holdMillis, Profile 
     return Math.max(lifeMillis + 60_000, Trust.REPLAY_MILLIS);
   }
 
+  /**
+   * How old a verdict may be and still be worth telling. One that has expired still earns its hold,
+   * for as long as other nodes have time to count it and agree.
+   */
+  public long tellableMillis() {
+    return memoryMillis() - 35_000;
+  }
+
   /** Whether some node may block at this support. For explaining: the pool decides in integers. */
   public boolean isQuorum(double support) {
     return support >= threshold - 0.01 - 1e-9;

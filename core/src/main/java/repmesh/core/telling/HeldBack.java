@@ -29,12 +29,12 @@ final class HeldBack {
 
   record Accusation(Prefix prefix, int confidence, long stampMillis) {}
 
-  private final long lifeMillis;
+  private final long tellableMillis;
   private final Salt salt;
   private final long[][] buckets = new long[BUCKETS][];
 
-  HeldBack(long lifeMillis, Salt salt) {
-    this.lifeMillis = lifeMillis;
+  HeldBack(long tellableMillis, Salt salt) {
+    this.tellableMillis = tellableMillis;
     this.salt = salt;
     Arrays.fill(buckets, EMPTY);
   }
@@ -127,7 +127,7 @@ final class HeldBack {
   }
 
   private boolean hasExpired(long rest, long nowMillis) {
-    return stampIn(rest) + lifeMillis <= nowMillis;
+    return stampIn(rest) + tellableMillis <= nowMillis;
   }
 
   private static boolean isUsed(long[] bucket, int at) {

@@ -66,7 +66,7 @@ public final class Teller implements Telling {
   private final Demand demand;
   private final Cell cell;
   private final Profile profile;
-  private final long lifeMillis;
+  private final long tellableMillis;
   private final Salt salt;
   private final Hurry hurry;
   private final HeldBack heldBack;
@@ -88,11 +88,11 @@ public final class Teller implements Telling {
     this.demand = demand;
     this.cell = cell;
     this.profile = rules.profile();
-    this.lifeMillis = rules.lifeMillis();
+    this.tellableMillis = rules.tellableMillis();
     this.seats = seats;
     this.salt = salt;
     this.hurry = new Hurry(demand, profile, seats);
-    this.heldBack = new HeldBack(lifeMillis, salt);
+    this.heldBack = new HeldBack(tellableMillis, salt);
     this.wanted = new SaltedSet<>(salt);
     this.releasedMillis = new SaltedMap<>(salt);
     this.kept = new SaltedIntSet(salt);
@@ -269,7 +269,7 @@ public final class Teller implements Telling {
 
   @Override
   public long recallMillis() {
-    return lifeMillis;
+    return tellableMillis;
   }
 
   /** Whether it knows all that earlier lives of this node have left untold. */
@@ -363,7 +363,7 @@ public final class Teller implements Telling {
       page.released().add(prefix);
       for (Accusation held : all) {
         long age = Math.max(0, page.stampMillis() - held.stampMillis());
-        if (age < lifeMillis) {
+        if (age < tellableMillis) {
           int told = (int) (age < EXACT_AGE_MILLIS ? age : age / 1_000 * 1_000);
           items.add(new News.Item(Kind.ATTACK, prefix, held.confidence(), told));
         }
