@@ -157,7 +157,14 @@ public final class MeshNode implements Inbox {
     this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);
     this.ownVerdicts = new OwnVerdicts(author, judgement.decisions().local());
     this.repair =
-        new Repair(self, vault, fetcher, witness, gossip.logs()::head, freshness::hasWholeEvidence);
+        new Repair(
+            self,
+            vault,
+            fetcher,
+            witness,
+            gossip.logs()::head,
+            () -> condition() == Condition.FRESH,
+            freshness::hasWholeEvidence);
     this.inquiries =
         new Inquiries(
             self,

@@ -38,6 +38,9 @@ public final class Repair {
   /** Until the node has followed every log to the present, the heads are not the ends. */
   private final BooleanSupplier hasAllHeads;
 
+  private final BooleanSupplier isInTouch;
+  private boolean hadAllHeads;
+
   private final Inventories inventories;
   private final Backfill backfill;
   private final Every review = new Every(LogRepair.REVIEW_MILLIS);
@@ -61,12 +64,14 @@ public final class Repair {
       Fetcher fetcher,
       Witness witness,
       IntFunction<Header> heads,
+      BooleanSupplier isInTouch,
       BooleanSupplier hasAllHeads) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
     this.witness = witness;
     this.heads = heads;
+    this.isInTouch = isInTouch;
     this.hasAllHeads = hasAllHeads;
     var age = new MeshAge(self, vault);
     this.inventories = new Inventories(self, vault, age);
@@ -98,6 +103,10 @@ public final class Repair {
       unverify();
       return;
     }
+    if (hasAllHeads.getAsBoolean() && !hadAllHeads) {
+      unverify();
+    }
+    hadAllHeads = hasAllHeads.getAsBoolean();
     if (review.isDue(self.uptimeMillis()) || !hasReviewedTheRoster()) {
       review();
     }
@@ -114,7 +123,7 @@ public final class Repair {
   }
 
   public RepairStatus status() {
-    boolean isChecked = hasReviewedTheRoster() && canWork();
+    boolean isChecked = hasReviewedTheRoster() && canWork() && hadAllHeads;
     boolean lacksOnlyItsEnd =
         !isRecovered && isChecked && owed.intStream().allMatch(log -> repairOf(log).isRepaired());
     int logsLeft =
@@ -140,7 +149,7 @@ public final class Repair {
   }
 
   private boolean canWork() {
-    return hasAllHeads.getAsBoolean() && self.disk().failure() == null;
+    return isInTouch.getAsBoolean() && self.disk().failure() == null;
   }
 
   /** New guests can wait for the next review, or a liar could have one made at every tick. */

@@ -394,12 +394,12 @@ public final class DecisionEngine implements Evidence, Demand {
     }
 
     @Override
-public boolean tallies() {
-return scales.isCurrent();
-}
+    public boolean tallies() {
+      return scales.isCurrent();
+    }
 
-@Override
-public void withdraw(Prefix prefix, long nowMillis) {
+    @Override
+    public void withdraw(Prefix prefix, long nowMillis) {
       table.withdraw(prefix, nowMillis);
     }
   }

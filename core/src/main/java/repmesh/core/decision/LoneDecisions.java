@@ -29,7 +29,7 @@ final class LoneDecisions {
   private static final long DENIED_MILLIS = 4_000;
 
   /** How many members are looked at in one check, for all decisions together. */
-private static final int MOST_CHECKED = 16_000;
+  private static final int MOST_CHECKED = 16_000;
 
   private static final class Lone {
     final IntSet holders;
@@ -48,9 +48,9 @@ private static final int MOST_CHECKED = 16_000;
     boolean couldCarry(Quorums held, long nowMillis);
 
     /** Whether all the evidence is here. */
-boolean tallies();
+    boolean tallies();
 
-void withdraw(Prefix prefix, long nowMillis);
+    void withdraw(Prefix prefix, long nowMillis);
   }
 
   private final long memoryMillis;
@@ -104,7 +104,9 @@ void withdraw(Prefix prefix, long nowMillis);
   List<Quorums> check(
       Collection<PeerFeed> feeds, int liarsAtMost, long uptimeMillis, long nowMillis) {
     var shown = new ArrayList<Quorums>();
-    for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1); left > 0; left--) {
+    for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
+        left > 0;
+        left--) {
       Prefix prefix = lone.firstKey();
       Lone one = lone.getAndMoveToLast(prefix);
       Quorums held = table.get(prefix);

@@ -22,7 +22,6 @@ public final class Trust {
   /** For so long, claims are still being scored. */
   public static final long REPLAY_MILLIS = Minutes.OPEN * Minutes.MILLIS;
 
-  
   /** Weights are worked out so often, and in a large mesh at the cost of as many seats a second. */
   private static final long PUBLISH_EVERY_MILLIS = 500;
 

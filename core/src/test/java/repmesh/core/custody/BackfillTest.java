@@ -47,6 +47,7 @@ class BackfillTest {
               _ -> {},
               _ -> true),
           Header::origin,
+          () -> true,
           () -> true);
   private final Map<Integer, Vault> vaults = new HashMap<>();
   private final Map<Integer, List<Holding>> claims = new HashMap<>();

@@ -94,7 +94,8 @@ class HistoryBudgetTest {
             node.gossip.forkCheck(),
             _ -> {},
             _ -> true);
-    return new Repair(node.self, node.vault, fetcher, witness, Header::origin, () -> true);
+    return new Repair(
+        node.self, node.vault, fetcher, witness, Header::origin, () -> true, () -> true);
   }
 
   private long held() {

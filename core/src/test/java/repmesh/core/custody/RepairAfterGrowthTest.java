@@ -31,7 +31,7 @@ class RepairAfterGrowthTest {
       new Witness(
           node.self, node.vault, node.recent, fetcher, node.gossip.forkCheck(), _ -> {}, _ -> true);
   private final Repair repair =
-      new Repair(node.self, node.vault, fetcher, witness, Header::origin, () -> true);
+      new Repair(node.self, node.vault, fetcher, witness, Header::origin, () -> true, () -> true);
   private final Vault founders = new Vault(new MemoryDisk());
   private final Vault empty = new Vault(new MemoryDisk());
   private boolean foundersAnswer;

@@ -32,6 +32,7 @@ class RepairTest {
           new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
           witness,
           node.gossip.logs()::head,
+          () -> true,
           () -> true);
 
   @Test
