@@ -50,8 +50,8 @@ tests:
   - name: a node that is behind but says fresh, and not one that is stale
     interval: 1m
     input_series:
-      - {series: 'repmesh_news_age_seconds{job="repmesh", instance="a"}', values: 2x4 12x5}
-      - {series: 'repmesh_news_age_seconds{job="repmesh", instance="b"}', values: 90x10}
+      - {series: 'repmesh_lag_seconds{job="repmesh", instance="a"}', values: 2x4 7x5}
+      - {series: 'repmesh_lag_seconds{job="repmesh", instance="b"}', values: 90x10}
       - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x10}
       - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 0x10}
     alert_rule_test:
@@ -62,6 +62,24 @@ tests:
           - exp_labels: {severity: warning, job: repmesh, instance: a}
             exp_annotations:
               summary: "a hears the mesh late, so it blocks late. Check its CPU and its links."
+
+  - name: evidence that stays partial at a fresh node, and not after a start or at a stale one
+    interval: 1m
+    input_series:
+      - {series: 'repmesh_evidence_partial{job="repmesh", instance="a"}', values: 1x15}
+      - {series: 'repmesh_evidence_partial{job="repmesh", instance="b"}', values: 1x15}
+      - {series: 'repmesh_evidence_partial{job="repmesh", instance="c"}', values: 1x5 0x9}
+      - {series: 'repmesh_state{job="repmesh", instance="a", state="fresh"}', values: 1x15}
+      - {series: 'repmesh_state{job="repmesh", instance="b", state="fresh"}', values: 0x15}
+      - {series: 'repmesh_state{job="repmesh", instance="c", state="fresh"}', values: 1x15}
+    alert_rule_test:
+      - {alertname: RepmeshEvidencePartial, eval_time: 9m}
+      - alertname: RepmeshEvidencePartial
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: repmesh, instance: a}
+            exp_annotations:
+              summary: "a has taken its blocks from its peers for 10 minutes, and cannot count for itself. Check its CPU and its links."
 
   - name: a fresh node that cannot write
     interval: 1m

@@ -25,11 +25,18 @@ groups:
           summary: "{{ $labels.instance }} has not caught up in 10 minutes. Check its CPU and its links."
 
       - alert: RepmeshNodeBehind
-        expr: repmesh_news_age_seconds > 5 and ignoring (state) repmesh_state{state="fresh"} == 1
+        expr: repmesh_lag_seconds > 5 and ignoring (state) repmesh_state{state="fresh"} == 1
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} hears the mesh late, so it blocks late. Check its CPU and its links."
+
+      - alert: RepmeshEvidencePartial
+        expr: repmesh_evidence_partial == 1 and ignoring (state) repmesh_state{state="fresh"} == 1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has taken its blocks from its peers for 10 minutes, and cannot count for itself. Check its CPU and its links."
 
       - alert: RepmeshCannotWrite
         expr: repmesh_writable == 0 and ignoring (state) repmesh_state{state="fresh"} == 1

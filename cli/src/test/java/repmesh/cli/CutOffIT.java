@@ -92,5 +92,6 @@ class CutOffIT {
   private static void assertStale(JsonNode decision, String state) {
     assertThat(decision.required("state").asString()).isEqualTo(state);
     assertThat(decision.required("stale").asBoolean()).isTrue();
+    assertThat(decision.required("partial").asBoolean()).isTrue();
   }
 }

@@ -281,10 +281,16 @@ public final class MeshNode implements Inbox {
     return freshness.condition();
   }
 
+  /** A node can be fresh by its sample's word, and still lack evidence. */
+  public boolean hasWholeEvidence() {
+    return freshness.hasWholeEvidence();
+  }
+
   public Status status() {
     return new Status(
         self.reporter(),
         condition(),
+        freshness.status(),
         author.isWritable(),
         self.clockErrorMillis(),
         registry.forked(),

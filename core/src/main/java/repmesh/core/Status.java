@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
+import repmesh.core.sync.SyncStatus;
 
 /**
  * A node at a glance.
@@ -18,6 +19,7 @@ import repmesh.core.sync.Condition;
 public record Status(
     Reporter self,
     Condition condition,
+    SyncStatus sync,
     boolean writable,
     long clockErrorMillis,
     List<Integer> forked,

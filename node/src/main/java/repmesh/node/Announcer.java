@@ -30,7 +30,7 @@ record Announcer(Events events, Enforcement enforcement) implements MeshNode.Lis
       case FRESH -> LOG.info("the node is fresh");
       case STALE ->
           LOG.warn(
-              "the node is stale: it is cut off, is far behind, or has lost evidence. It marks"
+              "the node is stale: it is cut off or far behind. It marks"
                   + " its answers, and refuses confirmations until it has caught up");
     }
   }

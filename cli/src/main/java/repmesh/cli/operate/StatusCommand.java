@@ -55,6 +55,9 @@ public final class StatusCommand implements Callable<Integer> {
         .row("id", status.required("id").asString())
         .row("state", state(status.required("state").asString()))
         .row(
+            "evidence",
+            status.required("partial").asBoolean() ? "PARTIAL: support may be too low" : "whole")
+        .row(
             "own log",
             status.required("writable").asBoolean()
                 ? "takes verdicts"
@@ -104,7 +107,8 @@ public final class StatusCommand implements Callable<Integer> {
   private static String state(String word) {
     return switch (word) {
       case "syncing" -> "syncing: it is catching up, and decides nothing yet";
-      case "stale" -> "STALE: it is cut off, decides from what it has, and refuses confirmations";
+      case "stale" ->
+          "STALE: it is cut off or far behind, decides from what it has, and refuses confirmations";
       default -> word;
     };
   }

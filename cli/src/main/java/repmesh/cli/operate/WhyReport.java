@@ -60,8 +60,9 @@ final class WhyReport {
             .row("state", why.required("state").asString())
             .row(
                 "support now",
-                "%s from %s; %s blocks"
+                "%s%s from %s; %s blocks"
                     .formatted(
+                        why.required("partial").asBoolean() ? "at least " : "",
                         Show.percent(why.required("support")),
                         Show.count(why.required("sites").asLong(), "site", "sites"),
                         Show.percent(why.required("threshold"))))

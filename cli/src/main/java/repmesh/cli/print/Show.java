@@ -9,7 +9,7 @@ import tools.jackson.databind.JsonNode;
 /** Writes the API's values for a person. Times are UTC, as in the logs of every node. */
 public final class Show {
   public static final String STALE =
-      "STALE: this node is cut off from the mesh, so what follows may be out of date.";
+      "STALE: this node is cut off or far behind, so what follows may be out of date.";
 
   private Show() {}
 

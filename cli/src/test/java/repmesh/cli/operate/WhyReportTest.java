@@ -16,7 +16,7 @@ final class WhyReportTest {
                   {"asked": "192.0.2.0/24", "prefix": "192.0.2.0/24", "state": "block", "stale": true,
                    "summary": "Blocked.", "support": 0.21, "clear": 0, "sites": 2, "threshold": 0.21,
                    "at": "2027-01-01T00:10:00Z", "since": "2027-01-01T00:00:00Z",
-                   "until": "2027-01-01T01:10:00Z", "others": [], "search": {"unreachable": 1}}
+                   "until": "2027-01-01T01:10:00Z", "others": [], "partial": true, "search": {"unreachable": 1}}
                   """);
 
   WhyReportTest() {

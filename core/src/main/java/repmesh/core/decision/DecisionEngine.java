@@ -250,9 +250,12 @@ public final class DecisionEngine implements Evidence, Demand {
         verdicts.liveSites());
   }
 
-  /** The support, with no effect on the prefix's state. */
+  /** For ranking. Where evidence is missing, a quorum that is alive shows the least that it is. */
   public double support(Prefix prefix, long nowMillis) {
-    return scales.seats().share(evidence.read(prefix, nowMillis).live(ATTACK));
+    Quorums held = table.get(prefix);
+    boolean isAlive = held.blocks() && nowMillis < held.attackMillis() + times.rules().lifeMillis();
+    long least = isAlive && !scales.isCurrent() ? scales.seats().threshold() : 0;
+    return scales.seats().share(Math.max(least, evidence.read(prefix, nowMillis).live(ATTACK)));
   }
 
   @Override

@@ -77,7 +77,6 @@ public final class Inquiries {
   /** Answers once, from a later tick. Throws {@link RefusedException} if too many are open. */
   public void ask(Question question, BooleanSupplier stale, Consumer<Explanation> done) {
     Open asked = open.computeIfAbsent(question, this::begin);
-    // Looking at the pool may show that evidence is lost, which makes the node stale.
     asked.stale |= stale.getAsBoolean();
     if (asked.askers.isEmpty()) {
       asked.dueMillis = self.uptimeMillis() + ANSWER_MILLIS;

@@ -18,6 +18,7 @@ import repmesh.core.log.Prefix;
  * itself, but an address is dropped if any prefix around it is blocked.
  *
  * @param state what holds for {@code asked}: the decision's state, unless it is allowed
+ * @param partial whether the decision's tallies are of only part of the evidence
  * @param block the pooled block, even if this node's allowlist overrides it
  * @param others the other prefixes around {@code asked} that are blocked or watched
  */
@@ -25,11 +26,12 @@ public record Subject(
     Prefix asked,
     State state,
     Decision decision,
+    boolean partial,
     @Nullable Block block,
     Map<Prefix, State> others) {
   private static final List<State> RANKS = List.of(State.WATCH, State.LOCAL, State.BLOCK);
 
-  /** A tally may have to be read from the disk, so only the lengths that sensors use are tried. */
+  /** Each tally takes a pass over its evidence, so only the lengths that sensors use are tried. */
   private static final Set<Integer> USUAL_V4 = Set.of(24);
 
   private static final Set<Integer> USUAL_V6 = Set.of(48, 64);
@@ -63,7 +65,12 @@ public record Subject(
     decided.remove(decision.prefix());
     State state = decisions.states().of(asked) == State.ALLOWED ? State.ALLOWED : decision.state();
     return new Subject(
-        asked, state, decision, decisions.states().block(decision.prefix(), nowMillis), decided);
+        asked,
+        state,
+        decision,
+        !decisions.scales().isCurrent(),
+        decisions.states().block(decision.prefix(), nowMillis),
+        decided);
   }
 
   public Prefix prefix() {

@@ -49,6 +49,7 @@ public final class Freshness {
   private final SilentSeats silentSeats;
   private final EvidenceLag evidence;
   private final Consumer<Condition> onChange;
+  private final long startedMillis;
   private Condition condition = Condition.SYNCING;
   private @Nullable Roster roster;
 
@@ -79,8 +80,9 @@ public final class Freshness {
     this.laneSample = new LaneSample(self, lane);
     this.silentSeats = new SilentSeats(self, gossip, probes);
     this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, tallier);
-    this.steadyMillis = self.uptimeMillis();
-    this.progressedMillis = steadyMillis;
+    this.startedMillis = self.uptimeMillis();
+    this.steadyMillis = startedMillis;
+    this.progressedMillis = startedMillis;
   }
 
   /** This node's answer to {@link AskSummary.Subject#HEADS}. */
@@ -97,6 +99,11 @@ public final class Freshness {
   public boolean hasWholeEvidence() {
     lapse();
     return evidence.tallies();
+  }
+
+  public SyncStatus status() {
+    long lagMillis = self.uptimeMillis() - Math.max(currentMillis, startedMillis);
+    return new SyncStatus(!hasWholeEvidence(), lagMillis, lane.members().size());
   }
 
   /**

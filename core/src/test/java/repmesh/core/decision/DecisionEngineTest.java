@@ -87,6 +87,19 @@ class DecisionEngineTest {
   }
 
   @Test
+  void aLiveBlockWhoseEvidenceIsMissingRanksAtTheThreshold() {
+    node.tell(ATTACK, 0, 21);
+    int[] weights = new int[100];
+    Arrays.fill(weights, 21, 100, Weights.FULL);
+    node.reweigh(weights);
+    assertThat(node.engine.support(PREFIX, node.nowMillis)).isZero();
+    node.engine.stopTally();
+    assertThat(node.engine.support(PREFIX, node.nowMillis)).isEqualTo(0.21);
+    node.pass(LIFE);
+    assertThat(node.engine.support(PREFIX, node.nowMillis)).isZero();
+  }
+
+  @Test
   void confirmingAnAttackIsNoAccusation() {
     node.tell(CONFIRM_ATTACK, 0, 100);
     assertThat(node.decide().support()).isZero();

@@ -92,6 +92,8 @@ final class SupportCheck {
             .toArray();
     long close = Arrays.stream(errors).filter(error -> error <= CLOSE_POINTS).count();
     into.put("samples", errors.length);
+    into.put(
+        "partial", prefixes.stream().filter(p -> answer(p).path("partial").asBoolean()).count());
     Report.put(into, "within_2_points", (double) close / errors.length);
     Report.put(into, "worst_points", Arrays.stream(errors).max().orElse(Double.NaN));
   }

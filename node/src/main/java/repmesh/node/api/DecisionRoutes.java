@@ -47,6 +47,8 @@ final class DecisionRoutes {
 
   private record Marked<T>(T value, boolean stale) {}
 
+  private record Tallied(Decision decision, boolean partial) {}
+
   DecisionRoutes(CoreCalls core, Events events, EventStreams streams, Budget answers) {
     this.core = core;
     this.events = events;
@@ -64,8 +66,8 @@ final class DecisionRoutes {
 
   private CompletableFuture<Answer> prefix(Request request) {
     Prefix prefix = Fields.parse("prefix", request.subject(), Prefix::parse);
-    return decided(node -> node.decide(prefix))
-        .thenApply(decision -> Answer.object(out -> write(decision.value, decision.stale, out)));
+    return decided(node -> new Tallied(node.decide(prefix), !node.hasWholeEvidence()))
+        .thenApply(tallied -> Answer.object(out -> write(tallied.value, tallied.stale, out)));
   }
 
   private CompletableFuture<Answer> blocks(Request request) {
@@ -149,7 +151,6 @@ final class DecisionRoutes {
   private <T> CompletableFuture<Marked<T>> decided(Function<MeshNode, T> question) {
     return core.ask(node -> {
       refuseWhileSyncing(node);
-      // Looking for the answer may show that evidence is lost, which makes the node stale.
       T answer = question.apply(node);
       return new Marked<>(answer, node.condition() == Condition.STALE);
     });
@@ -172,12 +173,14 @@ final class DecisionRoutes {
     return states;
   }
 
-  private static void write(Decision decision, boolean stale, JsonGenerator out) {
+  private static void write(Tallied tallied, boolean stale, JsonGenerator out) {
+    Decision decision = tallied.decision;
     out.writeStringProperty("prefix", decision.prefix().toString());
     out.writeStringProperty("state", Json.word(decision.state()));
     out.writeNumberProperty("support", decision.support());
     out.writeNumberProperty("clear", decision.clear());
     out.writeNumberProperty("sites", decision.sites());
+    out.writeBooleanProperty("partial", tallied.partial);
     out.writeBooleanProperty("stale", stale);
   }
 

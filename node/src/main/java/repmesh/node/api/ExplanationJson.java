@@ -29,6 +29,7 @@ record ExplanationJson(Explanation why) {
     out.writeNumberProperty("support", subject.decision().support());
     out.writeNumberProperty("clear", subject.decision().clear());
     out.writeNumberProperty("sites", subject.decision().sites());
+    out.writeBooleanProperty("partial", subject.partial());
     out.writeNumberProperty("threshold", why.rules().threshold());
     out.writeNumberProperty("seats", why.roster().seatCount());
     out.writeNumberProperty("verdict_life_seconds", why.rules().lifeMillis() / 1_000);

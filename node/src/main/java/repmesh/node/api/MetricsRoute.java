@@ -65,6 +65,9 @@ final class MetricsRoute {
     for (Condition condition : Condition.values()) {
       out.put("state", "state", Json.word(condition), condition == status.condition() ? 1 : 0);
     }
+    out.put("lag_seconds", status.sync().lagMillis() / 1e3);
+    out.put("evidence_partial", status.sync().partial());
+    out.put("lane_members", status.sync().laneMembers());
     out.put("writable", status.writable());
     out.put("repaired", status.repair().repaired());
     out.put("logs_to_repair", status.repair().logsLeft());

@@ -16,6 +16,12 @@ final class Reasons {
   private Reasons() {}
 
   static String of(Explanation why) {
+    return why.subject().partial()
+        ? state(why) + " This node's evidence is partial, so there may be more."
+        : state(why);
+  }
+
+  private static String state(Explanation why) {
     Subject subject = why.subject();
     return switch (subject.state()) {
       case BLOCK -> "Blocked: " + quorum(why);
@@ -79,7 +85,7 @@ final class Reasons {
                 count(why.accusingSites(), "site"),
                 percent(why.support(true)),
                 percent(why.rules().threshold()));
-    if (isAlive) {
+    if (isAlive || why.subject().partial()) {
       return tally;
     }
     return why.rules().isQuorum(why.support(true))
@@ -95,7 +101,9 @@ final class Reasons {
       return "a quorum has cleared it, with %s.".formatted(percent(decision.clear()));
     }
     if (why.exhibits().stream().noneMatch(exhibit -> exhibit.said().attack())) {
-      return "no seat has a live accusation of it.";
+      return why.subject().partial()
+          ? "no live accusation of it is known here."
+          : "no seat has a live accusation of it.";
     }
     return "support is %s from %s, and the threshold is %s."
         .formatted(

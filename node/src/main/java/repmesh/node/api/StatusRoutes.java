@@ -72,6 +72,8 @@ final class StatusRoutes {
     writeIdentity(status.self(), out);
     out.writeNumberProperty("threshold", threshold);
     out.writeStringProperty("state", Json.word(status.condition()));
+    out.writeBooleanProperty("partial", status.sync().partial());
+    out.writeNumberProperty("lag_ms", status.sync().lagMillis());
     out.writeNumberProperty("seats", directory.roster().seatCount());
     out.writeNumberProperty(
         "waiting_seats", directory.roster().listed().size() - directory.roster().seatCount());
@@ -99,7 +101,11 @@ final class StatusRoutes {
             "This node takes no verdicts, since %s. Start those, or see `repmesh recover --help`."
                 ::formatted)
         .ifPresent(out::writeString);
-    if (status.condition() != Condition.SYNCING) {
+    if (status.condition() == Condition.FRESH && status.sync().partial()) {
+      // Seats seem silent to a node that is behind with their logs, so it has no outlook.
+      out.writeString(
+          "This node's evidence is partial: it takes its blocks from its peers, and its support may be too low. If that lasts, give it more CPU.");
+    } else if (status.condition() != Condition.SYNCING) {
       BlockOutlook.warning(at.listed, threshold).ifPresent(out::writeString);
     }
     if (at.sharedErrors >= 1) {

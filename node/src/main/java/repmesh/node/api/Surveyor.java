@@ -27,7 +27,7 @@ final class Surveyor {
   private long askedNanos = System.nanoTime();
   private long answeredNanos = askedNanos;
 
-  private record Glance(Roll roll, boolean hasDiskFailed) {}
+  private record Glance(Roll roll, boolean hasDiskFailed, boolean hasWholeEvidence) {}
 
   Surveyor(CoreCalls core, Events events) {
     this.core = core;
@@ -40,7 +40,11 @@ final class Surveyor {
       waiting = true;
       askedNanos = System.nanoTime();
       var _ =
-          core.ask(node -> new Glance(Roll.call(node), node.status().diskFailure() != null))
+          core.ask(node ->
+                  new Glance(
+                      Roll.call(node),
+                      node.status().diskFailure() != null,
+                      node.hasWholeEvidence()))
               .thenAccept(this::take)
               .whenComplete((_, failure) -> {
                 waiting = false;
@@ -89,7 +93,8 @@ final class Surveyor {
     if (census.condition() != Condition.SYNCING) {
       history.add(survey);
     }
-    if (census.condition() == Condition.FRESH) {
+    // Seats seem silent to a node that is behind with their logs.
+    if (census.condition() == Condition.FRESH && glance.hasWholeEvidence) {
       chronicle.note(survey, census.blocksBegun());
     }
     latest.complete(survey);

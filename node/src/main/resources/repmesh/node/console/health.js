@@ -14,6 +14,7 @@ export function showHealth(mesh, status) {
     check(mesh.heard_credibility >= status.threshold, "bad", "Support within reach",
       `${percent(mesh.heard_credibility)}, needs ${percent(status.threshold)}`),
     check(age != null && age <= LATE_NEWS_MS, "bad", "News", age == null ? "none yet" : `${duration(age)} old`),
+    check(!status.partial, "warn", "Evidence", status.partial ? "partial" : "whole"),
     check(status.writable, "bad", "Own log", status.writable ? "takes entries" : "waits for more seats"),
     check(!status.disk_failure, "bad", "Disk", status.disk_failure ? "has failed" : "works"),
     check(status.repaired, "warn", "Repair",

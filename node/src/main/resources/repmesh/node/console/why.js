@@ -70,7 +70,7 @@ function heading(title, ...marks) {
 }
 
 function draw(why) {
-  const marks = [statePill(why.state), why.stale && pill("stale"), el("small", `as of ${clock(Date.now())}`)];
+  const marks = [statePill(why.state), why.stale && pill("stale"), why.partial && pill("warn", "partial evidence"), el("small", `as of ${clock(Date.now())}`)];
   const scrolled = $("why").querySelector(".scroll")?.scrollTop ?? 0;
   fill(
     $("why"),

@@ -76,6 +76,9 @@ final class LoneNodeTest {
         JsonNode decision = client.read("/v1/prefixes/192.0.2.0/24");
         assertThat(decision.get("state").asString()).isEqualTo("local");
         assertThat(decision.get("stale").asBoolean()).isTrue();
+        assertThat(decision.get("partial").asBoolean()).isTrue();
+        assertThat(client.read("/v1/status").get("partial").asBoolean()).isTrue();
+        assertThat(client.read("/v1/status").get("lag_ms").asLong()).isBetween(37_000L, 600_000L);
         Reply refusal = sensor.reply();
         assertThat(refusal.body()).contains("Not durable");
         client.description().check("POST", "/v1/verdicts", "", refusal);

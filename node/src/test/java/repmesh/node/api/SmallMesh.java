@@ -174,8 +174,10 @@ final class SmallMesh implements AutoCloseable {
   void awaitFresh(int seat) {
     CheckedClient client = client(seat);
     Served.await(
-        "node " + seat + " is fresh",
-        () -> client.read("/v1/status").get("state").asString().equals("fresh"));
+        "node " + seat + " is fresh, with all the evidence",
+        () ->
+            client.read("/v1/status").get("state").asString().equals("fresh")
+                && !client.read("/v1/status").get("partial").asBoolean());
   }
 
   @Override

@@ -73,6 +73,7 @@ final class WhyTest {
     assertThat(why.get("summary").asString()).contains("2 reporters at 2 sites", "25.0%");
     assertThat(why.get("verdicts").findValuesAsString("category")).containsExactly("scan", "ddos");
     assertThat(why.findValues("page")).isEmpty();
+    assertThat(why.get("partial").asBoolean()).isFalse();
     assertThat(why("198.51.100.7?exact=true").json().get("state").asString()).isEqualTo("none");
     assertThat(mesh.client(0).get("/v1/why/198.51.100.7/24").status()).isEqualTo(400);
   }
