@@ -22,6 +22,7 @@ import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Terms;
+import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Layout;
@@ -196,7 +197,10 @@ public final class RigBench {
     if (!plan.kills(node.number()).isEmpty() || plan.throttle() != null) {
       cluster.awaitFresh(List.of(node.name()));
     }
-    return new SupportCheck(sample, cluster.api(node.name()), cluster.members(), clock, terms);
+    // A node is fresh by its peers' decisions before it has the evidence.
+    Api api = cluster.api(node.name());
+    clock.await(() -> !api.get("/v1/status").body().path("partial").asBoolean(), READY_MILLIS);
+    return new SupportCheck(sample, api, cluster.members(), clock, terms);
   }
 
   private Optional<Throttle.Outcome> throttle() {
