@@ -38,6 +38,11 @@ public final class EvidenceStore {
   /** The most verdicts that checks of a watch may read for each certain verdict that is added. */
   private static final int CHECKED_PER_ADD = 64;
 
+  /**
+   * A repeat counts as so many more of those, since every read weighs it against its neighbours.
+   */
+  private static final int REPEAT_COST = 7;
+
   /** More would push the first out of the processor's cache again. */
   private static final int MOST_PREFETCHED = 256;
 
@@ -288,7 +293,8 @@ public final class EvidenceStore {
       return RowSummary.WATCHED;
     }
     int shortfall = shortfallOf(evidence.live(Stance.ATTACK));
-    int pause = verdicts.size() / CHECKED_PER_ADD * Entry.CERTAIN;
+    int pause =
+        (verdicts.size() + REPEAT_COST * verdicts.repeats()) / CHECKED_PER_ADD * Entry.CERTAIN;
     return Math.min(Math.max(shortfall, pause), RowSummary.MAX_SHORTFALL);
   }
 

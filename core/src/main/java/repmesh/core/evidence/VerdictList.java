@@ -16,6 +16,7 @@ final class VerdictList {
   private int[] stack = {};
   private int size;
   private int attacks;
+  private int repeats;
   private int attackBound;
   private int clearBound;
   private long horizonMillis;
@@ -28,6 +29,7 @@ final class VerdictList {
     horizonMillis = newHorizonMillis;
     size = 0;
     attacks = 0;
+    repeats = 0;
     attackBound = 0;
     clearBound = 0;
   }
@@ -62,6 +64,11 @@ final class VerdictList {
     return attacks;
   }
 
+  /** How many are beyond their voters' second. Each takes several times as long to read. */
+  int repeats() {
+    return repeats;
+  }
+
   /** Each seat's highest confidence, summed. */
   int bound(Stance stance) {
     return stance == Stance.ATTACK ? attackBound : clearBound;
@@ -89,7 +96,9 @@ final class VerdictList {
         while (to < size && voter(verdicts[to]) == voter) {
           to++;
         }
-        kept = keepNeeded(from, to, kept);
+        int end = keepNeeded(from, to, kept);
+        repeats += Math.max(0, end - kept - 2);
+        kept = end;
         from = to;
       } else {
         verdicts[kept++] = verdicts[from++];
