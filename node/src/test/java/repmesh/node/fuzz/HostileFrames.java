@@ -1,5 +1,6 @@
 package repmesh.node.fuzz;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -9,8 +10,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.decision.Quorums;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
@@ -78,6 +80,8 @@ final class HostileFrames {
           name.startsWith("reporter") ? reporter() : (int) Math.min(number(), Integer.MAX_VALUE);
       case "long" -> name.equals("request") ? request : number();
       case "byte[]" -> name.startsWith("s") ? signature() : rows();
+      case "IntList" ->
+          IntArrayList.toList(random.ints(recipe.number(Trait.COUNT), 0, Integer.MAX_VALUE));
       case "Prefix" -> log.nextPrefix();
       case "Page" -> page();
       case "Bulletin" -> page().bulletin();
@@ -196,16 +200,13 @@ final class HostileFrames {
     return SignedRoster.unsigned(new Roster(Cast.SIGNED.roster().charter(), 2, rows));
   }
 
-  /** As in a snapshot of blocks. */
+  /** As in the decision lane. */
   private byte[] rows() {
-    var out = new ByteWriter();
-    for (int left = recipe.number(Trait.COUNT); left > 0; left--) {
-      log.nextPrefix().write(out);
-      out.number(nowMillis);
-      out.number(0);
-      out.number(nowMillis);
-    }
-    return out.toBytes();
+    return Quorums.encode(
+        Stream.generate(() -> new Quorums(log.nextPrefix(), nowMillis, Stance.NEVER, nowMillis))
+            .limit(recipe.number(Trait.COUNT))
+            .toList(),
+        nowMillis);
   }
 
   private static byte[] signature() {
