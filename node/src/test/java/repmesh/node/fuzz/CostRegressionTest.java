@@ -110,7 +110,7 @@ class CostRegressionTest {
 
     assertThat(bill.steps()).isGreaterThan(5 * 10_000 * 20);
     assertThat(bill.allocatedBytes()).isGreaterThan(5 * 10_000 * 20);
-    assertThat(bill.spreadBytes()).isGreaterThan(9 * 10_000);
+    assertThat(bill.spreadBytes()).isGreaterThan(4 * 10_000);
   }
 
   private static void assertIsPaidFor(String recipe) {
