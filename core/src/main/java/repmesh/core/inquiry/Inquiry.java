@@ -60,7 +60,7 @@ final class Inquiry {
     exhibits.aliveTogether(rules.lifeMillis()).forEach(this::leadTo);
     if (isHeldOver) {
       leadToQuorum(quorumMillis);
-    } else if (mayBeUntold(subject.decision().support())) {
+    } else if (subject.partial() || mayBeUntold(subject.decision().support())) {
       roster.seats().forEach(this::leadToUntold);
     }
     this.sweep = new Sweep(means, subject.prefix(), round, List.copyOf(leads), this::found);
