@@ -5,6 +5,7 @@ import static repmesh.core.evidence.Stance.NEVER;
 import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Prefix;
 import repmesh.core.wire.Message;
@@ -22,6 +23,22 @@ final class FalseSnapshots implements Tactic {
 
   FalseSnapshots(Means means) {
     this.means = means;
+  }
+
+  /** It invents nothing, since a peer that is seen to differ is not taken for current. */
+  static Tactic hideDecisions(Means means) {
+    return new Tactic() {
+      @Override
+      public void send(int peer, Message message, Route onward) {
+        if (message instanceof Changes changes) {
+          List<Quorums> rows = overtakenOnly(decodeOrNone(changes.rows()));
+          byte[] lie = Quorums.encode(rows, means.wallMillis());
+          onward.pass(peer, new Changes(changes.request(), changes.next(), lie, 0, 0));
+        } else {
+          onward.pass(peer, message);
+        }
+      }
+    };
   }
 
   @Override
@@ -67,7 +84,7 @@ final class FalseSnapshots implements Tactic {
     return switch (means.random().nextInt(8)) {
       case 0 -> new byte[1];
       case 1, 2 -> encode(inventions(peer));
-      case 3, 4 -> encode(overtakenOnly(Quorums.decode(truth, Integer.MAX_VALUE)));
+      case 3, 4 -> encode(overtakenOnly(decodeOrNone(truth)));
       default -> encode(List.of());
     };
   }
@@ -93,6 +110,15 @@ final class FalseSnapshots implements Tactic {
                 ? new Quorums(row.prefix(), NEVER, row.clearMillis(), NEVER)
                 : new Quorums(row.prefix(), row.attackMillis(), NEVER, row.attackMillis()))
         .toList();
+  }
+
+  /** Another trick may have garbled them. */
+  private static List<Quorums> decodeOrNone(byte[] rows) {
+    try {
+      return Quorums.decode(rows, Integer.MAX_VALUE);
+    } catch (MalformedException _) {
+      return List.of();
+    }
   }
 
   private byte[] encode(List<Quorums> rows) {

@@ -46,6 +46,8 @@ public enum Trick {
   STORE_NOTHING,
   LIE_ABOUT_TAILS,
   LIE_IN_SNAPSHOTS,
+  /** Says that it is current, and attests only the quorums that have been overtaken. */
+  HIDE_DECISIONS,
   /** Stamps votes in the past or the future. */
   MISDATE,
   FAKE_TIME,
@@ -95,6 +97,7 @@ public enum Trick {
       case STORE_NOTHING -> FalseWitness.storeNothing(means);
       case LIE_ABOUT_TAILS -> FalseWitness.lieAboutTails(means);
       case LIE_IN_SNAPSHOTS -> new FalseSnapshots(means);
+      case HIDE_DECISIONS -> FalseSnapshots.hideDecisions(means);
       case MISDATE -> Ghostwriting.misdate(means);
       case FAKE_TIME -> Faking.clock(means);
       case FAKE_HEARTBEATS -> Faking.heartbeats(means);

@@ -20,7 +20,12 @@ public enum Scenario {
   LONG_CUT,
   ROLLING_RESTART,
   WHOLE_RESTART,
-  LATE_WIPE;
+  LATE_WIPE,
+  REVERSED_LIFT,
+  ONLY_LIARS_HEARD,
+  MISSED_FALL,
+  BLACKOUT_IN_A_LIFT,
+  QUORUMS_AS_SEATS_JOIN;
 
   /** As it is typed. */
   @Override
@@ -42,6 +47,11 @@ public enum Scenario {
       case ROLLING_RESTART -> script::restartInTurn;
       case WHOLE_RESTART -> script::restartAll;
       case LATE_WIPE -> script::wipeAfterTheNewsIsGone;
+      case REVERSED_LIFT -> new LaneScript(run).withLiars()::missALiftAndItsReversal;
+      case ONLY_LIARS_HEARD -> new LaneScript(run).withLiars()::hearOnlyLiars;
+      case MISSED_FALL -> new LaneScript(run)::missAFall;
+      case BLACKOUT_IN_A_LIFT -> new LaneScript(run)::losePowerWhileALiftWaits;
+      case QUORUMS_AS_SEATS_JOIN -> new LaneScript(run)::findQuorumsAsSeatsJoin;
     };
   }
 }
