@@ -4,7 +4,7 @@ import java.util.List;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 
-/** What the mesh needs to hear, as far as this node's own pool can tell. Each call is cheap. */
+/** What the mesh needs to hear, as far as this node's own tally can tell. Each call is cheap. */
 public interface Demand {
   /** The {@link #headroom} of a prefix that is blocked already. */
   int BLOCKED = Integer.MAX_VALUE;

@@ -15,9 +15,10 @@ import repmesh.core.trust.Evidence;
 import repmesh.core.trust.Weights;
 
 /**
- * One question's search for signed verdicts. For a live verdict the pool says whose log to look in,
- * and when. For a block whose quorum is no longer alive, every seat's log is searched around the
- * quorum's time. For a cold prefix, which is mostly untold, every seat's is searched over a life.
+ * One question's search for signed verdicts. For a live verdict the evidence says whose log to look
+ * in, and when. For a block whose quorum is no longer alive, every seat's log is searched around
+ * the quorum's time. For a cold prefix, which is mostly untold, every seat's is searched over a
+ * life.
  *
  * <p>A witness can hide a page but not invent one. So the witnesses in this node's cell are asked
  * first, and while something is missing those of another cell, for a few rounds.

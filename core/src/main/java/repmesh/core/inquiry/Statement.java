@@ -16,7 +16,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.wire.Message.Search;
 
 /**
- * What one reporter said of a prefix. A benign confirmation is a clear, as in the pool.
+ * What one reporter said of a prefix. A benign confirmation is a clear, as in a tally.
  *
  * @param category null unless the verdict itself was seen: news and confirmations have none
  * @param confidence in hundredths

@@ -27,7 +27,7 @@ public record News(List<Item> items, List<Notice> notices, List<Excerpt> excerpt
   }
 
   /**
-   * What the pool needs of an entry. Items have no order.
+   * What a tally needs of an entry. Items have no order.
    *
    * @param confidence in hundredths
    * @param ageMillis how long before this page the entry was logged; 0 but for an accusation that

@@ -39,7 +39,7 @@ public record Rules(double threshold, long lifeMillis, long holdMillis, Profile 
     return memoryMillis() - 35_000;
   }
 
-  /** Whether some node may block at this support. For explaining: the pool decides in integers. */
+  /** Whether some node may block at this support. For explaining: tallies are in integers. */
   public boolean isQuorum(double support) {
     return support >= threshold - 0.01 - 1e-9;
   }

@@ -8,8 +8,8 @@ import repmesh.core.roster.Roster;
 import repmesh.core.trust.Weights;
 
 /**
- * What the pool needs of a roster: who has a seat and where, and the bars that tallies meet. The
- * pool knows a seat by the number of its current key, so nothing that a replaced key said counts.
+ * What tallies need of a roster: who has a seat and where, and the bars to meet. They know a seat
+ * by the number of its current key, so nothing that a replaced key said counts.
  */
 public final class Seats {
   private static final int NO_SITE = -1;

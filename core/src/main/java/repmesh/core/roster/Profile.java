@@ -12,8 +12,8 @@ package repmesh.core.roster;
  * @param fewestWitnesses of each log; up to this many seats, everyone witnesses everything
  * @param mostWitnesses beyond this many, each only stands for more seats
  * @param mostCells there is a cell for each of a log's witnesses, unless that makes more than this
- * @param mostSeatsToCompare up to this many seats, nodes compare blocks and credibility all the
- *     time, and probe each other more often
+ * @param mostSeatsToCompare up to this many seats, nodes compare even the newest minutes of
+ *     credibility, and probe each other more often
  * @param mostSeatsToDial up to this many seats, dialling them all for one search is cheap
  * @param fewestSeatsToHoldBack a smaller mesh can afford to hear every verdict
  * @param untoldPercent under this share of a cell may leave a cold prefix untold

@@ -7,8 +7,8 @@ import repmesh.core.bytes.ByteWriter;
  * A node, as the author of one log under one key.
  *
  * @param number names the log and the peer: a row of the roster, or from {@link #FIRST_GUEST} up
- * @param seat names whose record this is in pool and credibility. It is the number of the seat's
- *     first key, so it outlives a change of key. A guest's is its own number.
+ * @param seat names whose record this is in credibility. It is the number of the seat's first key,
+ *     so it outlives a change of key. A guest's is its own number.
  * @param address where it listens to peers, as {@code host:port}
  * @param countsFromMillis when the seat begins to count; 0 for a founding seat and for a guest
  * @param retired whether this key is out of use, through retirement or rotation

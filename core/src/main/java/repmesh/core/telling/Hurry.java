@@ -82,7 +82,7 @@ final class Hurry {
     urgentAtMillis = Math.min(urgentAtMillis, urgedAtMillis);
   }
 
-  /** The uptime at which a page is due, which may move as the pool hears more. */
+  /** The uptime at which a page is due, which may move as the node hears more. */
   long dueMillis(long uptimeMillis, boolean hasWork, boolean hasNotices) {
     long earliestMillis = toldAtMillis + pace.leastMillis();
     if (uptimeMillis >= Math.max(earliestMillis, Math.min(lookAtMillis, urgentAtMillis))) {

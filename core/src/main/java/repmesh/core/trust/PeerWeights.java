@@ -12,8 +12,8 @@ import repmesh.core.roster.Reporter;
  *
  * <p>A node that weighs a seat higher than its peers do finds quorums that they will not follow.
  * Comparing debts cannot rule that out, since a small difference in one seat's debt can excuse
- * another's. So the weights themselves are compared, and the pool uses none above its ceiling.
- * Being too low only costs time: such a node still follows the others' quorums.
+ * another's. So the weights themselves are compared, and a tally uses none above its ceiling. Being
+ * too low only costs time: such a node still follows the others' quorums.
  */
 final class PeerWeights {
   /** The tables of the last {@link Weights#RISE_MILLIS}, and the one in force before them. */

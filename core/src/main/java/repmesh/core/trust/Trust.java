@@ -98,7 +98,7 @@ public final class Trust {
     }
   }
 
-  /** Takes the confirmations of one page, after the pool has counted it. */
+  /** Takes the confirmations of one page, after its verdicts have been filed. */
   public void count(int seat, long stampMillis, News news, long nowMillis) {
     if (seat >= rows() || Minutes.of(stampMillis) < Minutes.firstOpen(nowMillis)) {
       return;
