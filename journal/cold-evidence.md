@@ -1,5 +1,7 @@
 # Where cold evidence lives
 
+This is the first design. [Packed evidence](packed-evidence.md) has replaced it, and `scripts/pool-cost` is gone.
+
 ## The problem
 
 At 3,000 nodes a pool holds about 150 million live verdicts, and has about 200 MiB and 0.12 core of the
