@@ -113,10 +113,16 @@ public final class EvidenceStore {
       key.set(prefix);
     }
     Shard shard = shardOf(hash);
-    int row = shard.open(key, hash, shortfallOf(0));
+
     int voter = PackedVerdict.voterOf(stance, reporter);
-    shard.append(row, voter, confidence, stampMillis);
     int bound = PackedVerdict.bound(PackedVerdict.of(voter, 0, confidence));
+    int found = shard.find(key, hash);
+    if (found == NO_ROW) {
+      shard.appendSingle(key, hash, voter, confidence, stampMillis);
+      return bound;
+    }
+    int row = shard.open(found, key, hash, shortfallOf(0));
+    shard.append(row, voter, confidence, stampMillis);
     long summary = RowSummary.raise(shard.summary(row), stance, bound);
     int weight = stance == Stance.ATTACK ? scales.current().of(reporter) : 0;
     if (weight == 0 || RowSummary.isWatched(summary)) {

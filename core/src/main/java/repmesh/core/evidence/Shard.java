@@ -26,7 +26,7 @@ final class Shard {
   private static final int HEAD_BITS = KIND_BITS + PrefixKey.SHAPE_BITS;
   private static final int FULL = 0;
 
-  /** A packed row that holds its only verdict itself. */
+  /** A row that holds its only verdict itself. */
   private static final int SINGLE = 1;
 
   /** Such a row, after an appended one has taken its place. */
@@ -120,35 +120,37 @@ final class Shard {
     return bits() < limitBits && log.canHold(stampMillis);
   }
 
-  /** The prefix's row, in a form that can take more verdicts. A new one has this watch. */
-  int open(PrefixKey key, long hash, int watch) {
-    int found = find(key, hash);
-    if (found != NO_ROW && kindOf(rows.peek(found)) == FULL) {
-      return found;
+  /** For a prefix that has no row. */
+  void appendSingle(PrefixKey key, long hash, int voter, int confidence, long stampMillis) {
+    rowCount++;
+    appendHead(SINGLE, key, hash);
+    log.write(rows, voter, confidence, stampMillis);
+    newestMillis = Math.max(newestMillis, stampMillis);
+  }
+
+  /**
+   * Returns the row, in a form that can take more verdicts.
+   *
+   * @param watch that of a prefix with no verdict
+   */
+  int open(int row, PrefixKey key, long hash, int watch) {
+    if (kindOf(rows.peek(row)) == FULL) {
+      return row;
     }
-    long summary = watch;
-    int link = VerdictLog.EMPTY_RUN;
-    if (found == NO_ROW) {
-      rowCount++;
-    } else {
-      long code = rows.peek(bodyOf(found));
-      summary = summary(found);
-      link =
-          log.append(
-              link, VerdictLog.gapOf(code), VerdictLog.confidenceOf(code), log.stampOf(code));
-      summary =
-          RowSummary.withWatch(
-              summary, Math.max(0, watch - RowSummary.bound(summary, Stance.ATTACK)));
-      rows.set(found, KIND_BITS, REPLACED);
-    }
-    int newest = bucketOf(hash) * Long.SIZE + Integer.SIZE;
-    rows.append(rows.get(newest, LINK_BITS), LINK_BITS);
-    int row = rows.size();
-    rows.set(newest, LINK_BITS, row);
-    writeHead(FULL, key);
-    rows.append(summary, Long.SIZE);
+    long code = rows.peek(bodyOf(row));
+    long summary = summary(row);
+    int shortfall = Math.max(0, watch - RowSummary.bound(summary, Stance.ATTACK));
+    int link =
+        log.append(
+            VerdictLog.EMPTY_RUN,
+            VerdictLog.gapOf(code),
+            VerdictLog.confidenceOf(code),
+            log.stampOf(code));
+    rows.set(row, KIND_BITS, REPLACED);
+    int opened = appendHead(FULL, key, hash);
+    rows.append(RowSummary.withWatch(summary, shortfall), Long.SIZE);
     rows.append(link, LINK_BITS);
-    return row;
+    return opened;
   }
 
   /** Adds to a row from {@link #open}, and leaves its summary to the caller. */
@@ -239,6 +241,15 @@ final class Shard {
     for (; bucketsBegun <= bucket; bucketsBegun++) {
       rows.set(bucketsBegun * Long.SIZE, Integer.SIZE, rows.size());
     }
+  }
+
+  private int appendHead(int kind, PrefixKey key, long hash) {
+    int newest = bucketOf(hash) * Long.SIZE + Integer.SIZE;
+    rows.append(rows.get(newest, LINK_BITS), LINK_BITS);
+    int row = rows.size();
+    rows.set(newest, LINK_BITS, row);
+    writeHead(kind, key);
+    return row;
   }
 
   private void writeHead(int kind, PrefixKey key) {
