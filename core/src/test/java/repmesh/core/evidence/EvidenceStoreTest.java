@@ -127,9 +127,12 @@ class EvidenceStoreTest {
     flood(node, 0, 50_000);
     var found = new TreeSet<Prefix>();
     int before = node.store.shardCount();
-    for (int shard = 0; shard < node.store.shardCount(); shard++) {
+    for (int shard = 0, next = 50_000; shard < node.store.shardCount(); shard++) {
       node.store.forEachReaching(shard, 100, found::add);
-      flood(node, 50_000 + 2_000 * shard, 2_000);
+      for (int count = node.store.shardCount();
+          shard < before && node.store.shardCount() == count; ) {
+        node.accuse(prefix(next++), 399);
+      }
     }
     assertThat(node.store.shardCount()).isGreaterThan(before);
     assertThat(IntStream.range(0, 50_000).allMatch(n -> found.contains(prefix(n)))).isTrue();
