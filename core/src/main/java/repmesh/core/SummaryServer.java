@@ -18,7 +18,7 @@ record SummaryServer(
       return;
     }
     boolean isHeads = ask.subject() == AskSummary.Subject.HEADS;
-    if (isHeads && ask.papersDigest() != registry.digest()) {
+    if (ask.papersDigest() != registry.digest()) {
       registry.sendAll(peer);
     }
     byte[] content = isHeads ? Freshness.heads(gossip.logs()) : judgement.trust().snapshot();

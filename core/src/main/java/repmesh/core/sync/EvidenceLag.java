@@ -177,18 +177,25 @@ final class EvidenceLag {
       boolean isToAdopt = !tallies && wasAway && caughtUpMillis != NOT_YET;
       pollCredibility(isToAdopt ? caughtUpMillis : credibilitySinceMillis, now);
     }
-    boolean hasLearned =
-        caughtUpMillis != NOT_YET
-            && (wasAway
-                ? credibilityPolledMillis >= caughtUpMillis
-                : now - caughtUpMillis >= LEARNING_MILLIS);
-    if (!tallies && hasLearned && now - readMillis <= FRESH_LAG_MILLIS) {
-      tallies = true;
-      wholeMillis = readMillis;
-      missingPages.forgetStalls();
-      tallier.startTally(wasAway);
-      wasAway = false;
-    }
+  }
+
+  /** Whether nothing that the evidence needs keeps the node from tallying. */
+  boolean isReadyToTally() {
+    long now = self.uptimeMillis();
+    return !tallies
+        && caughtUpMillis != NOT_YET
+        && now - readMillis <= FRESH_LAG_MILLIS
+        && (wasAway
+            ? credibilityPolledMillis >= caughtUpMillis
+            : now - caughtUpMillis >= LEARNING_MILLIS);
+  }
+
+  void startTally() {
+    tallies = true;
+    wholeMillis = readMillis;
+    missingPages.forgetStalls();
+    tallier.startTally(wasAway);
+    wasAway = false;
   }
 
   private void pollHeads(long sinceMillis, long now) {

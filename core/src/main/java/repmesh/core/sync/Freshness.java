@@ -207,6 +207,10 @@ public final class Freshness {
     } else {
       laneSample.rest();
     }
+    // What a node finds, its peers take from it. So it finds nothing long before it shows that too.
+    if (isInTouch && hasTheOldDecisions && evidence.isReadyToTally()) {
+      evidence.startTally();
+    }
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
       long byEither = Math.max(lane.currentMillis(), evidence.talliedMillis());
       long inTouchUntilMillis = answeredMillis + Lag.CUT_OFF_MILLIS;
@@ -228,7 +232,8 @@ public final class Freshness {
     boolean hurries = now - evidence.talliedMillis() > PROMPT_MILLIS;
     boolean hasTheOldDecisions =
         !isAway || now - lane.currentMillis() <= MOST_LAG_MILLIS || laneSample.hasReadAMajority();
-    laneSample.resize(hurries, !hasTheOldDecisions && evidence.tallies());
+    laneSample.resize(
+        hurries, !hasTheOldDecisions && (evidence.tallies() || evidence.isReadyToTally()));
     lane.ask(self::send, hurries, now, self.nowMillis());
     return hasTheOldDecisions;
   }
