@@ -126,7 +126,8 @@ public final class Referee {
         node.read(
             author.number(),
             soFar.size() + 1L,
-            1_000,
+            // What a captured seat has added since need not be anywhere.
+            author.isHonest() ? 1_000 : Math.min(1_000, truth.size() - soFar.size()),
             false,
             reading -> {
               if (!(reading instanceof Reading.Entries(long firstSeq, List<Entry> entries))
