@@ -14,7 +14,8 @@ enum Episode {
   WIPE_IN_A_CUT(14),
   REPEATED_RESTARTS(10),
   FOOLED_SENSORS(12),
-  DISKS_REPLACED(6);
+  DISKS_REPLACED(6),
+  ACCUSERS_LOST(40);
 
   /** Up to this many seats, each witnesses every log. */
   private static final int ALL_WITNESSES = 16;
@@ -25,9 +26,12 @@ enum Episode {
     this.percent = percent;
   }
 
-  static List<Episode> draw(RandomGenerator random, int seats) {
+  static List<Episode> draw(RandomGenerator random, int seats, boolean holdsBack) {
     var drawn = new ArrayList<Episode>();
     for (Episode episode : values()) {
+      if (episode == ACCUSERS_LOST && !holdsBack) {
+        continue;
+      }
       // Few meshes are large enough for an island to hold most witnesses, so those try it oftener.
       int weight = episode == WIPE_IN_A_CUT && seats > ALL_WITNESSES ? 3 : 1;
       if (random.nextInt(100) < weight * episode.percent) {

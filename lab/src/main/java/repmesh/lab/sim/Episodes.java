@@ -3,13 +3,17 @@ package repmesh.lab.sim;
 import static repmesh.lab.sim.check.Invariant.LOST_COPIES_ARE_REPAIRED;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.custody.RepairStatus;
+import repmesh.core.log.Prefix;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
@@ -58,13 +62,7 @@ final class Episodes {
     int count = random.nextInt(Math.min(most, Math.ceilDiv(3 * seats.size(), 10)), most + 1);
     List<Machine> away = List.copyOf(seats.subList(0, count));
     int millis = random.nextInt(35_000, 60_000);
-    world.note("away for " + millis + " ms: " + away);
-    switch (random.nextInt(4)) {
-      case 0 -> disruptions.cut(away, Way.BOTH, millis);
-      case 1 ->
-          away.stream().filter(Machine::isRunning).forEach(it -> disruptions.pause(it, millis));
-      default -> away.forEach(it -> disruptions.restart(it, Machine::losePower, millis));
-    }
+    takeAway(away, millis);
     for (int restarts = random.nextInt(4); restarts > 0; restarts--) {
       Machine survivor = seats.get(random.nextInt(count, seats.size()));
       restartAfter(survivor, random.nextInt(12_000));
@@ -113,6 +111,46 @@ final class Episodes {
       }
       restartRepeatedly(target, random.nextBoolean() ? 1_000 : 5_000);
     }
+  }
+
+  /**
+   * Just enough sensors accuse a prefix. The first are one from each cell, so that they leave it
+   * untold, and are gone before the others see it.
+   */
+  void loseAccusers() {
+    var sensors =
+        new ArrayList<>(
+            world.seats().stream()
+                .filter(it -> it.isHonest() && it.isRunning() && it.saysFresh())
+                .toList());
+    Collections.shuffle(sensors, random);
+    int needed = (int) Math.ceil(world.rules().threshold() * world.seats().size());
+    if (sensors.size() < needed) {
+      return;
+    }
+    Directory directory = sensors.getFirst().node().directory();
+    var cells = new BitSet();
+    var first = new ArrayList<Machine>();
+    for (Machine sensor : sensors) {
+      Reporter known = directory.find(sensor.number());
+      if (known != null
+          && first.size() < needed - 1
+          && !cells.get(directory.cells().cellOf(known))) {
+        cells.set(directory.cells().cellOf(known));
+        first.add(sensor);
+      }
+    }
+    sensors.removeAll(first);
+    Prefix prefix = run.stories().attack(first);
+    int lostMillis = random.nextInt(500, 12_000);
+    int restMillis = random.nextInt(15_000);
+    List<Machine> rest = sensors.subList(0, needed - first.size());
+    disruptions.after(
+        lostMillis,
+        "the accusers are lost",
+        () -> takeAway(first, restMillis + DUE_MILLIS + 3_000));
+    disruptions.after(
+        lostMillis + restMillis, "others see " + prefix, () -> run.stories().attack(rest, prefix));
   }
 
   void foolSensors() {
@@ -199,6 +237,16 @@ final class Episodes {
           millis + 1_000L, "posts at " + target, () -> run.clients().post(target, List.of()));
     }
     return millis;
+  }
+
+  private void takeAway(List<Machine> away, int millis) {
+    world.note("away for " + millis + " ms: " + away);
+    switch (random.nextInt(4)) {
+      case 0 -> disruptions.cut(away, Way.BOTH, millis);
+      case 1 ->
+          away.stream().filter(Machine::isRunning).forEach(it -> disruptions.pause(it, millis));
+      default -> away.forEach(it -> disruptions.restart(it, Machine::losePower, millis));
+    }
   }
 
   private void restartAfter(Machine target, int millis) {

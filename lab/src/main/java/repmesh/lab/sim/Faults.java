@@ -38,7 +38,8 @@ final class Faults {
     this.run = run;
     world = run.world();
     random = run.random().split();
-    planned = Episode.draw(random, world.seats().size());
+    int seats = world.seats().size();
+    planned = Episode.draw(random, seats, seats >= world.rules().profile().fewestSeatsToHoldBack());
     var liars =
         new Liars(
             world,
@@ -121,6 +122,7 @@ final class Faults {
           case REPEATED_RESTARTS -> episodes::restartRepeatedly;
           case FOOLED_SENSORS -> episodes::foolSensors;
           case DISKS_REPLACED -> episodes::replaceDisks;
+          case ACCUSERS_LOST -> episodes::loseAccusers;
         });
     if (alone) {
       world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);

@@ -48,8 +48,12 @@ public final class Stories {
   /** Has each of the sensors accuse a new prefix with certainty, now. */
   public Prefix attack(List<Machine> sensors) {
     Prefix prefix = newPrefix();
-    sensors.forEach(sensor -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
+    attack(sensors, prefix);
     return prefix;
+  }
+
+  public void attack(List<Machine> sensors, Prefix prefix) {
+    sensors.forEach(sensor -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
   }
 
   /** The sensors accuse an innocent prefix, and then all others confirm that it is benign. */
