@@ -7,7 +7,9 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.OptionalLong;
 import java.util.function.IntPredicate;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Every;
@@ -62,6 +64,7 @@ public final class Probes {
   private final Every readTheTime = new Every(250);
   private final Census census;
   private Sample sample = Sample.NOBODY;
+  private Sample listedSample = Sample.NOBODY;
   private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
   private @Nullable Roster sampled;
   private long inReachMillis;
@@ -219,7 +222,8 @@ public final class Probes {
     majority = Majority.of(sample, self.roster().seatCount(), self.reporter().isSeated());
     boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
     fill(contacts, sample);
-    fill(listedContacts, anyWait ? drawFrom(self.roster().at(Long.MAX_VALUE)) : Sample.NOBODY);
+    listedSample = anyWait ? drawFrom(self.roster().at(Long.MAX_VALUE)) : Sample.NOBODY;
+    fill(listedContacts, listedSample);
     allContacts
         .keySet()
         .removeIf((int seat) -> !contacts.containsKey(seat) && !listedContacts.containsKey(seat));
@@ -249,8 +253,10 @@ public final class Probes {
   private void setTheTime(long now) {
     long own = self.wallTimeAtStart();
     OptionalLong reading =
-        listedContacts.isEmpty() ? OptionalLong.empty() : median(listedContacts, own, now);
-    reading = reading.isPresent() ? reading : median(contacts, own, now);
+        listedContacts.isEmpty()
+            ? OptionalLong.empty()
+            : median(listedContacts, listedSample, own, now);
+    reading = reading.isPresent() ? reading : median(contacts, sample, own, now);
     reading = reading.isPresent() || self.knowsTheTime() ? reading : timeKeptByPeers(now);
     if (reading.isEmpty() || !isBorneOut(reading.getAsLong(), now)) {
       return;
@@ -268,7 +274,7 @@ public final class Probes {
   }
 
   /** Of this node's clock and a sample's, if most of the sample have been read. */
-  private OptionalLong median(Int2ObjectMap<Contact> asked, long own, long now) {
+  private OptionalLong median(Int2ObjectMap<Contact> asked, Sample drawn, long own, long now) {
     long oldest = oldestReadingMillis(now);
     long[] readings =
         LongStream.concat(
@@ -281,9 +287,20 @@ public final class Probes {
     long median = readings[(readings.length - 1) / 2];
     boolean evenlySplit = readings[readings.length / 2] - median > AGREEMENT_MILLIS;
     return readings.length * 2 <= asked.size() + 1
+            || !isAmongHonestClocks(median, own, readings, drawn.liarsAtMost())
             || (evenlySplit && readings.length <= asked.size())
         ? OptionalLong.empty()
         : OptionalLong.of(median);
+  }
+
+  /**
+   * Liars can be most of half a sample. So on each side there must be a clock that is not theirs.
+   */
+  private static boolean isAmongHonestClocks(long median, long own, long[] readings, int liars) {
+    LongPredicate isNoEarlier = reading -> reading >= median - AGREEMENT_MILLIS;
+    LongPredicate isNoLater = reading -> reading <= median + AGREEMENT_MILLIS;
+    return Stream.of(isNoEarlier, isNoLater)
+        .allMatch(side -> side.test(own) || LongStream.of(readings).filter(side).count() > liars);
   }
 
   /**

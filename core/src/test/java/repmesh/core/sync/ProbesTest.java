@@ -34,6 +34,30 @@ class ProbesTest {
     assertThat(node.self.clockErrorMillis()).isEqualTo(-WRONG_MILLIS);
   }
 
+  /**
+   * An outage has left this node 32 honest members, and it has drawn 34 liars, as one in 25 has.
+   */
+  @Test
+  void liarsWhoAreMostOfTheClocksInReachDoNotMoveTheTime() {
+    var large = new Follower(Seats.roster(3_000));
+    var sampling = new Probes(large.self);
+    for (int tick = 0; tick < 200; tick++) {
+      large.uptimeMillis += 50;
+      sampling.tick();
+      for (int i = 0; i < large.sent.size(); i++) {
+        int peer = large.addressees.get(i);
+        int place = sampling.sampledSeats().indexOf(peer);
+        if (place >= 0 && place < 66 && large.sent.get(i) instanceof Probe probe) {
+          long wallMillis = large.wallMillis() + (place < 34 ? WRONG_MILLIS : 0);
+          sampling.echo(peer, new Echo(probe.nonce(), wallMillis, 0));
+        }
+      }
+      large.sent.clear();
+      large.addressees.clear();
+      assertThat(large.self.clockErrorMillis()).isZero();
+    }
+  }
+
   /** The peer answers every probe, and only its own count. */
   private void answerForASecond(int peer, long errorMillis) {
     for (int tick = 0; tick < 20; tick++) {
