@@ -387,8 +387,8 @@ public final class DecisionEngine implements Evidence, Demand {
     }
 
     @Override
-    public void claimed(Quorums quorums, long nowMillis) {
-      reviews.claimed(quorums, nowMillis);
+    public void claimed(int seat, Quorums quorums, long nowMillis) {
+      reviews.claimed(seat, quorums, nowMillis);
     }
 
     @Override

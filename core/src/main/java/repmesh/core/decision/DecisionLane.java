@@ -57,7 +57,7 @@ public final class DecisionLane {
     void attested(Quorums quorums, long nowMillis);
 
     /** A seat says that it holds these quorums. */
-    void claimed(Quorums quorums, long nowMillis);
+    void claimed(int seat, Quorums quorums, long nowMillis);
   }
 
   private final long epoch;
@@ -180,10 +180,10 @@ public final class DecisionLane {
   }
 
   /** Looks at the lone decisions that a seat has shown. Throws {@link MalformedException}. */
-  public void hearLone(AskChanges ask, long nowMillis) {
+  public void hearLone(int seat, AskChanges ask, long nowMillis) {
     if (ask.lone().length > 0) {
       Quorums.decode(ask.lone(), LoneDecisions.MOST_SHOWN)
-          .forEach(row -> owner.claimed(row, nowMillis));
+          .forEach(row -> owner.claimed(seat, row, nowMillis));
     }
   }
 
@@ -281,7 +281,7 @@ public final class DecisionLane {
       }
     }
     if (row.attackMillis() > held.attackMillis() || row.clearMillis() > held.clearMillis()) {
-      owner.claimed(row, nowMillis);
+      owner.claimed(feed.seat, row, nowMillis);
     }
   }
 

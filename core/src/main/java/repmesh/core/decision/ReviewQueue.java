@@ -133,7 +133,7 @@ final class ReviewQueue {
   }
 
   /** A seat says that there is such a quorum. That is worth a look only if there may be. */
-  void claimed(Quorums claim, long nowMillis) {
+  void claimed(int seat, Quorums claim, long nowMillis) {
     if (claim.leadingMillis() > nowMillis + HoldTimes.AHEAD_MILLIS
         || !reaches(claim.prefix(), scales.leastBoundWithForkers())) {
       return;
@@ -142,7 +142,13 @@ final class ReviewQueue {
     warm.claim(ATTACK, claim.attackMillis());
     warm.claim(CLEAR, claim.clearMillis());
     // To claim still more changes nothing. The evidence for it will call for a review.
-    if (times.isAhead(claim, warm.held, nowMillis) && !warm.isOverclaimed(claim.leader())) {
+    if (!times.isAhead(claim, warm.held, nowMillis) || warm.isOverclaimed(claim.leader())) {
+      return;
+    }
+    boolean mayChangeTheState =
+        !warm.held.leads(claim.leader())
+            && evidence.bound(warm.prefix, claim.leader()) >= scales.leastBoundWithForkers();
+    if (mayChangeTheState || mayPrompt(seat, nowMillis)) {
       timers.hasten(warm, nowMillis);
     }
   }

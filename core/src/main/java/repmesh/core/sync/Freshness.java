@@ -163,7 +163,7 @@ public final class Freshness {
     self.rations().charge(peer, answer.rows().length + Math.clamp(scanned, 0, SCAN_BYTES));
     self.send(peer, answer);
     if (self.directory().get(peer).isSeated()) {
-      unlessMalformed(() -> lane.hearLone(ask, self.nowMillis()));
+      unlessMalformed(() -> lane.hearLone(peer, ask, self.nowMillis()));
     }
   }
 

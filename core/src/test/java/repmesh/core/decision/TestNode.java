@@ -89,14 +89,17 @@ final class TestNode {
   }
 
   Changes answer(AskChanges ask) {
-    engine.lane().hearLone(ask, nowMillis);
+    engine.lane().hearLone(0, ask, nowMillis);
     return engine.lane().answer(ask, lagMillis, 0, nowMillis);
   }
 
   /** A seat says that it holds a quorum on {@link #PREFIX}. */
   void hearClaim(boolean attack, long quorumMillis) {
-    var row =
-        new Quorums(PREFIX, attack ? quorumMillis : NEVER, attack ? NEVER : quorumMillis, NEVER);
+    hearClaim(
+        new Quorums(PREFIX, attack ? quorumMillis : NEVER, attack ? NEVER : quorumMillis, NEVER));
+  }
+
+  void hearClaim(Quorums row) {
     answer(new AskChanges(0, Cursor.START, 1, Quorums.encode(List.of(row), nowMillis)));
   }
 

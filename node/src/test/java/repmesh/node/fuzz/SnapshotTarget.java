@@ -51,7 +51,7 @@ final class SnapshotTarget implements Target {
             true,
             0,
             NOW);
-        lane.hearLone(new AskChanges(0, Cursor.START, 1, rows), NOW);
+        lane.hearLone(first, new AskChanges(0, Cursor.START, 1, rows), NOW);
       } catch (MalformedException _) {
         // A node counts it, and goes on.
       }
