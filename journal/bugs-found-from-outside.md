@@ -132,6 +132,7 @@ A reviewer who wrote none of it attacked the decision lane on the day that it la
 | At the same nodes, liars could date a block's quorum back, and so choose when its hold ended. The node said `fresh`, and asked more peers only once the block was gone | A peer that was ahead only in time was no difference, and the test of a false date had enough honest members | It is a difference from 30 s before the hold ends | `LaneSampleTest.liarsCannotEndAHoldEarly...` |
 | In a large outage, liars could be most of the clocks that a node read, which need be only half its sample. They then set its time, and so end its holds. From reading: the lane would have kept it `fresh` | The median was argued for a sample of every seat, and tested with three | On each side of the median there must be the node's own clock, or more clocks than can be liars' | `ProbesTest.liarsWhoAreMostOfTheClocks...` |
 | One liar's claims had every block counted again, and one kind of claim without end. By the budget for reviews, 100,000 blocks at 3,000 seats put a node's tally over 8 s behind | The test of just this was deleted with the scratch disk, whose reads it counted. The cost fuzzer's mesh has few blocks | Only a claim that the evidence could make a change of state is looked at for free. The others come out of the seat's share of reviews | `DecisionEngineTest.aLiarsClaimsOnEveryBlock...` |
+| When a member restarted, the blocks that it held and the node lacked were forgotten, but not its word that it was current. With the liars, that could make the node `fresh` without them, until that member had been read again | No test restarted a member | Whenever rows are forgotten, the member's progress goes back to before them | `DecisionLaneTest.aMemberThatRestarts...` |
 
 ## Not mended
 

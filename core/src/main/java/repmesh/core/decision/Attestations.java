@@ -116,7 +116,7 @@ final class Attestations {
 
   void forgetAllOf(PeerFeed feed) {
     if (feed.attested > 0) {
-      forget(one -> one.feed == feed);
+      rewind(other -> other == feed);
     }
   }
 

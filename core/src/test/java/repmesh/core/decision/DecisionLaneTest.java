@@ -210,6 +210,17 @@ class DecisionLaneTest {
   }
 
   @Test
+  void aMemberThatRestartsVouchesForNothingThatWasNotTakenFromIt() {
+    peer.tell(ATTACK, 0, 3);
+    readFor(5_000, says(), peer::answer, _ -> null);
+    var longReading = new Cursor(2, 1, Prefix.v4(0, 24));
+    byte[] none = Quorums.encode(List.of(), START_MILLIS);
+    readFor(500, says(), ask -> new Changes(ask.request(), longReading, none, 0, 0), _ -> null);
+    assertThat(node.blocks()).isEmpty();
+    assertThat(lane.currentMillis()).isNegative();
+  }
+
+  @Test
   void aNodeIsNoMoreCurrentThanAnHonestMember() {
     peer.lagMillis = 20_000;
     readFor(5_000, says(), peer::answer, peer::answer);
