@@ -133,6 +133,7 @@ A reviewer who wrote none of it attacked the decision lane on the day that it la
 | In a large outage, liars could be most of the clocks that a node read, which need be only half its sample. They then set its time, and so end its holds. From reading: the lane would have kept it `fresh` | The median was argued for a sample of every seat, and tested with three | On each side of the median there must be the node's own clock, or more clocks than can be liars' | `ProbesTest.liarsWhoAreMostOfTheClocks...` |
 | One liar's claims had every block counted again, and one kind of claim without end. By the budget for reviews, 100,000 blocks at 3,000 seats put a node's tally over 8 s behind | The test of just this was deleted with the scratch disk, whose reads it counted. The cost fuzzer's mesh has few blocks | Only a claim that the evidence could make a change of state is looked at for free. The others come out of the seat's share of reviews | `DecisionEngineTest.aLiarsClaimsOnEveryBlock...` |
 | When a member restarted, the blocks that it held and the node lacked were forgotten, but not its word that it was current. With the liars, that could make the node `fresh` without them, until that member had been read again | No test restarted a member | Whenever rows are forgotten, the member's progress goes back to before them | `DecisionLaneTest.aMemberThatRestarts...` |
+| A question for one row, from a cursor two changes old, had up to 16,384 rows scanned and was charged 2 bytes for it | The charge was worked out apart from the rule that chooses a scan. The cost fuzzer's table is small | Every scan is charged in full | `FreshnessTest.aPeerPaysForEveryScan...` |
 
 ## Not mended
 

@@ -169,14 +169,18 @@ public final class DecisionLane {
    */
   public Changes answer(AskChanges ask, long lagMillis, long informedSinceMillis, long nowMillis) {
     Cursor from = ask.cursor().epoch() == epoch ? ask.cursor() : Cursor.START;
-    int limit = Math.clamp(ask.limit(), 1, MOST_ROWS_PER_ANSWER);
-    DecisionTable.Batch batch = table.changedAfter(from.serial(), from.resumeAfter(), limit);
+    DecisionTable.Batch batch = table.changedAfter(from.serial(), from.resumeAfter(), limitOf(ask));
     return new Changes(
         ask.request(),
         new Cursor(epoch, table.serial(), batch.resumeAfter()),
         Quorums.encode(batch.rows(), nowMillis),
         Math.clamp(lagMillis, 0, Integer.MAX_VALUE),
         Math.clamp(informedSinceMillis, 0, ByteReader.MAX_NUMBER));
+  }
+
+  /** The most rows in the answer. If more have changed, the table is scanned for them. */
+  public static int limitOf(AskChanges ask) {
+    return Math.clamp(ask.limit(), 1, MOST_ROWS_PER_ANSWER);
   }
 
   /** Looks at the lone decisions that a seat has shown. Throws {@link MalformedException}. */

@@ -157,10 +157,11 @@ public final class Freshness {
     Changes answer =
         lane.answer(
             ask, self.uptimeMillis() - currentMillis, informedSinceMillis, self.nowMillis());
-    boolean isFromStart =
-        ask.cursor().resumeAfter() != null || ask.cursor().epoch() != answer.next().epoch();
-    long scanned = isFromStart ? SCAN_BYTES : answer.next().serial() - ask.cursor().serial();
-    self.rations().charge(peer, answer.rows().length + Math.clamp(scanned, 0, SCAN_BYTES));
+    boolean mayHaveScanned =
+        ask.cursor().resumeAfter() != null
+            || ask.cursor().epoch() != answer.next().epoch()
+            || answer.next().serial() - ask.cursor().serial() > DecisionLane.limitOf(ask);
+    self.rations().charge(peer, answer.rows().length + (mayHaveScanned ? SCAN_BYTES : 0));
     self.send(peer, answer);
     if (self.directory().get(peer).isSeated()) {
       unlessMalformed(() -> lane.hearLone(peer, ask, self.nowMillis()));

@@ -96,6 +96,26 @@ class FreshnessTest {
     assertThat(said).containsExactly(FRESH, STALE, FRESH);
   }
 
+  /** Two changes do not fit into one row, so each answer is looked for in the whole table. */
+  @Test
+  void aPeerPaysForEveryScanThatItCauses() {
+    hearPeersFor(5_000, 0);
+    for (int n = 0; n < 2; n++) {
+      var item = new News.Item(Kind.ATTACK, Prefix.v4(n << 8, 24), 100);
+      judgement
+          .decisions()
+          .count(
+              1, node.self.nowMillis(), new News(List.of(item), List.of()), node.self.nowMillis());
+    }
+    freshness.askChanges(1, new Message.AskChanges(0, Message.Cursor.START, 1, new byte[0]), true);
+    Message.Cursor next = node.sent(Message.Changes.class).getLast().next();
+    var twoBehind = new Message.Cursor(next.epoch(), next.serial() - 2, null);
+    for (int ask = 0; ask < 10_000; ask++) {
+      freshness.askChanges(1, new Message.AskChanges(ask, twoBehind, 1, new byte[0]), true);
+    }
+    assertThat(node.sent(Message.Changes.class).size()).isBetween(100, 1_024);
+  }
+
   private State stateAfterAnAccusation() {
     var news = new News(List.of(new News.Item(Kind.ATTACK, PREFIX, 100)), List.of());
     judgement.decisions().count(1, node.self.nowMillis(), news, node.self.nowMillis());

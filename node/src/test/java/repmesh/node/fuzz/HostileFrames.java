@@ -1,5 +1,7 @@
 package repmesh.node.fuzz;
 
+import static repmesh.core.evidence.Stance.NEVER;
+
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -12,7 +14,6 @@ import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.Quorums;
-import repmesh.core.evidence.Stance;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
@@ -79,7 +80,7 @@ final class HostileFrames {
       case "int", "Integer" ->
           name.startsWith("reporter") ? reporter() : (int) Math.min(number(), Integer.MAX_VALUE);
       case "long" -> name.equals("request") ? request : number();
-      case "byte[]" -> name.startsWith("s") ? signature() : rows();
+      case "byte[]" -> name.startsWith("s") ? signature() : rows(name);
       case "IntList" ->
           IntArrayList.toList(random.ints(recipe.number(Trait.COUNT), 0, Integer.MAX_VALUE));
       case "Prefix" -> log.nextPrefix();
@@ -200,11 +201,15 @@ final class HostileFrames {
     return SignedRoster.unsigned(new Roster(Cast.SIGNED.roster().charter(), 2, rows));
   }
 
-  /** As in the decision lane. */
-  private byte[] rows() {
+  /** Well-formed decisions, and no more than a node would read. */
+  private byte[] rows(String name) {
+    int count = Math.min(recipe.number(Trait.COUNT), name.equals("lone") ? 32 : 4_096);
+    boolean lifts = recipe.is(Trait.NEWS, "clears");
+    long attackMillis = lifts ? NEVER : nowMillis;
     return Quorums.encode(
-        Stream.generate(() -> new Quorums(log.nextPrefix(), nowMillis, Stance.NEVER, nowMillis))
-            .limit(recipe.number(Trait.COUNT))
+        Stream.generate(log::nextPrefix)
+            .limit(count)
+            .map(it -> new Quorums(it, attackMillis, lifts ? nowMillis : NEVER, attackMillis))
             .toList(),
         nowMillis);
   }
