@@ -27,7 +27,7 @@ None of the losers here was built. The figures are arithmetic, for 3,000 seats.
 | Digests of slices of the table, with every probe | Quorum times differ between nodes by a little, and 70 to 6,600 rows change each second, so the digests would seldom match |
 | Read changes from a few peers, then ask all 128 about each row that is lacking | Four liars in a row are too likely, so "a few" is 13 or more. And a claim that was refuted once is never sent again, so the node cannot tell when it has become due, short of asking about it for ever |
 | All changes from all 128 | 1.7 Mbit/s on the standard traffic, and 68 when 400,000 prefixes cross |
-| **All changes from the first 32 of the sample, and keep the rows in which each is ahead** | Chosen. A quarter of that. One question and one answer; a peer's silence on a row is its denial. Of 32, up to 22 can be liars, so it takes 23, and the lane widens when too few answer |
+| **All changes from the first 32 of the sample, and keep the rows in which each is ahead** | Chosen. A quarter of that. One question and one answer; a peer's silence on a row is its denial. Of 32, up to 23 can be liars, so it takes 24, and the lane widens when too few answer |
 
 Keeping peers' rows takes memory that liars choose, so each member has a quota, and is not read further while it is over half of it. That would
 deadlock a catch-up if members sent their tables in different orders. So a long reading goes in the order of the prefixes, which is the same everywhere.

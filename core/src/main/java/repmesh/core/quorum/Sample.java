@@ -14,7 +14,7 @@ import repmesh.core.roster.Roster;
 public final class Sample {
   public static final Sample NOBODY = new Sample(IntList.of(), 0, 0);
 
-  private static final double ODDS = 1e-9;
+  private static final double ODDS = 1e-10;
 
   private final IntList shuffled;
   private final int liarsInAll;
@@ -66,7 +66,7 @@ public final class Sample {
     return isEverySeat() ? Math.min(size(), needed) : needed;
   }
 
-  /** The number of liars that a draw exceeds with odds below one in a billion. */
+  /** The number of liars that a draw exceeds with odds below one in ten billion. */
   static int liarsAmong(int drawn, int seats, int liars) {
     return Draws.liarsAmong(drawn, seats, liars, ODDS);
   }

@@ -64,6 +64,7 @@ public final class Probes {
   private final Every readTheTime = new Every(250);
   private final Census census;
   private Sample sample = Sample.NOBODY;
+  private Sample firstSample = Sample.NOBODY;
   private Sample listedSample = Sample.NOBODY;
   private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
   private @Nullable Roster sampled;
@@ -173,7 +174,8 @@ public final class Probes {
 
   /** The private sample, which in a mesh of up to 129 is every other seat. */
   public IntList sampledSeats() {
-    return sample().seats();
+    drawForANewRoster();
+    return sample.seats();
   }
 
   /** Whether these seats are most of the mesh, as far as the sample can tell. */
@@ -195,11 +197,16 @@ public final class Probes {
     return self.uptimeMillis() - answeredByMillis(majority.possible()) <= IN_TOUCH_MILLIS;
   }
 
+  /** The sample whose word is taken. Each new draw would be a new chance for the liars. */
   Sample sample() {
+    drawForANewRoster();
+    return firstSample;
+  }
+
+  private void drawForANewRoster() {
     if (!self.roster().equals(sampled)) {
       draw();
     }
-    return sample;
   }
 
   /** The uptime since which so many of the sample have answered. */
@@ -217,8 +224,9 @@ public final class Probes {
     if (!self.roster().equals(sampled)) {
       census.stop();
     }
-    sampled = self.roster();
     sample = drawFrom(self.roster());
+    firstSample = sampled != null && self.roster().hasTheSeatsOf(sampled) ? firstSample : sample;
+    sampled = self.roster();
     majority = Majority.of(sample, self.roster().seatCount(), self.reporter().isSeated());
     boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
     fill(contacts, sample);

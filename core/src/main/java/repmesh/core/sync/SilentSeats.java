@@ -137,7 +137,7 @@ final class SilentSeats {
 
   private boolean isSamplePromising() {
     long recent = self.nowMillis() - SILENT_MILLIS;
-    var sample = probes.sample().seats();
+    var sample = probes.sampledSeats();
     return sample.intStream().filter(seat -> wholeMillis(seat) >= recent).count()
         > PROMISING_SHARE * sample.size();
   }

@@ -2,7 +2,9 @@ package repmesh.core.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import org.junit.jupiter.api.Test;
 
 class SampleTest {
@@ -12,7 +14,7 @@ class SampleTest {
   }
 
   @Test
-  void theBoundIsTheLowestThatIsExceededLessThanOnceInABillion() {
+  void theBoundIsTheLowestThatIsExceededLessThanOnceInTenBillion() {
     for (int drawn : new int[] {128, 256, 1024}) {
       int bound = Sample.liarsAmong(drawn, 2_999, 599);
       assertThat(isExceededTooOften(bound, drawn, 2_999, 599)).isFalse();
@@ -20,12 +22,30 @@ class SampleTest {
     }
   }
 
+  /** Each of 3,000 nodes draws 700 times a year, and liars have it look at every size. */
+  @Test
+  void theFleetIsMisledInLessThanOneYearInAThousand() {
+    double odds = 0;
+    for (int drawn = 32; drawn < 2_999; drawn *= 2) {
+      var ways =
+          new BigDecimal(waysToExceed(Sample.liarsAmong(drawn, 2_999, 599), drawn, 2_999, 599));
+      odds +=
+          ways.divide(new BigDecimal(choose(2_999, drawn)), MathContext.DECIMAL64).doubleValue();
+    }
+    assertThat(3_000 * 700 * odds).isLessThan(1e-3);
+  }
+
   private static boolean isExceededTooOften(int bound, int drawn, int seats, int liars) {
+    BigInteger ways = waysToExceed(bound, drawn, seats, liars);
+    return ways.multiply(BigInteger.TEN.pow(10)).compareTo(choose(seats, drawn)) >= 0;
+  }
+
+  private static BigInteger waysToExceed(int bound, int drawn, int seats, int liars) {
     BigInteger ways = BigInteger.ZERO;
     for (int count = bound + 1; count <= Math.min(drawn, liars); count++) {
       ways = ways.add(choose(liars, count).multiply(choose(seats - liars, drawn - count)));
     }
-    return ways.multiply(BigInteger.TEN.pow(9)).compareTo(choose(seats, drawn)) >= 0;
+    return ways;
   }
 
   private static BigInteger choose(int n, int k) {

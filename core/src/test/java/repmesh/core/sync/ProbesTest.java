@@ -58,6 +58,20 @@ class ProbesTest {
     }
   }
 
+  /** Or whoever can cut a node off could wait for a draw that suits the liars. */
+  @Test
+  void aNodeThatIsCutOffProbesOtherSeatsButPollsTheSame() {
+    var large = new Follower(Seats.roster(3_000));
+    var sampling = new Probes(large.self);
+    List<Integer> polled = sampling.sample().seats();
+    for (int second = 0; second < 20; second++) {
+      large.uptimeMillis += 1_000;
+      sampling.tick();
+    }
+    assertThat(sampling.sampledSeats().equals(polled)).isFalse();
+    assertThat(sampling.sample().seats().equals(polled)).isTrue();
+  }
+
   /** The peer answers every probe, and only its own count. */
   private void answerForASecond(int peer, long errorMillis) {
     for (int tick = 0; tick < 20; tick++) {
