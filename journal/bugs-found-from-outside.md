@@ -131,7 +131,7 @@ A reviewer who wrote none of it attacked the decision lane on the day that it la
 | At the one node in 11 whose first members hold ten liars, they could keep the lane narrow, and the node from being fresh, by seconding one block every 400 ms | The simulated liars lie or are silent, and never tell the truth slowly | Taking blocks excuses a narrow lane only for a time in proportion to the table | `LaneSampleTest.liarsCannotKeepItNarrow...` |
 | At the same nodes, liars could date a block's quorum back, and so choose when its hold ended. The node said `fresh`, and asked more peers only once the block was gone | A peer that was ahead only in time was no difference, and the test of a false date had enough honest members | It is a difference from 30 s before the hold ends | `LaneSampleTest.liarsCannotEndAHoldEarly...` |
 | In a large outage, liars could be most of the clocks that a node read, which need be only half its sample. They then set its time, and so end its holds. From reading: the lane would have kept it `fresh` | The median was argued for a sample of every seat, and tested with three | On each side of the median there must be the node's own clock, or more clocks than can be liars' | `ProbesTest.liarsWhoAreMostOfTheClocks...` |
-| One liar's claims had every block counted again, and one kind of claim without end. By the budget for reviews, 100,000 blocks at 3,000 seats put a node's tally over 8 s behind | The test of just this was deleted with the scratch disk, whose reads it counted. The cost fuzzer's mesh has few blocks | Only a claim that the evidence could make a change of state is looked at for free. The others come out of the seat's share of reviews | `DecisionEngineTest.aLiarsClaimsOnEveryBlock...` |
+| One liar's claims had every block counted again, and one kind of claim without end. By the budget for reviews, 100,000 blocks at 3,000 seats put a node's tally over 8 s behind | The test of just this was deleted with the scratch disk, whose reads it counted. The cost fuzzer's mesh has few blocks | Only a claim that the evidence could make a change of state is looked at for free. The others come out of the seat's share of reviews | `ReviewCostTest.aLiarsClaimsOnEveryBlock...` |
 | When a member restarted, the blocks that it held and the node lacked were forgotten, but not its word that it was current. With the liars, that could make the node `fresh` without them, until that member had been read again | No test restarted a member | Whenever rows are forgotten, the member's progress goes back to before them | `DecisionLaneTest.aMemberThatRestarts...` |
 | A question for one row, from a cursor two changes old, had up to 16,384 rows scanned and was charged 2 bytes for it | The charge was worked out apart from the rule that chooses a scan. The cost fuzzer's table is small | Every scan is charged in full | `FreshnessTest.aPeerPaysForEveryScan...` |
 | The fleet's odds of being misled passed 1 in 1,000 a year at 92 draws a node, by the sum over the seven sizes that a sample can take. And a node that was cut off drew anew every 5 s, and polled whichever draw it had when it was let back | The bound was tested for one size of one draw | One in ten billion for each size, and one draw for each start and set of seats. Only the probes' sample is drawn anew | `SampleTest.theFleetIsMisled...`, `ProbesTest.aNodeThatIsCutOff...` |
@@ -202,3 +202,19 @@ It then made the narrowings that the first had asked for. Each planted bug was r
 The stricter checks found no bug: seeds 1..600 pass with the core of `e1eff5f`, and 601..1000 with that of `10f18a3`.
 Still wide: a stranded block is excused by any change of roster since its first vote, and no story spreads a quorum's verdicts over
 more than a life.
+
+A third reviewer, who wrote none of them, read the tests that `86225e7` changed, and five changes to the checks.
+
+| change | verdict |
+|---|---|
+| `CabinetTest`, `FolderTest`, `DocketTest`, `DossierTest` deleted | Right for what tested the scratch disk. Watches and floods are in `EvidenceStoreTest`, and what is sated in `RenewalTest`. But four tests also bounded how often claims, notices and verdicts have a prefix read, and a bug came in where one had been. Restored as `ReviewCostTest` |
+| `SnapshotTest`, `DoubtsTest`, `ReprieveTest`, `CanvassTest` deleted | Each promise is in `DecisionLaneTest`, `DecisionCheckpointTest`, `EdgeAgreementTest` or `DecisionEngineTest`. One is weaker by design: a restored block that has lost its evidence stayed if one honest peer held it, and now needs more holders than can be liars once most peers deny it |
+| `AlignmentTest`, `AnswersTest`, `CatchUpTest`, `ArrearsTest`, `LevellingTest` deleted | Stalled logs are in `MissingPagesTest`, and lag in `FreshnessTest`. Nothing tested that a poll counts each member once, and drops large and old answers. Restored as `SamplePollTest` |
+| `StarvedNodeTest`: a cut leaves a node fresh for 6 s, where it was 25 s | Required, since fresh now means current within 10 s, and pinned from both sides. The price is that a cut of 8 s stops confirmations |
+| `JunkSnapshotTest` lies about credibility, where it lied about blocks | As strict: the same count of comparisons, and blocks have no snapshots any more |
+| `FalseSnapshots` | Stricter: it also claims to be current, and seconds overtaken quorums. It never dates a quorum back, drags a reading out or tells the truth slowly, which is where bugs were |
+| `0ea48ac`: every block and lift is checked | Stricter. Its one new excuse, a block from a starting node's disk, ends when the node turns fresh, and is checked then |
+| `218b346`: the `fooled` study demands blocks | Only adds demands |
+| `be917cf`: a planted bug, and documents | No check changed |
+| `654f73f`: the checks ask for witness groups, where they asked for cells | The same under the standard profile. `CellsTest` allows 6 or 7 members where it demanded 6, as joining 16 groups into 3 must, and a new property pins the rest |
+| `d1eab18`: liars flood less above 128 seats, and the scenario `large` has 4 to 7 faults | No check changed, and no standard seed of the default sizes. A run with `--nodes` over 128 is a lighter test of floods than it was |

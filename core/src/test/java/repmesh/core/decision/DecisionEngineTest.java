@@ -9,7 +9,6 @@ import static repmesh.core.decision.State.NONE;
 import static repmesh.core.decision.State.WATCH;
 import static repmesh.core.decision.TestNode.PREFIX;
 import static repmesh.core.decision.TestNode.START_MILLIS;
-import static repmesh.core.evidence.Stance.NEVER;
 import static repmesh.core.log.Kind.ATTACK;
 import static repmesh.core.log.Kind.CLEAR;
 import static repmesh.core.log.Kind.CONFIRM_ATTACK;
@@ -23,7 +22,6 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
@@ -340,31 +338,6 @@ class DecisionEngineTest {
     node.pass(200);
 
     assertThat(wanted).containsExactly(PREFIX);
-  }
-
-  /** As a lift, as a renewal, and as a block that has outlasted a lift which this node missed. */
-  @ParameterizedTest
-  @CsvSource({"-1, 400000", "400000, -1", "1, 1"})
-  void aLiarsClaimsOnEveryBlockDoNotPutTheTallyBehind(long attackAfter, long clearAfter) {
-    var large = TestNode.open(Rules.DEFAULT, 3_000);
-    var claims = new ArrayList<Quorums>();
-    for (int n = 0; n < 1_500; n++) {
-      Prefix prefix = Prefix.v4(n << 8, 24);
-      large.tell(ATTACK, prefix, 0, 30, START_MILLIS);
-      large.tell(ATTACK, prefix, 30, 630, START_MILLIS + 1);
-      claims.add(
-          new Quorums(
-              prefix,
-              attackAfter < 0 ? NEVER : START_MILLIS + attackAfter,
-              clearAfter < 0 ? NEVER : START_MILLIS + clearAfter,
-              NEVER));
-    }
-    large.pass(400_000);
-    assertThat(large.blocks()).hasSize(claims.size());
-
-    claims.forEach(large::hearClaim);
-    large.pass(TestNode.TICK_MILLIS);
-    assertThat(large.engine.reviewLagMillis(large.nowMillis)).isZero();
   }
 
   @Test

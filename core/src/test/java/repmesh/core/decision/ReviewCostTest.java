@@ -1,0 +1,69 @@
+package repmesh.core.decision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.decision.TestNode.START_MILLIS;
+import static repmesh.core.evidence.Stance.NEVER;
+import static repmesh.core.log.Kind.ATTACK;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+
+/** So many prefixes at 3,000 seats that one review of each takes several ticks' work. */
+class ReviewCostTest {
+  private final TestNode node = TestNode.open(Rules.DEFAULT, 3_000);
+  private final List<Prefix> prefixes =
+      IntStream.range(0, 2_500).mapToObj(n -> Prefix.v4(n << 8, 24)).toList();
+
+  /** As a lift, as a renewal, and as a block that has outlasted a lift which this node missed. */
+  @ParameterizedTest
+  @CsvSource({"-1, 400000", "400000, -1", "1, 1"})
+  void aLiarsClaimsOnEveryBlockDoNotPutTheTallyBehind(long attackAfter, long clearAfter) {
+    accuseAll(0, 30);
+    node.pass(1);
+    accuseAll(30, 630);
+    node.pass(400_000);
+    assertThat(node.blocks()).hasSize(prefixes.size());
+
+    long attackMillis = attackAfter < 0 ? NEVER : START_MILLIS + attackAfter;
+    long clearMillis = clearAfter < 0 ? NEVER : START_MILLIS + clearAfter;
+    prefixes.forEach(it -> node.hearClaim(new Quorums(it, attackMillis, clearMillis, NEVER)));
+    assertThatItKeepsUp();
+  }
+
+  @Test
+  void norDoItsNotices() {
+    accuseAll(0, 630);
+    node.pass(5_000);
+    prefixes.forEach(it -> node.hear(0, new Notice(it, false, node.nowMillis)));
+    assertThatItKeepsUp();
+  }
+
+  /** 595 seats in any life, but more than the 630 of the threshold in all that is held. */
+  @Test
+  void aPrefixThatStaysJustUnderTheThresholdIsNotReadForEveryVerdict() {
+    accuseAll(0, 595);
+    node.pass(Rules.DEFAULT.lifeMillis() + 10_000);
+    accuseAll(595, 640);
+    node.pass(5_000);
+    accuseAll(640, 641);
+    assertThatItKeepsUp();
+    assertThat(node.blocks()).isEmpty();
+  }
+
+  private void accuseAll(int fromSeat, int toSeat) {
+    prefixes.forEach(it -> node.tell(ATTACK, it, fromSeat, toSeat, node.nowMillis));
+  }
+
+  private void assertThatItKeepsUp() {
+    for (int tick = 0; tick < 5; tick++) {
+      node.pass(TestNode.TICK_MILLIS);
+      assertThat(node.engine.reviewLagMillis(node.nowMillis)).isZero();
+    }
+  }
+}
