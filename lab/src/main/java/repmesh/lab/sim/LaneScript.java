@@ -22,8 +22,8 @@ import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;
 
 /**
- * The steps of each {@link Scenario} that is aimed at one rule of the decision lane. Each knows the
- * right answer, so it can demand more than the referee, which must allow for any weights and cuts.
+ * The steps of each {@link Scenario} that is aimed at one rule of deciding. Each knows the right
+ * answer, so it can demand more than the referee, which must allow for any weights and cuts.
  */
 final class LaneScript {
   private static final int PROMISED_MILLIS = 10_000;
@@ -53,12 +53,18 @@ final class LaneScript {
   }
 
   /** Makes as many liars as there can be, before the first start. */
-  LaneScript withLiars() {
+  LaneScript withLiars(Trick trick) {
     while (5 * (liars.size() + 1) < founders) {
       liars.add(rest.removeLast());
     }
-    var pact = new Pact(victim.number(), World.EPOCH_MILLIS, 0, 0, world.rules().memoryMillis());
-    liars.forEach(liar -> liar.corrupt(List.of(Trick.HIDE_DECISIONS), pact));
+    var pact =
+        new Pact(
+            victim.number(),
+            World.EPOCH_MILLIS + PROMISED_MILLIS,
+            0,
+            0,
+            world.rules().memoryMillis());
+    liars.forEach(liar -> liar.corrupt(List.of(trick), pact));
     return this;
   }
 
@@ -151,6 +157,19 @@ final class LaneScript {
       world.timeline().runFor(10);
     }
     world.timeline().runFor(2 * PROMISED_MILLIS);
+  }
+
+  /**
+   * Liars just short of a quorum would be one of the smaller roster, if the retired still weighed.
+   */
+  void retireLiarsInTurn() {
+    run.stories().stop();
+    world.timeline().runFor(2 * PROMISED_MILLIS);
+    for (Machine liar : liars) {
+      world.retire(liar);
+      run.inject("retire " + liar, () -> victim.call(node -> node.enrol(world.roster(), _ -> {})));
+      world.timeline().runFor(PROMISED_MILLIS);
+    }
   }
 
   /** Looks every millisecond, since the next answer may put a wrong state right. */

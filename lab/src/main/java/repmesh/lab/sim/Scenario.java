@@ -1,6 +1,7 @@
 package repmesh.lab.sim;
 
 import java.util.Locale;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 
 /** What befalls the mesh between its first start and its last check. */
@@ -25,7 +26,8 @@ public enum Scenario {
   ONLY_LIARS_HEARD,
   MISSED_FALL,
   BLACKOUT_IN_A_LIFT,
-  QUORUMS_AS_SEATS_JOIN;
+  QUORUMS_AS_SEATS_JOIN,
+  LIARS_RETIRED;
 
   /** As it is typed. */
   @Override
@@ -47,11 +49,13 @@ public enum Scenario {
       case ROLLING_RESTART -> script::restartInTurn;
       case WHOLE_RESTART -> script::restartAll;
       case LATE_WIPE -> script::wipeAfterTheNewsIsGone;
-      case REVERSED_LIFT -> new LaneScript(run).withLiars()::missALiftAndItsReversal;
-      case ONLY_LIARS_HEARD -> new LaneScript(run).withLiars()::hearOnlyLiars;
+      case REVERSED_LIFT ->
+          new LaneScript(run).withLiars(Trick.HIDE_DECISIONS)::missALiftAndItsReversal;
+      case ONLY_LIARS_HEARD -> new LaneScript(run).withLiars(Trick.HIDE_DECISIONS)::hearOnlyLiars;
       case MISSED_FALL -> new LaneScript(run)::missAFall;
       case BLACKOUT_IN_A_LIFT -> new LaneScript(run)::losePowerWhileALiftWaits;
       case QUORUMS_AS_SEATS_JOIN -> new LaneScript(run)::findQuorumsAsSeatsJoin;
+      case LIARS_RETIRED -> new LaneScript(run).withLiars(Trick.FALSE_QUORUMS)::retireLiarsInTurn;
     };
   }
 }
