@@ -21,7 +21,7 @@ import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Layout;
 import tools.jackson.databind.JsonNode;
 
-/** Promise 4: a node cut off for over 30 s goes on deciding, says so, and confirms nothing. */
+/** Promise 4: a node that is cut off goes on deciding, says so, and confirms nothing. */
 class CutOffIT {
   @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(7, 3));
 
@@ -45,12 +45,12 @@ class CutOffIT {
 
     Cut cut = MESH.faults().cut(names(island));
     long cutNanos = System.nanoTime();
+    nowAt(island, node -> assertThat(node.condition()).isEqualTo("fresh"));
     mainland.subList(0, 2).forEach(node -> node.attack(MISSED, 0.9));
     soonBlockedAt(mainland, MISSED);
     assertThat(castaway.post("/v1/verdicts", Api.verdicts(SEEN_ALONE, "attack", 1), "k").status())
         .isEqualTo(503);
-    nowAt(island, node -> assertThat(node.condition()).isEqualTo("fresh"));
-    within(Duration.ofSeconds(32).minusNanos(System.nanoTime() - cutNanos))
+    within(Duration.ofSeconds(12).minusNanos(System.nanoTime() - cutNanos))
         .untilAsserted(
             () -> nowAt(island, node -> assertThat(node.condition()).isEqualTo("stale")));
 
