@@ -94,6 +94,8 @@ block, since chance hardly ever loses just the reporters whose verdicts decide. 
 - **Holds can be short after a large loss.** To renew every block whose quorum rested on the lost 40% may take
   millions of excerpts, about as many as the buckets allow in a life. A hold that misses its renewal ends up to one
   life early, at all nodes alike.
+- **While every node is stale, nobody renews a hold,** neither reporter nor holder. If that outlasts the quiet verdicts, they
+  expire untold and the block ends early. Scaled seed 82 fails so on `c16114a9`, with a life of 36 s. It is not fixed.
 - **Colluders can make prefixes warm** while many seats are away, and so empty the buckets of honest logs. A real
   attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s. So does a site that dies
   within seconds of posting thousands of verdicts at every seat.
