@@ -46,6 +46,18 @@ further lookups for each, since shards that grow from nothing are rewritten abou
 The property test found that `peak` could count half of what enters and leaves a window in one millisecond. The old tally had the same fault.
 It only cost reviews.
 
+## In a node
+
+`bench rig --nodes 3000 --warmup 30 --seconds 270` at `dc9fc4e`, where every cold verdict was still told, on that machine at a load of up to 65. The run was not
+judged. Of the samples of the core's thread in Java code:
+
+| adding, with the rewrites that it causes | prefetching | all rewrites of shards | credibility |
+|---|---|---|---|
+| 24% | 14% | 15% | 15% |
+
+Adding and prefetching are mostly waiting for memory, so only hearing less makes them much cheaper. Credibility's share is spread thin: its largest
+part is 3.4%. It keeps its short-lived copies of a prefix's verdicts, since hundreds of confirmations share each, and making them is 1.4%.
+
 ## The quota
 
 The allowance lets a seat of 3,000 tell 1,400 items a second. Ten percent of the seats could thus make every node hold 280 million prefixes.
@@ -63,6 +75,10 @@ and four tenths for good (`QuotaTest`). A sensor that needs more gets 429s, whil
 
 **It bounds memory, but not to 1 GiB.** By arithmetic a seat can make others hold 270,000 units, or 3.6 MB. With 10% liars that is 1.1 GB, with
 19% 2 GB, and their guests can add half as much again. That holds at any size from 100 seats up. So the heap may grow to 4 GiB.
+
+**The target of 1 GiB under `--flood 1000 --keep-warm` is missed.** At `29e50dc` with cold verdicts left in their cell, the node had 1,411 MiB after
+620 s, with a flight recording on. Its evidence ended at 966 MiB, of which the flood's quota is about 600 by arithmetic. The machine was overloaded,
+and the run was not judged. `3d26b9c3` should save about 50 MiB. Meeting the target needs a smaller quota, and so 429s for the busiest honest seats.
 
 A bucket also makes a cut through a cell dearer for a busy seat, which must then tell what it held back at 333 a second once its savings are gone.
 That was not measured.

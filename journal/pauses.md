@@ -81,3 +81,21 @@ thing to cut. The rig, `--nodes 3000 --warmup 30 --seconds 720`, side by side on
 
 The last two seemed to cost a mesh of 100 a tenth more CPU (one pair of runs), so `91620d6` took them back. Runs of 15 minutes then
 had 509 and 511 MiB, where the old code had 555. **That meets the target by a hair.** Zipf 0.7 (518) and a flood (554) miss it.
+
+## With evidence in memory
+
+Everything above is of the first design. Now most of the heap is [evidence](packed-evidence.md), which is large, lives long and holds
+no references. The rig at 3,000 seats, seconds 180 to 300, once each, on a machine with a load of 60 to 500. The second run also had a flood,
+so the rows show a direction and no more.
+
+| | markings | their share of a core | pauses' share of the time | usual pause, ms |
+|---|---|---|---|---|
+| evidence in arrays of 2 KiB, G1 marking at 95% (`dc9fc4e`) | 36 | 0.064 | 8% | 12 |
+| in slabs of one region, marking only when `HeapTrim` says (`29e50dc`) | 15 | 0.025 | 6% | 14 |
+
+**The limit is now 4 GiB,** for a flood by every liar. That was not free. G1 grows the heap by a share of what it may still take, and
+under load it doubled one with 470 MiB in use. So it now grows by a hundredth of that. At 100 seats (`bench rig --nodes 100 --warmup 20
+--seconds 50`, side by side) a node took 236 MiB, against 226 with the old limit, and the same 0.23 core.
+
+**No flag could go.** `HeapTrim` is still needed, since other tables promote 2 to 3 MB of garbage a second. Three quarters of a usual pause go on finding the
+references from old objects to young ones. Promoting sooner might halve that, and was not tried.
