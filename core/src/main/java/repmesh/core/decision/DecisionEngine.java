@@ -331,13 +331,41 @@ public final class DecisionEngine implements Evidence, Demand {
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
     }
     table.merge(agreement.carried(warm.prefix), nowMillis);
-    long dueMillis = agreement.review(warm, verdicts, nowMillis);
+    Quorums attested = warm.liftAttestedMillis == NOT_DUE ? null : lane.attested(warm.prefix);
+    long adoptMillis = attested == null ? NOT_DUE : adopt(attested, nowMillis);
+    warm.liftAttestedMillis = adoptMillis == NOT_DUE ? NOT_DUE : warm.liftAttestedMillis;
+    long dueMillis = Math.min(adoptMillis, agreement.review(warm, verdicts, nowMillis));
     if (!scales.isCurrent()) {
       return dueMillis;
     }
     Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
     return Math.min(dueMillis, Math.min(ownTally.liftMillis(warm), reviewRenewal(warm, nowMillis)));
+  }
+
+  /**
+   * Takes what the sample attests, or returns when it will. A lift may come from the far side of a
+   * cut, where the quiet accusers of this side were not heard, so it too waits for their answer.
+   */
+  private long adopt(Quorums attested, long nowMillis) {
+    WarmPrefix warm = reviews.find(attested.prefix());
+    boolean mayBeQuiet = scales.seats().count() >= times.rules().profile().fewestSeatsToHoldBack();
+    if (warm != null
+        && mayBeQuiet
+        && scales.isCurrent()
+        && warm.held.blocks()
+        && !attested.blocks()) {
+      if (warm.liftAttestedMillis == NOT_DUE) {
+        warm.liftAttestedMillis = Math.min(warm.challengedMillis, nowMillis);
+        reviews.reviewSoon(warm, nowMillis);
+      }
+      long dueMillis = warm.liftAttestedMillis + ownTally.answerMillis();
+      if (nowMillis < dueMillis) {
+        return dueMillis;
+      }
+    }
+    table.merge(attested, nowMillis);
+    return NOT_DUE;
   }
 
   /** Other nodes may have counted forkers' clears, so a lift can be carried with fewer here. */
@@ -348,7 +376,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private long reviewRenewal(WarmPrefix warm, long nowMillis) {
     long beforeMillis = warm.renewal.quietUntilMillis();
     long dueMillis = NOT_DUE;
-    if (warm.held.blocks() && !mayBeContested(warm.prefix)) {
+    if (warm.held.blocks() && !mayBeContested(warm.prefix) && warm.liftAttestedMillis == NOT_DUE) {
       dueMillis = warm.renewal.review(warm.held.attackMillis(), nowMillis);
     } else {
       warm.renewal.wantAll();
@@ -383,7 +411,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final class LaneOwner implements DecisionLane.Owner {
     @Override
     public void attested(Quorums quorums, long nowMillis) {
-      table.merge(quorums, nowMillis);
+      adopt(quorums, nowMillis);
     }
 
     @Override

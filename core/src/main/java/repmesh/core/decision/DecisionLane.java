@@ -8,7 +8,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Every;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Draws;
@@ -61,6 +64,7 @@ public final class DecisionLane {
   }
 
   private final long epoch;
+  private final HoldTimes times;
   private final DecisionTable table;
   private final Owner owner;
   private final Attestations attestations;
@@ -78,6 +82,7 @@ public final class DecisionLane {
   DecisionLane(
       HoldTimes times, DecisionTable table, Owner owner, Salt salt, RandomGenerator random) {
     this.epoch = random.nextLong() | 1;
+    this.times = times;
     this.table = table;
     this.owner = owner;
     this.salt = salt;
@@ -153,7 +158,7 @@ public final class DecisionLane {
     if (feed == null || limit == 0) {
       return;
     }
-    List<Quorums> rows = Quorums.decode(answer.rows(), limit);
+    List<Quorums> rows = Quorums.decode(answer.rows(), limit + LoneDecisions.MOST_SHOWN);
     if (feed.isNewEpoch(answer)) {
       attestations.forgetAllOf(feed);
     }
@@ -173,7 +178,8 @@ public final class DecisionLane {
     return new Changes(
         ask.request(),
         new Cursor(epoch, table.serial(), batch.resumeAfter()),
-        Quorums.encode(batch.rows(), nowMillis),
+        Quorums.encode(
+            Stream.concat(batch.rows().stream(), overruling(ask, nowMillis)).toList(), nowMillis),
         Math.clamp(lagMillis, 0, Integer.MAX_VALUE),
         Math.clamp(informedSinceMillis, 0, ByteReader.MAX_NUMBER));
   }
@@ -183,15 +189,12 @@ public final class DecisionLane {
     return Math.clamp(ask.limit(), 1, MOST_ROWS_PER_ANSWER);
   }
 
-  /** Looks at the lone decisions that a seat has shown. Throws {@link MalformedException}. */
+  /** Looks at the lone decisions that a seat has shown. */
   public void hearLone(int seat, AskChanges ask, long nowMillis) {
-    if (ask.lone().length > 0) {
-      Quorums.decode(ask.lone(), LoneDecisions.MOST_SHOWN)
-          .forEach(row -> owner.claimed(seat, row, nowMillis));
-    }
+    loneIn(ask).forEach(row -> owner.claimed(seat, row, nowMillis));
   }
 
-  /** The uptime up to which this node holds all that there was to decide, by its members' word. */
+/** The uptime up to which this node holds all that there was to decide, by its members' word. */
   public long currentMillis() {
     return byMoreThanTheLiars(feed -> feed.settled().currentMillis());
   }
@@ -250,6 +253,11 @@ public final class DecisionLane {
     return lone.has(prefix);
   }
 
+  /** The latest state of the prefix that enough members attest and this node lacks, if any. */
+  @Nullable Quorums attested(Prefix prefix) {
+    return attestations.attested(prefix, members.liarsAtMost());
+  }
+
   /** This node's row has changed. */
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {
@@ -305,6 +313,25 @@ public final class DecisionLane {
     }
     if (!seats.isEmpty()) {
       attestations.rewind(feed -> seats.contains(feed.seat));
+    }
+  }
+
+  /** The asker may have passed these over while they made no difference to it. */
+  private Stream<Quorums> overruling(AskChanges ask, long nowMillis) {
+    return loneIn(ask).stream()
+        .flatMap(theirs ->
+            Stream.of(table.get(theirs.prefix()))
+                .filter(
+                    own -> !own.hasTheLeaderOf(theirs) && times.isAhead(own, theirs, nowMillis)));
+  }
+
+  private static List<Quorums> loneIn(AskChanges ask) {
+    try {
+      return ask.lone().length == 0
+          ? List.of()
+          : Quorums.decode(ask.lone(), LoneDecisions.MOST_SHOWN);
+    } catch (MalformedException _) {
+      return List.of();
     }
   }
 

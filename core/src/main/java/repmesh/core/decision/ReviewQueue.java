@@ -168,6 +168,7 @@ final class ReviewQueue {
       warm.held = after;
       if (!after.hasTheLeaderOf(before)) {
         warm.overtakenMillis = NOT_DUE;
+        warm.liftAttestedMillis = NOT_DUE;
         warm.behindMillis = NOT_DUE;
         reviewSoon(warm, nowMillis);
       }

@@ -37,6 +37,11 @@ public final class Freshness {
   /** A tally that is further behind than this is slower than the lane. */
   private static final long PROMPT_MILLIS = 2_500;
 
+  /**
+   * A node that was cut off brings news of its own, and the mesh must have had time to answer it.
+   */
+  private static final long REJOINING_MILLIS = 2_000;
+
   /** What looking through the table for one answer is worth, at the most. */
   private static final int SCAN_BYTES = 16_384;
 
@@ -164,7 +169,7 @@ public final class Freshness {
     self.rations().charge(peer, answer.rows().length + (mayHaveScanned ? SCAN_BYTES : 0));
     self.send(peer, answer);
     if (self.directory().get(peer).isSeated()) {
-      unlessMalformed(() -> lane.hearLone(peer, ask, self.nowMillis()));
+      lane.hearLone(peer, ask, self.nowMillis());
     }
   }
 
@@ -220,6 +225,7 @@ public final class Freshness {
     if (condition != Condition.FRESH
         && hasTheRoster
         && now - currentMillis <= FRESH_LAG_MILLIS
+        && (condition == Condition.SYNCING || currentMillis >= steadyMillis + REJOINING_MILLIS)
         && !lane.holdsADeniedDecision(self.nowMillis())) {
       become(Condition.FRESH);
     }

@@ -23,6 +23,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Sample;
+import repmesh.core.roster.Profile;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.Changes;
@@ -122,6 +123,40 @@ class DecisionLaneTest {
     readFor(500, says(lifted), lifters > 1 ? says(lifted) : says(), says());
 
     assertThat(node.blocks()).hasSize(blocks);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void whereAccusersKeepQuietAnAttestedLiftWaitsForTheirAnswer(boolean answers, int blocks) {
+    var quiet =
+        new TestNode(Rules.DEFAULT.with(Profile.scaledDown(5, 2, 1)), TestNode.roster(10), 0, 1);
+    quiet.open();
+    quiet.engine.lane().restart(Sample.draw(TestNode.roster(10), 0, 3, new SplittableRandom(1)));
+    List.of(peer, quiet).forEach(each -> each.tell(ATTACK, 0, 3));
+    List.of(peer, quiet).forEach(each -> each.pass(5_000));
+    peer.tell(CLEAR, 3, 6);
+    List.of(peer, quiet).forEach(each -> each.pass(5_000));
+    quiet.read(_ -> peer);
+    quiet.pass(2_000);
+    assertThat(quiet.engine.quietUntilMillis(PREFIX)).isEqualTo(Demand.NONE_QUIET);
+    quiet.tell(ATTACK, PREFIX, 0, answers ? 3 : 0, START_MILLIS + 6_000);
+    quiet.pass(2_000);
+
+    assertThat(quiet.blocks()).hasSize(blocks);
+    assertThat(quiet.history()).containsOnlyOnce(State.BLOCK);
+  }
+
+  @Test
+  void aClearTimeThatWasPassedOverIsSentAgainOnceItWouldMakeADifference() {
+    node.open();
+    List.of(peer, node).forEach(each -> each.tell(CLEAR, 3, 6));
+    peer.tell(CLEAR, PREFIX, 6, 9, START_MILLIS + 1_000);
+    readFor(2_000, peer::answer, peer::answer, peer::answer);
+    node.tell(ATTACK, PREFIX, 0, 3, START_MILLIS + 500);
+    assertThat(node.blocks()).hasSize(1);
+    readFor(2_000, peer::answer, peer::answer, peer::answer);
+
+    assertThat(node.blocks()).isEmpty();
   }
 
   @Test
