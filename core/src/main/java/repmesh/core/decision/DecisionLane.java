@@ -194,7 +194,7 @@ public final class DecisionLane {
     loneIn(ask).forEach(row -> owner.claimed(seat, row, nowMillis));
   }
 
-/** The uptime up to which this node holds all that there was to decide, by its members' word. */
+  /** The uptime up to which this node holds all that there was to decide, by its members' word. */
   public long currentMillis() {
     return byMoreThanTheLiars(feed -> feed.settled().currentMillis());
   }

@@ -92,7 +92,9 @@ final class EdgeAgreement {
   /** Whether other nodes could come to back the quorum that leads here. */
   boolean couldCarry(Quorums held, PrefixEvidence evidence, long nowMillis) {
     Stance leader = held.leader();
-    Scale scale = scaleOthersMayUse(held, nowMillis);
+    // They judge by what they hold, which lacks that quorum.
+    boolean isFirst = held.millisOf(leader.rival()) == NEVER;
+    Scale scale = scaleOthersMayUse(isFirst ? Quorums.none(held.prefix()) : held, nowMillis);
     long millis = evidence.quorumMillis(leader, scale, scales.seats().floor(), NEVER);
     return leader.wins(millis, held.millisOf(leader.rival()));
   }

@@ -139,6 +139,21 @@ class EdgeAgreementTest {
   }
 
   @Test
+  void aBlockThatOnlyALongGoneForkerWouldBringToTheFloorIsWithdrawn() {
+    mesh.proveFork(99);
+    mesh.pass(60_000);
+    mesh.nodes.stream().skip(1).forEach(node -> mesh.admit(node, TestNode.roster(107)));
+    mesh.tell(ATTACK, 0, 21);
+    mesh.pass(400);
+    assertThat(mesh.blocking()).isOne();
+
+    mesh.admit(mesh.nodes.getFirst(), TestNode.roster(107));
+    mesh.pass(7_000);
+
+    assertThat(mesh.blocking()).isZero();
+  }
+
+  @Test
   void aLiftThatOneNodeMadeWithTheClearsOfRetiredSeatsIsWithdrawn() {
     mesh.tell(ATTACK, 0, 30);
     mesh.pass(5_000);
