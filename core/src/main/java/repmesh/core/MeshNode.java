@@ -349,6 +349,11 @@ public final class MeshNode implements Inbox {
     return judgement.trust().standings();
   }
 
+  /** Up to half a second old, and much cheaper. */
+  public List<Standing> recentStandings() {
+    return judgement.trust().recentStandings();
+  }
+
   /** See {@link repmesh.core.trust.Trust#sharedErrors}. */
   public double sharedErrors() {
     return judgement.trust().sharedErrors();

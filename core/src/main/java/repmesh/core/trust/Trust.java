@@ -201,6 +201,11 @@ public final class Trust {
   /** Every seat and guest that is not retired. Only its share waits for the next table. */
   public List<Standing> standings() {
     assess();
+    return recentStandings();
+  }
+
+  /** The same as of the last table, which spares a pass over every record. */
+  public List<Standing> recentStandings() {
     double total = Math.max(1, weights.total());
     var standings = new ArrayList<Standing>();
     for (Reporter reporter : directory.reporters()) {

@@ -29,7 +29,7 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
 
   /** The seats that count and those that wait. On the core's thread. */
   public static List<Seat> listed(MeshNode node) {
-    return node.standings().stream()
+    return node.recentStandings().stream()
         .filter(standing -> !standing.reporter().isGuest())
         .map(standing -> {
           int number = standing.reporter().number();
