@@ -307,6 +307,8 @@ public final class Wire {
           Pulled.class,
           Heads.class);
 
+  private static final List<Class<?>> URGENT = List.of(Echo.class, Changes.class);
+
   private Wire() {}
 
   /** Never empty, so a link may use an empty frame as its keep-alive. */
@@ -329,9 +331,18 @@ public final class Wire {
    * and the core ends a subscription when it sees them pile up.
    */
   public static boolean canWait(byte[] frame) {
+    return isAmong(CAN_WAIT, frame);
+  }
+
+  /** Whether the frame is one of the answers that keep a node's decisions current by themselves. */
+  public static boolean isUrgent(byte[] frame) {
+    return isAmong(URGENT, frame);
+  }
+
+  private static boolean isAmong(List<Class<?>> types, byte[] frame) {
     return frame.length > 0
         && (frame[0] & 0xff) < TYPES.size()
-        && CAN_WAIT.contains(TYPES.get(frame[0] & 0xff));
+        && types.contains(TYPES.get(frame[0] & 0xff));
   }
 
   public static Position readPosition(ByteReader in) {

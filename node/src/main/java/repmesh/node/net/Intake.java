@@ -16,6 +16,7 @@ final class Intake {
   private static final byte[] NOTHING = {};
 
   private final Traffic traffic;
+  private final ArrayDeque<byte[]> urgent = new ArrayDeque<>(2);
   private final ArrayDeque<byte[]> prompt = new ArrayDeque<>(2);
   private final ArrayDeque<byte[]> canWait = new ArrayDeque<>(2);
   private long bytes;
@@ -52,7 +53,7 @@ final class Intake {
   }
 
   boolean hasFrame() {
-    return !prompt.isEmpty() || !canWait.isEmpty();
+    return !urgent.isEmpty() || !prompt.isEmpty() || !canWait.isEmpty();
   }
 
   boolean hasFrame(Priority priority) {
@@ -80,6 +81,7 @@ final class Intake {
   }
 
   void clear() {
+    urgent.clear();
     prompt.clear();
     canWait.clear();
     stale = 0;
@@ -88,7 +90,11 @@ final class Intake {
   }
 
   private ArrayDeque<byte[]> framesOf(Priority priority) {
-    return priority == Priority.PROMPT ? prompt : canWait;
+    return switch (priority) {
+      case URGENT -> urgent;
+      case PROMPT -> prompt;
+      case CAN_WAIT -> canWait;
+    };
   }
 
   private void fill(ByteBuf in) {

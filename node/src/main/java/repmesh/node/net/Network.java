@@ -34,8 +34,16 @@ public final class Network implements Links, AutoCloseable {
   /** For all links together, each way. Above it, the links that burden it most are closed. */
   static final long MAX_HELD_BYTES = 32 << 20;
 
-  /** How long a turn reads frames of each priority, so a flood of prompt ones leaves half. */
+  /**
+   * How long a turn reads frames of each priority, so a flood of one leaves time for the others.
+   */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /**
+   * So many urgent frames are read in a turn, however long that takes. A node that is short of CPU
+   * gets a turn only every second or so, and most of any slice passes while it is not running.
+   */
+  private static final int URGENT_FRAMES = 256;
 
   /** A small mesh has few messages to gather into a turn, so it would only lose time. */
   private static final long BEAT_NANOS_PER_SEAT = 120_000;
@@ -45,6 +53,7 @@ public final class Network implements Links, AutoCloseable {
   private final CoreThread thread;
   private final Traffic traffic = new Traffic();
   private final Switchboard switchboard;
+  private final FairQueue urgentReaders = new FairQueue();
   private final FairQueue promptReaders = new FairQueue();
   private final FairQueue otherReaders = new FairQueue();
   private final ArrayDeque<Peer> writers = new ArrayDeque<>();
@@ -177,18 +186,22 @@ public final class Network implements Links, AutoCloseable {
   private long turn(LongSupplier poll) {
     traffic.bytesInAtLastTurn = traffic.bytesIn;
     // On a slow machine, reading the sockets must not outrun the reading of what they brought.
-    deliver(Priority.PROMPT, promptReaders, Math.max(SLICE_NANOS, System.nanoTime() - turnedNanos));
-    deliver(Priority.CAN_WAIT, otherReaders, SLICE_NANOS);
+    long promptNanos = Math.max(SLICE_NANOS, System.nanoTime() - turnedNanos);
+    deliver(Priority.URGENT, urgentReaders, URGENT_FRAMES, SLICE_NANOS);
+    deliver(Priority.PROMPT, promptReaders, 0, promptNanos);
+    deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
     long dueMillis = poll.getAsLong();
     flush();
     turnedNanos = System.nanoTime();
     return Math.min(dueMillis, switchboard.dial());
   }
 
-  private void deliver(Priority priority, FairQueue readers, long sliceNanos) {
+  private void deliver(Priority priority, FairQueue readers, int leastFrames, long sliceNanos) {
     long startNanos = System.nanoTime();
     long nowNanos = startNanos;
-    while (!readers.isEmpty() && nowNanos - startNanos < sliceNanos) {
+    for (int read = 0;
+        !readers.isEmpty() && (read < leastFrames || nowNanos - startNanos < sliceNanos);
+        read++) {
       Peer peer = switchboard.peer(readers.next());
       Link link = peer == null ? null : peer.link;
       if (peer == null || link == null || !link.hasFrame(priority)) {
@@ -302,6 +315,10 @@ public final class Network implements Links, AutoCloseable {
 
     @Override
     public void readable(Peer peer) {
+      if (peer.link != null && peer.link.hasFrame(Priority.URGENT)) {
+        urgentReaders.add(peer.number);
+        thread.wake();
+      }
       if (peer.link != null && peer.link.hasFrame(Priority.PROMPT)) {
         promptReaders.add(peer.number);
         thread.wake();

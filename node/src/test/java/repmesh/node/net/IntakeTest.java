@@ -54,6 +54,20 @@ class IntakeTest {
   }
 
   @Example
+  void answersOfTheDecisionLaneAndEchoesDoNotWaitBehindRelays() {
+    var intake = new Intake(new Traffic());
+    byte[] relay = Wire.encode(new Message.Relay(List.of()));
+    byte[] echo = Wire.encode(new Message.Echo(1, 2, 3));
+    byte[] changes = Wire.encode(new Message.Changes(1, Message.Cursor.START, new byte[0], 0, 0));
+    Stream.of(relay, echo, changes)
+        .forEach(frame -> intake.add(Unpooled.wrappedBuffer(RawPeer.frame(frame))));
+
+    assertThat(intake.takeFrame(Priority.URGENT)).isEqualTo(echo);
+    assertThat(intake.takeFrame(Priority.URGENT)).isEqualTo(changes);
+    assertThat(intake.takeFrame(Priority.PROMPT)).isEqualTo(relay);
+  }
+
+  @Example
   void anAnnouncedLengthCostsNoMemory() {
     var intake = new Intake(new Traffic());
 
