@@ -64,11 +64,13 @@ public record Throttle(int atSeconds, int seconds, double cores) {
         recovered ? (clock.millis() - untilMillis) / 1000.0 : Double.POSITIVE_INFINITY);
   }
 
-  /** Whether the node is fresh and can write. */
+  /** Whether the node is fresh, has its evidence whole, and can write. */
   static boolean isWell(Api node) {
     try {
       JsonNode status = node.get("/v1/status").body();
-      return status.path("state").asString().equals("fresh") && status.path("writable").asBoolean();
+      return status.path("state").asString().equals("fresh")
+          && !status.path("partial").asBoolean()
+          && status.path("writable").asBoolean();
     } catch (ClusterException _) {
       return false;
     }
