@@ -21,6 +21,15 @@ final class DialPlan {
   /** In each lane, counting the unanswered ones. Each takes a socket. */
   static final int MAX_IN_FLIGHT = 1024;
 
+  /**
+   * For a while after a turn has come late, only so many dials start in each. A node that is short
+   * of CPU takes its peers for slow and turns to others, and their handshakes would take what it
+   * has.
+   */
+  static final int PER_TURN_WHEN_LATE = 2;
+
+  private static final long WARY_MILLIS = 5_000;
+
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 400;
 
@@ -51,6 +60,7 @@ final class DialPlan {
   private final List<Lane> lanes = List.of(urgent, bulk);
   private final Int2ObjectMap<Backoff> backoffs = new Int2ObjectOpenHashMap<>();
   private long dueMillis = Long.MAX_VALUE;
+  private long waryUntilMillis = Long.MIN_VALUE;
 
   /** Asks for a dial to a peer that has none in flight. */
   void want(int peer, boolean isUrgent) {
@@ -62,6 +72,10 @@ final class DialPlan {
     }
   }
 
+  void turnWasLate(long nowMillis) {
+    waryUntilMillis = nowMillis + WARY_MILLIS;
+  }
+
   /** The peers to dial now. Each is in flight until it has {@link #ended} or is {@link #linked}. */
   IntList start(long nowMillis) {
     if (nowMillis < dueMillis) {
@@ -71,6 +85,10 @@ final class DialPlan {
     var started = new IntArrayList();
     for (Lane lane : lanes) {
       for (IntIterator wanted = lane.wanted.iterator(); wanted.hasNext() && lane.hasRoom(); ) {
+        if (nowMillis < waryUntilMillis && started.size() == PER_TURN_WHEN_LATE) {
+          dueMillis = nowMillis;
+          return started;
+        }
         int peer = wanted.nextInt();
         if (isDue(peer, nowMillis)) {
           wanted.remove();

@@ -45,6 +45,9 @@ public final class Network implements Links, AutoCloseable {
    */
   private static final int URGENT_FRAMES = 256;
 
+  /** The core asks for a turn every 50 ms. */
+  private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   /** A small mesh has few messages to gather into a turn, so it would only lose time. */
   private static final long BEAT_NANOS_PER_SEAT = 120_000;
 
@@ -192,8 +195,9 @@ public final class Network implements Links, AutoCloseable {
     deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
     long dueMillis = poll.getAsLong();
     flush();
+    long lastNanos = turnedNanos;
     turnedNanos = System.nanoTime();
-    return Math.min(dueMillis, switchboard.dial());
+    return Math.min(dueMillis, switchboard.dial(turnedNanos - lastNanos > LATE_NANOS));
   }
 
   private void deliver(Priority priority, FairQueue readers, int leastFrames, long sliceNanos) {

@@ -121,7 +121,10 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   }
 
   /** Starts the dials that are due, and returns the uptime at which more will be. */
-  long dial() {
+  long dial(boolean isLate) {
+    if (isLate) {
+      plan.turnWasLate(thread.uptimeMillis());
+    }
     for (int number : plan.start(thread.uptimeMillis())) {
       dial(Objects.requireNonNull(peers.get(number)));
     }

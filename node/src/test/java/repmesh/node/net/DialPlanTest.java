@@ -21,6 +21,17 @@ class DialPlanTest {
   }
 
   @Test
+  void aNodeWhoseTurnsComeLateStartsFewDialsInEachAndLosesNone() {
+    IntStream.range(0, 50).forEach(peer -> plan.want(peer, true));
+    plan.turnWasLate(0);
+
+    assertThat(start(0)).hasSize(DialPlan.PER_TURN_WHEN_LATE);
+    assertThat(plan.dueMillis()).isZero();
+    assertThat(start(3_000)).hasSize(DialPlan.PER_TURN_WHEN_LATE);
+    assertThat(start(10_000)).hasSize(50 - 2 * DialPlan.PER_TURN_WHEN_LATE);
+  }
+
+  @Test
   void unansweredDialsMakeRoomUpToABoundOnSockets() {
     IntStream.range(0, 3_000).forEach(peer -> plan.want(peer, false));
     var inFlight = new ArrayList<Integer>();
