@@ -78,3 +78,32 @@ reviews that are due, which blocks bypass.
 - Huge pages (`-XX:+UseTransparentHugePages`), on six VMs at once: 0.60, 0.70 and 0.78 cores with;
   0.63, 0.79 and a collapse without. Like VMs differ by more than the flag does.
 - The JVM's default inlining limits: 0.636 cores against 0.635.
+
+## Holding the node to a twentieth of a core
+
+`--throttle-at` stops the node with signals once it has used its share of each 100 ms, by the kernel's clock of
+its CPU time. A cgroup's quota does the same but needs root. The node got 0.051 to 0.053 core when 0.05 was asked.
+
+    ./repmesh bench rig --nodes 1000 --seconds 50 --warmup 30 --throttle-at 8 --throttle-for 40
+
+One run each, on a machine that was heavily loaded by other work, so only large differences mean anything.
+**No row keeps promise 2.**
+
+| | a turn every | new links | blocks, p50 and worst |
+|---|---|---|---|
+| `b1cc321`, throttled for 45 s | 2 to 10 s | | 26 s, 46 s |
+| with late logs shed together, and nothing optional while ticks are late; two runs | 3 to 8 s | 250 | 10 and 11 s, 21 and 27 s |
+| and echoes and the lane read first, and two dials to a turn while turns are late | 2 to 3 s | 55 | 9 s, 25 s |
+| and the lane asked even while echoes are over 6 s old (an experiment) | 2 to 3 s | 30 | 7 s, 19 s |
+| and a fixed slice of 5 ms for prompt frames (an experiment) | 1.5 s | 55 | 4.5 s, 19 s |
+
+In a node under a minute old the core's thread got only 0.02 core: the compilers took 0.014, the collector 0.007 and the
+API 0.005. The lane itself was 4% of the samples, and handshakes nearly a quarter. The third row made turns quicker,
+but not blocks, most likely because the lane stops whenever two slow turns make the node seem out of touch. In the
+last row the lane stalled after 25 s. My guess, not checked, is that prompt frames piled up until their sockets went unread.
+
+## Judging
+
+Judging 232 s at 3,000 seats took 340 s of CPU, and 200 once events waited packed, in larger batches, and were sorted by
+counting (the second figure under Shenandoah, which alone gained nothing). One thread still reads every event, so a run of
+900 s takes some minutes to judge. Shenandoah made the running rig no prompter than ZGC, which stays.
