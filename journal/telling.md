@@ -8,6 +8,8 @@ between pages.
 
 ## What to tell
 
+This is the first rule. [Cold verdicts](cold-verdicts.md) has replaced it.
+
 Rig, 3,000 seats, one run each, side by side on like 8-core AMD EPYC machines: 90 s of warm-up and 150 s
 timed, with the burst. All five ways are in commit `1200355`, and were measured on `d44bb84` plus that
 commit, before headers were abridged:
