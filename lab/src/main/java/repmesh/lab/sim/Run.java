@@ -26,7 +26,7 @@ record Run(
     Map<String, Long> figures) {
   private static final int SETTLE_MILLIS = 20_000;
 
-  /** A node that was cut off for under 30 s still says fresh before its links are back. */
+  /** A node that was cut off for a few seconds still says fresh before its links are back. */
   private static final int REDIAL_MILLIS = 3_000;
 
   /** Past the 10 s within which the last blocks are due and nodes must agree. */
