@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Excerpt;
+import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Page;
 import repmesh.core.shelf.Vault;
@@ -46,7 +47,8 @@ final class ExcerptQueue {
   private final SilentLogs silent;
   private final Needs needs;
   private final PriorityQueue<Turn> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(Turn::lookAtMillis));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Turn::lookAtMillis).thenComparingLong(turn -> turn.owed.page()));
 
   /** When holders are short of tokens, each begins with what the others leave until later. */
   private final PriorityQueue<Turn> ready =
@@ -56,6 +58,11 @@ final class ExcerptQueue {
               .thenComparingLong(Turn::sinceMillis));
 
   private long paidUntilMillis;
+
+  /** A large page owes many parts, and opening it costs more than any of them. */
+  private @Nullable Opened opened;
+
+  private record Opened(Header header, List<Entry> entries) {}
 
   private record Turn(Owed owed, long sinceMillis, long lookAtMillis, int place) {
     Turn at(long nextMillis, int nextPlace) {
@@ -91,6 +98,7 @@ final class ExcerptQueue {
 
   /** Readies what has come to its turn, up to about so much work. Returns how much it was. */
   int advance(int work, IntList witnesses, long horizonMillis, long nowMillis) {
+    opened = isEmpty() ? null : opened;
     int done = 0;
     for (; done < work && hasDue(nowMillis); done += PAGE_WORK) {
       Turn turn = waiting.remove();
@@ -152,7 +160,10 @@ final class ExcerptQueue {
         || page.header().stampMillis() > nowMillis + ExcerptCounter.AHEAD_MILLIS) {
       return false;
     }
-    List<Entry> entries = page.openBody().entries();
+    if (opened == null || !opened.header.equals(page.header())) {
+      opened = new Opened(page.header(), page.openBody().entries());
+    }
+    List<Entry> entries = opened.entries;
     BitSet offsets = owed.offsets();
     for (int i = offsets.nextSetBit(0); i >= 0; i = offsets.nextSetBit(i + 1)) {
       // A page that was lost from the disk may have been repaired from the other side of a fork.
