@@ -149,7 +149,7 @@ public final class MeshNode implements Inbox {
             rules,
             self.roster().seatCount(),
             Salt.draw(self.random()));
-    var needs = new PoolNeeds(self, rules, judgement.decisions(), teller);
+    var needs = new EngineNeeds(self, rules, judgement.decisions(), teller);
     this.untold =
         new UntoldVerdicts(self, vault, rules.memoryMillis(), gossip.logs()::counts, needs);
     judgement.decisions().onWanted(this::wanted);

@@ -12,13 +12,14 @@ import repmesh.core.telling.Teller;
 import repmesh.core.untold.Needs;
 
 /** A holder tells for a silent reporter by the rules that it follows for itself. */
-record PoolNeeds(Self self, Rules rules, DecisionEngine pool, Teller teller) implements Needs {
+record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller teller)
+    implements Needs {
   /** The stamp of a verdict that is told late is rounded to a second. */
   private static final long ROUNDING_MILLIS = 1_000;
 
   @Override
   public boolean isCurrent() {
-    return pool.scales().isCurrent();
+    return decisions.scales().isCurrent();
   }
 
   @Override
@@ -28,18 +29,18 @@ record PoolNeeds(Self self, Rules rules, DecisionEngine pool, Teller teller) imp
 
   @Override
   public boolean isBlocked(Prefix prefix) {
-    return pool.headroom(prefix) == Demand.BLOCKED && !pool.mayBeContested(prefix);
+    return decisions.headroom(prefix) == Demand.BLOCKED && !decisions.mayBeContested(prefix);
   }
 
   @Override
   public boolean wouldAdd(Prefix prefix, int seat, int confidence, long stampMillis) {
-    Block block = pool.states().block(prefix, self.nowMillis());
+    Block block = decisions.states().block(prefix, self.nowMillis());
     if (block != null
         && block.untilMillis() >= stampMillis + rules.lifeMillis() + rules.holdMillis()) {
       return false;
     }
     boolean[] known = {false};
-    pool.forEachVerdict(
+    decisions.forEachVerdict(
         prefix,
         (reporter, attack, heldConfidence, heldMillis) ->
             known[0] |=
@@ -52,6 +53,6 @@ record PoolNeeds(Self self, Rules rules, DecisionEngine pool, Teller teller) imp
 
   @Override
   public void count(int seat, long stampMillis, List<News.Item> items) {
-    pool.count(seat, stampMillis, new News(items, List.of()), self.nowMillis());
+    decisions.count(seat, stampMillis, new News(items, List.of()), self.nowMillis());
   }
 }
