@@ -41,7 +41,7 @@ of 40 to 50 from other work. The 100 nodes are 100 disks in one process, each wi
 | 100 nodes on one disk | 0.81 | 5.5 | 73 | 0.58 | 4.7 | 47 |
 
 Zeroing ahead takes about a quarter off the median and does nothing clear for the p99; the second row
-beating the first shows how much is noise. It stays, and `Sizes.zeroedBytes` = 0 is the other side.
+beating the first shows how much is noise. It was later removed, since it [writes every byte twice](evidence-lane.md#the-disk).
 
 A checkpoint goes through the same journal, and the drafts behind it wait: at most 13 ms here. A file
 of its own would not help, since a sync covers all that was saved before it.

@@ -6,6 +6,8 @@ Every node needs every log's news once, in order, within tens of milliseconds, a
 be dead, slow or lying, and a withheld page looks like silence. After a restart or a cut it needs the
 last eleven minutes of every log.
 
+The copy of all news on disk has since [been removed](evidence-lane.md).
+
 ## What was chosen
 
 - **A subscription pushes only new pages.** A node follows each log at its cell's witness. The witness
