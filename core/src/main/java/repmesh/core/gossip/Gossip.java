@@ -84,7 +84,7 @@ public final class Gossip {
     this.swaps = new Swaps(self, logs, pulls, gaps, registry, lateness);
     this.unreplayed = new ArrayDeque<>(self.directory().reporters());
     lateness.resize(self.roster().seatCount());
-    recent.resize(self.roster().seatCount());
+    recent.resizeFor(self.directory());
   }
 
   public Logs logs() {
@@ -178,7 +178,7 @@ public final class Gossip {
     sources.reconsider();
     logs.directoryChanged();
     lateness.resize(self.roster().seatCount());
-    recent.resize(self.roster().seatCount());
+    recent.resizeFor(self.directory());
   }
 
   public void linkUp(int peer) {

@@ -10,6 +10,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Rations;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
+import repmesh.core.roster.Directory;
 
 /**
  * The news that this node can show: that of every log for the last seconds, in memory, and that of
@@ -34,8 +35,12 @@ public final class RecentNews {
     return vault;
   }
 
-  public void resize(int seats) {
-    ring.resize(Math.max(LEAST_RING_BYTES, RING_BYTES_PER_SEAT * seats));
+  /** A profile that is scaled down gives each log as little room as it has in a large mesh. */
+  public void resizeFor(Directory directory) {
+    ring.resize(
+        Math.max(
+            LEAST_RING_BYTES / directory.profile().loadFactor(),
+            RING_BYTES_PER_SEAT * directory.roster().seatCount()));
   }
 
   /** The next page that has been followed. */
