@@ -38,7 +38,7 @@ Rig, `--nodes 3000`, one run each, as `write_bytes` counts it. The machine was s
 | before | 11 |
 | no copy of the news | 10.6, most of it scratch files |
 | the journal alone, not zeroed ahead, and with drafts waiting up to 25 ms to share a sync (31 a second) | 0.51, with the first design's pages and checkpoints |
-DISKROW
+| all, with evidence in memory and cold verdicts in their cell (70 s of `--traffic steady`) | **0.33** |
 
 [Zeroing ahead](disk.md) wrote every byte twice. Without it the file system commits its own journal at each sync, which
 `write_bytes` does not count and we did not measure. A page is still written three times: as a draft, sealed, and into its volume.
@@ -49,8 +49,8 @@ DISKROW
    So a slow witness falls silent, and authors turn to stand-ins.
 2. **A source whose pages have waited 2 s is unsubscribed,** and its logs become gaps like any other. With a third of the logs
    shed, swaps carry no heads.
-3. **Gaps are filled only in spare time:** when no news waits and ticks are on time (`SpareTime`), eight requests at once. A log is followed
-   again when a holder has no more of it.
+3. **Gaps are filled when no news waits:** eight requests at once, and one while ticks are late (`SpareTime`). With none, a whole mesh that
+   stayed short of CPU would never tally again. A log is followed again when a holder has no more of it.
 
 Rig, `--nodes 3000 --throttle-at`, a twentieth of a core for 30 to 40 s, one run each:
 
@@ -61,7 +61,12 @@ Rig, `--nodes 3000 --throttle-at`, a twentieth of a core for 30 to 40 s, one run
 | whole sources shed, and nothing optional while ticks are late | each turn read 5 to 9 MB and delivered 50 frames, since a slice of 5 ms ended at the first stop | 32 MB in memory | |
 | reads bounded for each turn, and a slice as long as the reading took | dials, for a wider sample; a turn every 5 to 14 s | under 1 MB in memory | 3.6 |
 
-THROTTLE
+**The target of 10 s is missed.** In all four, blocks waited for the end of the throttle. In a fifth run the node also put off its polls of heads
+and credibility, its census and the redrawing of its sample while ticks were late. Its turns were then 3 to 8 s apart, and blocks came meanwhile, after 13.6 s at the median and
+23 s at p99. A turn takes some 100 ms of CPU, half of it in reading 450 sockets. Going further needs fewer links. The machine was overloaded in that run.
+
+**Not shown:** a wiped node at 3,000, and a whole mesh with half its CPU. Two runs of the first were fresh after 19 s and not at all, but in both the rig itself was
+seconds behind, on a machine with a load average over 100.
 
 **A wrong guess:** that a twentieth of a core means 50 ms a second for the core's thread. It got 7 to 19. The compilers and the
 collector run in the same short windows, and stopping and waking every thread ten times a second is charged to the process too.
