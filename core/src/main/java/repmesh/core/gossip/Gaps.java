@@ -174,9 +174,13 @@ final class Gaps {
     }
   }
 
-  /** This node was not running, so its open requests have had no chance to be answered. */
-  void restartPatience() {
-    open.replaceAll((_, request) -> new Request(request.logs(), self.uptimeMillis()));
+  /** This node was held up for so long, which is not the fault of those whom it has asked. */
+  void excuse(long millis) {
+    if (millis > 0) {
+      open.replaceAll((_, request) ->
+          new Request(
+              request.logs(), Math.min(self.uptimeMillis(), request.sentMillis() + millis)));
+    }
   }
 
   /** Sends what there is room for. Only for when no news waits. */
@@ -184,13 +188,15 @@ final class Gaps {
     if (byLog.isEmpty() && open.isEmpty()) {
       return;
     }
+    // Never none, or a mesh that stays short of CPU would never get its evidence back.
+    int most = self.spareTime().hasAny(self.uptimeMillis()) ? MOST_OPEN_REQUESTS : 1;
     if (review.isDue(self.uptimeMillis())) {
       expireRequests();
-      if (open.size() < MOST_OPEN_REQUESTS) {
+      if (open.size() < most) {
         listDue();
       }
     }
-    while (open.size() < MOST_OPEN_REQUESTS && !due.isEmpty()) {
+    while (open.size() < most && !due.isEmpty()) {
       Gap gap = due.removeLast();
       if (isDue(gap) && hasAFreeHolder(gap)) {
         ask(gap);

@@ -205,7 +205,7 @@ public final class Gossip {
       pulledAtMillis = now;
       pulls.flush();
     }
-    if (arrivals.isEmpty() && self.spareTime().hasAny(now)) {
+    if (arrivals.isEmpty()) {
       gaps.flush();
     }
     long due = Math.min(nextSwap, followers.flush());
@@ -219,9 +219,7 @@ public final class Gossip {
 
   public void tick() {
     logs.save();
-    if (self.spareTime().tick(self.uptimeMillis())) {
-      gaps.restartPatience();
-    }
+    gaps.excuse(self.spareTime().tick(self.uptimeMillis()));
     if (isFollowing()) {
       sources.tick();
     }

@@ -13,14 +13,14 @@ public final class SpareTime {
   private long tickedMillis = Long.MAX_VALUE;
   private long restUntilMillis;
 
-  /** Returns whether the tick is late. */
-  public boolean tick(long uptimeMillis) {
+  /** Returns by how much the tick is late, or 0. */
+  public long tick(long uptimeMillis) {
     long gapMillis = uptimeMillis - tickedMillis;
     tickedMillis = uptimeMillis;
     if (gapMillis > LATE_TICK_MILLIS) {
       restUntilMillis = uptimeMillis + Math.min(gapMillis, LONGEST_REST_MILLIS);
     }
-    return gapMillis > LATE_TICK_MILLIS;
+    return Math.max(0, gapMillis - LATE_TICK_MILLIS);
   }
 
   public boolean hasAny(long uptimeMillis) {

@@ -165,17 +165,18 @@ class GapsTest {
   }
 
   @Test
-  void aNodeWhoseTicksAreLateAsksForNothingUntilTheyAreOnTime() {
+  void aNodeWhoseTicksAreAlwaysLateAsksOneHolderAtATimeAndStillGetsThere() {
     node.gossip.tick();
-    node.gossip.want(CLAIMANT, AUTHOR, PAGES);
-    for (int i = 0; i < 20; i++) {
+    IntStream.range(1, 64).forEach(log -> node.gossip.want(CLAIMANT, log, PAGES));
+    for (int tick = 0; tick < 200 && node.gossip.logs().reached(AUTHOR) < PAGES; tick++) {
       node.uptimeMillis += 500;
       node.gossip.tick();
-      assertThat(node.sent(Pull.class)).isEmpty();
+      asked.clear();
+      run(10, (_, pull) -> fromTheVault(pull));
+      assertThat(asked).hasSizeLessThan(2);
     }
 
-    run(1_000, (_, pull) -> fromTheVault(pull));
-    assertThat(node.gossip.logs().reached(AUTHOR)).isEqualTo(PAGES);
+    assertThat(node.gossip.logs().reached(AUTHOR)).isGreaterThan(EXPIRED);
   }
 
   /** Whether each message about following the author's log starts or stops it. */
