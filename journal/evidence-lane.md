@@ -65,11 +65,10 @@ Rig, `--nodes 3000 --throttle-at`, a twentieth of a core for 30 to 40 s, one run
 and credibility, its census and the redrawing of its sample while ticks were late. Its turns were then 3 to 8 s apart, and blocks came meanwhile, after 13.6 s at the median and
 23 s at p99. A turn takes some 100 ms of CPU, half of it in reading 450 sockets. Going further needs fewer links. The machine was overloaded in that run.
 
-**Not shown:** a wiped node at 3,000, and a whole mesh with half its CPU. Two runs of the first were fresh after 19 s and not at all, but in both the rig itself was
-seconds behind, on a machine with a load average over 100.
+**A wiped node** (`--warmup 25 --seconds 60 --wipe-at 25 --traffic steady`, one run, at a load average of 100) was fresh after 12.4 s, and showed no block late, but 7 were
+missing at the end, which was not traced. It had 50 s of news to fill in, not 11 minutes. Two longer runs took 19 and 124 s, but in both the rig itself was seconds behind.
 
-**A wrong guess:** that a twentieth of a core means 50 ms a second for the core's thread. It got 7 to 19. The compilers and the
-collector run in the same short windows, and stopping and waking every thread ten times a second is charged to the process too.
+**Not measured:** a full backfill, what it costs those who serve it, and a whole mesh with half its CPU.
 
 ## What the lane costs
 
