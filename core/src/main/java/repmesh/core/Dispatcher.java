@@ -10,6 +10,7 @@ import repmesh.core.inquiry.Inquiries;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
 import repmesh.core.telling.CellExchange;
+import repmesh.core.untold.UntoldVerdicts;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.AskSummary;
@@ -29,7 +30,8 @@ record Dispatcher(
     Probes probes,
     Freshness freshness,
     SummaryServer summaries,
-    CellExchange cell) {
+    CellExchange cell,
+    UntoldVerdicts untold) {
   void dispatch(int peer, Message message) {
     switch (message) {
       case Message.AskTail ask -> witness.askTail(peer, ask.claim());
@@ -57,6 +59,7 @@ record Dispatcher(
       case Message.Accused accused -> cell.accused(peer, accused);
       case Message.AskAccused _ -> cell.ask(peer);
       case Message.AllAccused all -> cell.allAccused(peer, all);
+      case Message.Excerpts flood -> untold.flooded(peer, flood.excerpts());
       case Message.Probe probe -> probes.probe(peer, probe);
       case Message.Echo echo -> probes.echo(peer, echo);
       case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);

@@ -185,7 +185,8 @@ public final class MeshNode implements Inbox {
             probes,
             freshness,
             summaries,
-            cellExchange);
+            cellExchange,
+            untold);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     Bulletin ownLast = recent.last(self.number());

@@ -27,7 +27,7 @@ final class ExcerptCounter {
   }
 
   /** Tells whether it counted. */
-  boolean count(Header carrier, Excerpt excerpt) {
+  boolean count(Excerpt excerpt, long carriedMillis) {
     Header page = excerpt.header();
     Reporter author = self.directory().find(page.reporter());
     // A retired key may be stolen, and could then seal any past.
@@ -35,7 +35,7 @@ final class ExcerptCounter {
         || author.isGuest()
         || author.retired()
         || !counts.test(author.number())
-        || page.stampMillis() > carrier.stampMillis() + AHEAD_MILLIS
+        || page.stampMillis() > carriedMillis + AHEAD_MILLIS
         || !excerpt.matchesItsHeader()
         || !excerpt.page().isGenuine(self.directory(), self.verifier())) {
       self.count("excerpts_refused");

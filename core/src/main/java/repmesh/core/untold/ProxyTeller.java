@@ -80,6 +80,8 @@ final class ProxyTeller {
 
   void tick() {
     hasExcerpts = false;
+    // A mesh that is merely slow must not be given more to do.
+    silent.expectEvery(pace().heartbeatMillis() + 4 * self.queueing().millis());
     if (!needs.isCurrent() || !self.reporter().isSeated()) {
       return;
     }
@@ -91,6 +93,13 @@ final class ProxyTeller {
     for (HeldLog log : held.values()) {
       hasExcerpts |= log.queue.canPassOn(allowance(), self.nowMillis());
     }
+  }
+
+  /** Whether this node, whose last page this is, is as silent as most seats. */
+  boolean hasWritingStopped(Header own) {
+    long now = self.nowMillis();
+    return silent.isOverdue(own.stampMillis(), now)
+        && now >= self.roster().reachedByMost(seat -> silent.silentFromMillis(seat.number()));
   }
 
   boolean hasExcerpts() {
@@ -126,8 +135,6 @@ final class ProxyTeller {
 
   private void findSilentLogs() {
     long now = self.nowMillis();
-    // A mesh that is merely slow must not be given more to do.
-    silent.expectEvery(pace().heartbeatMillis() + 4 * self.queueing().millis());
     held.int2ObjectEntrySet()
         .removeIf(log ->
             !self.directory().get(log.getIntKey()).isSeated()

@@ -25,7 +25,7 @@ final class RecentExcerpts {
   private final RandomGenerator random;
   private final ArrayDeque<Carried> recent = new ArrayDeque<>();
 
-  /** The encoded excerpts that nobody has been heard to carry since their carrier forked. */
+  /** The encoded excerpts that nobody has been heard to carry, but for a forker. */
   private final TreeSet<byte[]> orphans = new TreeSet<>(Arrays::compare);
 
   private long recentBytes;
@@ -67,6 +67,15 @@ final class RecentExcerpts {
         orphanBytes += carried.excerpt.length;
         dueMillis = Math.min(dueMillis, atMillis);
       }
+    }
+  }
+
+  /** No page has carried it, so a node that was out of reach or restarts would never have it. */
+  void flooded(Excerpt excerpt, long uptimeMillis) {
+    byte[] bytes = ByteWriter.encode(excerpt::write);
+    if (orphanBytes < MOST_BYTES && orphans.add(bytes)) {
+      orphanBytes += bytes.length;
+      dueMillis = Math.min(dueMillis, uptimeMillis);
     }
   }
 

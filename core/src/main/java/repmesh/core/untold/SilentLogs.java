@@ -33,6 +33,10 @@ final class SilentLogs {
     return spokeMillis.get(log) + patienceMillis;
   }
 
+  boolean isOverdue(long stampMillis, long nowMillis) {
+    return nowMillis >= stampMillis + patienceMillis;
+  }
+
   /** Whether the reporter has itself told whatever was due at that time. */
   boolean hasSettled(int log, long dueMillis) {
     return spokeMillis.get(log) > dueMillis + News.SETTLE_MILLIS;

@@ -1,6 +1,7 @@
 package repmesh.core.untold;
 
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntPredicate;
 import repmesh.core.custody.Telling;
 import repmesh.core.host.Self;
@@ -23,11 +24,16 @@ public final class UntoldVerdicts {
    */
   private static final int LEAST_SHARE = 400;
 
+  /** What it is worth to look for an excerpt's verdicts in the evidence, for each of its items. */
+  private static final int LOOKUP_BYTES = 8;
+
   private final Self self;
   private final ExcerptCounter counter;
   private final RecentExcerpts recent;
   private final ProxyTeller proxy;
+  private final ExcerptFlood flood;
   private Header ownHead;
+  private boolean floods;
   private long pageAtMillis;
   private long carriedAtMillis = Long.MIN_VALUE / 2;
 
@@ -39,6 +45,7 @@ public final class UntoldVerdicts {
     this.counter = new ExcerptCounter(self, counts, needs);
     this.recent = new RecentExcerpts(self.random());
     this.proxy = new ProxyTeller(self, vault, needs, counts, memoryMillis);
+    this.flood = new ExcerptFlood(self, counter, needs);
   }
 
   /** A page of any log has been followed. */
@@ -46,7 +53,7 @@ public final class UntoldVerdicts {
     ownHead = page.reporter() == self.number() ? page : ownHead;
     proxy.heard(page, news);
     for (Excerpt excerpt : news.excerpts()) {
-      if (counter.count(page, excerpt)) {
+      if (counter.count(excerpt, page.stampMillis())) {
         recent.counted(page.reporter(), excerpt, self.uptimeMillis());
       }
     }
@@ -64,6 +71,27 @@ public final class UntoldVerdicts {
   public void tick() {
     recent.forget(self.uptimeMillis());
     proxy.tick();
+    floods = self.knowsTheTime() && self.reporter().isSeated() && proxy.hasWritingStopped(ownHead);
+    if (floods && flood.hasRoom()) {
+      for (Excerpt excerpt : proxy.take(ExcerptFlood.BATCH_ITEMS * 2)) {
+        recent.flooded(excerpt, self.uptimeMillis());
+        flood.take(self.number(), excerpt);
+      }
+    }
+    flood.tick();
+  }
+
+  /** While pages can be written they alone carry excerpts, so that every node counts the same. */
+  public void flooded(int peer, List<Excerpt> excerpts) {
+    if (!floods || !self.directory().get(peer).isSeated()) {
+      return;
+    }
+    for (Excerpt excerpt : excerpts) {
+      if (self.rations().hasAny(peer)) {
+        self.rations().charge(peer, (long) excerpt.size() * LOOKUP_BYTES);
+        flood.take(peer, excerpt);
+      }
+    }
   }
 
   /** The policy for an author that tells its own news by {@code own}. */

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
@@ -130,6 +131,11 @@ public sealed interface Message {
    */
   record AllAccused(long sentMillis, IntList fingerprints, IntList ageSeconds) implements Message {
     public static final int MOST = 500_000;
+  }
+
+  /** Untold accusations of silent reporters, while most seats can write no page to carry them. */
+  record Excerpts(List<Excerpt> excerpts) implements Message {
+    public static final int MOST = 64;
   }
 
   // Freshness: a node, and its private sample of the seats.

@@ -10,6 +10,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
@@ -31,6 +32,7 @@ import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Changes;
 import repmesh.core.wire.Message.DraftCopy;
 import repmesh.core.wire.Message.Echo;
+import repmesh.core.wire.Message.Excerpts;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
 import repmesh.core.wire.Message.Follow;
@@ -59,7 +61,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/9";
+  public static final String PROTOCOL = "repmesh/10";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -289,7 +291,11 @@ public final class Wire {
                 out.bytes(m.rows());
                 out.number(m.lagMillis());
                 out.number(m.informedSinceMillis());
-              }));
+              }),
+          new Form<>(
+              Excerpts.class,
+              in -> new Excerpts(in.list(Excerpts.MOST, Excerpt::read)),
+              (m, out) -> out.list(m.excerpts(), Excerpt::write)));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 
@@ -303,6 +309,7 @@ public final class Wire {
           Fetched.class,
           AskInventory.class,
           Search.class,
+          Excerpts.class,
           Pull.class,
           Pulled.class,
           Heads.class);

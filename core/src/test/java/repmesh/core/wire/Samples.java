@@ -3,6 +3,7 @@ package repmesh.core.wire;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -12,6 +13,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Entry;
 import repmesh.core.log.EntryTree;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
@@ -112,6 +114,7 @@ final class Samples {
         new Message.Accused(2_000, 75, IntList.of(-1, 7)),
         new Message.AskAccused(),
         new Message.AllAccused(2_000, IntList.of(-1, 7), IntList.of(0, 599)),
+        new Message.Excerpts(List.of(Excerpt.of(page, BitSet.valueOf(new long[] {1})))),
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000, 1),
         new Message.AskLastPage(5_000),

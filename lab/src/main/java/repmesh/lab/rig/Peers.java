@@ -139,6 +139,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Echo _,
           Message.AskLastPage _,
           Message.LastPage _,
+          Message.Excerpts _,
           Message.NodeSummary _ -> {
         // Answers, which cost the node its work and change nothing here.
       }

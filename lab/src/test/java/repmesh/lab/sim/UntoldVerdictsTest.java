@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.core.custody.Outcome;
@@ -42,18 +43,10 @@ class UntoldVerdictsTest {
   @ParameterizedTest
   @EnumSource
   void verdictsThatWereAcknowledgedAndNeverToldCountWhenTheirReportersAreLost(Loss loss) {
-    var world =
-        new World(
-            IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
-            Rules.DEFAULT.with(Profile.scaledDown(SEATS, 1, 1).leavingUntold(12)),
-            new Physics(60, 5, 5, 50, false),
-            new SplittableRandom(1),
-            Trace.NONE);
-    var mesh = new RunningMesh(world);
+    RunningMesh mesh = start(Rules.DEFAULT);
+    World world = mesh.world();
     List<Machine> lost = mesh.machines(0, LOST);
     List<Machine> rest = mesh.machines(LOST, SEATS);
-    world.members().forEach(Machine::start);
-    mesh.runFor(12_000);
     for (Machine sensor : lost.subList(0, 4)) {
       accuse(mesh, sensor);
       mesh.runFor(8_000);
@@ -76,6 +69,55 @@ class UntoldVerdictsTest {
         .call(node -> node.explain(new Inquiries.Question(ATTACKER, true, true), answers::add));
     world.timeline().runUntil(() -> !answers.isEmpty(), 20_000);
     assertThat(answers.getFirst().exhibits()).hasSize(8).allMatch(Exhibit::signed);
+  }
+
+  @Test
+  void aQuorumThatIsPartlyUntoldBlocksThoughNobodyCanWrite() {
+    RunningMesh mesh = start(Rules.DEFAULT);
+    List<Machine> rest = mesh.machines(LOST, SEATS);
+    for (Machine sensor : mesh.machines(0, 4)) {
+      accuse(mesh, sensor);
+      mesh.runFor(8_000);
+    }
+    mesh.machines(0, LOST).forEach(Machine::kill);
+
+    rest.subList(0, 4).forEach(sensor -> accuse(mesh, sensor));
+    assertThat(rest).noneMatch(it -> RunningMesh.blocks(it, ATTACKER));
+    rest.forEach(RunningMesh::restart);
+    mesh.runFor(15_000);
+
+    assertThat(rest).noneMatch(it -> it.node().status().writable());
+    assertThat(rest).allMatch(it -> RunningMesh.blocks(it, ATTACKER));
+  }
+
+  @Test
+  void quietVerdictsRenewAHoldThoughNobodyCanWrite() {
+    RunningMesh mesh = start(new Rules(0.21, 60_000, 20_000));
+    List<Machine> rest = mesh.machines(LOST, SEATS);
+    mesh.machines(0, 12).forEach(sensor -> accuse(mesh, sensor));
+    mesh.runFor(20_000);
+    mesh.machines(12, 24).forEach(sensor -> accuse(mesh, sensor));
+    mesh.machines(0, LOST).forEach(Machine::kill);
+    rest.forEach(RunningMesh::restart);
+
+    mesh.runFor(70_000);
+
+    assertThat(rest).noneMatch(it -> it.node().status().writable());
+    assertThat(rest).allMatch(it -> RunningMesh.blocks(it, ATTACKER));
+  }
+
+  private static RunningMesh start(Rules rules) {
+    var world =
+        new World(
+            IntStream.range(0, SEATS).map(seat -> seat % 4).boxed().toList(),
+            rules.with(Profile.scaledDown(SEATS, 1, 1).leavingUntold(12)),
+            new Physics(60, 5, 5, 50, false),
+            new SplittableRandom(1),
+            Trace.NONE);
+    var mesh = new RunningMesh(world);
+    world.members().forEach(Machine::start);
+    mesh.runFor(12_000);
+    return mesh;
   }
 
   private static void accuse(RunningMesh mesh, Machine sensor) {
