@@ -143,7 +143,7 @@ public final class Referee {
   }
 
   private void published(Page page) {
-    reference.told(page);
+    reference.logged(page);
     freshness.published(page);
   }
 

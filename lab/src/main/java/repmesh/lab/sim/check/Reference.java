@@ -10,10 +10,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
-import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
@@ -38,7 +36,7 @@ final class Reference implements Clients.Listener {
   private final Rules rules;
   private final Map<Prefix, List<Vote>> votes = new HashMap<>();
   private final Set<Prefix> watched = new LinkedHashSet<>();
-  private final Map<Prefix, Long> lastToldMillis = new HashMap<>();
+  private final Map<Prefix, Long> lastLoggedMillis = new HashMap<>();
   private final Map<Integer, Double> lowestWeights = new HashMap<>();
   private final Set<Integer> blunderers = new HashSet<>();
   private final VerdictReach reach;
@@ -76,11 +74,11 @@ final class Reference implements Clients.Listener {
     }
   }
 
-  /** An honest page has reached a disk. */
-  void told(Page page) {
-    for (News.Item item : ByteReader.decode(page.news(), News::read).items()) {
-      if (item.kind() == Kind.ATTACK && votes.containsKey(item.prefix())) {
-        lastToldMillis.put(item.prefix(), world.nowMillis());
+  /** An honest page has reached a disk. Its accusations earn a hold, whoever tells them. */
+  void logged(Page page) {
+    for (Entry entry : page.openBody().entries()) {
+      if (entry.kind() == Kind.ATTACK && votes.containsKey(entry.prefix())) {
+        lastLoggedMillis.put(entry.prefix(), world.nowMillis());
       }
     }
   }
@@ -192,8 +190,8 @@ final class Reference implements Clients.Listener {
 
   /** Whether the last honest accusation is so old that no block can still rest on it. */
   boolean hasRunOut(Prefix prefix) {
-    long told = lastToldMillis.getOrDefault(prefix, world.nowMillis());
-    return world.nowMillis() > told + rules.lifeMillis() + rules.holdMillis() + slackMillis();
+    long logged = lastLoggedMillis.getOrDefault(prefix, world.nowMillis());
+    return world.nowMillis() > logged + rules.lifeMillis() + rules.holdMillis() + slackMillis();
   }
 
   long firstVoteMillis(Prefix prefix) {
