@@ -97,6 +97,10 @@ again only with a new key. Up to 16 seats neither rule can apply.
 
 Both rules turned out to be too weak, and were [replaced](recovery-quorum.md).
 
+The 45% were counted in links to the sample, but the sample was drawn again by its answers. So a few liars who answer and hang up could keep a node that
+reaches 53% of the seats on an unlucky sample, and from writing, for good. A census that finds a majority now counts too (`ProbesTest`). We looked there after
+one simulated majority of 53% refused a request. That run could not be replayed, so this is a cause that fits, not one that was traced.
+
 ## A forker's history
 
 A proven fork used to stop all repair of that log. In a simulated mesh of 6 seats, replacing the five honest disks in

@@ -159,7 +159,8 @@ public final class Probes {
     } else {
       census.stop();
     }
-    if (areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
+    if (census.showsAMajority()
+        || areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
       inReachMillis = now;
     }
     if (readTheTime.isDue(now) || !self.knowsTheTime() || step != null) {
@@ -167,7 +168,7 @@ public final class Probes {
     }
   }
 
-  /** Whether this node has had links to only a minority for a while. */
+  /** Whether this node has for a while had links to only a minority, as far as it can count. */
   public boolean isOnAnIsland() {
     return self.uptimeMillis() - inReachMillis > ISLAND_MILLIS;
   }

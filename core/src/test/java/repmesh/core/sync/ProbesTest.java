@@ -3,6 +3,7 @@ package repmesh.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
 import repmesh.core.roster.Seats;
@@ -70,6 +71,39 @@ class ProbesTest {
     }
     assertThat(sampling.sampledSeats().equals(polled)).isFalse();
     assertThat(sampling.sample().seats().equals(polled)).isTrue();
+  }
+
+  /**
+   * The node has links to 160 of the 300 others, but to only 50 of its sample's 128. Twenty more of
+   * those answer and hang up, which keeps it from drawing again.
+   */
+  @Test
+  void aNodeThatCountsAMajorityIsOnNoIslandHoweverUnluckyItsSample() {
+    var large = new Follower(Seats.roster(301));
+    var sampling = new Probes(large.self);
+    sampling.tick();
+    List<Integer> sample = sampling.sampledSeats();
+    List<Integer> liars = sample.subList(0, 20);
+    large.unlinked.addAll(sample.subList(0, 78));
+    IntStream.rangeClosed(1, 300)
+        .filter(seat -> !sample.contains(seat))
+        .limit(62)
+        .forEach(large.unlinked::add);
+
+    for (int tick = 0; tick < 600; tick++) {
+      large.uptimeMillis += 50;
+      sampling.tick();
+      for (int i = 0; i < large.sent.size(); i++) {
+        int peer = large.addressees.get(i);
+        if ((large.isUp(peer) || liars.contains(peer))
+            && large.sent.get(i) instanceof Probe probe) {
+          sampling.echo(peer, new Echo(probe.nonce(), large.wallMillis(), 0));
+        }
+      }
+      large.sent.clear();
+      large.addressees.clear();
+      assertThat(large.uptimeMillis > 10_000 && sampling.isOnAnIsland()).isFalse();
+    }
   }
 
   /** The peer answers every probe, and only its own count. */
