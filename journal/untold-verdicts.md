@@ -89,13 +89,38 @@ simulated witnesses never carry an excerpt twice. The figures for the target abo
 **A wrong guess:** that the simulator's ordinary faults would cover this. With the mechanism taken out, 100 scaled seeds missed no
 block, since chance hardly ever loses just the reporters whose verdicts decide. It took an episode of its own, *accusers lost*.
 
+## When nobody can write
+
+After a power loss during an outage, the survivors are fresh but may not write. Excerpts travelled only in pages, so nothing was passed on.
+On `eec40ba1`, mixed seed 4251 missed a block that way, and seed 8817 ended a hold 11 s early (simulated).
+
+| way | outcome |
+|---|---|
+| Such nodes call themselves stale | Not built. It refuses every answer for the sake of a few prefixes |
+| Each seat names its own untold verdicts when it is asked where its log ends | Not built. Nobody speaks for the dead, and a liar could tell each node something else |
+| A holder sends to every seat | Not built. One copy each, but a liar can show an excerpt to the holders alone, who then keep quiet |
+| **Each node sends what has added to its evidence to 16 linked seats** | Chosen. No turns and no record of what was sent, at 16 times the bytes |
+
+A node takes part only while its own log and most others are silent. What may complete a quorum goes first. The holder also puts the
+excerpt into a page once it can write, for those who were out of reach. Both seeds pass on that commit with this change, and
+`UntoldVerdictsTest` has both cases.
+
+Seed 8817 then showed a fault in `BLOCKS_END`. It timed a block from the last accusation that its own author had told, and so forbade a hold that
+another check demands. It now goes by the last one that was logged.
+
+This has run only in the simulator, at up to 34 seats, and not under the cost fuzzer. By arithmetic it moves about 450 lone excerpts a second for 4 MB/s
+at each node. At 3,000 seats that is three prefixes a second at worst, so blocks can take a minute or more, and most holds cannot be renewed.
+Liars can fill the queue. A node does not count what it has no room to send on, so nodes can then differ in their evidence.
+
 ## What is left
 
 - **Holds can be short after a large loss.** To renew every block whose quorum rested on the lost 40% may take
   millions of excerpts, about as many as the buckets allow in a life. A hold that misses its renewal ends up to one
   life early, at all nodes alike.
-- **While every node is stale, nobody renews a hold,** neither reporter nor holder. If that outlasts the quiet verdicts, they
-  expire untold and the block ends early. Scaled seed 82 fails so on `c16114a9`, with a life of 36 s. It is not fixed.
+- **While every node is stale, nobody renews a hold,** neither reporter nor holder, since both go by a current tally. If that outlasts the hold
+  that was told, the block ends early, and nodes turn fresh without it before the quiet verdicts are told. Scaled seed 82 fails so, with a life of 36 s.
+  It is not fixed. A reporter could tell its quiet verdicts whenever its own table's hold is due for renewal, current or not. But an overloaded mesh
+  tallies no renewal, and would then be told every quiet verdict. That needs measuring on the rig first.
 - **Colluders can make prefixes warm** while many seats are away, and so empty the buckets of honest logs. A real
   attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s. So does a site that dies
   within seconds of posting thousands of verdicts at every seat.

@@ -23,7 +23,7 @@ final class ExcerptFlood {
   /** Liars can be 40% of the seats in reach, which leaves a node 10 honest copies on average. */
   private static final int COPIES = 16;
 
-  /** For each tick, in {@link Excerpt#size}. With its copies that is under 4 MB/s. */
+  /** For each tick, in {@link Excerpt#size}. In lone excerpts, all copies take 4 MB/s. */
   static final int BATCH_ITEMS = 1_600;
 
   /** What takes 10 s to send. */

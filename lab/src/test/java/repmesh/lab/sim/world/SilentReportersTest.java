@@ -244,6 +244,51 @@ class SilentReportersTest {
     assertThat(live).allMatch(it -> support(it) == 4.0 / SEATS);
   }
 
+  @Test
+  void whilePagesAreWrittenNoExcerptCountsWithoutOne() {
+    show(live.getFirst(), excerptOf(next(world.machine(0), List.of(ACCUSATION), News.NONE)));
+
+    assertThat(live).allMatch(it -> support(it) == 0);
+  }
+
+  @Test
+  void whileNobodyWritesWhatALiarShowsToOneNodeReachesAllOnceUnlessItIsForged() {
+    live.forEach(it -> it.disk().setFull(true));
+    runFor(10_000);
+    Excerpt genuine = excerptOf(next(world.machine(0), List.of(ACCUSATION), News.NONE));
+    Excerpt invented = excerptOf(next(world.machine(1), List.of(ACCUSATION), News.NONE));
+    var unsigned = new SealedHeader(invented.header(), genuine.page().seal());
+
+    show(live.getFirst(), genuine, new Excerpt(unsigned, invented.leaves(), invented.proof()));
+
+    assertThat(live).allMatch(it -> support(it) == 1.0 / SEATS);
+    assertThat(total("excerpts_flooded")).isEqualTo(live.size());
+  }
+
+  @Test
+  void whatWasPassedOnWhileNobodyWroteIsPutIntoAPageAfterwards() {
+    Machine holder = live.getLast();
+    Machine forgetful = live.getFirst();
+    ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, List.of(holder)));
+    List<Machine> full = live.subList(1, live.size());
+    full.forEach(it -> it.disk().setFull(true));
+    runFor(10_000);
+    assertThat(live).allMatch(it -> support(it) == 3.0 / SEATS);
+
+    forgetful.kill();
+    full.forEach(it -> it.disk().setFull(false));
+    runFor(5_000);
+    forgetful.start();
+    runFor(20_000);
+
+    assertThat(support(forgetful)).isEqualTo(3.0 / SEATS);
+  }
+
+  private void show(Machine victim, Excerpt... excerpts) {
+    give(victim, world.machine(GHOSTS - 1), new Message.Excerpts(List.of(excerpts)));
+    runFor(3_000);
+  }
+
   private List<Machine> ghosts(int count) {
     return world.members().subList(0, count);
   }
