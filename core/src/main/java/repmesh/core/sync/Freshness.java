@@ -218,7 +218,7 @@ public final class Freshness {
       evidence.startTally();
     }
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
-      long byEither = Math.max(lane.currentMillis(), evidence.talliedMillis());
+      long byEither = Math.max(lane.currentMillis(), talliedMillis());
       long inTouchUntilMillis = answeredMillis + Lag.CUT_OFF_MILLIS;
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
@@ -234,9 +234,18 @@ public final class Freshness {
     progressedMillis = Math.max(progressedMillis, Math.min(answeredMillis, workedMillis));
   }
 
+  /**
+   * A node that does not count leaves the edge of the threshold to those that do, so its own tally
+   * cannot show that it has caught up.
+   */
+  private long talliedMillis() {
+    boolean counts = self.reporter().isSeated();
+    return counts || condition == Condition.FRESH ? evidence.talliedMillis() : LONG_AGO;
+  }
+
   /** Tells whether the node holds the decisions whose evidence is gone. */
   private boolean runLane(boolean isAway, long now) {
-    boolean hurries = now - evidence.talliedMillis() > PROMPT_MILLIS;
+    boolean hurries = now - talliedMillis() > PROMPT_MILLIS;
     boolean hasTheOldDecisions =
         !isAway || now - lane.currentMillis() <= MOST_LAG_MILLIS || laneSample.hasReadAMajority();
     laneSample.resize(

@@ -6,6 +6,7 @@ import static repmesh.core.sync.Condition.STALE;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.Judgement;
 import repmesh.core.decision.Quorums;
@@ -18,6 +19,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message;
 
@@ -26,15 +28,40 @@ class FreshnessTest {
   private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
   private static final long NO_PAGES = -1;
 
-  private final Follower node = new Follower(Seats.roster(1, 1, 1));
-  private final Probes probes = new Probes(node.self);
   private final List<Condition> said = new ArrayList<>();
-  private final Judgement judgement =
-      new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
-  private final Freshness freshness =
-      new Freshness(
-          node.self, node.gossip, probes, judgement, judgement.decisions().lane(), said::add);
+  private Follower node;
+  private Probes probes;
+  private Judgement judgement;
+  private Freshness freshness;
   private long peersLagMillis = Integer.MAX_VALUE;
+
+  @BeforeEach
+  void start() {
+    start(Seats.roster(1, 1, 1));
+  }
+
+  private void start(Roster roster) {
+    node = new Follower(roster);
+    probes = new Probes(node.self);
+    judgement = new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
+    freshness =
+        new Freshness(
+            node.self, node.gossip, probes, judgement, judgement.decisions().lane(), said::add);
+  }
+
+  @Test
+  void aSeatThatDoesNotCountYetTurnsFreshOnlyAfterThoseThatDo() {
+    Roster four = Seats.roster(1, 1, 1, 1);
+    long now = Follower.START_MILLIS;
+    start(four.schedule(List.of(four.seatNamed("s0")), now + 3_600_000).at(now));
+    hearPeersFor(10_000, 0);
+    assertThat(freshness.hasWholeEvidence()).isTrue();
+    assertThat(said).isEmpty();
+
+    peersLagMillis = 500;
+    hearPeersFor(2_000, 0);
+    assertThat(said).containsExactly(FRESH);
+  }
 
   @Test
   void whenNobodyIsCurrentANodeTurnsFreshByItsOwnTally() {
