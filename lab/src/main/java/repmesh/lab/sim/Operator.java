@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import repmesh.core.MeshNode;
+import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
@@ -86,10 +87,17 @@ final class Operator {
     }
     List<Machine> behind =
         seats.stream().filter(seat -> seat.isRunning() && !hasIt.test(seat.node())).toList();
-    if (!behind.isEmpty()) {
+    if (!behind.isEmpty() && countsByEveryClock(roster.roster())) {
       behind.get(random.nextInt(behind.size())).call(node -> node.enrol(roster, _ -> {}));
     }
     world.timeline().after(LOOK_AGAIN_MILLIS, () -> enrol(roster, newcomers));
+  }
+
+  /** A node rightly refuses a roster of which too few seats count yet by its own clock. */
+  private boolean countsByEveryClock(Roster roster) {
+    long millis = World.EPOCH_MILLIS + world.nowMillis() - 1_000;
+    return roster.listed().stream().filter(seat -> seat.countsFromMillis() <= millis).count()
+        >= Roster.MIN_SEATS;
   }
 
   /** Once most seats have a paper, the mesh must bring it to the rest by itself. */
