@@ -140,7 +140,8 @@ public record Check(Path folder, Duration length, int rate, long seed, Consumer<
                 i -> new Setup.Node(members.get(i).name(), members.get(i).site(), roles.get(i)))
             .toList(),
         status.required("seats").asInt(),
-        status.required("threshold").asDouble(),
+        // A node shows the support at which it must block. A quorum is a point under that.
+        status.required("threshold").asDouble() - 0.01,
         known.terms().life().toMillis(),
         known.terms().hold().toMillis(),
         known.patience().toMillis(),
