@@ -135,11 +135,11 @@ A reviewer who wrote none of it attacked the decision lane on the day that it la
 | When a member restarted, the blocks that it held and the node lacked were forgotten, but not its word that it was current. With the liars, that could make the node `fresh` without them, until that member had been read again | No test restarted a member | Whenever rows are forgotten, the member's progress goes back to before them | `DecisionLaneTest.aMemberThatRestarts...` |
 | A question for one row, from a cursor two changes old, had up to 16,384 rows scanned and was charged 2 bytes for it | The charge was worked out apart from the rule that chooses a scan. The cost fuzzer's table is small | Every scan is charged in full | `FreshnessTest.aPeerPaysForEveryScan...` |
 | The fleet's odds of being misled passed 1 in 1,000 a year at 92 draws a node, by the sum over the seven sizes that a sample can take. And a node that was cut off drew anew every 5 s, and polled whichever draw it had when it was let back | The bound was tested for one size of one draw | One in ten billion for each size, and one draw for each start and set of seats. Only the probes' sample is drawn anew | `SampleTest.theFleetIsMisled...`, `ProbesTest.aNodeThatIsCutOff...` |
+| The keepers' sample passed the same bound at 15 draws a node | Its odds were never multiplied by the fleet | [A bound 100 times tighter](three-copies.md), which takes 18 keepers for 15. `KeepersTest`'s limits on their number rose with that | `KeepersTest.theFleetIsMisled...` |
 
 ## Not mended
 
 - **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.
-- **The keepers' sample has looser odds than the lane's:** [a few in a hundred million](three-copies.md) for each draw, which for 3,000 nodes passes 1 in 1,000 a year at about ten draws each, by the sum over its sizes.
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).
 - **A second liar can hand a wiped node a forker's other branch,** in place of pages acknowledged before the capture. Inventories would need hashes. From reading.

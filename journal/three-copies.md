@@ -12,21 +12,23 @@ One seed in 10,000 found it too. The documents listed it as an assumption that n
 | **One private order; ask a longer prefix of it, and need more of it** | The first page of an outage waits for a second round |
 
 Two honest seats besides the author are proved by *f* + 2 receipts, or by two more from the sample than it can hold liars. That bound fails
-with odds of 2.5 in a billion for each size of the sample. There are at most about 20 sizes, and one draw for each start and each roster.
+with odds of 2.5 in a hundred billion for each size of the sample. At 3,000 seats there are 15 sizes, which add up to 2 in ten billion, and one draw for each start and each roster.
+At first it was 2.5 in a billion, with 15 keepers. I had not multiplied by the fleet, whose odds passed 1 in 1,000 a year at 15 draws a node.
+With 17 keepers the keepers alone would pass it at 370 draws. With 18, they and the sample for decisions together stay under it at 450 (arithmetic).
 It does not matter who answers, since the silent stay in the count. It does assume that seats were captured before the draw: a keeper knows that it is one.
 
 After each page the sample is cut back to the smallest that would have done. At 3,000 seats, for 200 authors (`KeepersTest`, no network):
 
 | seats down | keepers for each page, mean | rounds for the first page, mean |
 |---|---|---|
-| none | 15 | 1 |
-| 3% | 16.4 | 1.3 |
-| 8% | 19.3 | 1.7 |
-| 20% | 27 | 2.0 |
-| 40% | 56 | 2.1 |
+| none | 18 | 1 |
+| 3% | 20.3 | 1.4 |
+| 8% | 24.3 | 1.8 |
+| 20% | 33 | 2.0 |
+| 40% | 67 | 2.1 |
 
 Later pages take one round. The first page goes to more: eight seats for each missing receipt. The sample is not widened until a majority of the cells
-has answered, so an overloaded mesh is not sent more. In the simulator at 100 seats (two seeds each), 99% were acknowledged within 1.2 s with a fifth dead or silent,
+has answered, so an overloaded mesh is not sent more. In the simulator at 100 seats (two seeds each, with the first odds), 99% were acknowledged within 1.2 s with a fifth dead or silent,
 and within 1.0 s with 40% cut away.
 
 ## Three more from the same 10,000 seeds

@@ -19,13 +19,13 @@ import repmesh.core.quorum.Draws;
  */
 final class Keepers {
   /** Enough for two to be honest in a mesh of any size, if all answer. */
-  private static final int USUAL_MOST = 15;
+  private static final int USUAL_MOST = 18;
 
   /** Enough with half the seats out of reach. */
   private static final int MOST = 256;
 
-  /** For each size of the sample, of which there are few. */
-  private static final double ODDS = 2.5e-9;
+  /** For each size of the sample. The fleet's odds add up over sizes, draws and nodes. */
+  private static final double ODDS = 2.5e-11;
 
   /** With 40% of the seats away, a wider sample gains on its own needs about this slowly. */
   private static final int SEATS_PER_MISSING_RECEIPT = 8;
@@ -95,10 +95,12 @@ final class Keepers {
   private int missing(IntSet receipts, int asked, int sampled) {
     int inSample = countAmongFirst(sampled, receipts);
     int outside = receipts.size() - countAmongFirst(Math.max(asked, sampled), receipts);
-    int liarsInSample =
-        liarsBySize.computeIfAbsent(
-            sampled, (int drawn) -> Draws.liarsAmong(drawn, candidateCount, liars, ODDS));
-    return Round.COPIES - 1 + Math.min(liars - outside, liarsInSample) - inSample;
+    return Round.COPIES - 1 + Math.min(liars - outside, liarsAmongFirst(sampled)) - inSample;
+  }
+
+  int liarsAmongFirst(int count) {
+    return liarsBySize.computeIfAbsent(
+        count, (int drawn) -> Draws.liarsAmong(drawn, candidateCount, liars, ODDS));
   }
 
   private int countAmongFirst(int count, IntSet receipts) {
@@ -106,7 +108,7 @@ final class Keepers {
   }
 
   /** Each size is another chance for the liars, so they are a fifth apart. */
-  private int nextSize(int from) {
+  int nextSize(int from) {
     return Math.min(order.size(), from + Math.max(2, Math.ceilDiv(from, 5)));
   }
 }

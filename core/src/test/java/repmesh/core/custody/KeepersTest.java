@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.quorum.ExactOdds;
 
 /** An author among 3,000 seats, of which the first 40 are its witnesses. */
 class KeepersTest {
@@ -28,8 +29,23 @@ class KeepersTest {
     }
   }
 
+  /**
+   * Each of 3,000 nodes draws 450 times a year, and liars have it try every size. {@code
+   * SampleTest} allows the other sample all of the odds at 700 draws, which leaves a third.
+   */
+  @Test
+  void theFleetIsMisledInLessThanOneYearInAThousand() {
+    Keepers keepers = keepers(0);
+    double odds = 0;
+    for (int last = 0, size = keepers.seats().size(); size > last; size = keepers.nextSize(size)) {
+      odds += ExactOdds.ofExceeding(keepers.liarsAmongFirst(size), size, SEATS - WITNESSES, LIARS);
+      last = size;
+    }
+    assertThat(3_000 * 450 * odds).isPositive().isLessThan(1e-3 / 3);
+  }
+
   @ParameterizedTest
-  @CsvSource({"0, 15, 1.0", "3, 18, 1.5", "8, 21, 2.0", "20, 32, 2.3", "40, 65, 2.6"})
+  @CsvSource({"0, 18, 1.0", "3, 21, 1.5", "8, 25, 2.0", "20, 35, 2.3", "40, 70, 2.6"})
   void anOutageCostsAFewMoreKeepersAndOnlyItsFirstPageWaits(
       int percentDown, int meanKeepers, double meanRounds) {
     IntPredicate isUp = seat -> seat % 100 >= percentDown;
@@ -42,7 +58,7 @@ class KeepersTest {
 
       assertThat(roundsToProof(keepers, isUp)).isEqualTo(1);
       assertThat(roundsToProof(keepers, _ -> true)).isEqualTo(1);
-      assertThat(keepers.seats().size()).isEqualTo(15);
+      assertThat(keepers.seats().size()).isEqualTo(18);
     }
     assertThat(asked / AUTHORS).isLessThanOrEqualTo(meanKeepers);
     assertThat(rounds / AUTHORS).isLessThanOrEqualTo(meanRounds);

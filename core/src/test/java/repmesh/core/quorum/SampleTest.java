@@ -2,9 +2,7 @@ package repmesh.core.quorum;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.math.MathContext;
 import org.junit.jupiter.api.Test;
 
 class SampleTest {
@@ -27,32 +25,13 @@ class SampleTest {
   void theFleetIsMisledInLessThanOneYearInAThousand() {
     double odds = 0;
     for (int drawn = 32; drawn < 2_999; drawn *= 2) {
-      var ways =
-          new BigDecimal(waysToExceed(Sample.liarsAmong(drawn, 2_999, 599), drawn, 2_999, 599));
-      odds +=
-          ways.divide(new BigDecimal(choose(2_999, drawn)), MathContext.DECIMAL64).doubleValue();
+      odds += ExactOdds.ofExceeding(Sample.liarsAmong(drawn, 2_999, 599), drawn, 2_999, 599);
     }
     assertThat(3_000 * 700 * odds).isLessThan(1e-3);
   }
 
   private static boolean isExceededTooOften(int bound, int drawn, int seats, int liars) {
-    BigInteger ways = waysToExceed(bound, drawn, seats, liars);
-    return ways.multiply(BigInteger.TEN.pow(10)).compareTo(choose(seats, drawn)) >= 0;
-  }
-
-  private static BigInteger waysToExceed(int bound, int drawn, int seats, int liars) {
-    BigInteger ways = BigInteger.ZERO;
-    for (int count = bound + 1; count <= Math.min(drawn, liars); count++) {
-      ways = ways.add(choose(liars, count).multiply(choose(seats - liars, drawn - count)));
-    }
-    return ways;
-  }
-
-  private static BigInteger choose(int n, int k) {
-    BigInteger ways = BigInteger.ONE;
-    for (int i = 1; i <= k; i++) {
-      ways = ways.multiply(BigInteger.valueOf((long) n - k + i)).divide(BigInteger.valueOf(i));
-    }
-    return ways;
+    BigInteger ways = ExactOdds.waysToExceed(bound, drawn, seats, liars);
+    return ways.multiply(BigInteger.TEN.pow(10)).compareTo(ExactOdds.choose(seats, drawn)) >= 0;
   }
 }
