@@ -131,7 +131,7 @@ class GapsTest {
     assertThat(node.heard).isEmpty();
     assertThat(subscriptions()).containsExactly(false);
 
-    run(2_000, (_, pull) -> fromTheVault(pull));
+    run(1_000, (_, pull) -> fromTheVault(pull));
     node.gossip.tick();
     assertThat(node.gossip.logs().reached(AUTHOR)).isEqualTo(PAGES);
     assertThat(subscriptions()).endsWith(true);
@@ -158,7 +158,7 @@ class GapsTest {
     node.gossip.poll();
     node.gossip.tick();
 
-    run(4_000, (_, _) -> null);
+    run(2_000, (_, _) -> null);
     node.gossip.tick();
 
     assertThat(subscriptions()).endsWith(true);

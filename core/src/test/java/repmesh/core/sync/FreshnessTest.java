@@ -67,7 +67,7 @@ class FreshnessTest {
   void whenNobodyIsCurrentANodeTurnsFreshByItsOwnTally() {
     hearPeersFor(3_000, NO_PAGES);
     assertThat(said).isEmpty();
-    hearPeersFor(2_000, 0);
+    hearPeersFor(1_400, 0);
 
     assertThat(said).containsExactly(FRESH);
     assertThat(freshness.hasWholeEvidence()).isTrue();

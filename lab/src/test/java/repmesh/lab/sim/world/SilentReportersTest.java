@@ -156,13 +156,13 @@ class SilentReportersTest {
   void aHoldLastsAsLongAsTheUntoldVerdictsEarn() {
     accuse(live);
     assertAllBlockInTime();
-    runFor(160_000);
+    runFor(170_000);
     long accusedMillis = world.wallMillis();
     ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
     runFor(60_000);
     assertThat(total("excerpts_carried")).as("while the prefix needs no more").isZero();
 
-    runFor(100_000);
+    runFor(90_000);
 
     assertThat(live)
         .allMatch(it -> it.node().blocks().getFirst().untilMillis() == accusedMillis + 360_000);
