@@ -194,12 +194,15 @@ public final class RigBench {
 
   private SupportCheck askSupport() {
     clock.sleepUntil(trace.lengthMillis() + QUIET_MILLIS);
+    Api api = cluster.api(node.name());
     if (!plan.kills(node.number()).isEmpty() || plan.throttle() != null) {
       cluster.awaitFresh(List.of(node.name()));
+      // A node is fresh by its peers' decisions before it has the evidence.
+      if (!clock.await(
+          () -> !api.get("/v1/status").body().path("partial").asBoolean(), READY_MILLIS)) {
+        throw new ClusterException("the node's evidence did not become whole");
+      }
     }
-    // A node is fresh by its peers' decisions before it has the evidence.
-    Api api = cluster.api(node.name());
-    clock.await(() -> !api.get("/v1/status").body().path("partial").asBoolean(), READY_MILLIS);
     return new SupportCheck(sample, api, cluster.members(), clock, terms);
   }
 
