@@ -70,8 +70,15 @@ pages, for which checking seals is the limit.
 - Pages too old to be followed were stored without being compared with anything, so a liar could have each node serve other entries
   under one number. Chaining every read to the head was rejected: a read of an old entry would fetch the whole log after it. Pages
   are compared as they come, and a read that cannot be chained on this disk is spot-checked at a witness.
+- Two liars' logs with many gaps that nobody could fill kept a restarted node from saying `repaired` for over 75 s (simulated, standard
+  seed 4616 at `b70e10bb`). Every holder must deny every gap, at a round trip each, and only four were asked at a time. They also skipped
+  gaps asked of each other, and a denial out of order is wasted. Mending that alone left 70 s. Holders whose last answer was empty now
+  go side by side too, which leaves under 46 s. A fetch that names many gaps would be quicker still, but needs a new version of the wire.
 
 ## What is left
+
+The search of a log with gaps that nobody can fill takes a round trip to the farthest holder for each gap, and a liar chooses how many
+there are. Only the hour of patience bounds that.
 
 Above 80 seats a log has fewer witnesses than there can be liars, so most of its witnesses must do for vouching.
 That is [bounded by the age of the mesh](lying-witnesses.md#made-up-history). A claim is not proved, so liars can also

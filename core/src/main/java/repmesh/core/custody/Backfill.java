@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntPredicate;
 import repmesh.core.custody.MissingRange.Limit;
 import repmesh.core.custody.MissingRange.Span;
 import repmesh.core.host.Rations;
@@ -19,6 +20,9 @@ import repmesh.core.shelf.Vault;
  * fewest copies first. The others may be the last copy of an honest log, or made up. They take
  * turns, have fetches of their own so that neither kind waits for the other, and are held to {@link
  * Intake#ofRepairs}. So are those for which only witnesses vouch, beyond a {@link HistoryBudget}.
+ *
+ * <p>Pages that are not vouched for may also be nowhere, which is known only once every source has
+ * denied every gap. Empty answers cost next to nothing, so sources that give them go side by side.
  */
 final class Backfill {
   private static final int VOUCHED_FETCHES = 8;
@@ -130,21 +134,23 @@ final class Backfill {
     vouched.removeIf(MissingRange::isDone);
     unvouched.removeIf(MissingRange::isDone);
     long vouchedFetches = transfers.stream().filter(it -> it.range.isVouchedFor()).count();
-    if (transfers.size() - vouchedFetches < UNVOUCHED_FETCHES) {
-      for (int i = 0; i < unvouched.size(); i++) {
-        if (start(unvouched.get(i))) {
-          unvouched.add(unvouched.remove(i));
-          return true;
-        }
+    boolean hasRoom =
+        transfers.stream().filter(it -> !it.range.isVouchedFor() && !gaveNothing(it.peer)).count()
+            < UNVOUCHED_FETCHES;
+    for (int i = 0; i < unvouched.size(); i++) {
+      if (start(unvouched.get(i), peer -> isFree(peer) && (hasRoom || gaveNothing(peer)))) {
+        unvouched.add(unvouched.remove(i));
+        return true;
       }
     }
-    return vouchedFetches < VOUCHED_FETCHES && vouched.stream().anyMatch(this::start);
+    return vouchedFetches < VOUCHED_FETCHES
+        && vouched.stream().anyMatch(range -> start(range, this::isFree));
   }
 
-  /** Asks the quickest source that is free. */
-  private boolean start(MissingRange range) {
+  /** Asks the quickest source that may be asked. */
+  private boolean start(MissingRange range, IntPredicate mayAsk) {
     long now = self.uptimeMillis();
-    if (range.isResting(now) || range.sources().intStream().noneMatch(this::isFree)) {
+    if (range.isResting(now) || range.sources().intStream().noneMatch(mayAsk)) {
       return false;
     }
     range.trim(vault);
@@ -152,12 +158,12 @@ final class Backfill {
         range
             .sources()
             .intStream()
-            .filter(this::isFree)
+            .filter(mayAsk)
             .boxed()
             .sorted(Comparator.comparingDouble(peer -> -source(peer).bytesPerMilli))
             .toList();
     for (int peer : free) {
-      Span pages = nextToAsk(range.log(), range.spanOf(peer));
+      Span pages = nextToAsk(range, peer);
       if (pages.from() <= pages.to()) {
         ask(new Transfer(range, peer, pages, now));
         return true;
@@ -166,11 +172,15 @@ final class Backfill {
     return false;
   }
 
-  /** The first run of pages in the span that are neither here nor on their way. May be empty. */
-  private Span nextToAsk(int log, Span span) {
+  /** The source's first run of pages that are neither here nor on their way. May be empty. */
+  private Span nextToAsk(MissingRange range, int peer) {
+    int log = range.log();
+    Span span = range.spanOf(peer);
+    // A denial counts only in order, so it is wasted on a gap that skips one asked of another.
+    boolean maySkip = range.isVouchedFor() || !gaveNothing(peer);
     List<Transfer> underWay =
         transfers.stream()
-            .filter(it -> it.range.log() == log && !it.isAnswered)
+            .filter(it -> maySkip && it.range.log() == log && !it.isAnswered)
             .sorted(Comparator.comparingLong(it -> it.pages.from()))
             .toList();
     long from = span.from();
@@ -257,6 +267,11 @@ final class Backfill {
       case HISTORY -> intake.admits(page) || (budget.admits(page) && page.isWellFormed());
       case INTAKE -> intake.admits(page);
     };
+  }
+
+  /** Whether the last fetch from it brought no page. */
+  private boolean gaveNothing(int peer) {
+    return source(peer).bytesPerMilli == 0;
   }
 
   private boolean isFree(int peer) {

@@ -56,6 +56,7 @@ class BackfillTest {
   private final List<Fetch> fetches = new ArrayList<>();
   private final Map<Integer, Integer> fetchesByPeer = new HashMap<>();
   private boolean liarMakesUpPages;
+  private long mostFetchesAtOnce;
 
   @Test
   void pagesWithTheFewestCopiesAreAskedForFirst() {
@@ -185,6 +186,26 @@ class BackfillTest {
     }
   }
 
+  @Test
+  void gapsThatNobodyCanFillAreAskedOfEachHolderOnceAndOfAllAtOnce() {
+    int gaps = 100;
+    List<Page> log = Pages.of(node.self.roster(), LIAR, 2 * gaps + 1, Follower.START_MILLIS, 0);
+    for (int i = 0; i < log.size(); i += 2) {
+      node.vault.put(log.get(i));
+      for (int peer = 1; peer <= LIAR; peer++) {
+        vault(peer).put(log.get(i));
+      }
+    }
+    vault(4).put(log.get(2 * gaps - 1));
+
+    runUntil(this::isRepaired, 10_000);
+
+    assertThat(node.vault.has(LIAR, 2L * gaps)).isTrue();
+    // A holder's first question may be out of order, since it has not yet given an empty answer.
+    assertThat(fetchesByPeer.values()).allMatch(count -> count <= gaps + 1);
+    assertThat(mostFetchesAtOnce).isEqualTo(5);
+  }
+
   private boolean isRepaired() {
     return repair.status().repaired();
   }
@@ -228,6 +249,8 @@ class BackfillTest {
   }
 
   private void answer() {
+    mostFetchesAtOnce =
+        Math.max(mostFetchesAtOnce, node.sent.stream().filter(Fetch.class::isInstance).count());
     for (int i = 0; i < node.sent.size(); i++) {
       int peer = node.addressees.get(i);
       Message message = node.sent.get(i);
