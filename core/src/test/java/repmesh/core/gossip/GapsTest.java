@@ -168,15 +168,21 @@ class GapsTest {
   void aNodeWhoseTicksAreAlwaysLateAsksOneHolderAtATimeAndStillGetsThere() {
     node.gossip.tick();
     IntStream.range(1, 64).forEach(log -> node.gossip.want(CLAIMANT, log, PAGES));
-    for (int tick = 0; tick < 200 && node.gossip.logs().reached(AUTHOR) < PAGES; tick++) {
+
+    tickLate(200);
+    assertThat(node.gossip.logs().reached(AUTHOR)).isGreaterThan(EXPIRED);
+    tickLate(100);
+    assertThat(node.gossip.logs().reached(AUTHOR)).isEqualTo(PAGES);
+  }
+
+  private void tickLate(int ticks) {
+    for (int tick = 0; tick < ticks && node.gossip.logs().reached(AUTHOR) < PAGES; tick++) {
       node.uptimeMillis += 500;
       node.gossip.tick();
       asked.clear();
       run(10, (_, pull) -> fromTheVault(pull));
       assertThat(asked).hasSizeLessThan(2);
     }
-
-    assertThat(node.gossip.logs().reached(AUTHOR)).isGreaterThan(EXPIRED);
   }
 
   /** Whether each message about following the author's log starts or stops it. */
