@@ -218,3 +218,16 @@ A third reviewer, who wrote none of them, read the tests that `86225e7` changed,
 | `be917cf`: a planted bug, and documents | No check changed |
 | `654f73f`: the checks ask for witness groups, where they asked for cells | The same under the standard profile. `CellsTest` allows 6 or 7 members where it demanded 6, as joining 16 groups into 3 must, and a new property pins the rest |
 | `d1eab18`: liars flood less above 128 seats, and the scenario `large` has 4 to 7 faults | No check changed, and no standard seed of the default sizes. A run with `--nodes` over 128 is a lighter test of floods than it was |
+
+A fourth, who wrote none of them, read the changes to tests and checks that followed.
+
+| change | verdict |
+|---|---|
+| `b4974be`: the rig waits for whole evidence before it checks `support` | Right after a kill or a throttle. But it gave any node three minutes, and went on if they ran out. Narrowed, and running out is a problem of the run |
+| `96348cf`: `GapsTest` allows 2 s and 4 s, where it allowed 1 s and 2 s | Not needed. Restored |
+| `2e59884`: a node with late ticks asks one holder, where it asked none | Required. But it no longer had to reach the end of the log. It must again, and takes two minutes among 62 false claims |
+| `93ed209`: `FreshnessTest` allows 2 s, where it allowed 1 s | The wait for peers to level is new and intended, but 1.4 s is enough. Narrowed |
+| `4355886`: a quiet minute ends earlier | Required by staggered renewals. It now ends 5 s before the earliest, not 15 s |
+| `b70e10b`: a captured seat's log is read only as far as it was acknowledged | Right, and every acknowledged entry is still compared. What a client pays for it is now in the threat model |
+| `1764617`: stale within 12 s of a cut, not 32 | Stricter. Its look at a node that is still fresh now comes too early to show much, but `StarvedNodeTest` pins that side |
+| `5ee9da2`, `f173b99`, `6fe6aea`, and `PageTarget` in `77fbd62` | As strict, or stricter |
