@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.Rations;
 import repmesh.core.log.EntryTree;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
@@ -43,6 +44,22 @@ class PlantedPagesTest {
     long before = node.recent.bytesRead();
     node.gossip.pull(HONEST, pull);
     assertThat(node.recent.bytesRead() - before).isLessThan(2L * LARGE_BYTES);
+  }
+
+  @Test
+  void thePeerWhosePullStartsTheSearchDoesNotPayForIt() {
+    plant();
+    Rations rations = node.self.rations();
+    while (node.self.mayServe(HONEST)) {
+      rations.charge(HONEST, 1_000);
+    }
+    rations.refund(HONEST, 2L * LARGE_BYTES / Rations.READ_BYTES_PER_BYTE);
+
+    node.gossip.pull(HONEST, new Pull(List.of(new Position(LIAR, 1)), Follower.START_MILLIS));
+
+    assertThat(node.sent(Pulled.class)).hasSize(1);
+    assertThat(node.recent.bytesRead()).isLessThan(50L * LARGE_BYTES);
+    assertThat(node.self.mayServe(HONEST)).isTrue();
   }
 
   private void plant() {
