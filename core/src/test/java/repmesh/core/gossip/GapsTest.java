@@ -107,6 +107,16 @@ class GapsTest {
   }
 
   @Test
+  void smallGapsAreAskedForAtOnceOfEveryPeerThatClaimsThem() {
+    List<Integer> peers = IntStream.rangeClosed(1, 20).boxed().toList();
+    peers.forEach(peer -> node.gossip.want(peer, AUTHOR, 9));
+
+    run(10, (_, _) -> null);
+
+    assertThat(asked).containsExactlyInAnyOrderElementsOf(peers);
+  }
+
+  @Test
   void aFalseClaimCostsARequestASecondAndNotForLong() {
     node.gossip.want(CLAIMANT, AUTHOR, 1L << 47);
     run(10_000, (_, _) -> NOTHING);
