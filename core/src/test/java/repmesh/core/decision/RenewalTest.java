@@ -42,6 +42,7 @@ class RenewalTest {
     hearPeers();
 
     assertThat(quietUntilMillis()).isEqualTo(ALL_QUIET);
+    assertThat(node.engine.headroom(PREFIX)).isEqualTo(Demand.BLOCKED);
   }
 
   @Test
