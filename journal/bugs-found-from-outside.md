@@ -231,3 +231,15 @@ A fourth, who wrote none of them, read the changes to tests and checks that foll
 | `b70e10b`: a captured seat's log is read only as far as it was acknowledged | Right, and every acknowledged entry is still compared. What a client pays for it is now in the threat model |
 | `1764617`: stale within 12 s of a cut, not 32 | Stricter. Its look at a node that is still fresh now comes too early to show much, but `StarvedNodeTest` pins that side |
 | `5ee9da2`, `f173b99`, `6fe6aea`, and `PageTarget` in `77fbd62` | As strict, or stricter |
+
+Another reviewer, who wrote none of them, asked of six more changes whether the old test was wrong and the new one as strict.
+
+| change | verdict |
+|---|---|
+| `0389c0b`: the check of real processes has its lines at 20% and 21%, where they were at 21% and 22% | The check was wrong. Both prefixes that it called false blocks are near misses by their numbers, at up to 20.9%, and a liar's notice may have such a quorum agreed on. "Must" is now a point stricter, and "may" is the product's floor. The subtraction rounds to the right whole percent at every size under 70,000 seats |
+| `7e489f7`: the simulated operator waits a second for a third seat to count | Right, and no check changed. The second covers the skew, which is under 0.3 s. A node whose clock is set wrong can still refuse the roster, which would fail the run and not excuse it |
+| `c7c801c`: `SmallMesh.awaitFresh` also waits for whole evidence | Right: the tests behind it read tallies, which a fresh node may now lack. No assertion changed |
+| `c7c801c`: `RepmeshNodeBehind` reads the lag, where it read the age of the news | Right, since old news no longer means late blocks, and `RepmeshEvidencePartial` covers that. But it is narrow: the lag must stay between 5 and 8 s for 2 minutes, and a node that goes back and forth between fresh and stale need fire neither this alert nor that for a stale node |
+| `8ebd7ea`: `PlantedPagesTest` bounds searches, where it forbade them | A search is now needed, but the test was weaker: nothing bounded the first pull, or said who pays for it. Mended |
+| `b078d3e`: `GapsTest` for `PullsTest` | The order, the cap and silent peers are kept. That small gaps are asked for at once was still true and no longer tested there. Restored |
+| `925444b`: `RenewalTest` for the test of 41% | Right, since reporters now go quiet sooner by design, and stricter on times and on clears. It dropped the headroom of a blocked prefix. Restored |
