@@ -88,6 +88,7 @@ public final class MeshNode implements Inbox {
   private final Freshness freshness;
   private final Fetcher fetcher;
   private final ReadChecks readChecks;
+  private final Witness witness;
   private final Cellmates cellmates;
   private final Teller teller;
   private final CellExchange cellExchange;
@@ -110,8 +111,8 @@ public final class MeshNode implements Inbox {
       SignedRoster roster,
       @Nullable Invitation invitation,
       Listener listener) {
-    Papers papers =
-        Registry.atStart(host.disk().load(Registry.NAME), host.verifier(), roster, invitation);
+    byte[] savedPapers = host.disk().load(Registry.NAME);
+    Papers papers = Registry.atStart(savedPapers, host.verifier(), roster, invitation);
     Directory directory = Registry.directoryOf(papers, rules.profile(), host.clock().wallMillis());
     var vault = new Vault(host.disk());
     this.recent = new RecentNews(vault);
@@ -132,7 +133,7 @@ public final class MeshNode implements Inbox {
     var summaries = new SummaryServer(self, registry, gossip, judgement, freshness);
     this.fetcher = new Fetcher(self, vault, gossip.forkCheck());
     this.readChecks = new ReadChecks(self, vault, fetcher, gossip.forkCheck());
-    var witness =
+    this.witness =
         new Witness(
             self,
             vault,
@@ -141,6 +142,7 @@ public final class MeshNode implements Inbox {
             gossip.forkCheck(),
             gossip::witnessed,
             gossip.logs()::counts);
+    witness.setKnowsOfForks(savedPapers != null);
     this.cellmates = new Cellmates(self, rules, gossip.logs()::stampMillis);
     this.teller =
         new Teller(
@@ -428,6 +430,9 @@ public final class MeshNode implements Inbox {
     judgement.beginTick();
     gossip.tick();
     freshness.tick();
+    if (freshness.hasComparedPapers()) {
+      witness.setKnowsOfForks(true);
+    }
     fetcher.tick();
     inquiries.tick();
     teller.sweep(self.nowMillis(), self.uptimeMillis());

@@ -56,6 +56,7 @@ public final class Witness {
   private final Consumer<Page> onSealed;
   private final IntPredicate counts;
   private final Intake intake;
+  private boolean knowsOfForks = true;
   private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
 
   /** What is on the disk for one author, and since when it has been sending drafts. */
@@ -98,6 +99,11 @@ public final class Witness {
     this.forkCheck = forkCheck;
     this.onSealed = onSealed;
     this.intake = Intake.ofNewPages(self);
+  }
+
+  /** A blank disk has lost the proofs of forks. Until they are back, any author may be barred. */
+  public void setKnowsOfForks(boolean knows) {
+    knowsOfForks = knows;
   }
 
   public void askTail(int author, Claim claim) {
@@ -298,7 +304,8 @@ public final class Witness {
     if (held == null || !held.header().equals(header)) {
       forkCheck.check(List.of(page));
     }
-    if (held == null && (isBarred(header.reporter()) || !intake.admits(page))) {
+    boolean mustWait = !knowsOfForks && header.reporter() != self.number() && header.number() > 1;
+    if (held == null && (mustWait || isBarred(header.reporter()) || !intake.admits(page))) {
       return;
     }
     if (held == null) {

@@ -106,6 +106,11 @@ public final class Freshness {
     return evidence.tallies();
   }
 
+  /** Whether its sample has answered since the start, and so has sent the papers that it lacked. */
+  public boolean hasComparedPapers() {
+    return evidence.headsPolledMillis() >= startedMillis;
+  }
+
   public SyncStatus status() {
     long lagMillis = self.uptimeMillis() - Math.max(currentMillis, startedMillis);
     return new SyncStatus(!hasWholeEvidence(), lagMillis, lane.members().size());
