@@ -167,7 +167,7 @@ public final class Judgement implements Tallier {
 
   @Override
   public void setEvidenceLag(long millis) {
-    decisions.setEvidenceLag(millis);
+    decisions.scales().setLagMillis(millis);
   }
 
   @Override

@@ -154,12 +154,6 @@ public final class DecisionEngine implements Evidence, Demand {
     scales.stop();
   }
 
-  /** Lifts wait longer while the evidence is late, and are due at once when it has caught up. */
-  public void setEvidenceLag(long millis) {
-    scales.setLagMillis(millis);
-    reviews.rescheduleLifts(ownTally::liftMillis);
-  }
-
   /** How far the tally is behind the evidence. */
   public long reviewLagMillis(long nowMillis) {
     return reviews.lagMillis(nowMillis);

@@ -3,13 +3,11 @@ package repmesh.core.decision;
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
 import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
-import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
@@ -57,7 +55,6 @@ final class ReviewQueue {
   private final Reviewer reviewer;
   private final SaltedMap<Prefix, WarmPrefix> warmPrefixes;
   private final SaltedMap<Prefix, WarmPrefix> mayBlock;
-  private final SaltedMap<Prefix, WarmPrefix> waitingLifts;
   private final TimerQueue<WarmPrefix> timers = new TimerQueue<>();
   private final Int2LongMap paidUntilMillis = new Int2LongOpenHashMap();
   private long dueWorkLeft;
@@ -82,7 +79,6 @@ final class ReviewQueue {
     this.table = table;
     this.reviewer = reviewer;
     this.mayBlock = new SaltedMap<>(salt);
-    this.waitingLifts = new SaltedMap<>(salt);
     this.warmPrefixes = new SaltedMap<>(salt);
   }
 
@@ -192,13 +188,6 @@ final class ReviewQueue {
     warmPrefixes.values().stream().filter(test).forEach(warm -> timers.hasten(warm, nowMillis));
   }
 
-  /**
-   * One that turns out to be overdue counts as lag, so that no peer takes this node for current.
-   */
-  void rescheduleLifts(ToLongFunction<WarmPrefix> liftMillis) {
-    waitingLifts.values().forEach(warm -> timers.hasten(warm, liftMillis.applyAsLong(warm)));
-  }
-
   /** Prefixes that were too cold for a quorum may not be any more. */
   void barFell() {
     isSearchDue = true;
@@ -243,11 +232,6 @@ final class ReviewQueue {
     PrefixEvidence verdicts = evidence.read(warm.prefix, nowMillis);
     long work = REVIEW_WORK + verdicts.size();
     long dueMillis = reviewer.review(warm, verdicts, nowMillis);
-    if (scales.isCurrent() && warm.waitingClearMillis != NEVER) {
-      waitingLifts.put(warm.prefix, warm);
-    } else if (!waitingLifts.isEmpty()) {
-      waitingLifts.remove(warm.prefix);
-    }
     if (dueMillis == NOT_DUE && !reaches(warm.prefix, scales.leastBound())) {
       timers.schedule(warm, NOT_DUE);
       warmPrefixes.remove(warm.prefix);

@@ -296,22 +296,6 @@ class DecisionEngineTest {
   }
 
   @Test
-  void aLiftThatWaitedForLateEvidenceIsOwedAsSoonAsThatHasCaughtUp() {
-    node.tell(ATTACK, 0, 21);
-    node.pass(1_000);
-    node.delayMillis = 7_000;
-    node.tell(CLEAR, 30, 51);
-    node.pass(6_000);
-    assertThat(node.heard()).isEqualTo(BLOCK);
-
-    node.delayMillis = 0;
-    node.engine.setEvidenceLag(0);
-    assertThat(node.engine.reviewLagMillis(node.nowMillis)).isGreaterThan(2_000);
-    node.pass(50);
-    assertThat(node.heard()).isNotEqualTo(BLOCK);
-  }
-
-  @Test
   void aNodeThatIsNotFreshWaitsForNoLift() {
     node.tell(ATTACK, 0, 21);
     node.engine.stopTally();

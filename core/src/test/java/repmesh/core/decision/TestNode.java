@@ -149,7 +149,7 @@ final class TestNode {
   }
 
   void tick() {
-    engine.setEvidenceLag(delayMillis + 500);
+    engine.scales().setLagMillis(delayMillis + 500);
     engine.tick(nowMillis);
   }
 
