@@ -41,6 +41,9 @@ import repmesh.core.trust.Weights;
  * or when no other node can follow it ({@link LoneDecisions}).
  */
 public final class DecisionEngine implements Evidence, Demand {
+  /** Time for a page of every accuser, in a mesh that keeps up. */
+  public static final long ANSWER_MILLIS = 3_000;
+
   /** How long before a change of roster a quorum may have been found, and not yet have spread. */
   private static final long SPREADING_MILLIS = 30_000;
 
@@ -349,9 +352,8 @@ public final class DecisionEngine implements Evidence, Demand {
    */
   private long adopt(Quorums attested, long nowMillis) {
     WarmPrefix warm = reviews.find(attested.prefix());
-    boolean mayBeQuiet = scales.seats().count() >= times.rules().profile().fewestSeatsToHoldBack();
     if (warm != null
-        && mayBeQuiet
+        && ownTally.accusersMayBeQuiet()
         && scales.isCurrent()
         && warm.held.blocks()
         && !attested.blocks()) {

@@ -1,5 +1,6 @@
 package repmesh.core.decision;
 
+import static repmesh.core.decision.DecisionEngine.ANSWER_MILLIS;
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
 import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
@@ -20,9 +21,6 @@ import repmesh.core.quorum.Seats;
  * clears in an instant.
  */
 final class OwnTally {
-  /** Time for a page of every accuser, in a mesh that keeps up. */
-  private static final long ANSWER_MILLIS = 3_000;
-
   /** Longer, so that a contest does not flap, yet short enough for the newer quorum to win. */
   private static final long CONTESTED_MILLIS = 7_000;
 
@@ -40,7 +38,10 @@ final class OwnTally {
     this.scales = scales;
   }
 
-  /** A node that has been away cannot tell how long ago the others began to wait. */
+  /**
+   * A node that has been away cannot tell how long ago the others began to wait. It still waits for
+   * accusers that may be quiet, since they may have been away too.
+   */
   void setWaitsToLift(boolean waits) {
     waitsToLift = waits;
   }
@@ -63,7 +64,13 @@ final class OwnTally {
       return NOT_DUE;
     }
     long contestMillis = warm.held.clearMillis() == NEVER ? 0 : CONTESTED_MILLIS;
-    return warm.overtakenMillis + (waitsToLift ? Math.max(answerMillis(), contestMillis) : 0);
+    long leastMillis = accusersMayBeQuiet() ? answerMillis() : 0;
+    return warm.overtakenMillis
+        + (waitsToLift ? Math.max(answerMillis(), contestMillis) : leastMillis);
+  }
+
+  boolean accusersMayBeQuiet() {
+    return scales.seats().count() >= rules.profile().fewestSeatsToHoldBack();
   }
 
   /** How long accusers take to be heard, once clears have given them a reason to speak. */

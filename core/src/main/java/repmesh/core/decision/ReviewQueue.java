@@ -179,9 +179,16 @@ final class ReviewQueue {
     timers.hasten(warm, nowMillis + BATCH_MILLIS);
   }
 
-  /** Verdicts have come that nobody looked at. Until all are reviewed, the tally is behind. */
+  /**
+   * Verdicts have come that nobody looked at. Until all are reviewed, the tally is behind. Lifts
+   * begin their wait again, since their accusers may have been held up with this node.
+   */
   void reviewAll() {
-    warmPrefixes.values().forEach(warm -> timers.hasten(warm, 0));
+    for (WarmPrefix warm : warmPrefixes.values()) {
+      warm.overtakenMillis = NOT_DUE;
+      warm.challengedMillis = NOT_DUE;
+      timers.hasten(warm, 0);
+    }
   }
 
   void reviewThose(Predicate<WarmPrefix> test, long nowMillis) {

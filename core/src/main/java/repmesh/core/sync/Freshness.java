@@ -9,6 +9,7 @@ import static repmesh.core.sync.Lag.PROMISED_MILLIS;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.DecisionLane;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Logs;
@@ -42,6 +43,9 @@ public final class Freshness {
    */
   private static final long REJOINING_MILLIS = 2_000;
 
+  /** Time for what was held back to be told, and for the lifts that waited for it to follow. */
+  private static final long RETELLING_MILLIS = DecisionEngine.ANSWER_MILLIS + 300;
+
   /** What looking through the table for one answer is worth, at the most. */
   private static final int SCAN_BYTES = 16_384;
 
@@ -65,6 +69,7 @@ public final class Freshness {
   private long steadyMillis;
 
   private long progressedMillis;
+  private long tallyStartedMillis;
 
   /** In mesh time. */
   private long firstFreshMillis = Long.MAX_VALUE;
@@ -221,6 +226,7 @@ public final class Freshness {
     // What a node finds, its peers take from it. So it finds nothing long before it shows that too.
     if (isInTouch && hasTheOldDecisions && evidence.isReadyToTally()) {
       evidence.startTally();
+      tallyStartedMillis = now;
     }
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
       long byEither = Math.max(lane.currentMillis(), talliedMillis());
@@ -241,11 +247,17 @@ public final class Freshness {
 
   /**
    * A node that does not count leaves the edge of the threshold to those that do, so its own tally
-   * cannot show that it has caught up.
+   * cannot show that it has caught up. Nor can a tally that has only just begun, where verdicts are
+   * held back: their reporters tell them once their own tallies show that they are wanted.
    */
   private long talliedMillis() {
     boolean counts = self.reporter().isSeated();
-    return counts || condition == Condition.FRESH ? evidence.talliedMillis() : LONG_AGO;
+    boolean mayLackUntold =
+        self.roster().seatCount() >= self.profile().fewestSeatsToHoldBack()
+            && self.uptimeMillis() - tallyStartedMillis < RETELLING_MILLIS;
+    return condition == Condition.FRESH || (counts && !mayLackUntold)
+        ? evidence.talliedMillis()
+        : LONG_AGO;
   }
 
   /** Tells whether the node holds the decisions whose evidence is gone. */

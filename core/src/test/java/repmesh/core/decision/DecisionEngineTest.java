@@ -295,6 +295,30 @@ class DecisionEngineTest {
     assertThat(small.history()).endsWith(BLOCK, WATCH);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void afterAStallOfTheWholeMeshALiftStillWaitsForQuietAccusers(boolean clearsComeFirst) {
+    TestNode large = TestNode.open(Rules.DEFAULT, 200);
+    large.tell(ATTACK, 0, 42);
+    large.pass(1_000);
+    if (clearsComeFirst) {
+      large.tell(CLEAR, 100, 142);
+      large.pass(500);
+    }
+    large.engine.stopTally();
+    large.engine.setFresh(false, large.nowMillis);
+    large.pass(12_000);
+    if (!clearsComeFirst) {
+      large.tell(CLEAR, 100, 142);
+    }
+    large.engine.startTally(false, large.nowMillis);
+
+    large.pass(2_500);
+    assertThat(large.heard()).isEqualTo(BLOCK);
+    large.pass(1_000);
+    assertThat(large.heard()).isNotEqualTo(BLOCK);
+  }
+
   @Test
   void aNodeThatIsNotFreshWaitsForNoLift() {
     node.tell(ATTACK, 0, 21);
