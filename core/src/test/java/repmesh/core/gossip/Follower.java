@@ -13,6 +13,7 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
@@ -51,9 +52,13 @@ public final class Follower implements Clock, Links, Registry.Listener {
   }
 
   Follower(Roster roster, MemoryDisk disk) {
+    this(roster, Profile.STANDARD, disk);
+  }
+
+  public Follower(Roster roster, Profile profile, MemoryDisk disk) {
     this.disk = disk;
     var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
-    self = new Self(host, 0, new Directory(roster), _ -> {});
+    self = new Self(host, 0, new Directory(roster, profile), _ -> {});
     self.setTimeAtStart(START_MILLIS);
     vault = new Vault(disk);
     recent = new RecentNews(vault);

@@ -12,6 +12,7 @@ import repmesh.core.Judgement;
 import repmesh.core.decision.Quorums;
 import repmesh.core.decision.State;
 import repmesh.core.gossip.Follower;
+import repmesh.core.host.MemoryDisk;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
@@ -19,6 +20,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message;
@@ -37,11 +39,11 @@ class FreshnessTest {
 
   @BeforeEach
   void start() {
-    start(Seats.roster(1, 1, 1));
+    start(Seats.roster(1, 1, 1), Profile.STANDARD);
   }
 
-  private void start(Roster roster) {
-    node = new Follower(roster);
+  private void start(Roster roster, Profile profile) {
+    node = new Follower(roster, profile, new MemoryDisk());
     probes = new Probes(node.self);
     judgement = new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
     freshness =
@@ -50,10 +52,23 @@ class FreshnessTest {
   }
 
   @Test
+  void whereVerdictsAreHeldBackATallyThatHasJustBegunDoesNotMakeANodeFresh() {
+    start(Seats.roster(1, 1, 1), Profile.scaledDown(8, 1, 1));
+    for (int left = 50; left > 0 && !freshness.hasWholeEvidence(); left--) {
+      hearPeersFor(200, 0);
+    }
+    hearPeersFor(3_000, 0);
+    assertThat(said).isEmpty();
+
+    hearPeersFor(600, 0);
+    assertThat(said).containsExactly(FRESH);
+  }
+
+  @Test
   void aSeatThatDoesNotCountYetTurnsFreshOnlyAfterThoseThatDo() {
     Roster four = Seats.roster(1, 1, 1, 1);
     long now = Follower.START_MILLIS;
-    start(four.schedule(List.of(four.seatNamed("s0")), now + 3_600_000).at(now));
+    start(four.schedule(List.of(four.seatNamed("s0")), now + 3_600_000).at(now), Profile.STANDARD);
     hearPeersFor(10_000, 0);
     assertThat(freshness.hasWholeEvidence()).isTrue();
     assertThat(said).isEmpty();
