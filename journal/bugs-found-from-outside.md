@@ -137,13 +137,37 @@ A reviewer who wrote none of it attacked the decision lane on the day that it la
 | The fleet's odds of being misled passed 1 in 1,000 a year at 92 draws a node, by the sum over the seven sizes that a sample can take. And a node that was cut off drew anew every 5 s, and polled whichever draw it had when it was let back | The bound was tested for one size of one draw | One in ten billion for each size, and one draw for each start and set of seats. Only the probes' sample is drawn anew | `SampleTest.theFleetIsMisled...`, `ProbesTest.aNodeThatIsCutOff...` |
 | The keepers' sample passed the same bound at 15 draws a node | Its odds were never multiplied by the fleet | [A bound 100 times tighter](three-copies.md), which takes 18 keepers for 15. `KeepersTest`'s limits on their number rose with that | `KeepersTest.theFleetIsMisled...` |
 
+Sweeps of some 30,000 seeds on that day, and a tester with real processes who wrote none of it, found these.
+
+| bug | why no check saw it sooner | fix | test |
+|---|---|---|---|
+| After a stall or restart of the whole mesh, liars topped up an old clear, and up to 22 of 29 nodes dropped a block for seconds, until its quiet accusers spoke. Real processes | A test demanded that a node which is not fresh wait for no lift. That was right while accusers told all. No seed stalls the mesh just as liars clear | Where accusers may be quiet, a lift always waits, and waits anew when the tally starts again | `DecisionEngineTest.afterAStallOfTheWholeMesh...` |
+| At the same moments, nodes said fresh before untold verdicts were told | One seed in 4,000 | There a tally counts only once it has run for as long as a lift waits. That narrows it: see below | `FreshnessTest.whereVerdictsAreHeldBack...` |
+| When a cut healed, nodes took the far side's lift from their samples before their own quiet accusers had heard of the clears | The wait belonged to the own tally alone, which we thought was enough | An attested lift waits too | `DecisionLaneTest` |
+| A new seat had its evidence before the others after an outage, and said fresh without a lift at 21.3%, which it leaves to them | One seed in 3,500 | A node that does not count turns fresh only by its sample | `FreshnessTest.aSeatThatDoesNotCountYet...` |
+| Nodes that were still syncing found a quorum by a roster that they were about to learn was old, and spread it | The lane was tested with a roster that stood still | A node tallies only once it has the old decisions, and every poll brings the roster | seeds |
+| A lone block that rested on a forker's old vote was neither followed nor withdrawn | One seed in 9,000 | Its holder judges it by the weights that the others use | `EdgeAgreementTest` |
+| A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
+
 ## Not mended
 
+The first six are wrong answers that a seed or a tester has shown. Most changes reshuffle the seeds. Unless a commit is named, they are those of `f65f4def`, give or take three small commits.
+
+- **A wiped node whose roster file names no honest seat that is left can say fresh on that roster** (seed 5702 on `b70e10bb`: of three founders, one is itself, one has a new key,
+  and one lies). It refuses the links of all who could tell it better. It cannot tell this from a first start, so no wait cures it. What would help: a dialler's certificate carries
+  the signed version of its roster, and a node that sees a newer one is stale until it has taken it. Until then, [keep the roster files current](../docs/runbook.md).
+- **After a restart of the whole mesh during a cut, a node can say fresh before the far side's untold verdicts are passed on** (`--profile mixed`, seed 4275).
+  A fixed wait cannot cure that. The tally should count only once the silent logs have been spoken for.
+- **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
+- **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
+- **A node that came back on an old disk gave a liar weight that the others did not,** and blocked alone for 10 s (`--profile mixed`, seed 1395). Not traced further.
+- **One sensor at each of three sites starts no `watch`** where cold verdicts stay in their cell. It takes about two at each.
+- **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
+  links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.
 - **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).
 - **A second liar can hand a wiped node a forker's other branch,** in place of pages acknowledged before the capture. Inventories would need hashes. From reading.
-- **A node that has just caught up is slow to withdraw a block** after a change of roster. It asks about every block that it has adopted, 64 a second.
 - **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.
 - **A vote dated a verdict life back can tip a prefix and is never scored.** That needs evidence kept for longer.
 - **Seats that count before they have caught up** can lack older blocks and debts, or wait for the founders.

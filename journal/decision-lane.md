@@ -79,4 +79,8 @@ seats anything from 40% to 60% could look like either. Now the sample settles it
 - We expected the edge of the threshold to be the hard part, since the old agreement had taken five versions. It passed 1,500 of 1,500 hovering seeds as first written
   (`scripts/mvn -pl core test -Dtest=EdgeAgreementTest -Dseeds=1500`, simulated).
 - We thought that a lift's wait was part of a prefix's state. It belongs to the own tally alone: the clear time is merged once the wait is over. Only then is the state a function of the two times.
+  That was half right. A lift that the sample attests can come from beyond a cut, so it must wait as well, before it is merged.
+- We took a late lift for a timer that had been set while the evidence lagged, and made it fire as soon as that caught up (`55c037ce`). The seed still failed, for another reason, and the change had
+  cut short the accusers' time to answer after a stall. It is taken out.
+- We expected to end with less code. `core` had 19,300 lines at `52a0110`, 28,900 once the first design's bugs were mended, and has 27,000 now. The lane removed less than telling less has added.
 - A block is taken at the first moment that enough members attest it, when all but one of them may lie. Taking `since` as an order statistic let a liar set it to 1970. It is now the latest that any of them gives.
