@@ -171,6 +171,11 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public boolean owesALiftOlderThan(long millis) {
+    return decisions.owesALiftFrom(self.nowMillis() - millis);
+  }
+
+  @Override
   public long reviewLagMillis() {
     return decisions.reviewLagMillis(self.nowMillis());
   }

@@ -162,6 +162,11 @@ public final class DecisionEngine implements Evidence, Demand {
     return reviews.lagMillis(nowMillis);
   }
 
+  /** Whether a lift is waiting for its accusers, though its quorum is from before that time. */
+  public boolean owesALiftFrom(long millis) {
+    return scales.isCurrent() && reviews.owesALiftFrom(millis);
+  }
+
   /** Until the node is fresh for the first time, only local decisions show. */
   public void setFresh(boolean fresh, long nowMillis) {
     ownTally.setWaitsToLift(fresh);

@@ -3,6 +3,7 @@ package repmesh.core.decision;
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
 import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -55,6 +56,7 @@ final class ReviewQueue {
   private final Reviewer reviewer;
   private final SaltedMap<Prefix, WarmPrefix> warmPrefixes;
   private final SaltedMap<Prefix, WarmPrefix> mayBlock;
+  private final SaltedMap<Prefix, WarmPrefix> waitingLifts;
   private final TimerQueue<WarmPrefix> timers = new TimerQueue<>();
   private final Int2LongMap paidUntilMillis = new Int2LongOpenHashMap();
   private long dueWorkLeft;
@@ -79,6 +81,7 @@ final class ReviewQueue {
     this.table = table;
     this.reviewer = reviewer;
     this.mayBlock = new SaltedMap<>(salt);
+    this.waitingLifts = new SaltedMap<>(salt);
     this.warmPrefixes = new SaltedMap<>(salt);
   }
 
@@ -195,6 +198,12 @@ final class ReviewQueue {
     warmPrefixes.values().stream().filter(test).forEach(warm -> timers.hasten(warm, nowMillis));
   }
 
+  /** Whether a quorum of clears from before that time has yet to lift its block. */
+  boolean owesALiftFrom(long millis) {
+    return waitingLifts.values().stream()
+        .anyMatch(warm -> warm.held.blocks() && warm.waitingClearMillis < millis);
+  }
+
   /** Prefixes that were too cold for a quorum may not be any more. */
   void barFell() {
     isSearchDue = true;
@@ -239,6 +248,11 @@ final class ReviewQueue {
     PrefixEvidence verdicts = evidence.read(warm.prefix, nowMillis);
     long work = REVIEW_WORK + verdicts.size();
     long dueMillis = reviewer.review(warm, verdicts, nowMillis);
+    if (scales.isCurrent() && warm.waitingClearMillis != NEVER) {
+      waitingLifts.put(warm.prefix, warm);
+    } else if (!waitingLifts.isEmpty()) {
+      waitingLifts.remove(warm.prefix);
+    }
     if (dueMillis == NOT_DUE && !reaches(warm.prefix, scales.leastBound())) {
       timers.schedule(warm, NOT_DUE);
       warmPrefixes.remove(warm.prefix);

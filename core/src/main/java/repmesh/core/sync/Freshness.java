@@ -237,6 +237,7 @@ public final class Freshness {
         && hasTheRoster
         && now - currentMillis <= FRESH_LAG_MILLIS
         && (condition == Condition.SYNCING || currentMillis >= steadyMillis + REJOINING_MILLIS)
+        && !owesALift()
         && !lane.holdsADeniedDecision(self.nowMillis())) {
       become(Condition.FRESH);
     }
@@ -255,9 +256,13 @@ public final class Freshness {
     boolean mayLackUntold =
         self.roster().seatCount() >= self.profile().fewestSeatsToHoldBack()
             && self.uptimeMillis() - tallyStartedMillis < RETELLING_MILLIS;
-    return condition == Condition.FRESH || (counts && !mayLackUntold)
+    return condition == Condition.FRESH || (counts && !mayLackUntold && !owesALift())
         ? evidence.talliedMillis()
         : LONG_AGO;
+  }
+
+  private boolean owesALift() {
+    return tallier.owesALiftOlderThan(FRESH_LAG_MILLIS);
   }
 
   /** Tells whether the node holds the decisions whose evidence is gone. */

@@ -27,6 +27,9 @@ public interface Tallier {
   /** How far the tally is behind the evidence. */
   long reviewLagMillis();
 
+  /** Whether a lift is still waiting, though its quorum is that old. */
+  boolean owesALiftOlderThan(long millis);
+
   void setFresh(boolean fresh);
 
   long papersDigest();

@@ -315,7 +315,9 @@ class DecisionEngineTest {
 
     large.pass(2_500);
     assertThat(large.heard()).isEqualTo(BLOCK);
+    assertThat(large.engine.owesALiftFrom(large.nowMillis)).isTrue();
     large.pass(1_000);
+    assertThat(large.engine.owesALiftFrom(large.nowMillis)).isFalse();
     assertThat(large.heard()).isNotEqualTo(BLOCK);
   }
 
