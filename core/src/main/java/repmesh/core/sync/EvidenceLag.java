@@ -194,6 +194,7 @@ final class EvidenceLag {
     tallies = true;
     wholeMillis = readMillis;
     missingPages.forgetStalls();
+    tallier.setEvidenceLag(self.uptimeMillis() - wholeMillis);
     tallier.startTally(wasAway);
     wasAway = false;
   }
