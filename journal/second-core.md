@@ -1,0 +1,49 @@
+# The second core beside the first
+
+The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much, needs no scratch files, and comes back several times as
+fast. It takes about as much CPU and traffic, and more memory. No run of 15 minutes at 3,000 seats has yet kept every promise.
+
+| step | commit | entry |
+|---|---|---|
+| the first design | `52a0110`; with its bugs mended, `300271d` | [the baseline](baseline.md) |
+| the decision lane | `86225e7` | [the decision lane](decision-lane.md) |
+| packed evidence in memory, quiet once blocked | `925444b` | [packed evidence](packed-evidence.md), [the evidence lane](evidence-lane.md) |
+| cold verdicts stay in their cell | `b1cc321` | [cold verdicts](cold-verdicts.md), [untold verdicts](untold-verdicts.md) |
+
+## Long runs
+
+All are of the rig, `./repmesh bench rig --nodes 3000`, one run each. Costs are the worst minute's. *Usual* is the median of the p99s of each ten seconds.
+
+| commit, options | machine | p99, usual p99, ms | cores | MiB | Mbit/s in | promises |
+|---|---|---|---|---|---|---|
+| *to reach* | | 1,000 | 0.35 | 512 | 10 | |
+| `52a0110`, `--seconds 900`, three seeds | 8-core VMs † | 3,997; 5,794; 5,313 | 1.06; 1.12; 1.12 | 515; 588; 545, and scratch files | 27 to 31 | kept in two |
+| `b70e10bb`, `--seconds 780` | the same † | 4,858 | 1.04 | 931 | 26 | **broken**: one lift took 10.6 s |
+| the same, `--seconds 600`, under a flight recording | the same † | | 1.06 | 880 | 30 | **broken**, with the rig up to 15 s behind |
+| `f65f4def`, `--seconds 900` | 32 cores, shared | 4,669, **681** | 0.88 | 930 | 26 | **broken**: 258 blocks and 5 lifts late |
+| `b70e10bb`, `--seconds 660 --zipf 0.7` | 8-core VM † | | 1.02 | 1,186 | 137 | **broken**, with the rig up to 55 s behind |
+| `b70e10bb`, `--seconds 720 --flood 1000 --keep-warm` | 8-core VM † | | 1.05 | 1,416 | 95 | **broken**, with the rig up to 65 s behind |
+
+† The rig did not keep up: it wants 7 cores, which leaves the node one. These rows tell memory and traffic, and little about time. They do not
+clear the node either. Under the flood it also went stale within 20 s on the larger machine, and that has not been traced.
+
+The run on 32 cores wrote 0.77 MB/s and sent 3,400 segments a second. For 880 s no ten seconds had a p99 over 1,251 ms, and two were over 1,000. All its late blocks fell in the last 20 s, when
+the rig too was up to 6 s behind. Other work held the machine's load at 100 to 700, so that may be the cause; it was not shown.
+
+| case | to reach | measured, one run each |
+|---|---|---|
+| wiped, until `fresh` | 15 s | 6.3 s and 12.4 s with one or two minutes of news. 19 s and 124 s with more, and the rig behind. In one run 7 blocks were missing at the end, not traced |
+| a twentieth of a core, at 1,000 seats | every block within 10 s | the worst took 25 s. It recovers by itself |
+
+## Where the cost is
+
+- **Signatures are 35% of the node's Java CPU,** evidence 19% and credibility 15%. The first two steps cut the items from 275,000 a second to 150,000, and left the 4,500 pages as they were.
+  Fewer pages is the one change that would cut signatures, headers (3.9 Mbit/s) and segments together.
+- **Memory grows for 11 minutes,** from 370 MiB to 870. The model had 19 million live verdicts and 83,000 items a second, and up to 50,000 more for the attacks.
+- **Credibility still keeps its own copy** of what it reads.
+
+## Wrong guesses
+
+- That the node's cost followed the items that it hears. Nearly half as many bought a tenth.
+- That short runs would tell. They end before the evidence has filled memory, and before renewals begin.
+- That the rig and a node fit on 8 cores.
