@@ -269,4 +269,4 @@ Another reviewer, who wrote none of them, asked of six more changes whether the 
 | `8ebd7ea`: `PlantedPagesTest` bounds searches, where it forbade them | A search is now needed, but the test was weaker: nothing bounded the first pull, or said who pays for it. Mended |
 | `b078d3e`: `GapsTest` for `PullsTest` | The order, the cap and silent peers are kept. That small gaps are asked for at once was still true and no longer tested there. Restored |
 | `925444b`: `RenewalTest` for the test of 41% | Right, since reporters now go quiet sooner by design, and stricter on times and on clears. It dropped the headroom of a blocked prefix. Restored |
-| `1d43c25`, read by a fifth: `BLOCKS_END` goes by the last accusation logged, not the last told | Right: a verdict counts from the stamp of the page that logged it, whoever tells it, so the old check forbade a lawful hold. Not as strict as it could be: it goes by the last accusation and not the last quorum, so it would pass a hold that a lone accuser renews. A bound by `Reference.mayBlock` raised no alarm in 52 mixed seeds, too few to adopt it. No planted bug aims at this check |
+| `1d43c25`, read by yet another: `BLOCKS_END` goes by the last accusation logged, not the last told | Right: a verdict counts from the stamp of the page that logged it, whoever tells it, so the old check forbade a lawful hold. Not as strict as it could be: it goes by the last accusation and not the last quorum, so it would pass a hold that a lone accuser renews. A bound by `Reference.mayBlock` raised no alarm in 52 mixed seeds, too few to adopt it. No planted bug aims at this check |
