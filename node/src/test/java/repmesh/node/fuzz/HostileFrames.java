@@ -15,6 +15,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Bulletin;
+import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
@@ -91,6 +92,7 @@ final class HostileFrames {
       case "SignedRoster" -> roster();
       case "Invitation" -> new Invitation(guest(), key(drawn), "guest", signature());
       case "ForkProof" -> fork();
+      case "Excerpt" -> log.excerpt(nowMillis);
       default -> plain.isEnum() ? anyOf(plain.getEnumConstants()) : record(plain);
     };
   }
@@ -112,6 +114,7 @@ final class HostileFrames {
     boolean ofPages = member == Page.class || member == Bulletin.class || member == Relayed.class;
     boolean ofPapers = member == ForkProof.class || member == Invitation.class;
     int count = recipe.number(ofPages ? Trait.PAGES : ofPapers ? Trait.PAPERS : Trait.COUNT);
+    count = member == Excerpt.class ? Math.min(count, Message.Excerpts.MOST) : count;
     var members = new ArrayList<>();
     while (members.size() < count && !(ofPages && isSpent())) {
       members.add(value(member, name));

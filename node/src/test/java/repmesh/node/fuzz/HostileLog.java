@@ -117,30 +117,33 @@ final class HostileLog {
   /** Of pages in the liar's name that it never logged: small ones, or else a few of the largest. */
   private News excerpts(long stampMillis) {
     var excerpts = new ArrayList<Excerpt>();
-    int entries = Math.min(recipe.number(Trait.COUNT), Header.MAX_ENTRIES);
     for (int size = 0; size < recipe.number(Trait.ITEMS); size += excerpts.getLast().size()) {
-      byte[] body = ByteWriter.encode(new Body(accusations(entries), List.of())::write);
-      long stamp = stampMillis - along(Trait.AGES, SPAN_MILLIS);
-      var header =
-          new Header(
-              Cast.LIAR,
-              drawn,
-              0,
-              stamp,
-              stamp,
-              stamp,
-              1,
-              entries,
-              Hash.NONE,
-              EntryTree.hashOf(body),
-              Hash.NONE);
-      var offsets = new BitSet();
-      offsets.set(0, Math.min(entries, 1 + random.nextInt(2) * (Excerpt.MAX_ENTRIES - 1)));
-      excerpts.add(
-          Excerpt.of(
-              new Page(header, new byte[0], body, new byte[Signer.SIGNATURE_BYTES]), offsets));
+      excerpts.add(excerpt(stampMillis));
     }
     return News.NONE.carrying(excerpts);
+  }
+
+  Excerpt excerpt(long stampMillis) {
+    int entries = Math.min(recipe.number(Trait.COUNT), Header.MAX_ENTRIES);
+    byte[] body = ByteWriter.encode(new Body(accusations(entries), List.of())::write);
+    long stamp = stampMillis - along(Trait.AGES, SPAN_MILLIS);
+    var header =
+        new Header(
+            Cast.LIAR,
+            drawn,
+            0,
+            stamp,
+            stamp,
+            stamp,
+            1,
+            entries,
+            Hash.NONE,
+            EntryTree.hashOf(body),
+            Hash.NONE);
+    var offsets = new BitSet();
+    offsets.set(0, Math.min(entries, 1 + random.nextInt(2) * (Excerpt.MAX_ENTRIES - 1)));
+    return Excerpt.of(
+        new Page(header, new byte[0], body, new byte[Signer.SIGNATURE_BYTES]), offsets);
   }
 
   private News news(long stampMillis) {
