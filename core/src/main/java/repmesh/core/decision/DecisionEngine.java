@@ -121,6 +121,8 @@ public final class DecisionEngine implements Evidence, Demand {
     Roster before = scales.seats().roster();
     scales.admit(roster);
     if (!roster.hasTheSeatsOf(before)) {
+      // By a smaller roster, liars alone may have been enough to make this node back a quorum.
+      agreement.own().dropUnsent();
       reviews.barFell();
       reviewAgreements(nowMillis);
       // A node that learns late of seats that have joined has been wrong ever since they did.
@@ -338,7 +340,10 @@ public final class DecisionEngine implements Evidence, Demand {
     if (scales.isCurrent()) {
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
     }
-    table.merge(agreement.carried(warm.prefix), nowMillis);
+    // Until then its roster may be an old one, in which liars alone carry a quorum.
+    if (states.isOpen() || scales.isCurrent()) {
+      table.merge(agreement.carried(warm.prefix), nowMillis);
+    }
     Quorums attested = warm.liftAttestedMillis == NOT_DUE ? null : lane.attested(warm.prefix);
     long adoptMillis = attested == null ? NOT_DUE : adopt(attested, nowMillis);
     warm.liftAttestedMillis = adoptMillis == NOT_DUE ? NOT_DUE : warm.liftAttestedMillis;

@@ -35,6 +35,14 @@ final class NoticeQueue {
     return last.atMillis + RESEND_MILLIS;
   }
 
+  /** A review wants again those that still hold. */
+  void dropUnsent() {
+    while (!ready.isEmpty()) {
+      recent.remove(ready.firstKey());
+      ready.removeFirst();
+    }
+  }
+
   boolean hasReady() {
     return !ready.isEmpty();
   }

@@ -25,6 +25,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
@@ -319,6 +320,18 @@ class DecisionEngineTest {
     large.pass(1_000);
     assertThat(large.engine.owesALiftFrom(large.nowMillis)).isFalse();
     assertThat(large.heard()).isNotEqualTo(BLOCK);
+  }
+
+  @Test
+  void aNoticeThatWasWantedByAnOldRosterIsNotSentUnderTheNewOne() {
+    var wiped = new TestNode(Rules.DEFAULT, TestNode.roster(4), 2, 1);
+    wiped.hear(3, new Notice(PREFIX, true, wiped.nowMillis));
+    wiped.pass(200);
+    wiped.engine.admit(TestNode.roster(8), wiped.nowMillis);
+    wiped.open();
+    wiped.pass(200);
+
+    assertThat(wiped.engine.takeNotices(10)).isEmpty();
   }
 
   @Test
