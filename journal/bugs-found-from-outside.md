@@ -141,28 +141,34 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 
 | bug | why no check saw it sooner | fix | test |
 |---|---|---|---|
-| After a stall or restart of the whole mesh, liars topped up an old clear, and up to 22 of 29 nodes dropped a block for seconds, until its quiet accusers spoke. Real processes | A test demanded that a node which is not fresh wait for no lift. That was right while accusers told all. No seed stalls the mesh just as liars clear | Where accusers may be quiet, a lift always waits, waits anew when the tally starts again, and keeps the node from turning fresh. The same run then had no violation | `DecisionEngineTest.afterAStallOfTheWholeMesh...` |
+| After a stall or restart of the whole mesh, liars topped up an old clear, and up to 22 of 29 nodes dropped a block for seconds, until its quiet accusers spoke. Real processes | A test demanded that a node which is not fresh wait for no lift. That was right while accusers told all. No seed stalls the mesh just as liars clear | Where accusers may be quiet, a lift always waits, waits anew when the tally starts again, and keeps the node from turning fresh. That cures the stall, and not always the restart: see below | `DecisionEngineTest.afterAStallOfTheWholeMesh...` |
 | At the same moments, nodes said fresh before untold verdicts were told | One seed in 4,000 | There a tally counts only once it has run for as long as a lift waits. That narrows it: see below | `FreshnessTest.whereVerdictsAreHeldBack...` |
 | When a cut healed, nodes took the far side's lift from their samples before their own quiet accusers had heard of the clears | The wait belonged to the own tally alone, which we thought was enough | An attested lift waits too | `DecisionLaneTest` |
 | A new seat had its evidence before the others after an outage, and said fresh without a lift at 21.3%, which it leaves to them | One seed in 3,500 | A node that does not count turns fresh only by its sample | `FreshnessTest.aSeatThatDoesNotCountYet...` |
 | Nodes that were still syncing found a quorum by a roster that they were about to learn was old, and spread it | The lane was tested with a roster that stood still | A node tallies only once it has the old decisions, and every poll brings the roster | seeds |
+| A wiped node started from a roster of four, where one liar's notice carries a quorum. It sent its own notice once it knew of eight seats, and the mesh blocked an innocent prefix | One seed in 10,000 | A starting node carries nothing before it has the roster, and a change of seats drops unsent notices | `DecisionEngineTest.aNoticeThatWasWantedByAnOldRoster...` |
 | A lone block that rested on a forker's old vote was neither followed nor withdrawn | One seed in 9,000 | Its holder judges it by the weights that the others use | `EdgeAgreementTest` |
 | A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
 
 ## Not mended
 
-The first five are wrong answers that a seed has shown. Most changes reshuffle the seeds. Unless a commit is named, they are those of `f65f4def`, give or take three small commits.
+The first seven are wrong answers that a seed or a tester has shown. Most changes reshuffle the seeds. Unless a commit is named, they are those of `f65f4def`, give or take three small commits.
 
 - **A wiped node whose roster file names no honest seat that is left can say fresh on that roster** (seed 5702 on `b70e10bb`: of three founders, one is itself, one has a new key,
   and one lies). It refuses the links of all who could tell it better. It cannot tell this from a first start, so no wait cures it. What would help: a dialler's certificate carries
   the signed version of its roster, and a node that sees a newer one is stale until it has taken it. Until then, [keep the roster files current](../docs/runbook.md).
 - **After a restart of the whole mesh during a cut, a node can say fresh before the far side's untold verdicts are passed on** (`--profile mixed`, seed 4275).
   A fixed wait cannot cure that. The tally should count only once the silent logs have been spoken for.
+- **The same with real processes.** After all 36 nodes of a scaled mesh were killed and started, with quiet or cold accusers slow to return, 12 of 29 honest nodes said fresh without a block for about 2 s
+  (`42b671ff`; before the wait, 21 for 13 s). Another run, on `3e905993`, had no violation. Liars' clears can be part of it, so this touches promise 3.
+- **As a mesh grew from 8 seats to 19, one node blocked alone for 10 s** on a vote of a seat that was then caught forking (seed 7102 on `42b671ff`). Not traced.
 - **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
 - **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
 - **A node that came back on an old disk gave a liar weight that the others did not,** and blocked alone for 10 s (`--profile mixed`, seed 1395). Not traced further.
 - **After a restart of the whole mesh in a large outage, a node can stay `syncing` for over 20 s** while others are fresh (`--profile scaled`, seed 952 on `1e41e8d0`). It was not ready to tally, and its lane did not widen. Not traced further.
 - **Repair can take over a minute after liars have flooded a scaled mesh,** in about one seed of 400 (`--profile scaled`, seeds 605 and 1502 on `1e41e8d0`). The copies are back; nodes still say that they are not.
+- **A node that has been open on an old roster can still send a notice by it,** if it writes before it learns the new one. From reading.
+- **`--profile scaled`, seed 48 on `42b671ff`, has a block over 10 s late.** Not traced.
 - **One sensor at each of three sites starts no `watch`** where cold verdicts stay in their cell. It takes about two at each.
 - **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
   links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.
