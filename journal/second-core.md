@@ -1,7 +1,7 @@
 # The second core beside the first
 
 The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much, needs no scratch files, and comes back several times as
-fast. It takes about as much CPU and traffic, and more memory. No run of 15 minutes at 3,000 seats has yet kept every promise.
+fast. It takes about as much CPU, and more memory. Its traffic is a third less at first, and nearly as much after ten minutes. No run of 15 minutes at 3,000 seats has yet kept every promise.
 
 | step | commit | entry |
 |---|---|---|
@@ -9,6 +9,24 @@ fast. It takes about as much CPU and traffic, and more memory. No run of 15 minu
 | the decision lane | `86225e7` | [the decision lane](decision-lane.md) |
 | packed evidence in memory, quiet once blocked | `925444b` | [packed evidence](packed-evidence.md), [the evidence lane](evidence-lane.md) |
 | cold verdicts stay in their cell | `b1cc321` | [cold verdicts](cold-verdicts.md), [untold verdicts](untold-verdicts.md) |
+
+## In turn, on a quiet machine
+
+    ./repmesh bench rig --nodes 3000 --seconds 150 --warmup 90 --json
+
+Rig, 32 cores, three runs each, alternately. Each commit ran its own rig. All six kept every promise. They end before any evidence expires, so they understate memory and traffic.
+
+| | `52a0110` | `b9aefd8f` |
+|---|---|---|
+| p99, ms | 722; 622; 623 | 661; 662; 689 |
+| maximum | 892; 715; 721 | 735; 806; 1,131 |
+| acknowledgement, p99 | 943; 930; 982 | 798; 798; 804 |
+| cores | 0.97; 0.89; 0.85 | 0.79; 0.85; 0.81 |
+| MiB | 407; 409; 412, and scratch files | 462; 461; 455 |
+| Mbit/s in, out | 21.6, 22.4 | 13.9, 15.8 |
+| items a second | 331,000 | 113,000 |
+
+The new core is about 40 ms slower in most ten seconds, which is what the model gave for keeping cold verdicts in their cell. The gain in CPU is within the spread of the old runs.
 
 ## Long runs
 
@@ -44,6 +62,6 @@ the rig too was up to 6 s behind. Other work held the machine's load at 100 to 7
 
 ## Wrong guesses
 
-- That the node's cost followed the items that it hears. Nearly half as many bought a tenth.
+- That the node's cost followed the items that it hears. A third as many bought a tenth, if that.
 - That short runs would tell. They end before the evidence has filled memory, and before renewals begin.
 - That the rig and a node fit on 8 cores.
