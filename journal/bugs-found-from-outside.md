@@ -160,7 +160,7 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
 - **After a restart of the whole mesh during a cut, a node can say fresh before the far side's untold verdicts are passed on** (`--profile mixed`, seed 4275).
   A fixed wait cannot cure that. The tally should count only once the silent logs have been spoken for.
 - **The same with real processes.** After all 36 nodes of a scaled mesh were killed and started, with quiet or cold accusers slow to return, 12 of 29 honest nodes said fresh without a block for about 2 s
-  (`42b671ff`; before the wait, 21 for 13 s). Another run, on `3e905993`, had no violation. Liars' clears can be part of it, so this touches promise 3.
+  (`42b671ff`; before the wait, 21 for 13 s). That machine was short of CPU. Three other runs, on `3e905993` and `42b671ff`, had no violation. Liars' clears can be part of it, so this touches promise 3.
 - **As a mesh grew from 8 seats to 19, one node blocked alone for 10 s** on a vote of a seat that was then caught forking (seed 7102 on `42b671ff`). Not traced.
 - **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
 - **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
