@@ -1,7 +1,7 @@
 # The second core beside the first
 
-The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much, needs no scratch files, and comes back several times as
-fast. It takes about as much CPU, and more memory. Its traffic is a third less at first, and nearly as much after ten minutes. No run of 15 minutes at 3,000 seats has yet kept every promise.
+The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much and needs no scratch files. Whether a wiped node comes back faster
+with all 11 minutes of news has not been shown. It takes about as much CPU, and more memory. Its traffic is a third less at first, and nearly as much after ten minutes. No run of 15 minutes at 3,000 seats has yet kept every promise.
 
 | step | commit | entry |
 |---|---|---|
@@ -55,7 +55,7 @@ the rig too was up to 6 s behind. Other work held the machine's load at 100 to 7
 
 ## Where the cost is
 
-- **Signatures are 35% of the node's Java CPU,** evidence 19% and credibility 15%. The first two steps cut the items from 275,000 a second to 150,000, and left the 4,500 pages as they were.
+- **Signatures are 35% of the node's Java CPU,** evidence 19% and credibility 15%. Telling less cut the items of a long run from 275,000 a second to 150,000, and left the 4,500 pages as they were.
   Fewer pages is the one change that would cut signatures, headers (3.9 Mbit/s) and segments together.
 - **Memory grows for 11 minutes,** from 370 MiB to 870. The model had 19 million live verdicts and 83,000 items a second, and up to 50,000 more for the attacks.
 - **Credibility still keeps its own copy** of what it reads.
