@@ -70,7 +70,7 @@ final class OwnTally {
   }
 
   boolean accusersMayBeQuiet() {
-    return scales.seats().count() >= rules.profile().fewestSeatsToHoldBack();
+    return rules.profile().holdsBack(scales.seats().count());
   }
 
   /** How long accusers take to be heard, once clears have given them a reason to speak. */

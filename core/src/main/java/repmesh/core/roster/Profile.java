@@ -70,9 +70,14 @@ public record Profile(
     return Math.min(seats, Math.clamp(balanced, fewestWitnesses, mostWitnesses));
   }
 
+  /** Whether reporters keep quiet about what is cold, or already blocked. */
+  public boolean holdsBack(int seats) {
+    return seats >= fewestSeatsToHoldBack;
+  }
+
   /** Whether a cell of that size may leave even one accusation of a cold prefix untold. */
   public boolean leavesUntold(int seats, int cellSize) {
-    return seats >= fewestSeatsToHoldBack && cellSize * untoldPercent > 100;
+    return holdsBack(seats) && cellSize * untoldPercent > 100;
   }
 
   /**

@@ -254,7 +254,7 @@ public final class Freshness {
   private long talliedMillis() {
     boolean counts = self.reporter().isSeated();
     boolean mayLackUntold =
-        self.roster().seatCount() >= self.profile().fewestSeatsToHoldBack()
+        self.profile().holdsBack(self.roster().seatCount())
             && self.uptimeMillis() - tallyStartedMillis < RETELLING_MILLIS;
     return condition == Condition.FRESH || (counts && !mayLackUntold && !owesALift())
         ? evidence.talliedMillis()

@@ -293,7 +293,7 @@ public final class Teller implements Telling {
   }
 
   private boolean holdsBack() {
-    return seats >= profile.fewestSeatsToHoldBack();
+    return profile.holdsBack(seats);
   }
 
   private boolean keepsCold(Prefix prefix, long uptimeMillis) {

@@ -39,7 +39,7 @@ final class Faults {
     world = run.world();
     random = run.random().split();
     int seats = world.seats().size();
-    planned = Episode.draw(random, seats, seats >= world.rules().profile().fewestSeatsToHoldBack());
+    planned = Episode.draw(random, seats, world.rules().profile().holdsBack(seats));
     var liars =
         new Liars(
             world,
