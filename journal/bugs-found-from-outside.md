@@ -149,14 +149,12 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | A wiped node started from a roster of four, where one liar's notice carries a quorum. It sent its own notice once it knew of eight seats, and the mesh blocked an innocent prefix | One seed in 10,000 | A starting node carries nothing before it has the roster, and a change of seats drops unsent notices | `DecisionEngineTest.aNoticeThatWasWantedByAnOldRoster...` |
 | A lone block that rested on a forker's old vote was neither followed nor withdrawn | One seed in 9,000 | Its holder judges it by the weights that the others use | `EdgeAgreementTest` |
 | A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
+| A wiped node went back to a roster file of three founders: itself, a replaced key and a liar. It said fresh, and refused the links of all who knew better | The simulator captured under half of the founders, and forgot that the node itself and a replaced key are no help | The newest roster is kept beside the key too ([why](roster-in-force.md#a-roster-that-outlives-the-data)) | `OperatorTest.aNodeThatLosesItsData...`, `RosterInForceTest` |
 
 ## Not mended
 
 The first seven are wrong answers that a seed or a tester has shown. Most changes reshuffle the seeds. Unless a commit is named, they are those of `f65f4def`, give or take three small commits.
 
-- **A wiped node whose roster file names no honest seat that is left can say fresh on that roster** (seed 5702 on `b70e10bb`: of three founders, one is itself, one has a new key,
-  and one lies). It refuses the links of all who could tell it better. It cannot tell this from a first start, so no wait cures it. What would help: a dialler's certificate carries
-  the signed version of its roster, and a node that sees a newer one is stale until it has taken it. Until then, [keep the roster files current](../docs/runbook.md).
 - **After a restart of the whole mesh during a cut, a node can say fresh before the far side's untold verdicts are passed on** (`--profile mixed`, seed 4275).
   A fixed wait cannot cure that. The tally should count only once the silent logs have been spoken for.
 - **The same with real processes.** After all 36 nodes of a scaled mesh were killed and started, with quiet or cold accusers slow to return, 12 of 29 honest nodes said fresh without a block for about 2 s

@@ -71,3 +71,17 @@ live verdicts stop counting when its key is replaced.
   the prefix is cold, so its call was forgotten before the question was due. The call is now kept with the case.
 - We nearly let any seat's time be in the past. Readers hold authors to a smaller allowance an hour after that time, so a roster that took
   two hours to sign would have made honest pages invalid. That was so in the first design too. `roster publish` now refuses it.
+
+## A roster that outlives the data
+
+A wiped node started from its roster file. Once liars make a majority of that roster with it, they can play the whole mesh as it was at a first start
+(seed 5702 on `9cf727ac`, simulated). The node sees exactly what it saw on that day, when it was right to say fresh. So no rule that it applies to what it hears can tell the two apart.
+
+| option | why not, or why |
+|---|---|
+| A stranger's link may bring a newer signed roster | It is a race. The liars answer at once, and no wait is long enough for a dial that a cut holds up. It would shorten the wrong answer, and let anybody make a node check signatures |
+| Rosters expire | The offline keys would have to sign on a schedule, and a missed date would stop the mesh |
+| Overwrite `roster_file` | It may be shared, or be the operator's next draft, and the node would need to write to the folder of its config |
+| **Keep a copy beside the key** | The node never goes back, for as long as it has the key that it had |
+
+What is left is a machine that is rebuilt from a backup of its key and an old roster file. That is the first start again, and only the operator knows better.

@@ -161,6 +161,27 @@ class OperatorTest {
   }
 
   @Test
+  void aNodeThatLosesItsDataStartsFromTheNewestRosterThatItHasLearned() throws IOException {
+    startAll();
+    run("roster fetch ./next --config ./a.toml").succeeds();
+    run("key new ./a2.key").succeeds();
+    run("roster rotate ./next --name a --key " + id("a2")).succeeds();
+    sign("next");
+    run("roster publish ./next --config ./b.toml").succeeds();
+    await().atMost(Duration.ofSeconds(30)).until(() -> versionAt("c") == 2);
+    nodes.forEach(Node::close);
+
+    change("c", "data_dir=empty");
+    start("c");
+    assertThat(versionAt("c")).isEqualTo(2);
+
+    nodes.forEach(Node::close);
+    Path copy = folder.resolve("newest-roster/c.key.json");
+    Files.writeString(copy, Files.readString(copy).replace("\"version\": 2", "\"version\": 3"));
+    assertThatThrownBy(() -> start("c")).hasMessageContainingAll("c.key.json", "does not match");
+  }
+
+  @Test
   void aGuestStartsWithItsOwnInvitationOnly() throws IOException {
     startAll();
     prepare("guest", "invitation_file=invitation");

@@ -75,6 +75,9 @@ public final class MeshNode implements Inbox {
   public interface Listener extends DecisionEngine.Listener {
     void conditionChanged(Condition condition);
 
+    /** The node has taken a newer roster, from which it should start even if it loses its disk. */
+    void enrolled(SignedRoster roster);
+
     /** Something that an operator should know, in a sentence. Rare. */
     void warn(String message);
   }
@@ -118,7 +121,7 @@ public final class MeshNode implements Inbox {
     this.recent = new RecentNews(vault);
     this.self =
         new Self(host, directory.placeOf(host.signer().key()).number(), directory, listener::warn);
-    this.registry = new Registry(self, papers, new PapersListener());
+    this.registry = new Registry(self, papers, new PapersListener(listener));
     this.judgement = new Judgement(self, rules, registry::digest, listener);
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), this::heard);
     this.probes = new Probes(self);
@@ -448,6 +451,12 @@ public final class MeshNode implements Inbox {
   }
 
   private final class PapersListener implements Registry.Listener {
+    private final Listener listener;
+
+    PapersListener(Listener listener) {
+      this.listener = listener;
+    }
+
     @Override
     public void directoryChanged() {
       judgement.directoryChanged();
@@ -472,6 +481,9 @@ public final class MeshNode implements Inbox {
     @Override
     public void spread(Papers papers) {
       gossip.spread(papers);
+      if (papers.roster() != null) {
+        listener.enrolled(papers.roster());
+      }
     }
   }
 }

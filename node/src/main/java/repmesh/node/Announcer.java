@@ -3,6 +3,7 @@ package repmesh.node;
 import repmesh.core.MeshNode;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.node.api.Events;
 import repmesh.node.enforce.Enforcement;
@@ -12,7 +13,8 @@ import repmesh.node.logbook.Logbook;
  * Passes what the core decides to the enforcers and the API's clients, and what an operator should
  * know to the log.
  */
-record Announcer(Events events, Enforcement enforcement) implements MeshNode.Listener {
+record Announcer(Events events, Enforcement enforcement, RosterCopy rosterCopy)
+    implements MeshNode.Listener {
   private static final Logbook LOG = Logbook.of(Announcer.class);
 
   @Override
@@ -33,6 +35,11 @@ record Announcer(Events events, Enforcement enforcement) implements MeshNode.Lis
               "the node is stale: it is cut off or far behind. It marks"
                   + " its answers, and refuses confirmations until it has caught up");
     }
+  }
+
+  @Override
+  public void enrolled(SignedRoster roster) {
+    rosterCopy.keep(roster);
   }
 
   @Override

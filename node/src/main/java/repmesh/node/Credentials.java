@@ -31,7 +31,7 @@ record Credentials(Ed25519 key, SignedRoster roster, @Nullable Invitation invita
           "%s invites the key %s, but this node's is %s"
               .formatted(file, invitation.key(), key.key()));
     }
-    return new Credentials(key, roster, invitation);
+    return new Credentials(key, RosterCopy.orGiven(config, roster, verifier), invitation);
   }
 
   /** For when the core will not have these files. */

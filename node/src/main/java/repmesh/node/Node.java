@@ -56,6 +56,8 @@ public final class Node implements AutoCloseable {
       var own = Credentials.read(config, verifier);
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
+      var rosterCopy = new RosterCopy(config, own.roster());
+      stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.
       stops.push(thread::close);
       network =
@@ -67,10 +69,11 @@ public final class Node implements AutoCloseable {
       var events = new Events();
       var enforcement = new Enforcement(config, thread);
       stops.push(enforcement::close);
-      var announcer = new Announcer(events, enforcement);
+      var announcer = new Announcer(events, enforcement, rosterCopy);
       MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), announcer));
       var whereabouts = Whereabouts.of(config.peerListen());
       runOnCore(() -> checkPlace(whereabouts, core));
+      rosterCopy.keep(onCore(core::roster));
       enforcement.start(core);
       var backing =
           new Api.Backing(thread, core, events, () -> gauges(config), disk::archive, enforcement);

@@ -163,6 +163,22 @@ class RosterInForceTest {
   }
 
   @Test
+  void aWipedNodeIsNotKeptOnAFirstRosterOfWhichLiarsHoldTheOtherSeats() {
+    World world = grownLongAgo();
+    Machine victim = world.machine(0);
+    capture(world, world.members().subList(1, 4), Trick.ECLIPSE);
+    world.machine(4).kill();
+    pass(world, 3_000);
+
+    victim.kill();
+    victim.disk().damage(1);
+    victim.start();
+
+    assertThat(world.timeline().runUntil(() -> RunningMesh.isFresh(victim), 20_000)).isTrue();
+    assertThat(victim.node().directory().roster().seatCount()).isEqualTo(20);
+  }
+
+  @Test
   void aSeatAnswersForTheLiesOfItsOldKeyAndOfItsNewOne() {
     World world = started(6);
     List<Machine> honest = world.members().subList(1, 6);
@@ -237,6 +253,17 @@ class RosterInForceTest {
     addSeats(world, 15, 15_000).forEach(Machine::start);
     pass(world, 135_000);
     return world;
+  }
+
+  /** Their victim is the first seat. */
+  private static void capture(World world, List<Machine> seats, Trick... tricks) {
+    long strikeMillis = World.EPOCH_MILLIS + world.nowMillis() + 3_000;
+    var pact = new Pact(0, strikeMillis, 0, 0, Rules.DEFAULT.memoryMillis());
+    for (Machine seat : seats) {
+      seat.kill();
+      seat.corrupt(List.of(tricks), pact);
+      seat.start();
+    }
   }
 
   private static World started(int seats) {

@@ -14,6 +14,7 @@ import repmesh.core.host.Links;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Wire;
@@ -119,6 +120,9 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
 
   @Override
   public void conditionChanged(Condition condition) {}
+
+  @Override
+  public void enrolled(SignedRoster roster) {}
 
   @Override
   public void warn(String message) {}

@@ -39,6 +39,10 @@ public final class Machine {
   private final int skewMillis;
   private final List<Runnable> backlog = new ArrayList<>();
   private SimulatedLinks links;
+
+  /** The newest roster that it has learned. It is beside the key, so a wipe leaves it. */
+  private SignedRoster rosterCopy;
+
   private @Nullable MeshNode node;
   private @Nullable Function<Host, HostilePeer> turncoat;
   private @Nullable HostilePeer hostile;
@@ -55,6 +59,7 @@ public final class Machine {
     this.world = world;
     this.config = config;
     this.random = random;
+    rosterCopy = config.roster;
     disk = new SimulatedDisk(world, this, random.split());
     links = new SimulatedLinks(world, this);
     skewMillis = random.nextInt(-world.physics().skewMillis(), world.physics().skewMillis());
@@ -129,7 +134,7 @@ public final class Machine {
         new MeshNode(
             hostile == null ? host : hostile.host(),
             world.rules(),
-            config.roster,
+            rosterAtStart(),
             config.invitation,
             new Onlooker());
     if (hostile != null) {
@@ -226,6 +231,20 @@ public final class Machine {
             });
   }
 
+  /**
+   * The copy can be lost too, so a node starts from its first roster wherever it must survive that.
+   * It cannot once liars make a majority of that roster with it: they can then play the whole mesh
+   * as it was at a first start.
+   */
+  private SignedRoster rosterAtStart() {
+    List<Reporter> seats = config.roster.roster().at(world.wallMillis()).seats();
+    long misleading =
+        seats.stream()
+            .filter(seat -> seat.number() == number() || !world.isHonest(seat.number()))
+            .count();
+    return 2 * misleading > seats.size() ? rosterCopy : config.roster;
+  }
+
   private void stop(boolean powerLost) {
     node = null;
     life++;
@@ -301,6 +320,11 @@ public final class Machine {
       world.note(Machine.this + " is " + condition);
       fresh = condition == Condition.FRESH;
       world.tell(watcher -> watcher.conditionChanged(Machine.this, condition));
+    }
+
+    @Override
+    public void enrolled(SignedRoster roster) {
+      rosterCopy = roster.roster().version() > rosterCopy.roster().version() ? roster : rosterCopy;
     }
 
     @Override
