@@ -150,6 +150,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | A lone block that rested on a forker's old vote was neither followed nor withdrawn | One seed in 9,000 | Its holder judges it by the weights that the others use | `EdgeAgreementTest` |
 | A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
 | A wiped node went back to a roster file of three founders: itself, a replaced key and a liar. It said fresh, and refused the links of all who knew better | The simulator captured under half of the founders, and forgot that the node itself and a replaced key are no help | The newest roster is kept beside the key too ([why](roster-in-force.md#a-roster-that-outlives-the-data)) | `OperatorTest.aNodeThatLosesItsData...`, `RosterInForceTest` |
+| A node was cut off with three liars while the mesh grew from 10 seats to 16. By its roster their notices carried a quorum. When the cut healed, its word was the one that they lacked, and **every node blocked an innocent prefix**. From reading, then a directed test | The earlier fix covered only a node that had never been fresh. No episode captures seats behind a cut | Only a node that is fresh, or tallies, sends a notice or holds what notices carry | `RosterInForceTest.aNodeThatWasCutOff...` |
 
 ## Not mended
 
@@ -165,7 +166,6 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
 - **A node that came back on an old disk gave a liar weight that the others did not,** and blocked alone for 10 s (`--profile mixed`, seed 1395). Not traced further.
 - **After a restart of the whole mesh in a large outage, a node can stay `syncing` for over 20 s** while others are fresh (`--profile scaled`, seed 952 on `1e41e8d0`). It was not ready to tally, and its lane did not widen. Not traced further.
 - **Repair can take over a minute after liars have flooded a scaled mesh,** in about one seed of 400 (`--profile scaled`, seeds 605 and 1502 on `1e41e8d0`). The copies are back; nodes still say that they are not.
-- **A node that has been open on an old roster can still send a notice by it,** if it writes before it learns the new one. From reading.
 - **`--profile scaled`, seed 48 on `42b671ff`, has a block over 10 s late.** Not traced.
 - **One sensor at each of three sites starts no `watch`** where cold verdicts stay in their cell. It takes about two at each.
 - **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all

@@ -71,6 +71,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final Every forgetNotices = new Every(10_000);
 
   private Consumer<Prefix> onWanted = _ -> {};
+  private boolean isFresh;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -171,6 +172,7 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** Until the node is fresh for the first time, only local decisions show. */
   public void setFresh(boolean fresh, long nowMillis) {
+    isFresh = fresh;
     ownTally.setWaitsToLift(fresh);
     if (fresh && !states.isOpen()) {
       table.tick(Integer.MAX_VALUE, nowMillis);
@@ -299,7 +301,7 @@ public final class DecisionEngine implements Evidence, Demand {
 
   @Override
   public boolean hasNotices() {
-    return states.isOpen() && agreement.own().hasReady();
+    return states.isOpen() && hasTheRoster() && agreement.own().hasReady();
   }
 
   @Override
@@ -335,13 +337,20 @@ public final class DecisionEngine implements Evidence, Demand {
     }
   }
 
+  /**
+   * Any other node may have missed a roster. Liars alone may carry a quorum by the one that it has,
+   * and its word is all that they lack by the new one.
+   */
+  private boolean hasTheRoster() {
+    return isFresh || scales.isCurrent();
+  }
+
   /** Returns when the prefix is to be reviewed again. */
   private long review(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
     if (scales.isCurrent()) {
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
     }
-    // Until then its roster may be an old one, in which liars alone carry a quorum.
-    if (states.isOpen() || scales.isCurrent()) {
+    if (hasTheRoster()) {
       table.merge(agreement.carried(warm.prefix), nowMillis);
     }
     Quorums attested = warm.liftAttestedMillis == NOT_DUE ? null : lane.attested(warm.prefix);

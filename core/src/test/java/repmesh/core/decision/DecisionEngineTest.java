@@ -335,6 +335,25 @@ class DecisionEngineTest {
   }
 
   @Test
+  void aNodeThatMayHaveMissedARosterNeitherBacksNorHoldsWhatNoticesCarry() {
+    TestNode cutOff = TestNode.open(Rules.DEFAULT, 10);
+    cutOff.engine.stopTally();
+    cutOff.engine.setFresh(false, cutOff.nowMillis);
+    for (int seat = 0; seat < 3; seat++) {
+      cutOff.hear(seat, new Notice(PREFIX, true, cutOff.nowMillis));
+    }
+    cutOff.pass(200);
+
+    assertThat(cutOff.engine.takeNotices(10)).isEmpty();
+    assertThat(cutOff.blocks()).isEmpty();
+
+    cutOff.open();
+
+    assertThat(cutOff.engine.takeNotices(10)).hasSize(1);
+    assertThat(cutOff.blocks()).hasSize(1);
+  }
+
+  @Test
   void aNodeThatIsNotFreshWaitsForNoLift() {
     node.tell(ATTACK, 0, 21);
     node.engine.stopTally();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,31 @@ class RosterInForceTest {
 
     assertThat(world.timeline().runUntil(() -> RunningMesh.isFresh(victim), 20_000)).isTrue();
     assertThat(victim.node().directory().roster().seatCount()).isEqualTo(20);
+  }
+
+  /** Three liars carry a quorum among ten seats. Among sixteen they lack one honest word. */
+  @Test
+  void aNodeThatWasCutOffWhileTheMeshGrewLendsLiarsNeitherItsNoticeNorItsBlock() {
+    World world = started(10);
+    Machine victim = world.machine(0);
+    List<Machine> liars = world.members().subList(1, 4);
+    liars.forEach(Machine::kill);
+    pass(world, 1_000);
+    Runnable heal = world.network().cut(world.members().subList(0, 4), Way.BOTH);
+    List<Machine> added = world.addSeats(List.of(0, 1, 2, 3, 0, 1), 20_000);
+    publish(world, world.machine(9));
+    added.forEach(Machine::start);
+    pass(world, 60_000);
+    capture(world, liars, Trick.FALSE_QUORUMS);
+    pass(world, 15_000);
+    assertThat(victim.node().directory().roster().seatCount()).isEqualTo(10);
+
+    heal.run();
+
+    BooleanSupplier anyBlocks =
+        () -> world.honestMembers().stream().anyMatch(it -> !it.node().blocks().isEmpty());
+    assertThat(world.timeline().runUntil(anyBlocks, 20_000)).isFalse();
+    assertThat(world.honestMembers()).allMatch(RunningMesh::isFresh);
   }
 
   @Test
