@@ -151,6 +151,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
 | A wiped node went back to a roster file of three founders: itself, a replaced key and a liar. It said fresh, and refused the links of all who knew better | The simulator captured under half of the founders, and forgot that the node itself and a replaced key are no help | The newest roster is kept beside the key too ([why](roster-in-force.md#a-roster-that-outlives-the-data)) | `OperatorTest.aNodeThatLosesItsData...`, `RosterInForceTest` |
 | A node was cut off with three liars while the mesh grew from 10 seats to 16. By its roster their notices carried a quorum. When the cut healed, its word was the one that they lacked, and **every node blocked an innocent prefix**. From reading, then a directed test | The earlier fix covered only a node that had never been fresh. No episode captures seats behind a cut | Only a node that is fresh, or tallies, sends a notice or holds what notices carry | `RosterInForceTest.aNodeThatWasCutOff...` |
+| One node blocked on a vote that a forker had shown to it alone. Its peers all backed the block, but an agreement took 7 notices, and only 6 seats could write | Notices travelled only in pages. The test of a node that cannot write had one such node | While too few write, the others send their notices over the links. Withdrawing the block would have needed no message, but only expiry or clears may lift one | `SeatsThatCannotWriteTest` |
 
 ## Not mended
 
@@ -160,7 +161,6 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
   A fixed wait cannot cure that. The tally should count only once the silent logs have been spoken for.
 - **The same with real processes.** After all 36 nodes of a scaled mesh were killed and started, with quiet or cold accusers slow to return, 12 of 29 honest nodes said fresh without a block for about 2 s
   (`42b671ff`; before the wait, 21 for 13 s). That machine was short of CPU. Three other runs, on `3e905993` and `42b671ff`, had no violation. Liars' clears can be part of it, so this touches promise 3.
-- **As a mesh grew from 8 seats to 19, one node blocked alone for 10 s** on a vote of a seat that was then caught forking (seed 7102 on `42b671ff`). Not traced.
 - **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
 - **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
 - **A node that came back on an old disk gave a liar weight that the others did not,** and blocked alone for 10 s (`--profile mixed`, seed 1395). Not traced further.

@@ -31,7 +31,8 @@ record Dispatcher(
     Freshness freshness,
     SummaryServer summaries,
     CellExchange cell,
-    UntoldVerdicts untold) {
+    UntoldVerdicts untold,
+    DirectNotices notices) {
   void dispatch(int peer, Message message) {
     switch (message) {
       case Message.AskTail ask -> witness.askTail(peer, ask.claim());
@@ -60,6 +61,7 @@ record Dispatcher(
       case Message.AskAccused _ -> cell.ask(peer);
       case Message.AllAccused all -> cell.allAccused(peer, all);
       case Message.Excerpts flood -> untold.flooded(peer, flood.excerpts());
+      case Message.Notices sent -> notices.take(peer, sent);
       case Message.Probe probe -> probes.probe(peer, probe);
       case Message.Echo echo -> probes.echo(peer, echo);
       case Message.AskLastPage ask -> freshness.askLastPage(peer, ask);

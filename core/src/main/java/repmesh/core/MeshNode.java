@@ -100,6 +100,7 @@ public final class MeshNode implements Inbox {
   private final OwnVerdicts ownVerdicts;
   private final Repair repair;
   private final Inquiries inquiries;
+  private final DirectNotices directNotices;
   private final Dispatcher dispatcher;
   private final Every tick = new Every(50);
   private final Every savePapers = new Every(500);
@@ -178,6 +179,7 @@ public final class MeshNode implements Inbox {
             judgement.decisions(),
             judgement.trust()::weights,
             gossip.logs()::head);
+    this.directNotices = new DirectNotices(self, judgement.decisions(), gossip.logs()::stampMillis);
     this.dispatcher =
         new Dispatcher(
             witness,
@@ -191,7 +193,8 @@ public final class MeshNode implements Inbox {
             freshness,
             summaries,
             cellExchange,
-            untold);
+            untold,
+            directNotices);
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     Bulletin ownLast = recent.last(self.number());
@@ -443,6 +446,7 @@ public final class MeshNode implements Inbox {
       untold.tick();
     }
     author.tick();
+    directNotices.tick();
     repair.setRecovered(author.isWritable());
     repair.tick();
     if (savePapers.isDue(self.uptimeMillis())) {

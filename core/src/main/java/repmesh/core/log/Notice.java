@@ -17,7 +17,7 @@ public record Notice(Prefix prefix, boolean attack, long quorumMillis) {
   /** A time further than this from the one before it is written in full. */
   private static final long LONGEST_STEP_MILLIS = 1L << 30;
 
-  static List<Notice> readAll(ByteReader in) {
+  public static List<Notice> readAll(ByteReader in) {
     var notices = new ArrayList<Notice>();
     long millis = 0;
     for (int left = in.upTo(News.MAX_ITEMS); left > 0; left--) {
@@ -32,7 +32,7 @@ public record Notice(Prefix prefix, boolean attack, long quorumMillis) {
   }
 
   /** When every seat sends many, their times are close, so most go as a step from the last. */
-  static void writeAll(List<Notice> notices, ByteWriter out) {
+  public static void writeAll(List<Notice> notices, ByteWriter out) {
     out.number(notices.size());
     for (int i = 0; i < notices.size(); i++) {
       Notice next = notices.get(i);

@@ -8,6 +8,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
@@ -192,6 +193,9 @@ public sealed interface Message {
    */
   record Changes(long request, Cursor next, byte[] rows, long lagMillis, long informedSinceMillis)
       implements Message {}
+
+  /** From a seat that writes no page to carry them, while too few others do. */
+  record Notices(List<Notice> notices) implements Message {}
 
   // Inquiry: a node that is asked why, and the witnesses of the logs.
 

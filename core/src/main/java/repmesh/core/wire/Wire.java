@@ -12,6 +12,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
@@ -48,6 +49,7 @@ import repmesh.core.wire.Message.Kept;
 import repmesh.core.wire.Message.Lack;
 import repmesh.core.wire.Message.LastPage;
 import repmesh.core.wire.Message.NodeSummary;
+import repmesh.core.wire.Message.Notices;
 import repmesh.core.wire.Message.Papers;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Message.Probe;
@@ -61,7 +63,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/10";
+  public static final String PROTOCOL = "repmesh/11";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -295,7 +297,11 @@ public final class Wire {
           new Form<>(
               Excerpts.class,
               in -> new Excerpts(in.list(Excerpts.MOST, Excerpt::read)),
-              (m, out) -> out.list(m.excerpts(), Excerpt::write)));
+              (m, out) -> out.list(m.excerpts(), Excerpt::write)),
+          new Form<>(
+              Notices.class,
+              in -> new Notices(Notice.readAll(in)),
+              (m, out) -> Notice.writeAll(m.notices(), out)));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 

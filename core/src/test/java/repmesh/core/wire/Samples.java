@@ -115,6 +115,7 @@ final class Samples {
         new Message.AskAccused(),
         new Message.AllAccused(2_000, IntList.of(-1, 7), IntList.of(0, 599)),
         new Message.Excerpts(List.of(Excerpt.of(page, BitSet.valueOf(new long[] {1})))),
+        new Message.Notices(NEWS.notices()),
         new Message.Probe(-4),
         new Message.Echo(-4, 1_000, 1),
         new Message.AskLastPage(5_000),

@@ -140,6 +140,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.AskLastPage _,
           Message.LastPage _,
           Message.Excerpts _,
+          Message.Notices _,
           Message.NodeSummary _ -> {
         // Answers, which cost the node its work and change nothing here.
       }

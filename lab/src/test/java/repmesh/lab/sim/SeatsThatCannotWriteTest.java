@@ -6,13 +6,18 @@ import static repmesh.lab.sim.RunningMesh.blocks;
 import static repmesh.lab.sim.RunningMesh.isFresh;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.sync.Condition;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
+import repmesh.lab.sim.world.World;
 
 /** Being unable to write is not being absent. */
 class SeatsThatCannotWriteTest {
@@ -65,6 +70,32 @@ class SeatsThatCannotWriteTest {
     assertThat(mesh.machines(0, 7))
         .filteredOn(it -> mesh.machine(6).node().isPresent(it.number()))
         .isEqualTo(mesh.machines(2, 7));
+  }
+
+  /** An agreement takes 7 of these 20 seats, and 6 write. */
+  @Test
+  void seatsThatCannotWriteHelpToSpreadABlockThatAForkerShowedToAFew() {
+    var mesh = RunningMesh.of(20);
+    Machine forker = mesh.machine(19);
+    long strikeMillis = World.EPOCH_MILLIS + mesh.world().nowMillis() + 20_000;
+    forker.kill();
+    forker.corrupt(
+        List.of(Trick.FORK), new Pact(0, strikeMillis, 0, 0, Rules.DEFAULT.memoryMillis()));
+    forker.start();
+    mesh.runFor(3_000);
+    accuse(mesh.machines(0, 4), NEW);
+    mesh.runFor(2_000);
+    mesh.machines(6, 13).forEach(Machine::kill);
+    mesh.machines(13, 19).forEach(RunningMesh::restart);
+    mesh.runFor(16_000);
+    List<Machine> honest =
+        Stream.concat(mesh.machines(0, 6).stream(), mesh.machines(13, 19).stream()).toList();
+    assertThat(honest).filteredOn(it -> it.node().status().writable()).hasSize(6);
+    assertThat(honest).filteredOn(it -> blocks(it, NEW)).hasSizeBetween(1, 3);
+
+    mesh.runFor(9_000);
+
+    assertThat(honest).allMatch(it -> blocks(it, NEW));
   }
 
   @Test
