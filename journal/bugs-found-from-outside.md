@@ -152,6 +152,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | A wiped node went back to a roster file of three founders: itself, a replaced key and a liar. It said fresh, and refused the links of all who knew better | The simulator captured under half of the founders, and forgot that the node itself and a replaced key are no help | The newest roster is kept beside the key too ([why](roster-in-force.md#a-roster-that-outlives-the-data)) | `OperatorTest.aNodeThatLosesItsData...`, `RosterInForceTest` |
 | A node was cut off with three liars while the mesh grew from 10 seats to 16. By its roster their notices carried a quorum. When the cut healed, its word was the one that they lacked, and **every node blocked an innocent prefix**. From reading, then a directed test | The earlier fix covered only a node that had never been fresh. No episode captures seats behind a cut | Only a node that is fresh, or tallies, sends a notice or holds what notices carry | `RosterInForceTest.aNodeThatWasCutOff...` |
 | One node blocked on a vote that a forker had shown to it alone. Its peers all backed the block, but an agreement took 7 notices, and only 6 seats could write | Notices travelled only in pages. The test of a node that cannot write had one such node | While too few write, the others send their notices over the links. Withdrawing the block would have needed no message, but only expiry or clears may lift one | `SeatsThatCannotWriteTest` |
+| A node that had restarted blocked alone. We put it down to its weights, which were right. A liar's unwitnessed pages had left every node's memory, so this one stuck at page 8 of 82. The liar then gave it another page 9, and no proof of that fork can be made | Only a scaled mesh forgets news so soon, and the liar had to restart too | A log that a node has given up counts for nothing in its own tally, until it reaches the page that its sample had | `UnwitnessedPagesTest` |
 
 ## Not mended
 
@@ -163,7 +164,6 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
   (`42b671ff`; before the wait, 21 for 13 s). That machine was short of CPU. Three other runs, on `3e905993` and `42b671ff`, had no violation. Liars' clears can be part of it, so this touches promise 3.
 - **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
 - **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
-- **A node that came back on an old disk gave a liar weight that the others did not,** and blocked alone for 10 s (`--profile mixed`, seed 1395). Not traced further.
 - **After a restart of the whole mesh in a large outage, a node can stay `syncing` for over 20 s** while others are fresh (`--profile scaled`, seed 952 on `1e41e8d0`). It was not ready to tally, and its lane did not widen. Not traced further.
 - **Repair can take over a minute after liars have flooded a scaled mesh,** in about one seed of 400 (`--profile scaled`, seeds 605 and 1502 on `1e41e8d0`). The copies are back; nodes still say that they are not.
 - **`--profile scaled`, seed 48 on `42b671ff`, has a block over 10 s late.** Not traced.
@@ -174,6 +174,8 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).
 - **A second liar can hand a wiped node a forker's other branch,** in place of pages acknowledged before the capture. Inventories would need hashes. From reading.
+- **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.
+  The node can then block alone, though only with honest votes. From reading. Withdrawing whatever most peers go on denying would close it, but then more than expiry and clears would lift a block.
 - **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.
 - **A vote dated a verdict life back can tip a prefix and is never scored.** That needs evidence kept for longer.
 - **Seats that count before they have caught up** can lack older blocks and debts, or wait for the founders.

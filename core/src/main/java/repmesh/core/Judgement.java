@@ -1,5 +1,6 @@
 package repmesh.core;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -163,6 +164,11 @@ public final class Judgement implements Tallier {
   @Override
   public void alignCredibility(List<byte[]> snapshots, int liarsAtMost) {
     trust.align(snapshots, liarsAtMost, self.nowMillis());
+  }
+
+  @Override
+  public void leaveOut(BitSet logs) {
+    decisions.scales().leaveOut(logs);
   }
 
   @Override

@@ -21,6 +21,7 @@ public final class Scales {
   private final BitSet forkers = new BitSet();
   private final ArrayDeque<Period> periods = new ArrayDeque<>();
   private final ArrayDeque<Replaced> replaced = new ArrayDeque<>();
+  private BitSet leftOut = new BitSet();
   private Seats seats;
   private Weights weights = new Weights(new int[0]);
   private int[] newest = {};
@@ -72,6 +73,14 @@ public final class Scales {
     forkers.set(seat);
     rise += (long) Weights.FULL * Entry.CERTAIN;
     update();
+  }
+
+  /** These seats may tell this node what no other will hear, so it finds no quorum with them. */
+  public void leaveOut(BitSet next) {
+    if (!next.equals(leftOut)) {
+      leftOut = next;
+      update();
+    }
   }
 
   /**
@@ -179,7 +188,7 @@ public final class Scales {
     for (Reporter key : seats.roster().seats()) {
       int seat = key.number();
       newest[seat] = hasForked(seat) ? 0 : weights.of(key.seat());
-      lasting[seat] = Math.min(newest[seat], weights.attested(key.seat()));
+      lasting[seat] = leftOut.get(seat) ? 0 : Math.min(newest[seat], weights.attested(key.seat()));
       for (Replaced table : replaced) {
         lasting[seat] = Math.min(lasting[seat], table.weights.of(key.seat()));
       }

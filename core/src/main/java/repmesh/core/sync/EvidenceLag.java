@@ -173,6 +173,7 @@ final class EvidenceLag {
     heads = heads != null && heads.isOutdated() ? null : heads;
     credibility = credibility != null && credibility.isOutdated() ? null : credibility;
     pollHeads(headsSinceMillis, now);
+    tallier.leaveOut(missingPages.givenUp());
     if (headsPolledMillis >= headsSinceMillis) {
       boolean isToAdopt = !tallies && wasAway && caughtUpMillis != NOT_YET;
       pollCredibility(isToAdopt ? caughtUpMillis : credibilitySinceMillis, now);

@@ -1,9 +1,12 @@
 package repmesh.core.sync;
 
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +45,9 @@ final class MissingPages {
 
   /** How often each log was still missing when the pulls got stuck. */
   private final Int2IntOpenHashMap stalls = new Int2IntOpenHashMap();
+
+  /** For each log that was given up, the page that an honest node has. */
+  private final Int2LongMap unreached = new Int2LongOpenHashMap();
 
   private long missing;
   private long progressedMillis;
@@ -124,7 +130,23 @@ final class MissingPages {
         .keySet()
         .removeIf((int log) -> !targets.containsKey(log) && stalls.get(log) < MOST_STALLS);
     targets.keySet().forEach((int log) -> stalls.addTo(log, 1));
+    targets.forEach((log, target) -> {
+      if (isGivenUp(log)) {
+        unreached.put(log, target.number());
+      }
+    });
     return true;
+  }
+
+  /**
+   * The logs that were given up, and are still behind. Their authors can fork them here with no
+   * proof, since the pages to compare with are gone.
+   */
+  BitSet givenUp() {
+    unreached.keySet().removeIf((int log) -> gossip.logs().reached(log) >= unreached.get(log));
+    var logs = new BitSet();
+    unreached.keySet().forEach((int log) -> logs.set(log));
+    return logs;
   }
 
   /** The next catch-up tries every log again. */

@@ -1,5 +1,6 @@
 package repmesh.core.sync;
 
+import java.util.BitSet;
 import java.util.List;
 
 /** What weighs the evidence, as far as the code that keeps it current needs to know. */
@@ -20,6 +21,9 @@ public interface Tallier {
 
   /** For a node that has missed nothing. Left alone, nodes' weights drift apart. */
   void alignCredibility(List<byte[]> snapshots, int liarsAtMost);
+
+  /** From now on, these logs and no others count for nothing in this node's own tally. */
+  void leaveOut(BitSet logs);
 
   /** How long ago the evidence was last known to be whole. */
   void setEvidenceLag(long millis);
