@@ -241,6 +241,22 @@ class RosterInForceTest {
     assertThat(blocking(List.of(founder), ATTACKER)).isOne();
   }
 
+  /** Among 26 seats the five founders may all be liars, who have made the block up. */
+  @ParameterizedTest
+  @CsvSource({"20, 20", "21, 0"})
+  void seatsThatStartLateTakeOldBlocksOnlyFromMoreFoundersThanCanBeLiars(int more, int taking) {
+    World world = started(5);
+    post(world.members().subList(0, 2), Kind.ATTACK, ATTACKER, 90);
+    pass(world, 40_000);
+
+    List<Machine> added = addSeats(world, more, 0);
+    added.forEach(Machine::start);
+    pass(world, PROMISED_MILLIS);
+
+    assertThat(added).allMatch(RunningMesh::isFresh);
+    assertThat(blocking(added, ATTACKER)).isEqualTo(taking);
+  }
+
   @Test
   void seatsThatCountBeforeTheyHaveCaughtUpWaitForTheFounders() {
     World world = started(6);
