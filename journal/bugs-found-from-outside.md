@@ -167,7 +167,6 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
 - **After a restart of the whole mesh in a large outage, a node can stay `syncing` for over 20 s** while others are fresh (`--profile scaled`, seed 952 on `1e41e8d0`). It was not ready to tally, and its lane did not widen. Not traced further.
 - **Repair can take over a minute after liars have flooded a scaled mesh,** in about one seed of 400 (`--profile scaled`, seeds 605 and 1502 on `1e41e8d0`). The copies are back; nodes still say that they are not.
 - **`--profile scaled`, seed 48 on `42b671ff`, has a block over 10 s late.** Not traced.
-- **One sensor at each of three sites starts no `watch`** where cold verdicts stay in their cell. It takes about two at each.
 - **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
   links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.
 - **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.

@@ -81,6 +81,7 @@ the last quorum when it was found says how long a quorum takes to gather, so a r
 - Under 8%, `support` is a floor. Of prefixes drawn evenly, 98% were within 2 points, and of 570 unblocked ones drawn by traffic the worst was about 5 short (rig, 3,000 seats).
   A cell's own count is no better a guess: one head is 1.3 points, and a cell is one site.
 - An attack that under 12% of each site sees, over minutes, starts no watch. Telling every prefix of 1% would be telling nearly everything.
+  Up to 300 seats one sensor at each of three sites is 1%, and no cell could know of the other two. So holding back now begins above 300, where it began at 200.
 - `why` on a cold prefix searches every log, like [one on an old block](why.md).
 - A node that is more than 8 s behind the news tells its new cold verdicts. If the whole mesh is, it hears up to the first row.
 - A roster that changes a cell makes each member fetch about 15 MB from the others (arithmetic).

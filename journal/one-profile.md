@@ -56,7 +56,7 @@ lives were 24 to 48 s. A test that demands an untold verdict showed it. Scaled s
 | Pages' pace, bundles, how far `why` looks back | none | Formulas, fed by `Profile.loadOf` |
 | A third copy is waited for, and missed pages are taken in order | 3 | Kept. To seal only on three disks would silence two nodes whose third is down |
 | A long search for `why` is spread over all cells | 200 | Kept. Always spreading dials 3,000 seats for one question. Never doing so has a small mesh read every log from one disk: [97 s for 12](why.md#what-went-wrong) |
-| Comparing all the time; holding back; evidence on the disk | 32; 200; 300 | In the profile, for as long as their mechanisms last |
+| Comparing all the time; holding back; evidence on the disk | 32; 200, now over 300; 300 | In the profile, for as long as their mechanisms last |
 
 ## Not reached
 

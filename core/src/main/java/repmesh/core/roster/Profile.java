@@ -15,7 +15,8 @@ package repmesh.core.roster;
  * @param mostSeatsToCompare up to this many seats, nodes compare even the newest minutes of
  *     credibility, and probe each other more often
  * @param mostSeatsToDial up to this many seats, dialling them all for one search is cheap
- * @param fewestSeatsToHoldBack a smaller mesh can afford to hear every verdict
+ * @param fewestSeatsToHoldBack a smaller mesh can afford to hear every verdict, and needs to: one
+ *     sensor at each of three sites starts a watch there
  * @param untoldPercent under this share of a cell may leave a cold prefix untold
  * @param loadFactor each seat stands for this many in the budgets that pace pages and messages
  */
@@ -30,7 +31,7 @@ public record Profile(
     int untoldPercent,
     int loadFactor) {
   public static final Profile STANDARD =
-      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 200, 12, 1);
+      new Profile(128, 16, 40, Integer.MAX_VALUE, 32, 200, 301, 12, 1);
 
   /**
    * The modes of the largest mesh, at any size. The sample must be over twice the liars that it can

@@ -299,18 +299,18 @@ class DecisionEngineTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void afterAStallOfTheWholeMeshALiftStillWaitsForQuietAccusers(boolean clearsComeFirst) {
-    TestNode large = TestNode.open(Rules.DEFAULT, 200);
-    large.tell(ATTACK, 0, 42);
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
     large.pass(1_000);
     if (clearsComeFirst) {
-      large.tell(CLEAR, 100, 142);
+      large.tell(CLEAR, 200, 284);
       large.pass(500);
     }
     large.engine.stopTally();
     large.engine.setFresh(false, large.nowMillis);
     large.pass(12_000);
     if (!clearsComeFirst) {
-      large.tell(CLEAR, 100, 142);
+      large.tell(CLEAR, 200, 284);
     }
     large.engine.startTally(false, large.nowMillis);
 

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.roster.Profile;
 import repmesh.core.telling.TestCell.Member;
 
 /** In a cell of 40, five accusers are over 12%. */
@@ -94,6 +95,14 @@ class ColdVerdictsTest {
 
     assertThat(mixed.members.subList(0, 2)).allMatch(member -> member.hasTold(PREFIX));
     assertThat(mixed.members.get(20).keeps(PREFIX)).isTrue();
+  }
+
+  @Test
+  void nothingIsColdWhereOneSensorAtEachOfThreeSitesIsEnoughForAWatch() {
+    int mostSuchSeats = 3 * 100;
+
+    assertThat(Profile.STANDARD.leavesUntold(mostSuchSeats, SEATS)).isFalse();
+    assertThat(Profile.STANDARD.leavesUntold(mostSuchSeats + 1, SEATS)).isTrue();
   }
 
   @Test

@@ -20,7 +20,7 @@ record Plan(List<Integer> sites, Rules rules, Physics physics) {
   static Plan draw(RandomGenerator random, OptionalInt nodes, Scenario scenario, boolean mayScale) {
     int drawn =
         scenario == Scenario.LARGE
-            ? random.nextInt(300, 331)
+            ? random.nextInt(Profile.STANDARD.fewestSeatsToHoldBack(), 331)
             : mayScale ? random.nextInt(FEWEST_TO_SCALE, 31) : drawSize(random);
     int size = nodes.orElse(drawn);
     boolean scaled = mayScale && size >= FEWEST_TO_SCALE;

@@ -8,7 +8,7 @@ import repmesh.lab.sim.world.Machine;
 public enum Scenario {
   /** Ten or more faults drawn from the seed, with hostile peers. */
   RANDOM,
-  /** A few of those faults in quick succession, at 300 seats or more and the standard profile. */
+  /** A few of those faults in quick succession, at over 300 seats and the standard profile. */
   LARGE,
   /**
    * The same as random, over a quarter of an hour whatever the size of the mesh. The others are
