@@ -153,6 +153,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | A node was cut off with three liars while the mesh grew from 10 seats to 16. By its roster their notices carried a quorum. When the cut healed, its word was the one that they lacked, and **every node blocked an innocent prefix**. From reading, then a directed test | The earlier fix covered only a node that had never been fresh. No episode captures seats behind a cut | Only a node that is fresh, or tallies, sends a notice or holds what notices carry | `RosterInForceTest.aNodeThatWasCutOff...` |
 | One node blocked on a vote that a forker had shown to it alone. Its peers all backed the block, but an agreement took 7 notices, and only 6 seats could write | Notices travelled only in pages. The test of a node that cannot write had one such node | While too few write, the others send their notices over the links. Withdrawing the block would have needed no message, but only expiry or clears may lift one | `SeatsThatCannotWriteTest` |
 | A node that had restarted blocked alone. We put it down to its weights, which were right. A liar's unwitnessed pages had left every node's memory, so this one stuck at page 8 of 82. The liar then gave it another page 9, and no proof of that fork can be made | Only a scaled mesh forgets news so soon, and the liar had to restart too | A log that a node has given up counts for nothing in its own tally, until it reaches the page that its sample had | `UnwitnessedPagesTest` |
+| The same liar handed out those pages one by one, and two restarted nodes never tallied or said `repaired` | It lay behind the last, in the same seed | Once no more logs are missing than can be liars', only a finished log is progress | `UnwitnessedPagesTest` |
 
 ## Not mended
 

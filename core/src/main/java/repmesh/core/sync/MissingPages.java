@@ -91,6 +91,7 @@ final class MissingPages {
   /** Asks for what is still missing, and tells whether nothing is. */
   boolean pull() {
     long now = self.uptimeMillis();
+    int logsBefore = targets.size();
     long left = 0;
     for (var each = targets.int2ObjectEntrySet().iterator(); each.hasNext(); ) {
       Int2ObjectMap.Entry<Target> target = each.next();
@@ -103,7 +104,10 @@ final class MissingPages {
     if (left < missing) {
       pulledMillis = missing == Long.MAX_VALUE ? pulledMillis : now;
       missing = left;
-      progressedMillis = now;
+      // The last few logs may all be liars', who can hand out their pages one by one for ever.
+      if (targets.size() > self.roster().liarsAtMost() || targets.size() < logsBefore) {
+        progressedMillis = now;
+      }
     }
     if (!targets.isEmpty() && pullAgain.isDue(now)) {
       targets.forEach((log, target) -> {

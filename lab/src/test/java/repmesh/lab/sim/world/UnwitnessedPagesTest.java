@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
@@ -27,6 +28,7 @@ import repmesh.core.wire.Message.Relay;
 class UnwitnessedPagesTest {
   private static final Entry VERDICT =
       new Entry(Kind.ATTACK, Prefix.parse("203.0.113.0/24"), Category.SCAN, 100);
+  private static final News VOTE = new News(List.of(News.Item.of(VERDICT)), List.of());
   private static final int SEATS = 11;
 
   private final World world =
@@ -40,22 +42,39 @@ class UnwitnessedPagesTest {
   private final Machine victim = world.machine(1);
   private final List<Machine> honest = world.members().subList(1, SEATS);
 
-  @Test
-  void aNodeThatCannotGetThemDoesNotBlockAloneOnAnotherInTheirPlace() {
+  private long stampMillis;
+
+  @BeforeEach
+  void restartOneNodeOnceTheyAreGone() {
     honest.forEach(Machine::start);
     world.timeline().runFor(6_000);
-    long stampMillis = world.wallMillis();
+    stampMillis = world.wallMillis();
     Header last = Header.origin(liar.number());
     for (int i = 0; i < 60; i++) {
-      last = show(honest, last, stampMillis, News.NONE);
+      last = show(honest, last, News.NONE);
       world.timeline().runFor(2_000);
     }
     victim.kill();
     victim.start();
+  }
+
+  @Test
+  void othersThatComeOneByOneInTheirPlaceDoNotKeepItFromTallying() {
+    Header last = Header.origin(liar.number());
+    for (int i = 0; i < 15; i++) {
+      world.timeline().runFor(2_000);
+      last = show(List.of(victim), last, VOTE);
+    }
+
+    assertThat(victim.node().status().forked()).isEmpty();
+    assertThat(victim.node().hasWholeEvidence()).isTrue();
+  }
+
+  @Test
+  void itDoesNotBlockAloneOnAnotherInTheirPlace() {
     assertThat(world.timeline().runUntil(victim.node()::hasWholeEvidence, 60_000)).isTrue();
 
-    var vote = new News(List.of(News.Item.of(VERDICT)), List.of());
-    show(List.of(victim), Header.origin(liar.number()), stampMillis, vote);
+    show(List.of(victim), Header.origin(liar.number()), VOTE);
     accuse(honest.subList(1, 3));
 
     assertThat(victim.node().lastPage(liar.number())).isOne();
@@ -76,7 +95,7 @@ class UnwitnessedPagesTest {
     return machine.node().decide(VERDICT.prefix()).state() == State.BLOCK;
   }
 
-  private Header show(List<Machine> to, Header before, long stampMillis, News news) {
+  private Header show(List<Machine> to, Header before, News news) {
     Roster roster = world.roster().roster();
     Allowance allowance = Allowance.toWrite(roster, liar.number());
     byte[] bytes = ByteWriter.encode(news::write);
