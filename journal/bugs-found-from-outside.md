@@ -146,6 +146,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | When a cut healed, nodes took the far side's lift from their samples before their own quiet accusers had heard of the clears | The wait belonged to the own tally alone, which we thought was enough | An attested lift waits too | `DecisionLaneTest` |
 | A new seat had its evidence before the others after an outage, and said fresh without a lift at 21.3%, which it leaves to them | One seed in 3,500 | A node that does not count turns fresh only by its sample | `FreshnessTest.aSeatThatDoesNotCountYet...` |
 | Nodes that were still syncing found a quorum by a roster that they were about to learn was old, and spread it | The lane was tested with a roster that stood still | A node tallies only once it has the old decisions, and every poll brings the roster | seeds |
+| After flooding liars were retired, a node that restarted found no quorum for itself, and did not say `repaired`, until their news had expired. Nobody could serve their logs, and those were more than the smaller roster has room for liars, so it took the fault for its own | It needs a flood, the retirement of the flooders and a restart: one scaled seed in 400. We took it for slow repair | Retired keys are not counted against the node | `MissingPagesTest.retiredKeys...` |
 | A wiped node started from a roster of four, where one liar's notice carries a quorum. It sent its own notice once it knew of eight seats, and the mesh blocked an innocent prefix | One seed in 10,000 | A starting node carries nothing before it has the roster, and a change of seats drops unsent notices | `DecisionEngineTest.aNoticeThatWasWantedByAnOldRoster...` |
 | A lone block that rested on a forker's old vote was neither followed nor withdrawn | One seed in 9,000 | Its holder judges it by the weights that the others use | `EdgeAgreementTest` |
 | A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
@@ -166,7 +167,6 @@ The first seven are wrong answers that a seed or a tester has shown. Most change
 - **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
 - **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
 - **After a restart of the whole mesh in a large outage, a node can stay `syncing` for over 20 s** while others are fresh (`--profile scaled`, seed 952 on `1e41e8d0`). It was not ready to tally, and its lane did not widen. Not traced further.
-- **Repair can take over a minute after liars have flooded a scaled mesh,** in about one seed of 400 (`--profile scaled`, seeds 605 and 1502 on `1e41e8d0`). The copies are back; nodes still say that they are not.
 - **`--profile scaled`, seed 48 on `42b671ff`, has a block over 10 s late.** Not traced.
 - **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
   links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.

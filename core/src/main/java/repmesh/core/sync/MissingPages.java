@@ -126,8 +126,7 @@ final class MissingPages {
   /** Tells whether the sample must be asked again, and if so holds that against the logs. */
   boolean giveUpIfStuck() {
     // A node that is short of CPU gains nothing by asking again.
-    boolean isOwnFault = stalls.size() > self.roster().liarsAtMost();
-    if (self.uptimeMillis() - progressedMillis <= (isOwnFault ? 4 : 1) * STUCK_MILLIS) {
+    if (self.uptimeMillis() - progressedMillis <= (isOwnFault() ? 4 : 1) * STUCK_MILLIS) {
       return false;
     }
     stalls
@@ -186,10 +185,15 @@ final class MissingPages {
 
   /**
    * An honest log can be had whole from its witnesses. A liar's may have a gap at every node that
-   * claims it, and the blocks that rest on it come by the decision lane. If more logs are missing
-   * than there can be liars, the fault is this node's.
+   * claims it, and the blocks that rest on it come by the decision lane.
    */
   private boolean isGivenUp(int log) {
-    return stalls.get(log) >= MOST_STALLS && stalls.size() <= self.roster().liarsAtMost();
+    return stalls.get(log) >= MOST_STALLS && !isOwnFault();
+  }
+
+  /** More logs are missing than there can be liars. Any number of retired keys may have lied. */
+  private boolean isOwnFault() {
+    return stalls.keySet().intStream().filter(log -> !self.directory().get(log).retired()).count()
+        > self.roster().liarsAtMost();
   }
 }

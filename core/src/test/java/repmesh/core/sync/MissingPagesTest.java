@@ -8,12 +8,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.gossip.Follower;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Wire;
 
 class MissingPagesTest {
-  private final Follower node = new Follower();
-  private final MissingPages missing = new MissingPages(node.self, node.gossip);
+  private Follower node = new Follower();
 
   @Test
   void aLogThatPeersClaimAndNeverServeIsGivenUp() {
@@ -27,12 +28,23 @@ class MissingPagesTest {
   }
 
   @Test
+  void retiredKeysDoNotCountAmongTheLiarsThatThereCanBe() {
+    Roster eight = Seats.roster(8);
+    node =
+        new Follower(eight.retire(eight.rows().get(6).name()).retire(eight.rows().get(7).name()));
+
+    assertThat(endsThoughNobodyServes(5, 1, 6, 7)).isTrue();
+    assertThat(node.uptimeMillis).isBetween(24_000L, 26_000L);
+  }
+
+  @Test
   void pagesThatOnlyALiarClaimsAreNotWaitedFor() {
     assertThat(endsThoughNobodyServes(1, 1, 2)).isTrue();
     assertThat(node.uptimeMillis).isLessThan(1_000);
   }
 
   private boolean endsThoughNobodyServes(int claimants, int... logs) {
+    var missing = new MissingPages(node.self, node.gossip);
     List<Position> claims = IntStream.of(logs).mapToObj(log -> new Position(log, 9)).toList();
     byte[] heads = ByteWriter.encode(out -> out.list(claims, Wire::writePosition));
     var answers = new Int2ObjectLinkedOpenHashMap<byte[]>();
