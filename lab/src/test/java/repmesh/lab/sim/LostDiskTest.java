@@ -201,7 +201,7 @@ class LostDiskTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"20, 1, true", "20, 1, false", "64, 1, false", "64, 3, true", "100, 2, true"})
+  @CsvSource({"34, 1, true", "34, 1, false", "64, 1, false", "64, 3, true", "100, 2, true"})
   void liarsAmongABareMajorityOfWitnessesCannotHideThePage(int seats, int liars, boolean isWiped) {
     World world = CustodyTest.unstarted(seats);
     Machine author = world.machine(0);
