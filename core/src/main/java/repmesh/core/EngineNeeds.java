@@ -23,6 +23,11 @@ record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller tell
   }
 
   @Override
+  public boolean hasWeighedTheNews() {
+    return decisions.isCurrent();
+  }
+
+  @Override
   public boolean isWanted(Prefix prefix) {
     return teller.isWanted(prefix, self.nowMillis());
   }

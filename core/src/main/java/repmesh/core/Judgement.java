@@ -177,6 +177,11 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public void setToldUntil(long millis) {
+    decisions.setToldUntil(millis);
+  }
+
+  @Override
   public boolean owesALiftOlderThan(long millis) {
     return decisions.owesALiftFrom(self.nowMillis() - millis);
   }

@@ -50,6 +50,7 @@ import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
+import repmesh.core.sync.TellingRounds;
 import repmesh.core.table.Salt;
 import repmesh.core.telling.CellExchange;
 import repmesh.core.telling.Cellmates;
@@ -126,11 +127,13 @@ public final class MeshNode implements Inbox {
     this.judgement = new Judgement(self, rules, registry::digest, listener);
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), this::heard);
     this.probes = new Probes(self);
+    var rounds = new TellingRounds(self);
     this.freshness =
         new Freshness(
             self,
             gossip,
             probes,
+            rounds,
             judgement,
             judgement.decisions().lane(),
             listener::conditionChanged);
@@ -157,7 +160,7 @@ public final class MeshNode implements Inbox {
             Salt.draw(self.random()));
     var needs = new EngineNeeds(self, rules, judgement.decisions(), teller);
     this.untold =
-        new UntoldVerdicts(self, vault, rules.memoryMillis(), gossip.logs()::counts, needs);
+        new UntoldVerdicts(self, vault, rules.memoryMillis(), gossip.logs()::counts, needs, rounds);
     judgement.decisions().onWanted(this::wanted);
     this.cellExchange = new CellExchange(self, cellmates, teller);
     this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);

@@ -41,9 +41,6 @@ import repmesh.core.trust.Weights;
  * or when no other node can follow it ({@link LoneDecisions}).
  */
 public final class DecisionEngine implements Evidence, Demand {
-  /** Time for a page of every accuser, in a mesh that keeps up. */
-  public static final long ANSWER_MILLIS = 3_000;
-
   /** How long before a change of roster a quorum may have been found, and not yet have spread. */
   private static final long SPREADING_MILLIS = 30_000;
 
@@ -158,6 +155,11 @@ public final class DecisionEngine implements Evidence, Demand {
   /** New verdicts on old weights could make a block that no other node would follow. */
   public void stopTally() {
     scales.stop();
+  }
+
+  /** No lift is made on clears that came later than this, less the time for an answer. */
+  public void setToldUntil(long millis) {
+    ownTally.setToldUntil(millis);
   }
 
   /** How far the tally is behind the evidence. */
@@ -362,7 +364,8 @@ public final class DecisionEngine implements Evidence, Demand {
     }
     Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
-    return Math.min(dueMillis, Math.min(ownTally.liftMillis(warm), reviewRenewal(warm, nowMillis)));
+    return Math.min(
+        dueMillis, Math.min(ownTally.liftMillis(warm, nowMillis), reviewRenewal(warm, nowMillis)));
   }
 
   /**
@@ -380,7 +383,7 @@ public final class DecisionEngine implements Evidence, Demand {
         warm.liftAttestedMillis = Math.min(warm.challengedMillis, nowMillis);
         reviews.reviewSoon(warm, nowMillis);
       }
-      long dueMillis = warm.liftAttestedMillis + ownTally.answerMillis();
+      long dueMillis = ownTally.answeredMillis(warm.liftAttestedMillis, nowMillis);
       if (nowMillis < dueMillis) {
         return dueMillis;
       }

@@ -1,6 +1,5 @@
 package repmesh.core.decision;
 
-import static repmesh.core.decision.DecisionEngine.ANSWER_MILLIS;
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
 import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
@@ -21,16 +20,23 @@ import repmesh.core.quorum.Seats;
  * clears in an instant.
  */
 final class OwnTally {
+  /** Time for a page of every accuser, in a mesh that keeps up. */
+  private static final long ANSWER_MILLIS = 3_000;
+
   /** Longer, so that a contest does not flap, yet short enough for the newer quorum to win. */
   private static final long CONTESTED_MILLIS = 7_000;
 
   /** A quorum whose evidence goes sooner than this is left alone: others could not check it. */
   private static final long CHECKING_MILLIS = 25_000;
 
+  /** Lifts that wait for long are looked at ever less often, since there may be many. */
+  private static final int LOOK_AGAIN_DIVISOR = 16;
+
   private final Rules rules;
   private final int ownSeat;
   private final Scales scales;
   private boolean waitsToLift;
+  private long toldMillis = Long.MAX_VALUE;
 
   OwnTally(Rules rules, int ownSeat, Scales scales) {
     this.rules = rules;
@@ -46,6 +52,10 @@ final class OwnTally {
     waitsToLift = waits;
   }
 
+  void setToldUntil(long millis) {
+    toldMillis = millis;
+  }
+
   /** The newest quorums that this node may act on now. */
   Quorums count(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
     Quorums held = warm.held;
@@ -53,29 +63,37 @@ final class OwnTally {
     long clearMillis = find(CLEAR, held, evidence, nowMillis);
     boolean wouldLift = held.blocks() && CLEAR.wins(clearMillis, attackMillis);
     warm.overtakenMillis = wouldLift ? Math.min(warm.overtakenMillis, nowMillis) : NOT_DUE;
-    boolean waits = wouldLift && nowMillis < liftMillis(warm);
+    boolean waits = wouldLift && nowMillis < liftMillis(warm, nowMillis);
     warm.waitingClearMillis = waits ? clearMillis : NEVER;
     return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
   }
 
-  /** When the clears that have overtaken a block will lift it. */
-  long liftMillis(WarmPrefix warm) {
+  /** When the clears that have overtaken a block may lift it. */
+  long liftMillis(WarmPrefix warm, long nowMillis) {
     if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {
       return NOT_DUE;
     }
-    long contestMillis = warm.held.clearMillis() == NEVER ? 0 : CONTESTED_MILLIS;
-    long leastMillis = accusersMayBeQuiet() ? answerMillis() : 0;
-    return warm.overtakenMillis
-        + (waitsToLift ? Math.max(answerMillis(), contestMillis) : leastMillis);
+    if (!waitsToLift && !accusersMayBeQuiet()) {
+      return warm.overtakenMillis;
+    }
+    long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
+    return Math.max(
+        answeredMillis(warm.overtakenMillis, nowMillis), warm.overtakenMillis + contestMillis);
   }
 
   boolean accusersMayBeQuiet() {
     return rules.profile().holdsBack(scales.seats().count());
   }
 
-  /** How long accusers take to be heard, once clears have given them a reason to speak. */
-  long answerMillis() {
-    return Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
+  /**
+   * When accusers will have been heard, that clears gave a reason to speak at that time. While too
+   * few nodes are telling for that to be known, it is when to look again.
+   */
+  long answeredMillis(long askedMillis, long nowMillis) {
+    long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
+    return toldMillis >= askedMillis + ANSWER_MILLIS / 2
+        ? dueMillis
+        : Math.max(dueMillis, nowMillis + 1 + (nowMillis - askedMillis) / LOOK_AGAIN_DIVISOR);
   }
 
   /** How much more it takes, at least, before another review could change anything. */

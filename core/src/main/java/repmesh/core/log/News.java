@@ -12,8 +12,14 @@ import repmesh.core.table.Salted;
  *
  * @param excerpts what this reporter passes on for others that have fallen silent
  * @param behind whether it may still owe the mesh something that was due {@link #SETTLE_MILLIS} ago
+ * @param roundsLeft of those in which it tells what is due, each time that its tally starts
  */
-public record News(List<Item> items, List<Notice> notices, List<Excerpt> excerpts, boolean behind) {
+public record News(
+    List<Item> items,
+    List<Notice> notices,
+    List<Excerpt> excerpts,
+    boolean behind,
+    int roundsLeft) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
@@ -22,8 +28,10 @@ public record News(List<Item> items, List<Notice> notices, List<Excerpt> excerpt
   /** Time for a reporter to hear of whatever makes one of its accusations due, and to tell it. */
   public static final long SETTLE_MILLIS = 5_000;
 
+  public static final int TELLING_ROUNDS = 2;
+
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), false);
+    this(items, notices, List.of(), false, 0);
   }
 
   /**
@@ -58,11 +66,15 @@ public record News(List<Item> items, List<Notice> notices, List<Excerpt> excerpt
   }
 
   public News markedBehind() {
-    return new News(items, notices, excerpts, true);
+    return new News(items, notices, excerpts, true, roundsLeft);
+  }
+
+  public News withRoundsLeft(int rounds) {
+    return new News(items, notices, excerpts, behind, rounds);
   }
 
   public News carrying(List<Excerpt> passedOn) {
-    return new News(items, notices, passedOn, behind);
+    return new News(items, notices, passedOn, behind, roundsLeft);
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -83,14 +95,17 @@ public record News(List<Item> items, List<Notice> notices, List<Excerpt> excerpt
   }
 
   public static News read(ByteReader in) {
-    return new News(
-        ItemCode.read(in), Notice.readAll(in), in.list(MAX_ITEMS, Excerpt::read), in.flag());
+    List<Item> items = ItemCode.read(in);
+    List<Notice> notices = Notice.readAll(in);
+    List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
+    int state = in.upTo(2 * TELLING_ROUNDS + 1);
+    return new News(items, notices, excerpts, state % 2 == 1, state / 2);
   }
 
   public void write(ByteWriter out) {
     ItemCode.write(items, out);
     Notice.writeAll(notices, out);
     out.list(excerpts, Excerpt::write);
-    out.flag(behind);
+    out.number(2L * roundsLeft + (behind ? 1 : 0));
   }
 }

@@ -45,6 +45,7 @@ final class EvidenceLag {
   private final Probes probes;
   private final Tallier tallier;
   private final SilentSeats silentSeats;
+  private final TellingRounds rounds;
   private final MissingPages missingPages;
   private final Every review = new Every(200);
   private @Nullable SamplePoll heads;
@@ -60,6 +61,7 @@ final class EvidenceLag {
   // Each is an uptime.
   private long readMillis = LONG_AGO;
   private long wholeMillis = LONG_AGO;
+  private long toldMillis = LONG_AGO;
 
   /** From when a poll finds the sample level with the mesh, as this node now is with most logs. */
   private long levelMillis = NOT_YET;
@@ -70,12 +72,19 @@ final class EvidenceLag {
   private long headsDueMillis;
   private long credibilityDueMillis;
 
-  EvidenceLag(Self self, Gossip gossip, Probes probes, SilentSeats silentSeats, Tallier tallier) {
+  EvidenceLag(
+      Self self,
+      Gossip gossip,
+      Probes probes,
+      SilentSeats silentSeats,
+      TellingRounds rounds,
+      Tallier tallier) {
     this.self = self;
     this.gossip = gossip;
     this.probes = probes;
     this.tallier = tallier;
     this.silentSeats = silentSeats;
+    this.rounds = rounds;
     this.missingPages = new MissingPages(self, gossip);
   }
 
@@ -86,7 +95,8 @@ final class EvidenceLag {
   /** The uptime up to which this node has counted all that there was, by itself. */
   long talliedMillis() {
     return tallies
-        ? Math.min(wholeMillis, self.uptimeMillis() - tallier.reviewLagMillis())
+        ? Math.min(
+            Math.min(wholeMillis, toldMillis), self.uptimeMillis() - tallier.reviewLagMillis())
         : LONG_AGO;
   }
 
@@ -112,6 +122,7 @@ final class EvidenceLag {
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
       isPulling = false;
+      rounds.restart();
       tallier.stopTally();
     }
     if (!tallies && !wasAway && lagMillis >= AWAY_MILLIS) {
@@ -149,6 +160,9 @@ final class EvidenceLag {
     long byLogs = now - Math.max(0, self.nowMillis() - stamp);
     readMillis =
         Math.max(readMillis, Math.min(byLogs, probes.majorityAnsweredMillis() + CUT_OFF_MILLIS));
+    long toldStamp = rounds.toldMillis();
+    toldMillis = now - Math.max(0, self.nowMillis() - toldStamp);
+    tallier.setToldUntil(toldStamp);
     if (now - readMillis > FRESH_LAG_MILLIS) {
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;

@@ -9,7 +9,6 @@ import static repmesh.core.sync.Lag.PROMISED_MILLIS;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.DecisionLane;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Logs;
@@ -43,9 +42,6 @@ public final class Freshness {
    */
   private static final long REJOINING_MILLIS = 2_000;
 
-  /** Time for what was held back to be told, and for the lifts that waited for it to follow. */
-  private static final long RETELLING_MILLIS = DecisionEngine.ANSWER_MILLIS + 300;
-
   /** What looking through the table for one answer is worth, at the most. */
   private static final int SCAN_BYTES = 16_384;
 
@@ -69,7 +65,6 @@ public final class Freshness {
   private long steadyMillis;
 
   private long progressedMillis;
-  private long tallyStartedMillis;
 
   /** In mesh time. */
   private long firstFreshMillis = Long.MAX_VALUE;
@@ -78,6 +73,7 @@ public final class Freshness {
       Self self,
       Gossip gossip,
       Probes probes,
+      TellingRounds rounds,
       Tallier tallier,
       DecisionLane lane,
       Consumer<Condition> onChange) {
@@ -88,8 +84,8 @@ public final class Freshness {
     this.lane = lane;
     this.onChange = onChange;
     this.laneSample = new LaneSample(self, lane);
-    this.silentSeats = new SilentSeats(self, gossip, probes);
-    this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, tallier);
+    this.silentSeats = new SilentSeats(self, gossip, probes, rounds);
+    this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, rounds, tallier);
     this.startedMillis = self.uptimeMillis();
     this.steadyMillis = startedMillis;
     this.progressedMillis = startedMillis;
@@ -226,7 +222,6 @@ public final class Freshness {
     // What a node finds, its peers take from it. So it finds nothing long before it shows that too.
     if (isInTouch && hasTheOldDecisions && evidence.isReadyToTally()) {
       evidence.startTally();
-      tallyStartedMillis = now;
     }
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
       long byEither = Math.max(lane.currentMillis(), talliedMillis());
@@ -248,15 +243,11 @@ public final class Freshness {
 
   /**
    * A node that does not count leaves the edge of the threshold to those that do, so its own tally
-   * cannot show that it has caught up. Nor can a tally that has only just begun, where verdicts are
-   * held back: their reporters tell them once their own tallies show that they are wanted.
+   * cannot show that it has caught up.
    */
   private long talliedMillis() {
     boolean counts = self.reporter().isSeated();
-    boolean mayLackUntold =
-        self.profile().holdsBack(self.roster().seatCount())
-            && self.uptimeMillis() - tallyStartedMillis < RETELLING_MILLIS;
-    return condition == Condition.FRESH || (counts && !mayLackUntold && !owesALift())
+    return condition == Condition.FRESH || (counts && !owesALift())
         ? evidence.talliedMillis()
         : LONG_AGO;
   }

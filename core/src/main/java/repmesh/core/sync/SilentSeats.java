@@ -47,19 +47,22 @@ final class SilentSeats {
   private final Self self;
   private final Gossip gossip;
   private final Probes probes;
+  private final TellingRounds rounds;
   private final Int2ObjectMap<Answer> answers = new Int2ObjectOpenHashMap<>();
   private long askedSampleMillis = NEVER;
   private long askedAllMillis = NEVER;
 
-  SilentSeats(Self self, Gossip gossip, Probes probes) {
+  SilentSeats(Self self, Gossip gossip, Probes probes, TellingRounds rounds) {
     this.self = self;
     this.gossip = gossip;
     this.probes = probes;
+    this.rounds = rounds;
   }
 
   void answer(int peer, AskLastPage ask) {
     if (gossip.isFollowing()) {
-      self.send(peer, new LastPage(ask.askedMillis(), gossip.logs().stampMillis(self.number())));
+      long stampMillis = gossip.logs().stampMillis(self.number());
+      self.send(peer, new LastPage(ask.askedMillis(), stampMillis, rounds.left()));
     }
   }
 
@@ -71,7 +74,10 @@ final class SilentSeats {
     }
     Answer before = answers.get(peer);
     long whole = before == null ? NEVER : before.wholeMillis();
-    whole = lacks(peer, last.stampMillis()) ? whole : Math.max(whole, asked);
+    if (!lacks(peer, last.stampMillis())) {
+      whole = Math.max(whole, asked);
+      rounds.heard(peer, last.roundsLeft(), self.nowMillis() - (self.uptimeMillis() - asked));
+    }
     answers.put(peer, new Answer(asked, last.stampMillis(), whole));
   }
 
@@ -85,10 +91,10 @@ final class SilentSeats {
 
   /**
    * The time up to which most seats' logs are whole here, given the time up to which their pages
-   * show that. Asks the silent seats if the pages are old.
+   * show that. Asks the silent seats if the pages are old, or if too few show that all is told.
    */
   long extend(long byPagesMillis) {
-    if (self.nowMillis() - byPagesMillis <= SILENT_MILLIS
+    if (self.nowMillis() - Math.min(byPagesMillis, rounds.toldMillis()) <= SILENT_MILLIS
         || !gossip.isFollowing()
         || !self.knowsTheTime()) {
       return byPagesMillis;
@@ -127,8 +133,7 @@ final class SilentSeats {
     } else if (now - askedSampleMillis >= ASK_AGAIN_MILLIS) {
       askedSampleMillis = now;
       probes
-          .sample()
-          .seats()
+          .sampledSeats()
           .intStream()
           .filter(this::isSilent)
           .forEach(seat -> self.send(seat, question));

@@ -28,6 +28,9 @@ public interface Tallier {
   /** How long ago the evidence was last known to be whole. */
   void setEvidenceLag(long millis);
 
+  /** The mesh time up to which the mesh has told what it held back and had reason to tell. */
+  void setToldUntil(long millis);
+
   /** How far the tally is behind the evidence. */
   long reviewLagMillis();
 

@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Entry;
@@ -92,12 +93,23 @@ final class ExcerptQueue {
     return !ready.isEmpty();
   }
 
+  /** Whether anything that was queued by that time is left, and the bucket does not hold it up. */
+  boolean owesFrom(long queuedMillis, Allowance allowance, long nowMillis) {
+    return (!hasBacklog() || canPassOn(allowance, nowMillis))
+        && Stream.concat(ready.stream(), waiting.stream())
+            .anyMatch(turn -> turn.sinceMillis <= queuedMillis);
+  }
+
   private boolean hasDue(long nowMillis) {
     return !waiting.isEmpty() && waiting.peek().lookAtMillis <= nowMillis;
   }
 
-  /** Readies what has come to its turn, up to about so much work. Returns how much it was. */
-  int advance(int work, IntList witnesses, long horizonMillis, long nowMillis) {
+  /**
+   * Readies what has come to its turn, up to about so much work. Returns how much it was.
+   *
+   * @param hurries whether to strike off what has been heard even before its turn
+   */
+  int advance(int work, IntList witnesses, boolean hurries, long horizonMillis, long nowMillis) {
     opened = isEmpty() ? null : opened;
     int done = 0;
     for (; done < work && hasDue(nowMillis); done += PAGE_WORK) {
@@ -109,17 +121,21 @@ final class ExcerptQueue {
       int place = silent.placeInLine(ownSeat, witnesses, owed.part() * 31 + log, nowMillis);
       long turnMillis =
           Math.max(turn.sinceMillis, silent.silentFromMillis(log))
-              + (owed.urgent() ? 0 : RENEWAL_MILLIS)
+              + (owed.urgent() || hurries ? 0 : RENEWAL_MILLIS)
               + WAVE_MILLIS * (place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2);
+      if (nowMillis >= turnMillis || hurries) {
+        Page page = vault.get(log, owed.page());
+        done +=
+            ASK_WORK * owed.offsets().cardinality()
+                + (page == null ? 0 : page.header().entryCount());
+        if (!stillOwed(owed, page, horizonMillis, nowMillis)) {
+          continue;
+        }
+      }
       if (nowMillis < turnMillis) {
         // Those ahead in line may turn out to have died with the reporter.
         waiting.add(turn.at(Math.min(turnMillis, nowMillis + WAVE_MILLIS / 2), place));
-        continue;
-      }
-      Page page = vault.get(log, owed.page());
-      done +=
-          ASK_WORK * owed.offsets().cardinality() + (page == null ? 0 : page.header().entryCount());
-      if (stillOwed(owed, page, horizonMillis, nowMillis)) {
+      } else {
         ready.add(turn.at(nowMillis, place));
       }
     }

@@ -100,7 +100,7 @@ final class LogScan {
     }
   }
 
-  private boolean hasUnread() {
+  boolean hasUnread() {
     return !unread.isEmpty();
   }
 

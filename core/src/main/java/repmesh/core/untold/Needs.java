@@ -9,6 +9,9 @@ public interface Needs {
   /** Whether the node is keeping up, so that what it has not heard has not been told. */
   boolean isCurrent();
 
+  /** Whether it also knows by now which prefixes are wanted. */
+  boolean hasWeighedTheNews();
+
   /** Whether a reporter would tell its accusations of the prefix now. */
   boolean isWanted(Prefix prefix);
 

@@ -53,6 +53,10 @@ final class ProxyTeller {
   private final Int2LongMap expired = new Int2LongOpenHashMap();
 
   private boolean hasExcerpts;
+  private long surveyedMillis;
+
+  /** When all that was due by the last round had been found, and queued. */
+  private long queuedMillis;
 
   /** It outlasts the silence, so that a log which comes and goes is not read again each time. */
   private record HeldLog(IntList witnesses, LogScan scan, ExcerptQueue queue) {}
@@ -78,7 +82,8 @@ final class ProxyTeller {
     }
   }
 
-  void tick() {
+  /** {@code hurries} while the mesh waits for this node to have told all. */
+  void tick(boolean hurries) {
     hasExcerpts = false;
     // A mesh that is merely slow must not be given more to do.
     silent.expectEvery(pace().heartbeatMillis() + 4 * self.queueing().millis());
@@ -89,7 +94,7 @@ final class ProxyTeller {
       findSilentLogs();
     }
     lookUpWanted();
-    work();
+    work(hurries);
     for (HeldLog log : held.values()) {
       hasExcerpts |= log.queue.canPassOn(allowance(), self.nowMillis());
     }
@@ -97,9 +102,30 @@ final class ProxyTeller {
 
   /** Whether this node, whose last page this is, is as silent as most seats. */
   boolean hasWritingStopped(Header own) {
+    return isOverdue(own)
+        && self.nowMillis()
+            >= self.roster().reachedByMost(seat -> silent.silentFromMillis(seat.number()));
+  }
+
+  boolean isOverdue(Header page) {
+    return silent.isOverdue(page.stampMillis(), self.nowMillis());
+  }
+
+  /**
+   * Whether all that the held logs owed at that time has been passed on, or heard. A liar's log can
+   * owe without end, so what comes later is not waited for, nor a log whose bucket is empty.
+   */
+  boolean hasToldAll(long dueMillis) {
     long now = self.nowMillis();
-    return silent.isOverdue(own.stampMillis(), now)
-        && now >= self.roster().reachedByMost(seat -> silent.silentFromMillis(seat.number()));
+    if (queuedMillis <= dueMillis
+        && surveyedMillis > dueMillis
+        && wanted.isEmpty()
+        && held.values().stream().noneMatch(log -> log.scan.hasUnread())) {
+      queuedMillis = now;
+    }
+    return queuedMillis > dueMillis
+        && held.values().stream()
+            .noneMatch(log -> log.queue.owesFrom(queuedMillis, allowance(), now));
   }
 
   boolean hasExcerpts() {
@@ -135,6 +161,7 @@ final class ProxyTeller {
 
   private void findSilentLogs() {
     long now = self.nowMillis();
+    surveyedMillis = now;
     held.int2ObjectEntrySet()
         .removeIf(log ->
             !self.directory().get(log.getIntKey()).isSeated()
@@ -194,13 +221,13 @@ final class ProxyTeller {
     }
   }
 
-  private void work() {
+  private void work(boolean hurries) {
     long now = self.nowMillis();
     for (int done = 0, idle = 0; done < TICK_WORK && idle < held.size(); ) {
       HeldLog log = held.getAndMoveToLast(held.firstIntKey());
       int turn =
           log.scan.read(TURN_WORK, horizonMillis(), now, owed -> owe(log, owed))
-              + log.queue.advance(TURN_WORK, log.witnesses, horizonMillis(), now);
+              + log.queue.advance(TURN_WORK, log.witnesses, hurries, horizonMillis(), now);
       done += turn;
       idle = turn == 0 ? idle + 1 : 0;
     }

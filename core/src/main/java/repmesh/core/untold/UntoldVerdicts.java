@@ -11,6 +11,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.TellingRounds;
 import repmesh.core.telling.Pace;
 
 /** Counts the excerpts that others carry, and chooses those that this node's pages do. */
@@ -28,6 +29,8 @@ public final class UntoldVerdicts {
   private static final int LOOKUP_BYTES = 8;
 
   private final Self self;
+  private final Needs needs;
+  private final TellingRounds rounds;
   private final ExcerptCounter counter;
   private final RecentExcerpts recent;
   private final ProxyTeller proxy;
@@ -39,8 +42,15 @@ public final class UntoldVerdicts {
 
   /** {@code counts} is false for a log that has forked. */
   public UntoldVerdicts(
-      Self self, Vault vault, long memoryMillis, IntPredicate counts, Needs needs) {
+      Self self,
+      Vault vault,
+      long memoryMillis,
+      IntPredicate counts,
+      Needs needs,
+      TellingRounds rounds) {
     this.self = self;
+    this.needs = needs;
+    this.rounds = rounds;
     this.ownHead = Header.origin(self.number());
     this.counter = new ExcerptCounter(self, counts, needs);
     this.recent = new RecentExcerpts(self.random());
@@ -52,6 +62,7 @@ public final class UntoldVerdicts {
   public void heard(Header page, News news) {
     ownHead = page.reporter() == self.number() ? page : ownHead;
     proxy.heard(page, news);
+    rounds.heard(page.reporter(), news.roundsLeft(), page.stampMillis());
     for (Excerpt excerpt : news.excerpts()) {
       if (counter.count(excerpt, page.stampMillis())) {
         recent.counted(page.reporter(), excerpt, self.uptimeMillis());
@@ -70,7 +81,7 @@ public final class UntoldVerdicts {
 
   public void tick() {
     recent.forget(self.uptimeMillis());
-    proxy.tick();
+    proxy.tick(rounds.left() > 0);
     floods = self.knowsTheTime() && self.reporter().isSeated() && proxy.hasWritingStopped(ownHead);
     if (floods && flood.hasRoom()) {
       for (Excerpt excerpt : proxy.take(ExcerptFlood.BATCH_ITEMS * 2)) {
@@ -79,6 +90,14 @@ public final class UntoldVerdicts {
       }
     }
     flood.tick();
+    if (needs.hasWeighedTheNews()) {
+      rounds.advance(dueMillis -> !canPassOn() || proxy.hasToldAll(dueMillis));
+    }
+  }
+
+  /** While most seats write and this one cannot, what it holds is left to them. */
+  private boolean canPassOn() {
+    return self.reporter().isSeated() && (floods || !proxy.isOverdue(ownHead));
   }
 
   /** While pages can be written they alone carry excerpts, so that every node counts the same. */
@@ -109,7 +128,8 @@ public final class UntoldVerdicts {
   }
 
   /** Adds excerpts to the news of this node's next page, which may be of that size at most. */
-  News addTo(News news, int room) {
+  News addTo(News own, int room) {
+    News news = own.withRoundsLeft(rounds.left());
     pageAtMillis = self.uptimeMillis();
     if (dueMillis() == Long.MAX_VALUE) {
       return news;

@@ -150,8 +150,11 @@ public sealed interface Message {
   /** Asks a seat that has no heartbeat where its log ends. The time is the asker's own uptime. */
   record AskLastPage(long askedMillis) implements Message {}
 
-  /** Answers an {@link AskLastPage} with the stamp of the sender's last page, or 0. */
-  record LastPage(long askedMillis, long stampMillis) implements Message {}
+  /**
+   * Answers an {@link AskLastPage} with the stamp of the sender's last page, or 0, and with what a
+   * page would now say of its rounds of telling.
+   */
+  record LastPage(long askedMillis, long stampMillis, int roundsLeft) implements Message {}
 
   /** Asks for a summary of what a node holds. It first sends its papers, if they differ. */
   record AskSummary(long request, Subject subject, long papersDigest) implements Message {

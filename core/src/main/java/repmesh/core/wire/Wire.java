@@ -12,6 +12,7 @@ import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
@@ -63,7 +64,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/11";
+  public static final String PROTOCOL = "repmesh/12";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -257,10 +258,11 @@ public final class Wire {
               (m, out) -> out.number(m.askedMillis())),
           new Form<>(
               LastPage.class,
-              in -> new LastPage(in.number(), in.number()),
+              in -> new LastPage(in.number(), in.number(), in.upTo(News.TELLING_ROUNDS)),
               (m, out) -> {
                 out.number(m.askedMillis());
                 out.number(m.stampMillis());
+                out.number(m.roundsLeft());
               }),
           new Form<>(
               DraftCopy.class,

@@ -354,6 +354,21 @@ class DecisionEngineTest {
   }
 
   @Test
+  void aLiftWaitsForAsLongAsTooFewNodesAreTellingWhatWasHeldBack() {
+    TestNode large = TestNode.open(Rules.DEFAULT, 200);
+    large.tell(ATTACK, 0, 42);
+    large.pass(1_000);
+    large.engine.setToldUntil(large.nowMillis);
+    large.tell(CLEAR, 100, 142);
+
+    large.pass(16_000);
+    assertThat(large.heard()).isEqualTo(BLOCK);
+    large.engine.setToldUntil(large.nowMillis);
+    large.pass(1_100);
+    assertThat(large.heard()).isNotEqualTo(BLOCK);
+  }
+
+  @Test
   void aNodeThatIsNotFreshWaitsForNoLift() {
     node.tell(ATTACK, 0, 21);
     node.engine.stopTally();

@@ -34,7 +34,9 @@ class FreshnessTest {
   private Follower node;
   private Probes probes;
   private Judgement judgement;
+  private TellingRounds rounds;
   private Freshness freshness;
+  private int peersRoundsLeft;
   private long peersLagMillis = Integer.MAX_VALUE;
 
   @BeforeEach
@@ -46,22 +48,33 @@ class FreshnessTest {
     node = new Follower(roster, profile, new MemoryDisk());
     probes = new Probes(node.self);
     judgement = new Judgement(node.self, Rules.DEFAULT, () -> 0, (_, _, _) -> {});
+    rounds = new TellingRounds(node.self);
     freshness =
         new Freshness(
-            node.self, node.gossip, probes, judgement, judgement.decisions().lane(), said::add);
+            node.self,
+            node.gossip,
+            probes,
+            rounds,
+            judgement,
+            judgement.decisions().lane(),
+            said::add);
   }
 
   @Test
-  void whereVerdictsAreHeldBackATallyThatHasJustBegunDoesNotMakeANodeFresh() {
+  void whereVerdictsAreHeldBackATallyCountsOnlyOnceMostSeatsAreThroughTheirRoundsOfTelling() {
     start(Seats.roster(1, 1, 1), Profile.scaledDown(8, 1, 1));
-    for (int left = 50; left > 0 && !freshness.hasWholeEvidence(); left--) {
-      hearPeersFor(200, 0);
-    }
-    hearPeersFor(3_000, 0);
+    peersRoundsLeft = 1;
+    hearPeersFor(20_000, 0);
+    assertThat(freshness.hasWholeEvidence()).isTrue();
     assertThat(said).isEmpty();
 
+    peersRoundsLeft = 0;
     hearPeersFor(600, 0);
     assertThat(said).containsExactly(FRESH);
+
+    peersRoundsLeft = 2;
+    hearPeersFor(8_200, 0);
+    assertThat(said).containsExactly(FRESH, STALE);
   }
 
   @Test
@@ -197,6 +210,7 @@ class FreshnessTest {
     if (stampMillis > head.stampMillis() + 100) {
       Page page = Pages.after(node.self.roster(), head, 1, stampMillis, 0).getFirst();
       node.gossip.pulled(peer, new Message.Pulled(List.of(page.bulletin()), 1));
+      rounds.heard(peer, peersRoundsLeft, stampMillis);
     }
   }
 }

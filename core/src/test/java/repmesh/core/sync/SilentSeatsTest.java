@@ -32,7 +32,8 @@ class SilentSeatsTest {
     long askedAt = node.wallMillis();
     node.uptimeMillis += 20_000;
     answer(1, 11, 0);
-    IntStream.range(1, 11).forEach(it -> silentSeats.take(it, new LastPage(node.uptimeMillis, 0)));
+    IntStream.range(1, 11)
+        .forEach(it -> silentSeats.take(it, new LastPage(node.uptimeMillis, 0, 0)));
 
     assertThat(silentSeats.extend(0)).isEqualTo(askedAt);
   }
@@ -79,7 +80,7 @@ class SilentSeatsTest {
     node = new Follower(Seats.roster(sites));
     var probes = new Probes(node.self);
     probes.tick();
-    return new SilentSeats(node.self, node.gossip, probes);
+    return new SilentSeats(node.self, node.gossip, probes, new TellingRounds(node.self));
   }
 
   private void ask() {
@@ -90,6 +91,7 @@ class SilentSeatsTest {
 
   private void answer(int from, int to, long stampMillis) {
     long asked = node.sent(AskLastPage.class).getFirst().askedMillis();
-    IntStream.range(from, to).forEach(it -> silentSeats.take(it, new LastPage(asked, stampMillis)));
+    IntStream.range(from, to)
+        .forEach(it -> silentSeats.take(it, new LastPage(asked, stampMillis, 0)));
   }
 }

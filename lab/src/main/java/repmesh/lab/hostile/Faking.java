@@ -49,7 +49,7 @@ final class Faking {
         onward.pass(
             peer,
             message instanceof LastPage last
-                ? new LastPage(last.askedMillis(), stampMillis)
+                ? new LastPage(last.askedMillis(), stampMillis, 0)
                 : message);
       }
     };

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.inquiry.Exhibit;
 import repmesh.core.inquiry.Explanation;
@@ -19,6 +21,8 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
+import repmesh.lab.hostile.Pact;
+import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Physics;
@@ -104,6 +108,53 @@ class UntoldVerdictsTest {
 
     assertThat(rest).noneMatch(it -> it.node().status().writable());
     assertThat(rest).allMatch(it -> RunningMesh.blocks(it, ATTACKER));
+  }
+
+  /** The first node to tally has every recent page, and the others then get no CPU for a while. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4_000})
+  void afterARestartOfAllNoNodeIsFreshUntilAbsentAccusersHaveBeenSpokenFor(int starvedMillis) {
+    RunningMesh mesh = start(Rules.DEFAULT);
+    for (Machine sensor : mesh.machines(0, 4)) {
+      accuse(mesh, sensor);
+      mesh.runFor(8_000);
+    }
+    mesh.machines(0, 4).forEach(Machine::kill);
+    mesh.machines(4, 8).forEach(sensor -> accuse(mesh, sensor));
+    mesh.machines(4, SEATS).forEach(Machine::kill);
+    mesh.runFor(12_000);
+
+    List<Machine> back = mesh.machines(8, SEATS);
+    back.forEach(Machine::start);
+    Predicate<Machine> tallies = it -> it.node().hasWholeEvidence();
+    mesh.world().timeline().runUntil(() -> back.stream().anyMatch(tallies), 20_000);
+    List<Machine> starved = back.stream().filter(tallies.negate()).toList();
+    starved.forEach(Machine::pause);
+    mesh.world().timeline().after(starvedMillis, () -> starved.forEach(Machine::resume));
+
+    assertEachTurnsFreshWithTheBlock(mesh, back);
+  }
+
+  @Test
+  void liarsWhoseLogsAlwaysOweSomethingDoNotKeepTheMeshFromTurningFresh() {
+    RunningMesh mesh = start(Rules.DEFAULT);
+    mesh.machines(0, 8).forEach(sensor -> accuse(mesh, sensor));
+    mesh.machines(0, SEATS).forEach(Machine::kill);
+    var pact = new Pact(0, World.EPOCH_MILLIS, 0, 0, Rules.DEFAULT.memoryMillis());
+    mesh.machines(28, SEATS).forEach(it -> it.corrupt(List.of(Trick.LEAVE_UNTOLD), pact));
+    mesh.runFor(12_000);
+
+    mesh.machines(8, SEATS).forEach(Machine::start);
+
+    assertEachTurnsFreshWithTheBlock(mesh, mesh.machines(8, 28));
+  }
+
+  private static void assertEachTurnsFreshWithTheBlock(RunningMesh mesh, List<Machine> nodes) {
+    for (int left = 800; left > 0 && !nodes.stream().allMatch(Machine::saysFresh); left--) {
+      mesh.runFor(50);
+      assertThat(nodes).allMatch(it -> !it.saysFresh() || RunningMesh.blocks(it, ATTACKER));
+    }
+    assertThat(nodes).allMatch(RunningMesh::isFresh);
   }
 
   private static RunningMesh start(Rules rules) {

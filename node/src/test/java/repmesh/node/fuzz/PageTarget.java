@@ -69,7 +69,12 @@ final class PageTarget implements Target {
     }
     assertThat(
             ByteWriter.encode(
-                new News(news.items().reversed(), news.notices(), news.excerpts(), news.behind())
+                new News(
+                        news.items().reversed(),
+                        news.notices(),
+                        news.excerpts(),
+                        news.behind(),
+                        news.roundsLeft())
                     ::write))
         .isEqualTo(input);
     assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
@@ -82,7 +87,8 @@ final class PageTarget implements Target {
         news.items().stream().sorted(Comparator.comparing(News.Item::toString)).toList(),
         news.notices(),
         news.excerpts(),
-        news.behind());
+        news.behind(),
+        news.roundsLeft());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */

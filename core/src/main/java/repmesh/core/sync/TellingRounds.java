@@ -1,0 +1,102 @@
+package repmesh.core.sync;
+
+import static repmesh.core.log.News.TELLING_ROUNDS;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.function.LongPredicate;
+import repmesh.core.host.Self;
+
+/**
+ * Tells up to when the mesh has told all that matters. Held-back verdicts are told only by nodes
+ * that tally, so recent logs do not show that. A node whose tally starts goes through two rounds,
+ * and each of its pages says how many are left.
+ *
+ * <pre>
+ * left  it tells, for itself and for the silent logs that it holds
+ * 2     what its evidence calls for, and their last seconds
+ * 1     what those made warm, once most seats are through the first round
+ * 0     whatever comes due, as it does
+ * </pre>
+ *
+ * <p>Any majority has an honest holder of each log, but for the odds of a sample. And it can do
+ * without the liars and the dead, so neither can hold it up.
+ */
+public final class TellingRounds {
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  private final Self self;
+
+  // By seat, the latest mesh time at which it was through the first round, and through both.
+  private final Int2LongMap throughFirstMillis = new Int2LongOpenHashMap();
+  private final Int2LongMap throughBothMillis = new Int2LongOpenHashMap();
+
+  private int left = TELLING_ROUNDS;
+
+  // In mesh time.
+  private long firstBeganMillis = NOT_YET;
+  private long beganMillis = NOT_YET;
+
+  public TellingRounds(Self self) {
+    this.self = self;
+  }
+
+  /** How many this node has yet to finish. */
+  public int left() {
+    return holdsBack() ? left : 0;
+  }
+
+  /** The seat had so many left at that time, and its log is here up to then. */
+  public void heard(int seat, int roundsLeft, long millis) {
+    if (roundsLeft < TELLING_ROUNDS) {
+      throughFirstMillis.mergeLong(seat, millis, Math::max);
+    }
+    if (roundsLeft == 0) {
+      throughBothMillis.mergeLong(seat, millis, Math::max);
+    }
+  }
+
+  /**
+   * For a node that has weighed all the news that it has.
+   *
+   * @param hasToldAll whether it has told all that was due at a given time
+   */
+  public void advance(LongPredicate hasToldAll) {
+    long now = self.nowMillis();
+    if (left == 0) {
+      return;
+    }
+    firstBeganMillis = Math.min(firstBeganMillis, now);
+    if (beganMillis == NOT_YET) {
+      boolean mayBegin =
+          left == TELLING_ROUNDS || byMost(throughFirstMillis, true) >= firstBeganMillis;
+      beganMillis = mayBegin ? now : NOT_YET;
+    } else if (hasToldAll.test(beganMillis)) {
+      left--;
+      beganMillis = NOT_YET;
+    }
+  }
+
+  /** The tally has stopped. */
+  void restart() {
+    left = TELLING_ROUNDS;
+    firstBeganMillis = NOT_YET;
+    beganMillis = NOT_YET;
+  }
+
+  /** The mesh time up to which most seats were through both, or no limit if all is always told. */
+  long toldMillis() {
+    return holdsBack() ? byMost(throughBothMillis, left == 0) : Long.MAX_VALUE;
+  }
+
+  private long byMost(Int2LongMap throughMillis, boolean isThrough) {
+    long ownMillis = isThrough ? self.nowMillis() : 0;
+    return self.roster()
+        .reachedByMost(
+            seat -> seat.number() == self.number() ? ownMillis : throughMillis.get(seat.number()));
+  }
+
+  private boolean holdsBack() {
+    return self.profile().holdsBack(self.roster().seatCount());
+  }
+}
