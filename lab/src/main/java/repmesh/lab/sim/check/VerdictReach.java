@@ -100,8 +100,9 @@ final class VerdictReach implements Clients.Listener {
   }
 
   private boolean isOutOfReach(Request request, Stored stored, List<Machine> seats) {
+    // A cut that gives way to another in the same instant has let nothing through.
     if (stored.onAnIsland
-        && sinceMillis(request) == NOT_YET
+        && sinceMillis(request) >= world.nowMillis()
         && isOnAnIsland(request.machine(), seats)) {
       return true;
     }
