@@ -3,6 +3,7 @@ package repmesh.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
@@ -72,6 +73,22 @@ class SilentSeatsTest {
     answer(1, 1_000, 0);
     ask();
     assertThat(node.sent(AskLastPage.class)).hasSize(999);
+  }
+
+  @Test
+  void theSampleThatIsAskedIsTheOneThatIsJudgedAlsoOnceItHasBeenDrawnAgain() {
+    start(1_000);
+    var probes = new Probes(node.self);
+    silentSeats = new SilentSeats(node.self, node.gossip, probes, new TellingRounds(node.self));
+    List<Integer> first = probes.sampledSeats();
+    node.uptimeMillis += 20_000;
+    probes.tick();
+    assertThat(first).isNotEqualTo(probes.sampledSeats());
+
+    node.addressees.clear();
+    ask();
+
+    assertThat(node.addressees).containsExactlyInAnyOrderElementsOf(probes.sampledSeats());
   }
 
   private SilentSeats start(int seats) {
