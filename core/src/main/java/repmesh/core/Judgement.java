@@ -197,6 +197,11 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public void open() {
+    decisions.open(self.nowMillis());
+  }
+
+  @Override
   public long papersDigest() {
     return papersDigest.getAsLong();
   }

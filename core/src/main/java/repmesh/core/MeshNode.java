@@ -201,7 +201,9 @@ public final class MeshNode implements Inbox {
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     Bulletin ownLast = recent.last(self.number());
-    self.lastRanAt(ownLast == null ? 0 : ownLast.header().stampMillis());
+    long lastRanMillis = ownLast == null ? 0 : ownLast.header().stampMillis();
+    self.lastRanAt(lastRanMillis);
+    judgement.decisions().lastRanAt(lastRanMillis);
   }
 
   /** Does what is due, and returns the uptime at which to call again at the latest. */

@@ -44,6 +44,9 @@ public final class DecisionEngine implements Evidence, Demand {
   /** How long before a change of roster a quorum may have been found, and not yet have spread. */
   private static final long SPREADING_MILLIS = 30_000;
 
+  /** Time for a block to reach the disk of every node. */
+  private static final long SAVING_MILLIS = 5_000;
+
   private static final long OVERDUE_MILLIS = 3_000;
 
   private static final int EXPIRIES_PER_TICK = 2_000;
@@ -72,6 +75,9 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
+
+  /** When the node last ran, until it is fresh again. */
+  private long lastRanMillis;
 
   public DecisionEngine(
       Rules rules, Roster roster, int ownSeat, RandomGenerator random, Listener listener) {
@@ -172,15 +178,22 @@ public final class DecisionEngine implements Evidence, Demand {
     return scales.isCurrent() && reviews.owesALiftFrom(millis);
   }
 
-  /** Until the node is fresh for the first time, only local decisions show. */
+  /** Until the node is fresh for the first time, or is opened, only local decisions show. */
   public void setFresh(boolean fresh, long nowMillis) {
     isFresh = fresh;
     ownTally.setWaitsToLift(fresh);
-    if (fresh && !states.isOpen()) {
+    if (fresh) {
+      lastRanMillis = 0;
+      open(nowMillis);
+    }
+    states.useLog();
+  }
+
+  public void open(long nowMillis) {
+    if (!states.isOpen()) {
       table.tick(Integer.MAX_VALUE, nowMillis);
       states.open();
     }
-    states.useLog();
   }
 
   /** Called every 50 ms or so. */
@@ -211,6 +224,10 @@ public final class DecisionEngine implements Evidence, Demand {
   /** Does a little of the tick, and tells whether there is more. */
   public boolean step(long nowMillis) {
     return reviews.step(nowMillis);
+  }
+
+  public void lastRanAt(long millis) {
+    lastRanMillis = millis;
   }
 
   /** Merges back what was saved on this disk, and returns what keeps it there from now on. */
@@ -451,6 +468,11 @@ public final class DecisionEngine implements Evidence, Demand {
     @Override
     public boolean tallies() {
       return scales.isCurrent();
+    }
+
+    @Override
+    public boolean mayBeHalfSaved(Quorums held) {
+      return held.blocks() && Math.abs(held.sinceMillis() - lastRanMillis) < SAVING_MILLIS;
     }
 
     @Override

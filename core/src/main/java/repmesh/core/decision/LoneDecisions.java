@@ -50,6 +50,9 @@ final class LoneDecisions {
     /** Whether all the evidence is here. */
     boolean tallies();
 
+    /** Whether the node is starting, and made the block in the last moments before it stopped. */
+    boolean mayBeHalfSaved(Quorums held);
+
     void withdraw(Prefix prefix, long nowMillis);
   }
 
@@ -118,8 +121,11 @@ final class LoneDecisions {
       for (PeerFeed feed : feeds) {
         deniers += denies(feed, one, held) ? 1 : 0;
       }
-      boolean isDenied =
-          deniers > Math.max(liarsAtMost, feeds.size() / 2) && !owner.couldCarry(held, nowMillis);
+      // In an outage most may never answer. They may hold an older block, but one that a power
+      // loss overtook must go before the node is fresh, and not when they are back.
+      int enough =
+          owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, feeds.size() / 2);
+      boolean isDenied = deniers > enough && !owner.couldCarry(held, nowMillis);
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {

@@ -55,7 +55,6 @@ final class EvidenceLag {
   private boolean isPulling;
   private boolean isStuck;
 
-  /** How many seats the last poll of heads had to ask. */
   private int sufficientSize;
 
   // Each is an uptime.
@@ -103,6 +102,11 @@ final class EvidenceLag {
   /** When the last poll of heads began. Those who answer one first send any newer roster. */
   long headsPolledMillis() {
     return headsPolledMillis;
+  }
+
+  /** How many seats the last poll of heads had to ask. */
+  int sufficientSize() {
+    return sufficientSize;
   }
 
   long credibilityPolledMillis() {

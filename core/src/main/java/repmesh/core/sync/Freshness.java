@@ -236,6 +236,10 @@ public final class Freshness {
         && !lane.holdsADeniedDecision(self.nowMillis())) {
       become(Condition.FRESH);
     }
+    // It has caught up itself, and waits only for the others.
+    if (condition == Condition.STALE && evidence.tallies()) {
+      tallier.open();
+    }
     // A node that works through a backlog is not current yet, but is not cut off.
     long workedMillis = gossip.isFollowing() ? evidence.pulledMillis() : now;
     progressedMillis = Math.max(progressedMillis, Math.min(answeredMillis, workedMillis));
@@ -261,8 +265,12 @@ public final class Freshness {
     boolean hurries = now - talliedMillis() > PROMPT_MILLIS;
     boolean hasTheOldDecisions =
         !isAway || now - lane.currentMillis() <= MOST_LAG_MILLIS || laneSample.hasReadAMajority();
-    laneSample.resize(
-        hurries, !hasTheOldDecisions && (evidence.tallies() || evidence.isReadyToTally()));
+    boolean needsAMajority =
+        !hasTheOldDecisions && (evidence.tallies() || evidence.isReadyToTally());
+    if (needsAMajority) {
+      laneSample.takeInUpTo(evidence.sufficientSize());
+    }
+    laneSample.resize(hurries, needsAMajority);
     lane.ask(self::send, hurries, now, self.nowMillis());
     return hasTheOldDecisions;
   }

@@ -64,6 +64,20 @@ public final class LaneSample {
     rest();
   }
 
+  /**
+   * A poll has needed so many seats. With too few in reach for a majority, the lane need not wait
+   * to find that too.
+   */
+  void takeInUpTo(int size) {
+    Sample members = lane.members();
+    if (members.size() < size
+        && count(self::isLinked) < members.majority()
+        && !isGettingOn(self.uptimeMillis())) {
+      lane.resize(members.resized(Math.min(size, 2 * members.size())));
+      rest();
+    }
+  }
+
   /** The lane is not in use, so it cannot be found too narrow. */
   void rest() {
     resizedMillis = self.uptimeMillis();

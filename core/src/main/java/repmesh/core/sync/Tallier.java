@@ -39,5 +39,8 @@ public interface Tallier {
 
   void setFresh(boolean fresh);
 
+  /** Shows the pooled decisions, though the node has never been fresh. */
+  void open();
+
   long papersDigest();
 }

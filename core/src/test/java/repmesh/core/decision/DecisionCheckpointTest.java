@@ -97,6 +97,24 @@ class DecisionCheckpointTest {
     assertThat(wasDenied).isEqualTo(blocks == 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, true", "10000, false"})
+  void withHalfThePeersAwayABlockWithoutVotesIsDeniedOnlyIfTheNodeStoppedJustAfterIt(
+      long ranOnMillis, boolean isDenied) {
+    after.engine.lastRanAt(START_MILLIS + ranOnMillis);
+    before.tell(ATTACK, 0, 3);
+    checkpoint.save(before.nowMillis);
+    after.engine.restore(disk, START_MILLIS);
+    after.engine.lane().restart(Sample.draw(TestNode.roster(10), 0, 9, new SplittableRandom(1)));
+    TestNode empty = TestNode.open(Rules.DEFAULT, 10);
+    for (int tick = 0; tick < 20; tick++) {
+      after.pass(TestNode.TICK_MILLIS);
+      after.read(peer -> peer <= 4 ? empty : null);
+    }
+
+    assertThat(after.engine.lane().holdsADeniedDecision(after.nowMillis)).isEqualTo(isDenied);
+  }
+
   @Test
   void peersThatAreBehindTakeNoBlockFromANodeWhoseEvidenceIsStillComing() {
     blockAndSave(0, 1);

@@ -78,6 +78,18 @@ class FreshnessTest {
   }
 
   @Test
+  void aNodeThatGaveUpSyncingShowsItsBlocksOnceItTalliesThoughItIsNotFreshYet() {
+    start(Seats.roster(1, 1, 1), Profile.scaledDown(8, 1, 1));
+    peersRoundsLeft = 2;
+    node.uptimeMillis += 31_000;
+
+    hearPeersFor(5_000, 0);
+
+    assertThat(said).containsExactly(STALE);
+    assertThat(stateAfterAnAccusation()).isEqualTo(State.BLOCK);
+  }
+
+  @Test
   void aSeatThatDoesNotCountYetTurnsFreshOnlyAfterThoseThatDo() {
     Roster four = Seats.roster(1, 1, 1, 1);
     long now = Follower.START_MILLIS;

@@ -82,6 +82,16 @@ class LaneSampleTest {
   }
 
   @Test
+  void itWidensAtOnceToWhatAPollNeededButOnlyIfTooFewAreInReach() {
+    IntStream.range(0, 5).forEach(_ -> laneSample.takeInUpTo(256));
+    assertThat(lane.members().size()).isEqualTo(128);
+
+    node.unlinked.addAll(sample.resized(3_000).seats());
+    IntStream.range(0, 5).forEach(_ -> laneSample.takeInUpTo(256));
+    assertThat(lane.members().size()).isEqualTo(256);
+  }
+
+  @Test
   void pausesDoNotWidenIt() {
     for (int pause = 0; pause < 8; pause++) {
       runFor(5_000);

@@ -149,6 +149,21 @@ class UntoldVerdictsTest {
     assertEachTurnsFreshWithTheBlock(mesh, mesh.machines(8, 28));
   }
 
+  @Test
+  void aHoldThatNobodyCouldRenewIsBackBeforeAnyNodeIsFresh() {
+    RunningMesh mesh = start(new Rules(0.21, 90_000, 20_000));
+    mesh.machines(0, 12).forEach(sensor -> accuse(mesh, sensor));
+    mesh.runFor(40_000);
+    mesh.machines(12, 24).forEach(sensor -> accuse(mesh, sensor));
+    Runnable heal = mesh.world().network().cut(mesh.machines(0, SEATS / 2), Way.BOTH);
+    mesh.runFor(75_000);
+    assertThat(mesh.machines(0, SEATS)).noneMatch(it -> RunningMesh.blocks(it, ATTACKER));
+
+    heal.run();
+
+    assertEachTurnsFreshWithTheBlock(mesh, mesh.machines(0, SEATS));
+  }
+
   private static void assertEachTurnsFreshWithTheBlock(RunningMesh mesh, List<Machine> nodes) {
     for (int left = 800; left > 0 && !nodes.stream().allMatch(Machine::saysFresh); left--) {
       mesh.runFor(50);
