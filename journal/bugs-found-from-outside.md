@@ -142,7 +142,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | bug | why no check saw it sooner | fix | test |
 |---|---|---|---|
 | After a stall or restart of the whole mesh, liars topped up an old clear, and up to 22 of 29 nodes dropped a block for seconds, until its quiet accusers spoke. Real processes | A test demanded that a node which is not fresh wait for no lift. That was right while accusers told all. No seed stalls the mesh just as liars clear | Where accusers may be quiet, a lift always waits, waits anew when the tally starts again, and keeps the node from turning fresh. That cures the stall, and not always the restart: see below | `DecisionEngineTest.afterAStallOfTheWholeMesh...` |
-| At the same moments, nodes said fresh before untold verdicts were told | One seed in 4,000 | There a tally counts only once it has run for as long as a lift waits. That narrows it: see below | `FreshnessTest.whereVerdictsAreHeldBack...` |
+| At the same moments, nodes said fresh before untold verdicts were told | One seed in 4,000 | A wait of 3.3 s only narrowed it. A tally now counts once most seats are through [two rounds of telling](rounds-of-telling.md) | `FreshnessTest.whereVerdictsAreHeldBack...` |
 | When a cut healed, nodes took the far side's lift from their samples before their own quiet accusers had heard of the clears | The wait belonged to the own tally alone, which we thought was enough | An attested lift waits too | `DecisionLaneTest` |
 | A new seat had its evidence before the others after an outage, and said fresh without a lift at 21.3%, which it leaves to them | One seed in 3,500 | A node that does not count turns fresh only by its sample | `FreshnessTest.aSeatThatDoesNotCountYet...` |
 | Nodes that were still syncing found a quorum by a roster that they were about to learn was old, and spread it | The lane was tested with a roster that stood still | A node tallies only once it has the old decisions, and every poll brings the roster | seeds |
@@ -155,19 +155,14 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | One node blocked on a vote that a forker had shown to it alone. Its peers all backed the block, but an agreement took 7 notices, and only 6 seats could write | Notices travelled only in pages. The test of a node that cannot write had one such node | While too few write, the others send their notices over the links. Withdrawing the block would have needed no message, but only expiry or clears may lift one | `SeatsThatCannotWriteTest` |
 | A node that had restarted blocked alone. We put it down to its weights, which were right. A liar's unwitnessed pages had left every node's memory, so this one stuck at page 8 of 82. The liar then gave it another page 9, and no proof of that fork can be made | Only a scaled mesh forgets news so soon, and the liar had to restart too | A log that a node has given up counts for nothing in its own tally, until it reaches the page that its sample had | `UnwitnessedPagesTest` |
 | The same liar handed out those pages one by one, and two restarted nodes never tallied or said `repaired` | It lay behind the last, in the same seed | Once no more logs are missing than can be liars', only a finished log is progress | `UnwitnessedPagesTest` |
+| After an outage in which nobody could renew a hold, nodes said fresh without the block until its quiet verdicts were told | It takes an outage as long as a life | The same rounds | `UntoldVerdictsTest.aHoldThatNobodyCouldRenew...` |
+| In a large outage a node stayed `syncing` for good. It asked the silent seats of its first sample, and waited for answers from the one that it had drawn since | The two are the same until a sample is unlucky | It asks the one that it judges | `SilentSeatsTest.theSampleThatIsAsked...` |
+| A node that had restarted behind a cut showed no block for over 10 s after the heal. Its lane doubled three times, 1.5 s apart, to find a bare majority, and it showed nothing until it was fresh | It takes a restart, a cut of 30 s and an outage together | The lane widens at once to what the poll of heads needed, and a stale node shows its blocks once it tallies | `LaneSampleTest.itWidensAtOnce...`, `FreshnessTest.aNodeThatGaveUpSyncing...` |
+| A node turned fresh with a block whose deciding votes a power loss had taken, and withdrew it when one more peer came back to deny it | It takes a power loss within a second of the block, and then an outage | For a block of its last 5 s, a starting node needs only more deniers than can be liars. Our first try did that for any block, and dropped one that the whole mesh had held (`RestartKeepsBlocksTest`) | `DecisionCheckpointTest.withHalfThePeersAway...` |
 
 ## Not mended
 
-The first seven are wrong answers that a seed or a tester has shown. Most changes reshuffle the seeds. Unless a commit is named, they are those of `f65f4def`, give or take three small commits.
-
-- **After a restart of the whole mesh during a cut, a node can say fresh before the far side's untold verdicts are passed on** (`--profile mixed`, seed 4275).
-  A fixed wait cannot cure that. The tally should count only once the silent logs have been spoken for.
-- **The same with real processes.** After all 36 nodes of a scaled mesh were killed and started, with quiet or cold accusers slow to return, 12 of 29 honest nodes said fresh without a block for about 2 s
-  (`42b671ff`; before the wait, 21 for 13 s). That machine was short of CPU. Three other runs, on `3e905993` and `42b671ff`, had no violation. Liars' clears can be part of it, so this touches promise 3.
-- **When every node is stale for a life, nobody renews a hold,** and it [ends early](untold-verdicts.md).
-- **A node can turn fresh with a block from its disk whose deciding votes a power loss has taken,** and withdraw it 4 s later (`--profile mixed`, seed 3005).
-- **After a restart of the whole mesh in a large outage, a node can stay `syncing` for over 20 s** while others are fresh (`--profile scaled`, seed 952 on `1e41e8d0`). It was not ready to tally, and its lane did not widen. Not traced further.
-- **`--profile scaled`, seed 48 on `42b671ff`, has a block over 10 s late.** Not traced.
+- **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
 - **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
   links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.
 - **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.

@@ -118,8 +118,8 @@ Liars can fill the queue. A node does not count what it has no room to send on, 
   millions of excerpts, about as many as the buckets allow in a life. A hold that misses its renewal ends up to one
   life early, at all nodes alike.
 - **While every node is stale, nobody renews a hold,** neither reporter nor holder, since both go by a current tally. If that outlasts the hold
-  that was told, the block ends early, and nodes turn fresh without it before the quiet verdicts are told. Scaled seed 82 fails so, with a life of 36 s.
-  It is not fixed. A reporter could tell its quiet verdicts whenever its own table's hold is due for renewal, current or not. But an overloaded mesh
+  that was told, stale nodes drop the block. It is back [before any is fresh](rounds-of-telling.md), unless its quiet verdicts are by then over a life old and can no longer be told.
+  The hold is then short by up to a life, at all nodes alike. A reporter could tell its quiet verdicts whenever its own table's hold is due for renewal, current or not. But an overloaded mesh
   tallies no renewal, and would then be told every quiet verdict. That needs measuring on the rig first.
 - **Colluders can make prefixes warm** while many seats are away, and so empty the buckets of honest logs. A real
   attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s. So does a site that dies

@@ -1,0 +1,50 @@
+# Knowing that all has been told
+
+## The problem
+
+A verdict that is held back is told when some node's tally shows that it is wanted: its reporter's, or that of a holder of its log.
+After a restart or a stall of the whole mesh nobody tallies. The first node that does again has every recent page, and lacks those verdicts.
+It said `fresh` without a block, or lifted one on old clears that liars had topped up.
+
+A tester found it with real processes. The first answer was a wait of 3.3 s from the start of the node's own tally. On a starved machine
+12 of 29 nodes were still wrong for about 2 s, since the wait was on the wrong node's clock.
+
+## Options
+
+| option | outcome |
+|---|---|
+| A longer wait | Any wait is too short for some machine |
+| Count only pages that are not marked as behind | On paper. That mark is about a reporter's own verdicts, and says nothing of the logs that it holds |
+| Mark a page whenever its reporter owes an excerpt | On paper. A liar's log can owe without end, and every node holds some liar's |
+| One round | On paper. The last seconds of dead logs can be what makes a prefix warm, and only then are its older verdicts due |
+| **Two rounds, shown in each page** | Chosen. [The rule](../docs/telling.md#after-a-restart) |
+
+Two are enough: after the first, under 12 points of any prefix are untold, so one that has 21% is warm, and the second tells all of it.
+The count shares a byte with the mark. In a mesh that runs every page says 0, so a node that restarts alone waits for nobody.
+
+The rule also holds for a node that is fresh already. Had it applied only at a start, a few survivors of a restart would have
+stayed fresh, and with the liars could have made the others fresh through their samples.
+
+## What was measured
+
+| what | result |
+|---|---|
+| real processes: 36 nodes of a scaled mesh on six busy cores are killed just after liars have cleared, and the accusers start 20 s after the rest | no wrong answer in one run |
+| simulated, `UntoldVerdictsTest`: the first node to tally has the others paused for 4 s | fresh without the block with the wait, never with the rounds |
+
+Nothing has been measured at 3,000 seats. There the two rounds should take two or three heartbeats of 2 s, and up to 5 s more each if liars sit on verdicts that are wanted (model).
+
+## Wrong guesses
+
+- **Mixed seed 4275 was put down to this, and failed just the same with the rounds.** The page had never left an island. The check had taken a heal
+  of 0 ms, between two cuts, for the end of the island.
+- **A first test, with slow disks, passed without the rounds.** It takes a node that is quicker than the rest, so the test now pauses the others.
+- We hoped to delete two more rules. A lift that is waiting still puts off `fresh`, since liars can top up clears just after the rounds.
+  And a node that was cut off still waits 2 s, which is about its own news, and applies to small meshes too.
+
+## What is left
+
+- **While most seats are too slow to tally, every node is stale,** also one that keeps up.
+- A majority may lack an honest holder of some log. With liars at 20% and a bare majority, that is about one in a million for a page that all 40 witnesses hold, and one in 2,000 for one that only 21 do (model).
+  The block then comes when a holder has caught up.
+- A round does not wait for a log whose bucket is empty, nor check that the pages which carried excerpts have reached this node. It has later pages of most seats by then.
