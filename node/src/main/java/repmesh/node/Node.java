@@ -147,6 +147,9 @@ public final class Node implements AutoCloseable {
 
   private Map<String, Long> gauges(Config config) {
     var gauges = new HashMap<>(network.counts());
+    network
+        .messagesSent()
+        .forEach((kind, count) -> gauges.put("messages_sent_total/" + kind, count));
     File data = config.dataDir().toFile();
     gauges.put("disk_free_bytes", data.getUsableSpace());
     gauges.put("disk_size_bytes", data.getTotalSpace());

@@ -354,6 +354,11 @@ public final class Wire {
     return isAmong(URGENT, frame);
   }
 
+  /** The name of the message in a frame that {@link #encode} has made. */
+  public static String kindOf(byte[] frame) {
+    return TYPES.get(frame[0] & 0xff).getSimpleName();
+  }
+
   private static boolean isAmong(List<Class<?>> types, byte[] frame) {
     return frame.length > 0
         && (frame[0] & 0xff) < TYPES.size()

@@ -61,7 +61,7 @@ public final class Api implements AutoCloseable {
    * @param coreThread the only thread on which {@code node} and {@code gauges} are called
    * @param events must have heard the node from its start
    * @param gauges more numbers for {@code /metrics}; a name that ends in {@code _total} is a
-   *     counter
+   *     counter, and what follows a slash is its label {@code kind}
    */
   public record Backing(
       Executor coreThread,

@@ -60,7 +60,7 @@ final class MetricsRoute {
 
   private void putNode(Glance glance, Exposition out) {
     Status status = glance.status;
-    glance.gauges.forEach(out::put);
+    glance.gauges.forEach((name, value) -> putGauge(name, value, out));
     status.counts().forEach((name, count) -> out.put(name + "_total", count));
     for (Condition condition : Condition.values()) {
       out.put("state", "state", Json.word(condition), condition == status.condition() ? 1 : 0);
@@ -78,6 +78,15 @@ final class MetricsRoute {
     out.put("clock_error_seconds", status.clockErrorMillis() / 1e3);
     out.put("core_wait_seconds", surveyor.coreWaitMillis() / 1e3);
     out.put("roster_version", (double) glance.rosterVersion);
+  }
+
+  private static void putGauge(String name, long value, Exposition out) {
+    int slash = name.indexOf('/');
+    if (slash < 0) {
+      out.put(name, (double) value);
+    } else {
+      out.put(name.substring(0, slash), "kind", name.substring(slash + 1), (double) value);
+    }
   }
 
   private static void putDecisions(Events.Census census, Exposition out) {

@@ -1,12 +1,15 @@
 package repmesh.node.net;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,7 +38,8 @@ public final class Network implements Links, AutoCloseable {
   static final long MAX_HELD_BYTES = 32 << 20;
 
   /**
-   * How long a turn reads frames of each priority, so a flood of one leaves time for the others.
+   * How long a turn reads frames of each priority, so a flood of one leaves time for the others. It
+   * is CPU time: on a busy machine the thread may be put off for longer after any one frame.
    */
   private static final long SLICE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
@@ -52,6 +56,11 @@ public final class Network implements Links, AutoCloseable {
   private static final long BEAT_NANOS_PER_SEAT = 120_000;
 
   private static final long LONGEST_BEAT_NANOS = TimeUnit.MILLISECONDS.toNanos(12);
+
+  /** Waiting for the disk takes no CPU time either, so a slice outlasts its time only so far. */
+  private static final int MOST_WAITING_FRAMES = 32;
+
+  private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final CoreThread thread;
   private final Traffic traffic = new Traffic();
@@ -113,7 +122,7 @@ public final class Network implements Links, AutoCloseable {
       traffic.messagesDropped++;
       return;
     }
-    traffic.messagesOut++;
+    traffic.messagesOutByKind.computeIfAbsent(Wire.kindOf(lastFrame), _ -> new long[1])[0]++;
     peer.outbox.add(lastFrame);
     if (peer.link != null) {
       peer.link.used();
@@ -155,11 +164,17 @@ public final class Network implements Links, AutoCloseable {
         Map.entry("link_received_bytes_total", traffic.bytesIn),
         Map.entry("link_sent_bytes_total", traffic.bytesOut),
         Map.entry("messages_received_total", traffic.messagesIn),
-        Map.entry("messages_sent_total", traffic.messagesOut),
         Map.entry("messages_dropped_total", traffic.messagesDropped),
         Map.entry("messages_shed_total", traffic.messagesShed),
         Map.entry("link_held_in_bytes", traffic.heldInBytes),
         Map.entry("link_held_out_bytes", traffic.heldOutBytes));
+  }
+
+  /** How many messages of each kind have been sent. */
+  public Map<String, Long> messagesSent() {
+    var sent = new TreeMap<String, Long>();
+    traffic.messagesOutByKind.forEach((kind, count) -> sent.put(kind, count[0]));
+    return sent;
   }
 
   /** Ends every link and the turns, without a word to the inbox. */
@@ -201,10 +216,17 @@ public final class Network implements Links, AutoCloseable {
   }
 
   private void deliver(Priority priority, FairQueue readers, int leastFrames, long sliceNanos) {
-    long startNanos = System.nanoTime();
-    long nowNanos = startNanos;
+    if (readers.isEmpty()) {
+      return;
+    }
+    long nowNanos = System.nanoTime();
+    long endNanos = nowNanos + sliceNanos;
+    long cpuEndNanos = CPU.getCurrentThreadCpuTime() + SLICE_NANOS;
     for (int read = 0;
-        !readers.isEmpty() && (read < leastFrames || nowNanos - startNanos < sliceNanos);
+        !readers.isEmpty()
+            && (read < leastFrames
+                || nowNanos < endNanos
+                || (read < MOST_WAITING_FRAMES && CPU.getCurrentThreadCpuTime() < cpuEndNanos));
         read++) {
       Peer peer = switchboard.peer(readers.next());
       Link link = peer == null ? null : peer.link;

@@ -1,5 +1,8 @@
 package repmesh.node.net;
 
+import java.util.Map;
+import java.util.TreeMap;
+
 /** What all links together have carried, and what they hold in memory now. */
 final class Traffic {
   private static final int TURN_BYTES = 256 << 10;
@@ -8,7 +11,7 @@ final class Traffic {
   long bytesInAtLastTurn;
   long bytesOut;
   long messagesIn;
-  long messagesOut;
+  final Map<String, long[]> messagesOutByKind = new TreeMap<>();
   long messagesDropped;
   long messagesShed;
   long linksMade;

@@ -14,7 +14,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -175,6 +177,25 @@ class NetworkTest {
 
     eventually(() -> a.from(1).equals(List.of(HELLO)));
     assertThat(a.linkEvents).containsExactly("up 1");
+  }
+
+  /** Parking stands for a scheduler that runs other processes. */
+  @Test
+  void aThreadThatIsPutOffAfterEachFrameStillReadsSeveralInATurn() throws Exception {
+    Station a = mesh.start(0);
+    Station b = mesh.start(1);
+    var turns = new ConcurrentLinkedQueue<Integer>();
+    b.onMessage =
+        (_, _) -> {
+          turns.add(b.turns.get());
+          LockSupport.parkNanos(20_000_000);
+        };
+
+    a.run(links ->
+        IntStream.range(0, 20).forEach(n -> links.send(1, new Message.Seal(n, new byte[64]))));
+
+    eventually(() -> turns.size() == 20);
+    assertThat(turns.stream().distinct().count()).isLessThan(15);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -30,6 +31,7 @@ final class Station implements Inbox, AutoCloseable {
   final CompletableFuture<Throwable> death = new CompletableFuture<>();
   final Queue<String> linkEvents = new ConcurrentLinkedQueue<>();
   final Queue<Heard> heard = new ConcurrentLinkedQueue<>();
+  final AtomicInteger turns = new AtomicInteger();
   volatile BiConsumer<Integer, Message> onMessage = (peer, m) -> heard.add(new Heard(peer, m));
 
   volatile IntPredicate admits = _ -> true;
@@ -39,11 +41,16 @@ final class Station implements Inbox, AutoCloseable {
 
   Station(Ed25519 key, Directory directory, InetSocketAddress listen) throws IOException {
     network = new Network(thread, key, directory, listen);
-    run(links -> links.start(this, () -> Long.MAX_VALUE));
+    run(links -> links.start(this, this::poll));
   }
 
   static void eventually(Callable<Boolean> condition) {
     await().atMost(PATIENCE).pollInterval(Duration.ofMillis(5)).until(condition);
+  }
+
+  private long poll() {
+    turns.incrementAndGet();
+    return Long.MAX_VALUE;
   }
 
   InetSocketAddress address() {
