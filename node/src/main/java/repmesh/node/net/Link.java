@@ -10,6 +10,8 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
@@ -33,7 +35,13 @@ final class Link {
   private static final int TICKS_A_SECOND = 1000 / TICK_MILLIS;
   private static final int KEEP_ALIVE_TICKS = TICKS_A_SECOND;
   private static final int SILENCE_TICKS = 4 * TICKS_A_SECOND;
-  private static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
+
+  /** How long a first dial waits for the peer's part of the handshake. */
+  static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
+
+  /** How long an accepted connection waits for it. Their number is bounded, so they can wait. */
+  static final int LONGEST_HANDSHAKE_TICKS = 8 * HANDSHAKE_TICKS;
+
   private static final int UNUSED_TICKS = 30 * TICKS_A_SECOND;
 
   /** By then its sender has asked again, or has turned to someone else. */
@@ -78,6 +86,7 @@ final class Link {
   @Nullable Peer peer;
 
   Stage stage = Stage.OPENING;
+  int handshakeTicks = HANDSHAKE_TICKS;
 
   private final SocketChannel channel;
   private final Owner owner;
@@ -87,6 +96,11 @@ final class Link {
   private boolean writing;
   private boolean answered;
   private int ageTicks;
+  private int waitedTicks;
+
+  /** Steps of the handshake that wait for this node's own worker. */
+  private final AtomicInteger unfinishedSteps = new AtomicInteger();
+
   private int silentTicks;
   private int quietTicks;
   private int unusedTicks;
@@ -115,6 +129,24 @@ final class Link {
   /** Starts the handshake, once the socket is connected. */
   void secure(SslHandler tls) {
     channel.pipeline().addAfter(channel.pipeline().context(meter).name(), "tls", tls);
+  }
+
+  /** Runs this link's steps of the handshake on {@code worker}, unless it has closed meanwhile. */
+  Executor stepsOn(Executor worker) {
+    return step -> {
+      worker.execute(() -> {
+        if (channel.isOpen()) {
+          step.run();
+        }
+        unfinishedSteps.decrementAndGet();
+      });
+      unfinishedSteps.incrementAndGet();
+    };
+  }
+
+  /** How long the handshake has waited for the peer. Time in this node's own queue is left out. */
+  int waitedTicks() {
+    return waitedTicks;
   }
 
   /** Whether any byte has come. Until then the link costs next to nothing. */
@@ -161,6 +193,7 @@ final class Link {
 
   void tick() {
     ageTicks++;
+    waitedTicks += unfinishedSteps.get() > 0 ? 0 : 1;
     quietTicks++;
     unusedTicks++;
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
@@ -175,7 +208,7 @@ final class Link {
   boolean isExpired() {
     return stage == Stage.UP
         ? silentTicks > SILENCE_TICKS || unusedTicks > UNUSED_TICKS
-        : ageTicks > HANDSHAKE_TICKS;
+        : waitedTicks > handshakeTicks;
   }
 
   boolean needsKeepAlive() {

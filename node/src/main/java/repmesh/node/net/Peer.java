@@ -29,6 +29,9 @@ final class Peer {
   /** Whether an urgent frame was queued since the dial began. */
   boolean urgent;
 
+  /** How long the next dial waits for it. A peer that was too slow is given longer. */
+  int handshakeTicks = Link.HANDSHAKE_TICKS;
+
   boolean awaitsFlush;
 
   /** Ticks since the outbox was last seen empty. */

@@ -116,7 +116,7 @@ final class Sockets implements AutoCloseable {
   }
 
   void answer(Link link) {
-    link.secure(tls.newHandler(false, acceptWorker));
+    link.secure(tls.newHandler(false, link.stepsOn(acceptWorker)));
   }
 
   @Override
@@ -137,7 +137,7 @@ final class Sockets implements AutoCloseable {
         .connect(remote, from)
         .addListener(connected -> {
           if (connected.isSuccess()) {
-            link.secure(tls.newHandler(true, dialWorker));
+            link.secure(tls.newHandler(true, link.stepsOn(dialWorker)));
           } else {
             failed.accept(connected.cause());
           }

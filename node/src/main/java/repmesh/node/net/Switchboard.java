@@ -54,7 +54,8 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   private final Tls tls;
   private final Sockets sockets;
   private final DialPlan plan = new DialPlan();
-  private final Lobby<Link> lobby = new Lobby<>(link -> link.ageTicks() * Link.TICK_MILLIS > 2000);
+  private final Lobby<Link> lobby =
+      new Lobby<>(link -> link.waitedTicks() * Link.TICK_MILLIS > 2000);
   private final Set<Link> links = new LinkedHashSet<>();
   private final Int2ObjectMap<Peer> peers = new Int2ObjectLinkedOpenHashMap<>();
   private long lastSerial;
@@ -135,6 +136,9 @@ final class Switchboard implements Link.Owner, AutoCloseable {
     for (Link link : List.copyOf(links)) {
       link.tick();
       Peer peer = link.peer;
+      if (peer != null && link == peer.dial && link.isExpired()) {
+        peer.handshakeTicks = Math.min(2 * peer.handshakeTicks, Link.LONGEST_HANDSHAKE_TICKS);
+      }
       if (link.isExpired() || (peer != null && peer(peer.number) == null)) {
         drop(link);
       } else if (peer != null && link == peer.dial && link.ageTicks() > 1 && !link.hasAnswered()) {
@@ -221,6 +225,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   private void accepted(SocketChannel channel) {
     InetSocketAddress from = channel.remoteAddress();
     Link link = newLink(channel, false);
+    link.handshakeTicks = Link.LONGEST_HANDSHAKE_TICKS;
     Link loser = from == null ? link : lobby.enter(link, from.getAddress());
     if (loser != null) {
       traffic.connectionsRefused++;
@@ -241,6 +246,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
     }
     Link link = newLink(channel, true);
     link.peer = peer;
+    link.handshakeTicks = peer.handshakeTicks;
     peer.dial = link;
     sockets.dial(link, directory.get(peer.number).address(), cause -> broken(link, cause));
   }
@@ -279,6 +285,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
     link.used();
     peer.link = link;
     peer.linkedAtSerial = lastSerial;
+    peer.handshakeTicks = Link.HANDSHAKE_TICKS;
     traffic.linksMade++;
     if (!link.dialled) {
       peer.outbox.add(Link.KEEP_ALIVE);

@@ -3,6 +3,7 @@ package repmesh.node.net;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
@@ -14,6 +15,35 @@ class LinkTest implements Link.Owner {
   @Test
   void aHandshakeGetsEightSecondsHoweverMuchItTrickles() {
     assertThat(millisUntilExpired(Link.Stage.OPENING, _ -> {})).isBetween(8_000, 8_250);
+  }
+
+  @Test
+  void aHandshakeThatWaitsForThisNodesOwnWorkerNeverExpires() {
+    var queue = new ArrayList<Runnable>();
+    Consumer<Link> queueAStep =
+        link -> {
+          if (queue.isEmpty()) {
+            link.stepsOn(queue::add).execute(() -> {});
+          }
+        };
+    assertThat(millisUntilExpired(Link.Stage.OPENING, queueAStep)).isEqualTo(60_000);
+  }
+
+  @Test
+  void noArithmeticIsSpentOnALinkThatClosedWhileItWaited() {
+    var queue = new ArrayList<Runnable>();
+    var ran = new ArrayList<Link>();
+    millisUntilExpired(
+        Link.Stage.OPENING,
+        link -> {
+          if (queue.isEmpty()) {
+            link.stepsOn(queue::add).execute(() -> ran.add(link));
+            link.close();
+          }
+        });
+
+    queue.getFirst().run();
+    assertThat(ran).isEmpty();
   }
 
   @Test
@@ -35,7 +65,9 @@ class LinkTest implements Link.Owner {
                 var _ = thread.loop().register(link.channel());
                 link.stage = stage;
                 int millis = 0;
-                for (; millis < 60_000 && !link.isExpired(); millis += Link.TICK_MILLIS) {
+                for (;
+                    millis < 60_000 && link.stage == stage && !link.isExpired();
+                    millis += Link.TICK_MILLIS) {
                   link.channel().pipeline().fireChannelRead(Unpooled.copyInt(0));
                   link.takeFrame(Priority.PROMPT);
                   eachTick.accept(link);
