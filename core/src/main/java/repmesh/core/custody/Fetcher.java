@@ -22,7 +22,7 @@ public final class Fetcher {
   /** Enough to dial a node that is up. One that has no link is most often down. */
   private static final long UNLINKED_TIMEOUT_MILLIS = 300;
 
-  private static final long SILENCE_MILLIS = 3_000;
+  static final long SILENCE_MILLIS = 3_000;
 
   private final Self self;
   private final Vault vault;

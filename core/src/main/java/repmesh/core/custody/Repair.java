@@ -31,7 +31,6 @@ public final class Repair {
 
   private final Self self;
   private final Vault vault;
-  private final Fetcher fetcher;
   private final Witness witness;
   private final IntFunction<Header> heads;
 
@@ -68,7 +67,6 @@ public final class Repair {
       BooleanSupplier hasAllHeads) {
     this.self = self;
     this.vault = vault;
-    this.fetcher = fetcher;
     this.witness = witness;
     this.heads = heads;
     this.isInTouch = isInTouch;
@@ -185,11 +183,16 @@ public final class Repair {
         if (head.number() > vault.highest(log)) {
           witness.sealFromNews(log);
         }
-        repairOf(log).review(head, fetcher.mayGoOn(head));
+        repairOf(log).review(head, isSilent(head));
       } else if (repairs.containsKey(log)) {
         repairs.remove(log).stop();
       }
     }
+  }
+
+  /** In a slow mesh every log is late, and an inventory of each would open a link to every seat. */
+  private boolean isSilent(Header head) {
+    return head.stampMillis() < self.nowMillis() - self.queueing().stretch(Fetcher.SILENCE_MILLIS);
   }
 
   private LogRepair repairOf(int log) {

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntCollection;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -19,6 +20,7 @@ final class Round {
   static final int COPIES = 3;
 
   private static final long PATIENCE_MILLIS = 400;
+  private static final int MOST_DOUBLINGS = 2;
 
   private final Self self;
   private final Holders holders;
@@ -26,6 +28,7 @@ final class Round {
   private final IntSet receipts = new IntOpenHashSet();
   private final List<Ask> asks = new ArrayList<>();
   private int keepersAsked;
+  private int repeats;
   private @Nullable Message forKeepers;
   private long judgeAtMillis;
   private boolean judged;
@@ -90,12 +93,8 @@ final class Round {
    * Sends a copy to those seats, once between two rounds of asking. Stand-ins are often only a
    * little quicker than witnesses, so those first get their time if enough of them have a link.
    */
-  void alsoAsk(IntList seats, Message copy) {
-    if (!hasSentCopies
-        && (judged
-            || !self.directory()
-                .witnessGroups()
-                .areMostWitnesses(self.reporter(), self::isLinked))) {
+  void alsoAsk(IntCollection seats, Message copy) {
+    if (!hasSentCopies && (judged || !mostWitnessesAreLinked())) {
       hasSentCopies = true;
       seats.intStream().filter(seat -> !hasReceipt(seat)).forEach(seat -> self.send(seat, copy));
     }
@@ -133,7 +132,12 @@ final class Round {
   }
 
   void send() {
-    judgeAtMillis = self.uptimeMillis() + PATIENCE_MILLIS + 2 * self.queueing().millis();
+    // What was sent over a link is still on its way, so each repeat waits longer than the last.
+    repeats =
+        judged && !hasMajority() && mostWitnessesAreLinked()
+            ? Math.min(repeats + 1, MOST_DOUBLINGS)
+            : 0;
+    judgeAtMillis = self.uptimeMillis() + self.queueing().stretch(PATIENCE_MILLIS << repeats);
     asks.clear();
     hasSentCopies = false;
     if (forKeepers != null) {
@@ -155,6 +159,10 @@ final class Round {
     if (peer >= 0 && !receipts.contains(peer)) {
       self.send(peer, message);
     }
+  }
+
+  private boolean mostWitnessesAreLinked() {
+    return self.directory().witnessGroups().areMostWitnesses(self.reporter(), self::isLinked);
   }
 
   private void sendToKeepers(Message keep) {

@@ -77,6 +77,7 @@ public final class DecisionLane {
   private Sample members = Sample.NOBODY;
   private byte[] shown = {};
   private long uptimeMillis;
+  private long queueingMillis;
   private long adoptedMillis = PeerFeed.Progress.NONE.readMillis();
 
   DecisionLane(
@@ -140,7 +141,13 @@ public final class DecisionLane {
 
   /** How often each member is asked. */
   public long periodMillis(boolean hurries) {
-    return Math.max(PACED_MEMBERS, feeds.size()) * (hurries ? HURRIED_MILLIS : USUAL_MILLIS);
+    int paced = Math.max(PACED_MEMBERS, feeds.size());
+    return hurries ? paced * HURRIED_MILLIS : Math.max(paced * USUAL_MILLIS, queueingMillis);
+  }
+
+  /** Unless it hurries, the lane asks no faster than a busy mesh answers. */
+  public void setQueueing(long millis) {
+    queueingMillis = millis;
   }
 
   public void linkUp(int peer) {

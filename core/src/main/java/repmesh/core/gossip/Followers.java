@@ -12,7 +12,6 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.Sequel;
-import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Relay;
@@ -121,7 +120,7 @@ public final class Followers {
     bundles.forEach(this::send);
     bundles.clear();
     flushedAtMillis = self.uptimeMillis();
-    flushAtMillis = self.uptimeMillis() + bundleMillis(self.directory(), self.cell());
+    flushAtMillis = self.uptimeMillis() + bundleMillis(self);
     return Long.MAX_VALUE;
   }
 
@@ -129,8 +128,10 @@ public final class Followers {
     return flushedAtMillis;
   }
 
-  static long bundleMillis(Directory directory, int cell) {
-    return bundleMillis(directory.profile().loadOf(directory.cells().members(cell).size()));
+  /** In a busy mesh, fewer and fuller bundles arrive sooner. */
+  public static long bundleMillis(Self self) {
+    int cellSize = self.directory().cells().members(self.cell()).size();
+    return Math.max(bundleMillis(self.profile().loadOf(cellSize)), self.queueing().millis() / 4);
   }
 
   /**

@@ -320,7 +320,7 @@ final class Gaps {
   }
 
   private long patienceMillis() {
-    return PATIENCE_MILLIS + 2 * self.queueing().millis();
+    return self.queueing().stretch(PATIENCE_MILLIS);
   }
 
   private boolean isNear(int log, long number) {

@@ -26,6 +26,9 @@ import repmesh.core.wire.Message.Heads;
 public final class Swaps {
   private static final int PARTNERS = 3;
 
+  /** The partners take turns, so that a withheld page is noticed soonest. */
+  private static final long SWAP_MILLIS = 210 / PARTNERS;
+
   /** A page that a partner has is most often on its way here too, or waits for a bundle. */
   private static final long GRACE_MILLIS = 60;
 
@@ -46,8 +49,7 @@ public final class Swaps {
   private final Registry registry;
   private final Lateness lateness;
 
-  /** The partners take turns, so that a withheld page is noticed soonest. */
-  private final Every swap = new Every(210 / PARTNERS);
+  private long swapAtMillis;
 
   private final Every rotate = new Every(2_000);
   private final IntList chosen = new IntArrayList();
@@ -99,9 +101,7 @@ public final class Swaps {
 
   /** How far behind the quickest peer an honest source may be with a page. */
   static long graceMillis(Self self) {
-    return GRACE_MILLIS
-        + 2 * self.queueing().millis()
-        + Followers.bundleMillis(self.directory(), self.cell());
+    return self.queueing().stretch(GRACE_MILLIS) + Followers.bundleMillis(self);
   }
 
   void linkDown(int peer) {
@@ -118,15 +118,14 @@ public final class Swaps {
     while (!shown.isEmpty() && shown.getFirst().dueMillis() <= now) {
       compare(shown.removeFirst());
     }
-    if (swap.isDue(now)) {
+    if (now >= swapAtMillis) {
+      swapAtMillis = now + Math.max(SWAP_MILLIS, self.queueing().millis() / 2);
       choose(now);
       if (!chosen.isEmpty()) {
         send(chosen.getInt(Math.floorMod(turn++, chosen.size())), null);
       }
     }
-    return shown.isEmpty()
-        ? swap.dueMillis()
-        : Math.min(swap.dueMillis(), shown.getFirst().dueMillis());
+    return shown.isEmpty() ? swapAtMillis : Math.min(swapAtMillis, shown.getFirst().dueMillis());
   }
 
   /** What waits to be compared is thus no larger than an honest peer's, however large the frame. */
@@ -141,7 +140,9 @@ public final class Swaps {
   }
 
   private void choose(long now) {
-    partners.values().removeIf(partner -> now - partner.heardAtMillis > FORGET_MILLIS);
+    partners
+        .values()
+        .removeIf(partner -> now - partner.heardAtMillis > self.queueing().stretch(FORGET_MILLIS));
     chosen.removeIf((int peer) -> !partners.containsKey(peer));
     if (rotate.isDue(now) && chosen.size() == PARTNERS) {
       chosen.removeInt(0);

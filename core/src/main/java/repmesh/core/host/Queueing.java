@@ -1,26 +1,49 @@
 package repmesh.core.host;
 
 /**
- * How long messages wait in queues just now, judged by how much longer than at its best this node's
- * drafts take to be held. Timeouts and the pace stretch with it. If they did not, a busy mesh would
- * take slowness for failure, send more, and get slower.
+ * How long messages wait in queues just now. Timeouts and the pace stretch with it. If they did
+ * not, a busy mesh would take slowness for failure, send more, and get slower.
+ *
+ * <p>It is judged by how much longer than at their best this node's drafts take to be held. In a
+ * mesh that is so slow that few drafts get through, the probes still tell. A minority can raise
+ * neither.
  */
 public final class Queueing {
-  /** Longer than this is an outage, and says nothing more about load. */
-  private static final long LONGEST_MILLIS = 500;
+  /** A lone draft that takes longer than this has met an outage, and says no more about load. */
+  private static final long SLOW_MILLIS = 500;
+
+  /** No route takes longer there and back. */
+  private static final long LONGEST_ROUTE_MILLIS = 300;
+
+  private static final long MOST_MILLIS = 2_000;
 
   private double usualMillis;
-  private double bestMillis = LONGEST_MILLIS;
+  private double bestMillis = SLOW_MILLIS;
+  private boolean wasSlow;
+  private long byProbesMillis;
 
   /** A draft took this long to reach a majority. */
   public void observe(long roundMillis) {
-    double sample = (double) Math.min(roundMillis, LONGEST_MILLIS);
-    usualMillis += (sample - usualMillis) / 8;
+    boolean isOverload = roundMillis > SLOW_MILLIS && (wasSlow || byProbesMillis > 0);
+    wasSlow = roundMillis > SLOW_MILLIS;
+    double sample = (double) Math.min(roundMillis, isOverload ? 2 * MOST_MILLIS : SLOW_MILLIS);
+    // Slow drafts are few, so each must count for more.
+    usualMillis += (sample - usualMillis) / (isOverload || usualMillis > SLOW_MILLIS ? 3 : 8);
     // The best creeps up, so that a route that has become longer is not taken for load for ever.
     bestMillis = Math.min(sample, bestMillis + 0.01);
   }
 
+  /** Most of the sample took at least this long to answer their last probe. */
+  public void probed(long tripMillis) {
+    byProbesMillis = tripMillis - LONGEST_ROUTE_MILLIS;
+  }
+
   public long millis() {
-    return (long) Math.max(0, usualMillis - bestMillis);
+    return Math.clamp(Math.max((long) (usualMillis - bestMillis), byProbesMillis), 0, MOST_MILLIS);
+  }
+
+  /** How long to wait for what takes that long in a mesh with time to spare. */
+  public long stretch(long patienceMillis) {
+    return patienceMillis + 2 * millis();
   }
 }

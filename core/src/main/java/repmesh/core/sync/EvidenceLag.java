@@ -277,7 +277,8 @@ final class EvidenceLag {
   /** Nodes that started together must not ask together. */
   private long nextPollMillis(long now) {
     long rows = (long) self.roster().rows().size() * probes.sample().size();
-    long gapMillis = Math.max(LEAST_GAP_MILLIS, GAP_MILLIS_PER_ROW * rows);
+    long gapMillis =
+        Math.max(LEAST_GAP_MILLIS, GAP_MILLIS_PER_ROW * rows) + 10 * self.queueing().millis();
     return now + gapMillis + self.random().nextLong(gapMillis / 8);
   }
 

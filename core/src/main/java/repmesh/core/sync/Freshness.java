@@ -262,7 +262,8 @@ public final class Freshness {
 
   /** Tells whether the node holds the decisions whose evidence is gone. */
   private boolean runLane(boolean isAway, long now) {
-    boolean hurries = now - talliedMillis() > PROMPT_MILLIS;
+    boolean hurries =
+        now - talliedMillis() > PROMPT_MILLIS && laneSample.isAheadOf(talliedMillis());
     boolean hasTheOldDecisions =
         !isAway || now - lane.currentMillis() <= MOST_LAG_MILLIS || laneSample.hasReadAMajority();
     boolean needsAMajority =

@@ -29,6 +29,9 @@ public final class LaneSample {
   /** The rest of a longer gap between two looks is this node's delay, and not its members'. */
   private static final long LONGEST_TICK_MILLIS = 100;
 
+  /** Nodes that are equally late differ by less than this. */
+  private static final long LEAD_MILLIS = 500;
+
   private static final long NARROW_MILLIS = 600_000;
 
   private final Self self;
@@ -109,18 +112,26 @@ public final class LaneSample {
    */
   void resize(boolean hurries, boolean needsAMajority) {
     long now = self.uptimeMillis();
+    lane.setQueueing(self.queueing().millis());
     Sample members = lane.members();
     long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
     lookedMillis = now;
     lackingMillis = suffices(hurries, needsAMajority, now) ? 0 : lackingMillis + tickMillis;
     stuckMillis = lackingMillis == 0 || isGettingOn(now) ? 0 : stuckMillis + tickMillis;
-    if (stuckMillis >= PATIENCE_MILLIS && !members.isEverySeat()) {
+    if (stuckMillis >= self.queueing().stretch(PATIENCE_MILLIS) && !members.isEverySeat()) {
       lane.resize(members.resized(2 * members.size()));
       rest();
     } else if (now - resizedMillis >= NARROW_MILLIS && members.size() > leastSize && !hurries) {
       lane.resize(members.resized(Math.max(leastSize, members.size() / 2)));
       rest();
     }
+  }
+
+  /** Whether enough members are current beyond that uptime for it to be worth asking them often. */
+  boolean isAheadOf(long talliedMillis) {
+    long sinceMillis = Math.max(self.uptimeMillis() - MOST_LAG_MILLIS, talliedMillis + LEAD_MILLIS);
+    return count(seat -> lane.saysItIsCurrent(seat, sinceMillis))
+        > Math.min(lane.members().liarsAtMost(), PROMISING_SHARE * lane.members().size());
   }
 
   private boolean isGettingOn(long now) {

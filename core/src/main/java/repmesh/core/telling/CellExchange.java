@@ -62,7 +62,7 @@ public final class CellExchange {
     if (!cellmates.hasUnsent() && askers.isEmpty() && now < sentAtMillis + HEARTBEAT_MILLIS) {
       return sentAtMillis + HEARTBEAT_MILLIS;
     }
-    long beat = Followers.bundleMillis(self.profile().loadOf(cellmates.members().size()));
+    long beat = Followers.bundleMillis(self);
     latestMillis = Math.min(latestMillis, now + beat + beat / 4);
     if (!hasJustBundled && now < latestMillis) {
       return latestMillis;

@@ -49,12 +49,13 @@ public record Pace(long idleMillis, long hurryMillis, long leastMillis, long hea
 
   /** Fewer and fuller pages cost less, so this is how a busy mesh recovers. */
   Pace slowedBy(long queueingMillis) {
-    long gap =
-        Math.min(SLOWEST_MILLIS / 2, QUEUEING_FACTOR * (queueingMillis - HARMLESS_QUEUEING_MILLIS));
+    long wanted = QUEUEING_FACTOR * (queueingMillis - HARMLESS_QUEUEING_MILLIS);
+    // Beyond a second the wait is felt, so it takes more to go there.
+    long gap = Math.min(Math.min(wanted, SLOWEST_MILLIS / 3 + wanted / 3), SLOWEST_MILLIS);
     return new Pace(
         Math.max(idleMillis, gap),
         Math.max(hurryMillis, gap),
         Math.max(leastMillis, gap),
-        heartbeatMillis);
+        Math.max(heartbeatMillis, gap));
   }
 }

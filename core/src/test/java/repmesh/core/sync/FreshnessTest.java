@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.Judgement;
 import repmesh.core.decision.Quorums;
 import repmesh.core.decision.State;
@@ -37,6 +39,7 @@ class FreshnessTest {
   private TellingRounds rounds;
   private Freshness freshness;
   private int peersRoundsLeft;
+  private int laneQuestions;
   private long peersLagMillis = Integer.MAX_VALUE;
 
   @BeforeEach
@@ -163,6 +166,21 @@ class FreshnessTest {
     assertThat(said).containsExactly(FRESH, STALE, FRESH);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4_000, 20_000})
+  void peersThatAreNoFurtherThanThisNodeAreAskedNoMoreOftenThanUsual(int lagMillis) {
+    hearPeersFor(5_000, 0);
+    laneQuestions = 0;
+    hearPeersFor(20_000, 0);
+    int usual = laneQuestions;
+
+    peersLagMillis = lagMillis;
+    hearPeersFor(10_000, lagMillis);
+    laneQuestions = 0;
+    hearPeersFor(20_000, lagMillis);
+    assertThat(laneQuestions).isBetween(1, usual + 4);
+  }
+
   /** Two changes do not fit into one row, so each answer is looked for in the whole table. */
   @Test
   void aPeerPaysForEveryScanThatItCauses() {
@@ -211,6 +229,7 @@ class FreshnessTest {
     } else if (question instanceof Message.AskSummary ask) {
       freshness.summary(peer, new Message.NodeSummary(ask.request(), new byte[1]));
     } else if (question instanceof Message.AskChanges ask) {
+      laneQuestions++;
       byte[] none = Quorums.encode(List.of(), 0);
       var cursor = new Message.Cursor(1, 0, null);
       freshness.changes(peer, new Message.Changes(ask.request(), cursor, none, peersLagMillis, 0));

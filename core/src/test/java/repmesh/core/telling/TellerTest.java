@@ -109,6 +109,16 @@ class TellerTest {
   }
 
   @Test
+  void aMeshThatQueuesForLongGetsAPageEveryTwoSecondsAndNoMoreHeartbeats() {
+    tell(10_000);
+    teller.queueing(1_500);
+    assertThat(teller.dueMillis(10_100, false)).isEqualTo(12_000);
+    view.headroom = 0;
+    teller.posted(List.of(attack(80)), 10_100);
+    assertThat(teller.dueMillis(10_100, true)).isEqualTo(12_000);
+  }
+
+  @Test
   void whatWasHeldBackIsToldWithItsAgeOnceItIsWanted() {
     view.quietUntilMillis = Demand.ALL_QUIET;
     assertThat(tell(100_000, attack(70))).isEmpty();
