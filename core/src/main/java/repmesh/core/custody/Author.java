@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -161,6 +162,7 @@ public final class Author {
       }
       return;
     }
+    telling.queueing(self.queueing().millis());
     keys.readBack();
     spotChecks.tick(last);
     if (drafting != null) {
@@ -328,8 +330,12 @@ public final class Author {
       return;
     }
     Round round = current.round();
-    if (round.restsOnStandIns() && !probes.areMostOfTheMesh(round::hasReceipt)) {
-      round.alsoAsk(probes.sampledSeats(), new DraftCopy(current.draft()));
+    if (round.restsOnStandIns()
+        && !(probes.areMostOfTheMesh(round::hasReceipt)
+            && RecoveryQuorum.wouldFind(self.sample(), round::hasReceipt))) {
+      var seats = new IntLinkedOpenHashSet(probes.sampledSeats());
+      seats.addAll(self.sample().seats());
+      round.alsoAsk(seats, new DraftCopy(current.draft()));
     } else if (!current.confirms() || isFresh()) {
       seal(current);
     }
@@ -338,7 +344,6 @@ public final class Author {
   private void seal(Drafting held) {
     drafting = null;
     self.queueing().observe(self.uptimeMillis() - held.sinceMillis());
-    telling.queueing(self.queueing().millis());
     last = held.draft().header();
     Page page =
         held.draft()

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
-import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
@@ -86,21 +85,20 @@ final class Holders {
     this.self = self;
   }
 
-  /** Drawn anew for each roster. */
+  /** The first members of the sample, whom a recovery asks. */
   Keepers keepers() {
     List<Line> witnessed = lines();
     if (keepers == null) {
       IntSet witnesses = IntOpenHashSet.toSet(witnessed.stream().mapToInt(Line::witness));
       IntStream candidates =
-          self.roster().seats().stream()
-              .mapToInt(Reporter::number)
-              .filter(seat -> seat != self.number() && !witnesses.contains(seat));
+          self.sample()
+              .resized(Integer.MAX_VALUE)
+              .seats()
+              .intStream()
+              .filter(seat -> !witnesses.contains(seat));
       keepers =
           new Keepers(
-              IntArrayList.toList(candidates),
-              self.roster().liarsAtMost(),
-              witnesses.size(),
-              self.random());
+              IntArrayList.toList(candidates), self.roster().liarsAtMost(), witnesses.size());
     }
     return keepers;
   }

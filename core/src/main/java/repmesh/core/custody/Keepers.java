@@ -5,8 +5,6 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Collections;
-import java.util.random.RandomGenerator;
 import repmesh.core.quorum.Draws;
 
 /**
@@ -37,11 +35,12 @@ final class Keepers {
   private final Int2IntMap liarsBySize = new Int2IntOpenHashMap();
   private int size;
 
-  /** {@code liars} is the most that there can be in the whole mesh. */
-  Keepers(IntList candidates, int liars, int witnesses, RandomGenerator random) {
-    var shuffled = new IntArrayList(candidates);
-    Collections.shuffle(shuffled, random);
-    this.candidateCount = candidates.size();
+  /**
+   * @param shuffled the candidates, in an order drawn in private
+   * @param liars the most that there can be in the whole mesh
+   */
+  Keepers(IntList shuffled, int liars, int witnesses) {
+    this.candidateCount = shuffled.size();
     this.order = new IntArrayList(shuffled.subList(0, Math.min(MOST, candidateCount)));
     this.liars = liars;
     this.usualSize =

@@ -58,6 +58,7 @@ final class LogRepair {
   private final IntPredicate isBarred;
   private final int log;
   private final long patientUntilMillis;
+  private final long mayDialAllMillis;
   private final List<MissingRange> ranges = new ArrayList<>();
   private @Nullable MissingRange atAuthor;
   private @Nullable LogCopies copies;
@@ -120,6 +121,7 @@ final class LogRepair {
     this.isBarred = isBarred;
     this.log = log;
     this.polledMillis = self.uptimeMillis();
+    this.mayDialAllMillis = polledMillis + self.diallingMillis();
     this.patientUntilMillis = polledMillis + PATIENCE_MILLIS;
   }
 
@@ -251,7 +253,8 @@ final class LogRepair {
         ranges.stream().anyMatch(this::isBeingFetched)
             ? POLL_WHILE_FETCHING_MILLIS
             : hasDoubt ? pollRestMillis : isAudited ? auditMillis : Long.MAX_VALUE;
-    if (now - polledMillis < restMillis) {
+    // A seat that has never been heard may only be starting.
+    if (now - polledMillis < restMillis || (heard == 0 && now < mayDialAllMillis)) {
       return;
     }
     boolean asksAgain = pollRestMillis > 0;

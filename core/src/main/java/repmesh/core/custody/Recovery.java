@@ -2,6 +2,8 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.roster.Cells;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
@@ -41,7 +44,10 @@ public final class Recovery {
   /** When this disk has turned out to be behind, the others are all there is to go on. */
   private static final long LOST_DISK_GRACE_MILLIS = 3_000;
 
+  private static final long STARTING_MILLIS = 3_000;
+
   private final Self self;
+  private final long startedMillis;
 
   /** The version of the roster at each peer that has answered. */
   private final Int2LongMap answered = new Int2LongOpenHashMap();
@@ -58,12 +64,15 @@ public final class Recovery {
   private @Nullable SealedHeader sealed;
   private @Nullable SealingRoster sealingRoster;
   private boolean diskIsAttested;
+  private IntSet asked = IntSet.of();
+  private long answeredMillis;
   private long askAtMillis;
   private long enoughAtMillis = Long.MAX_VALUE;
 
   /** Claims an incarnation above {@code known}. */
   Recovery(Self self, long known) {
     this.self = self;
+    this.startedMillis = self.uptimeMillis();
     this.claim = claimAbove(known);
     this.sealingRoster = SealingRoster.load(self.disk());
     this.lastDraftOnDisk = Witness.lastDraftOn(self.disk(), self.number());
@@ -105,6 +114,7 @@ public final class Recovery {
       askAtMillis = 0;
       enoughAtMillis = Long.MAX_VALUE;
     } else if (tail.asked() == claim.incarnation()) {
+      answeredMillis = answered.containsKey(peer) ? answeredMillis : self.uptimeMillis();
       answered.put(peer, tail.rosterVersion());
     }
   }
@@ -116,18 +126,12 @@ public final class Recovery {
   /** Asks whoever has not answered, and says whether the end of the log is now known. */
   boolean advance() {
     long now = self.uptimeMillis();
-    List<Reporter> seats = self.roster().seats();
     if (now >= askAtMillis) {
+      asked = whomToAsk(now);
       // A large mesh takes long to dial.
-      askAtMillis = now + ASK_AGAIN_MILLIS + seats.size();
+      askAtMillis = now + self.queueing().stretch(ASK_AGAIN_MILLIS) + asked.size();
       ask(self.number());
-      int first = self.random().nextInt(seats.size());
-      for (int i = 0; i < seats.size(); i++) {
-        int peer = seats.get((first + i) % seats.size()).number();
-        if (peer != self.number()) {
-          ask(peer);
-        }
-      }
+      asked.forEach((int peer) -> ask(peer));
     }
     int[] ahead =
         answering().filter(seat -> answered.get(seat) > self.roster().version()).toArray();
@@ -139,7 +143,7 @@ public final class Recovery {
       return false;
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
-    return seats.stream().allMatch(seat -> hasAnswered(seat.number()))
+    return asked.intStream().allMatch(this::hasAnswered)
         || now - enoughAtMillis >= (diskIsBehind() ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
   }
 
@@ -194,6 +198,24 @@ public final class Recovery {
         .orElse(null);
   }
 
+  /**
+   * The log's witnesses and the sample, and every seat if they cannot do or have had their time.
+   */
+  private IntSet whomToAsk(long now) {
+    // While answers keep coming, the others may be starting.
+    long patienceMillis = (now - answeredMillis < STARTING_MILLIS ? 2 : 1) * self.diallingMillis();
+    boolean isPatient = now - startedMillis < patienceMillis;
+    boolean fewMayDo =
+        isPatient && RecoveryQuorum.speakForAll(self.sample(), self.roster(), since(), _ -> true);
+    var seats = new IntLinkedOpenHashSet();
+    Cells groups = self.directory().witnessGroups();
+    IntStream.range(0, groups.count())
+        .forEach(cell -> seats.add(groups.witness(cell, self.number())));
+    seats.addAll((fewMayDo ? self.sample() : self.sample().resized(Integer.MAX_VALUE)).seats());
+    seats.remove(self.number());
+    return seats;
+  }
+
   /** The other seats that have answered. */
   private IntStream answering() {
     return self.roster().seats().stream()
@@ -211,7 +233,7 @@ public final class Recovery {
   }
 
   private boolean hasEnoughAnswers() {
-    return mostHaveAnswered()
+    return (mostHaveAnswered() || isSpokenFor())
         && !missesASealedPage()
         && ((diskIsAttested && !diskIsBehind()) || shortfall() == null);
   }
@@ -226,13 +248,22 @@ public final class Recovery {
     return RecoveryQuorum.shortfall(
         self.directory(),
         self.reporter(),
-        sealingRoster == null
-            ? SealingRoster.earliestFor(self.reporter(), self.roster())
-            : sealingRoster,
+        since(),
         last().stampMillis(),
         diskIsBehind(),
+        isSpokenFor(),
         this::hasAnswered,
         answered::containsKey);
+  }
+
+  private boolean isSpokenFor() {
+    return RecoveryQuorum.speakForAll(self.sample(), self.roster(), since(), this::hasAnswered);
+  }
+
+  private SealingRoster since() {
+    return sealingRoster == null
+        ? SealingRoster.earliestFor(self.reporter(), self.roster())
+        : sealingRoster;
   }
 
   /** False proves nothing, so this may only add caution. */

@@ -10,6 +10,7 @@ import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -54,8 +55,30 @@ final class RecoveryQuorum {
   }
 
   /**
+   * Whether so many of the author's sample hold a draft that some are among any who can {@link
+   * #speakForAll speak for all}.
+   */
+  static boolean wouldFind(Sample sample, IntPredicate holds) {
+    return sample.isEverySeat()
+        || 4 * sample.seats().intStream().filter(holds).count() >= sample.size();
+  }
+
+  /**
+   * Whether the sample's answers stand for the count of all seats. They do if this is the only
+   * roster under which the author may have sealed, since the same key then drew the same sample,
+   * and left its copies there. It takes a larger share than the count does, to make up for chance.
+   */
+  static boolean speakForAll(
+      Sample sample, Roster roster, SealingRoster since, IntPredicate counts) {
+    return !sample.isEverySeat()
+        && since.equals(SealingRoster.of(roster))
+        && 5 * sample.seats().intStream().filter(counts).count() >= 4L * sample.size();
+  }
+
+  /**
    * Null if enough have answered.
    *
+   * @param bySample whether the sample {@link #speakForAll speaks for all}
    * @param lastStampMillis of the last page that has been found
    * @param counts whether a seat has answered, and names no roster newer than this one
    * @param answered whether it has answered at all
@@ -66,16 +89,17 @@ final class RecoveryQuorum {
       SealingRoster since,
       long lastStampMillis,
       boolean diskIsBehind,
+      boolean bySample,
       IntPredicate counts,
       IntPredicate answered) {
     Roster roster = directory.roster();
     List<Reporter> others =
         roster.seats().stream().filter(seat -> seat.number() != author.number()).toList();
     List<Reporter> silent = others.stream().filter(seat -> !counts.test(seat.number())).toList();
-    if (others.size() - silent.size() < answersNeeded(roster.seatCount())) {
+    if (!bySample && others.size() - silent.size() < answersNeeded(roster.seatCount())) {
       return new Shortfall("the seats", silent);
     }
-    Shortfall earlier = ofEarlierRosters(roster, author, since, answered);
+    Shortfall earlier = bySample ? null : ofEarlierRosters(roster, author, since, answered);
     if (earlier != null) {
       return earlier;
     }

@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Profile;
 import repmesh.core.roster.Reporter;
@@ -30,6 +32,8 @@ public final class Self {
   private final Map<String, long[]> counts = new HashMap<>();
   private List<Message> toItself = new ArrayList<>();
   private Directory directory;
+  private Sample sample = Sample.NOBODY;
+  private @Nullable Roster sampled;
   private long meshTimeAtStart;
   private boolean knowsTheTime;
   private boolean diskVouchesForClock;
@@ -61,6 +65,20 @@ public final class Self {
 
   public Profile profile() {
     return directory.profile();
+  }
+
+  /** The sample whose word is taken. Each new draw would be a new chance for the liars. */
+  public Sample sample() {
+    if (sampled == null || !roster().hasTheSeatsOf(sampled)) {
+      sample = Sample.ofKey(roster(), number, profile().sampleSize(), signer());
+    }
+    sampled = roster();
+    return sample;
+  }
+
+  /** See {@link Profile#diallingMillis}. */
+  public long diallingMillis() {
+    return profile().diallingMillis(roster().seatCount());
   }
 
   public int witnessGroup() {

@@ -4,8 +4,12 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Collections;
 import java.util.random.RandomGenerator;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Domain;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.roster.Signer;
 
 /**
  * Seats other than this node's, drawn in private, so that liars cannot arrange to be most of it. It
@@ -29,14 +33,35 @@ public final class Sample {
   }
 
   public static Sample draw(Roster roster, int ownNumber, int size, RandomGenerator random) {
-    var others =
-        new IntArrayList(
-            roster.seats().stream()
-                .mapToInt(Reporter::number)
-                .filter(seat -> seat != ownNumber)
-                .toArray());
+    IntList others = othersOf(roster, ownNumber);
     Collections.shuffle(others, random);
     return new Sample(others, roster.liarsAtMost(), size);
+  }
+
+  /**
+   * The draw that follows from a private key and the seats. So a node that has lost its disk still
+   * knows whom it trusted with its pages.
+   */
+  public static Sample ofKey(Roster roster, int ownNumber, int size, Signer key) {
+    IntList others = othersOf(roster, ownNumber);
+    byte[] secret =
+        key.sign(
+            Domain.SAMPLE.message(
+                roster.meshId(), out -> others.forEach((int seat) -> out.number(seat))));
+    long[] ranks = new long[roster.rows().size()];
+    for (int seat : others) {
+      var seed = new ByteWriter();
+      seed.bytes(secret);
+      seed.number(seat);
+      ranks[seat] = Hash.of(seed.toBytes()).a();
+    }
+    others.sort((int one, int other) -> Long.compare(ranks[one], ranks[other]));
+    return new Sample(others, roster.liarsAtMost(), size);
+  }
+
+  private static IntList othersOf(Roster roster, int ownNumber) {
+    return IntArrayList.toList(
+        roster.seats().stream().mapToInt(Reporter::number).filter(seat -> seat != ownNumber));
   }
 
   /** The first so many of the same shuffle. */

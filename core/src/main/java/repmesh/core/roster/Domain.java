@@ -11,7 +11,10 @@ public enum Domain {
   CLAIM,
   DRAFT,
   SEAL,
-  PROOF;
+  PROOF,
+
+  /** Never sent: the signature is the secret from which a node draws its sample. */
+  SAMPLE;
 
   /** The bytes to sign for {@code subject}. */
   public byte[] message(Hash mesh, Consumer<ByteWriter> subject) {

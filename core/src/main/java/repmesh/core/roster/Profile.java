@@ -89,6 +89,14 @@ public record Profile(
     return (untoldPercent + 1) * seats;
   }
 
+  /**
+   * How long a node waits before it dials every seat for want of answers. That is about what the
+   * dials would cost it, and those whom it lacks may only be starting, or slow.
+   */
+  public long diallingMillis(int seats) {
+    return 10L * Math.max(0, seats - 1 - sampleSize);
+  }
+
   /** The number of seats to budget for, where there are so many. Never for counting a quorum. */
   public int loadOf(int seats) {
     return seats * loadFactor;

@@ -47,7 +47,11 @@ public final class Probes {
   /** Time to dial a new sample. */
   private static final long ISLAND_MILLIS = 2_000;
 
+  /** With no first answer for this long, those who are still silent are taken to be down. */
+  private static final long NEWCOMER_MILLIS = 3_000;
+
   private final Self self;
+  private final long startedMillis;
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectLinkedOpenHashMap<>();
 
   /**
@@ -64,11 +68,11 @@ public final class Probes {
   private final Every readTheTime = new Every(250);
   private final Census census;
   private Sample sample = Sample.NOBODY;
-  private Sample firstSample = Sample.NOBODY;
   private Sample listedSample = Sample.NOBODY;
   private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
   private @Nullable Roster sampled;
   private long inReachMillis;
+  private long newcomerMillis;
   private boolean warnedOfClock;
   private @Nullable Step step;
 
@@ -81,6 +85,8 @@ public final class Probes {
 
     long dueMillis;
     long answeredMillis = Long.MIN_VALUE / 2;
+    long tripMillis;
+    long linkedMillis;
     long readAtMillis = Long.MIN_VALUE / 2;
     long timeAtStart;
     OptionalLong meshTimeAtStart = OptionalLong.empty();
@@ -88,6 +94,8 @@ public final class Probes {
 
   public Probes(Self self) {
     this.self = self;
+    this.startedMillis = self.uptimeMillis();
+    this.newcomerMillis = startedMillis;
     this.census = new Census(self);
   }
 
@@ -108,8 +116,11 @@ public final class Probes {
     }
     long now = self.uptimeMillis();
     long asked = contact.askedAtByNonce.remove(echo.nonce());
+    newcomerMillis = contact.answeredMillis < startedMillis ? now : newcomerMillis;
     contact.answeredMillis = Math.max(contact.answeredMillis, asked);
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
+    // A probe that waited for a dial says nothing of load.
+    contact.tripMillis = asked >= contact.linkedMillis ? now - asked : 0;
     if (now - asked <= SLOW_MILLIS) {
       contact.timeAtStart = echo.wallMillis() - (asked + now) / 2;
       contact.meshTimeAtStart =
@@ -125,6 +136,7 @@ public final class Probes {
     Contact contact = allContacts.get(peer);
     if (contact != null) {
       contact.dueMillis = 0;
+      contact.linkedMillis = self.uptimeMillis();
     }
   }
 
@@ -133,6 +145,7 @@ public final class Probes {
     Contact contact = allContacts.get(peer);
     if (contact != null) {
       contact.readAtMillis = Long.MIN_VALUE / 2;
+      contact.tripMillis = 0;
     }
   }
 
@@ -141,10 +154,10 @@ public final class Probes {
     // A sample can be mostly dead by bad luck when the mesh is not.
     long mostMillis = now - answeredByMillis(contacts.size() / 2 + 1);
     boolean unlucky =
-        (mostMillis > periodMillis() + RETRY_MILLIS && census.showsAMajority())
+        (mostMillis > overdueMillis() && census.showsAMajority())
             ? redrawSoon.isDue(now)
             : redraw.isDue(now) && mostMillis > READING_LIFE_MILLIS;
-    if (unlucky || !self.roster().equals(sampled)) {
+    if ((unlucky && !isMeshStarting()) || !self.roster().equals(sampled)) {
       draw();
     }
     for (var entry : allContacts.int2ObjectEntrySet()) {
@@ -153,7 +166,7 @@ public final class Probes {
       }
     }
     if (!sample.isEverySeat()
-        && now - answeredByMillis(majority.sure()) > periodMillis() + RETRY_MILLIS
+        && now - answeredByMillis(majority.sure()) > overdueMillis()
         && mayReachAMajority()) {
       census.tick(sample);
     } else {
@@ -165,6 +178,7 @@ public final class Probes {
     }
     if (readTheTime.isDue(now) || !self.knowsTheTime() || step != null) {
       setTheTime(now);
+      measureQueueing();
     }
   }
 
@@ -193,15 +207,31 @@ public final class Probes {
     return Math.max(answeredByMillis(majority.sure()), census.sureMillis());
   }
 
-  /** False if too few of the sample have answered of late for this node to be in a majority. */
+  /**
+   * False if too few of the sample have answered of late for this node to be in a majority, or if
+   * it is too early to tell.
+   */
   boolean mayReachAMajority() {
-    return self.uptimeMillis() - answeredByMillis(majority.possible()) <= IN_TOUCH_MILLIS;
+    return self.uptimeMillis() - answeredByMillis(majority.possible())
+            <= self.queueing().stretch(IN_TOUCH_MILLIS)
+        && !isMeshStarting();
   }
 
-  /** The sample whose word is taken. Each new draw would be a new chance for the liars. */
+  /**
+   * While too few members have answered and more keep turning up, waiting is cheaper than asking
+   * others, which all who start together would do. Liars can drag that out, but only to a limit.
+   */
+  boolean isMeshStarting() {
+    long now = self.uptimeMillis();
+    return now - startedMillis < 2 * self.diallingMillis()
+        && now - newcomerMillis < NEWCOMER_MILLIS
+        && answeredByMillis(self.sample().majority()) < startedMillis;
+  }
+
+  /** The sample whose word is taken, whichever is probed. */
   Sample sample() {
     drawForANewRoster();
-    return firstSample;
+    return self.sample();
   }
 
   private void drawForANewRoster() {
@@ -225,8 +255,7 @@ public final class Probes {
     if (!self.roster().equals(sampled)) {
       census.stop();
     }
-    sample = drawFrom(self.roster());
-    firstSample = sampled != null && self.roster().hasTheSeatsOf(sampled) ? firstSample : sample;
+    sample = self.roster().equals(sampled) ? drawFrom(self.roster()) : self.sample();
     sampled = self.roster();
     majority = Majority.of(sample, self.roster().seatCount(), self.reporter().isSeated());
     boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
@@ -255,7 +284,9 @@ public final class Probes {
       contact.askedAtByNonce.removeFirstLong();
     }
     contact.askedAtByNonce.put(nonce, now);
-    contact.dueMillis = now + RETRY_MILLIS;
+    // A link loses next to nothing, so a peer that has one and is late is only slow.
+    contact.dueMillis =
+        now + (self.isLinked(peer) ? self.queueing().stretch(2 * RETRY_MILLIS) : RETRY_MILLIS);
     self.send(peer, new Probe(nonce));
   }
 
@@ -346,7 +377,18 @@ public final class Probes {
     return false;
   }
 
+  private void measureQueueing() {
+    var trips = new LongArrayList(contacts.size());
+    contacts.values().forEach(contact -> trips.add(contact.tripMillis));
+    self.queueing().probed(Draws.highestBut(contacts.size() / 2, trips, 0));
+  }
+
+  private long overdueMillis() {
+    return self.queueing().stretch(periodMillis() + RETRY_MILLIS);
+  }
+
   private long periodMillis() {
-    return contacts.size() < self.profile().mostSeatsToCompare() ? 1_000 : 3_000;
+    long usualMillis = contacts.size() < self.profile().mostSeatsToCompare() ? 1_000 : 3_000;
+    return usualMillis + self.queueing().millis();
   }
 }

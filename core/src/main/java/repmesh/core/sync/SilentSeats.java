@@ -52,11 +52,15 @@ final class SilentSeats {
   private long askedSampleMillis = NEVER;
   private long askedAllMillis = NEVER;
 
+  /** The uptime at which the pages alone were last enough to be fresh, or else of the start. */
+  private long sufficedMillis;
+
   SilentSeats(Self self, Gossip gossip, Probes probes, TellingRounds rounds) {
     this.self = self;
     this.gossip = gossip;
     this.probes = probes;
     this.rounds = rounds;
+    this.sufficedMillis = self.uptimeMillis();
   }
 
   void answer(int peer, AskLastPage ask) {
@@ -94,7 +98,11 @@ final class SilentSeats {
    * show that. Asks the silent seats if the pages are old, or if too few show that all is told.
    */
   long extend(long byPagesMillis) {
-    if (self.nowMillis() - Math.min(byPagesMillis, rounds.toldMillis()) <= SILENT_MILLIS
+    long ageMillis = self.nowMillis() - Math.min(byPagesMillis, rounds.toldMillis());
+    if (ageMillis <= Lag.FRESH_LAG_MILLIS || probes.isMeshStarting()) {
+      sufficedMillis = self.uptimeMillis();
+    }
+    if (ageMillis <= SILENT_MILLIS
         || !gossip.isFollowing()
         || !self.knowsTheTime()) {
       return byPagesMillis;
@@ -115,22 +123,24 @@ final class SilentSeats {
 
   /**
    * Only a count of all seats tells a majority from an island with a lucky sample. But a node that
-   * is cut off or overloaded would dial them all in vain, so it tries its sample first.
+   * is cut off or overloaded would dial them all in vain, so it tries its sample first, and gives
+   * seats that are only slow or starting the time to write.
    */
   private void ask() {
     long now = self.uptimeMillis();
     var question = new AskLastPage(now);
     int seats = self.roster().seatCount();
-    if (now - askedAllMillis < ASK_AGAIN_MILLIS + seats / SEATS_PER_MILLI) {
+    long restMillis = ASK_AGAIN_MILLIS + self.queueing().millis();
+    if (now - askedAllMillis < restMillis + seats / SEATS_PER_MILLI) {
       return;
     }
-    if (isSamplePromising()) {
+    if (now - sufficedMillis >= self.diallingMillis() && isSamplePromising()) {
       askedAllMillis = now;
       self.roster().seats().stream()
           .mapToInt(Reporter::number)
           .filter(this::isSilent)
           .forEach(seat -> self.send(seat, question));
-    } else if (now - askedSampleMillis >= ASK_AGAIN_MILLIS) {
+    } else if (now - askedSampleMillis >= restMillis) {
       askedSampleMillis = now;
       probes
           .sampledSeats()
@@ -149,7 +159,8 @@ final class SilentSeats {
 
   private boolean isSilent(int seat) {
     return seat != self.number()
-        && self.nowMillis() - gossip.logs().stampMillis(seat) > SILENT_MILLIS;
+        && self.nowMillis() - gossip.logs().stampMillis(seat)
+            > self.queueing().stretch(SILENT_MILLIS);
   }
 
   /** Whether the seat has lately spoken of a page that is still not here. */

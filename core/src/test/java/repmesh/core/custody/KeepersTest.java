@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collections;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -65,11 +66,9 @@ class KeepersTest {
   }
 
   private static Keepers keepers(int seed) {
-    return new Keepers(
-        IntArrayList.toList(IntStream.range(WITNESSES, SEATS)),
-        LIARS,
-        WITNESSES,
-        new SplittableRandom(seed));
+    var candidates = IntArrayList.toList(IntStream.range(WITNESSES, SEATS));
+    Collections.shuffle(candidates, new SplittableRandom(seed));
+    return new Keepers(candidates, LIARS, WITNESSES);
   }
 
   /** How often one page is sent out. */

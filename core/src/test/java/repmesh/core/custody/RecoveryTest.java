@@ -2,8 +2,11 @@ package repmesh.core.custody;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +17,7 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
@@ -159,6 +163,90 @@ class RecoveryTest {
     assertThat(recovery.waitsFor()).startsWith("too few of the seats have answered");
     recovery.tell(up - 1, answer);
     assertThat(endsWithinAMinute(recovery, node)).isTrue();
+  }
+
+  @Test
+  void aNodeOfALargeMeshAsksOnlyItsWitnessesAndItsSample() {
+    var node = new Follower(Seats.roster(3_000));
+    var recovery = new Recovery(node.self, 0);
+    var answer = new Tail(recovery.incarnation(), 1, null, null, null);
+    recovery.advance();
+    List<Integer> asked = List.copyOf(node.addressees);
+    assertThat(asked.size()).isBetween(128, 128 + 40);
+
+    List<Integer> silent =
+        node.self.sample().seats().stream()
+            .filter(seat -> !witnesses(node, seat))
+            .limit(26)
+            .toList();
+    recovery.tell(0, answer);
+    asked.stream()
+        .filter(seat -> !silent.contains(seat))
+        .forEach(seat -> recovery.tell(seat, answer));
+    assertThat(endsWithinAMinute(recovery, node)).isFalse();
+    recovery.tell(silent.getFirst(), answer);
+    assertThat(endsWithinAMinute(recovery, node)).isTrue();
+  }
+
+  @Test
+  void everySeatIsAskedOnceTheSampleHasHadItsTime() {
+    var node = new Follower(Seats.roster(3_000));
+    var recovery = new Recovery(node.self, 0);
+    for (; node.uptimeMillis < 28_000; node.uptimeMillis += 50) {
+      recovery.advance();
+    }
+    assertThat(Set.copyOf(node.addressees).size()).isLessThanOrEqualTo(128 + 40);
+
+    endsWithinAMinute(recovery, node);
+    assertThat(Set.copyOf(node.addressees).size()).isEqualTo(2_999);
+  }
+
+  /** An earlier life drew another sample from the earlier roster, and left its copies there. */
+  @Test
+  void theSampleDoesNotSpeakForARosterThatHasChanged() {
+    var node = new Follower(Seats.roster(3_000).add(Seats.applicant(3_000, "new"), 1));
+    var recovery = new Recovery(node.self, 0);
+    var answer = new Tail(recovery.incarnation(), 1, null, null, null);
+    recovery.advance();
+    assertThat(Set.copyOf(node.addressees).size()).isEqualTo(3_000);
+
+    IntStream.rangeClosed(0, 3_000)
+        .filter(
+            seat -> seat == 0 || witnesses(node, seat) || node.self.sample().seats().contains(seat))
+        .forEach(seat -> recovery.tell(seat, answer));
+    assertThat(endsWithinAMinute(recovery, node)).isFalse();
+  }
+
+  @Test
+  void aWipedNodeAsksTheKeepersOfItsLastLife() {
+    var before = new Follower(Seats.roster(3_000));
+    before.self.random().nextLong();
+    List<Integer> keepers = new Holders(before.self).keepers().seats();
+
+    var after = new Follower(Seats.roster(3_000));
+    new Recovery(after.self, 0).advance();
+    assertThat(keepers).hasSize(18).isSubsetOf(after.addressees);
+  }
+
+  @Test
+  void enoughCopiesAndEnoughAnswersAlwaysMeet() {
+    var node = new Follower(Seats.roster(3_000));
+    Sample sample = node.self.sample();
+    Roster roster = node.self.roster();
+    for (int cut = 0; cut <= sample.size(); cut++) {
+      IntList holders = sample.seats().subList(0, cut);
+      IntPredicate holds = holders::contains;
+      assertThat(
+              RecoveryQuorum.wouldFind(sample, holds)
+                  && RecoveryQuorum.speakForAll(
+                      sample, roster, SealingRoster.of(roster), holds.negate()))
+          .isFalse();
+    }
+  }
+
+  private static boolean witnesses(Follower node, int seat) {
+    Cells groups = node.self.directory().witnessGroups();
+    return IntStream.range(0, groups.count()).anyMatch(cell -> groups.witness(cell, 0) == seat);
   }
 
   private static boolean endsWithinAMinute(Recovery recovery, Follower node) {

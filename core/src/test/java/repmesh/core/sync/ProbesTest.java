@@ -2,7 +2,10 @@ package repmesh.core.sync;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
@@ -104,6 +107,58 @@ class ProbesTest {
       large.addressees.clear();
       assertThat(large.uptimeMillis > 10_000 && sampling.isOnAnIsland()).isFalse();
     }
+  }
+
+  @Test
+  void whileAMeshStartsOverHalfAMinuteOnlyTheSampleIsProbed() {
+    var large = new Follower(Seats.roster(3_000));
+    List<Integer> probed = probeFor(40_000, large, 0, seat -> 10L * seat);
+
+    assertThat(Set.copyOf(probed).size()).isEqualTo(128);
+  }
+
+  @Test
+  void aNodeThatStartsInAnOutageSoonProbesMoreSeats() {
+    var large = new Follower(Seats.roster(3_000));
+    List<Integer> probed = probeFor(6_000, large, 0, seat -> seat < 1_800 ? 0 : Long.MAX_VALUE);
+
+    assertThat(Set.copyOf(probed).size()).isGreaterThan(128);
+  }
+
+  @Test
+  void aSlowMeshIsProbedNoMoreThanAQuickOneAndStretchesTheTimeouts() {
+    var quick = new Follower(Seats.roster(3_000));
+    var slow = new Follower(Seats.roster(3_000));
+    int usual = probeFor(120_000, quick, 100, _ -> 0).size();
+
+    assertThat(probeFor(120_000, slow, 1_800, _ -> 0).size()).isLessThan(usual * 11 / 10);
+    assertThat(quick.self.queueing().millis()).isZero();
+    assertThat(slow.self.queueing().millis()).isEqualTo(1_500);
+  }
+
+  /** Returns whom each probe went to. A seat answers from the time at which it starts. */
+  private static List<Integer> probeFor(
+      long millis, Follower node, long tripMillis, IntToLongFunction startMillis) {
+    record Answer(long dueMillis, int peer, long nonce) {}
+    var probes = new Probes(node.self);
+    node.sent.clear();
+    node.addressees.clear();
+    var underWay = new ArrayDeque<Answer>();
+    for (int seen = 0; node.uptimeMillis < millis; node.uptimeMillis += 50) {
+      probes.tick();
+      for (; seen < node.sent.size(); seen++) {
+        int peer = node.addressees.get(seen);
+        if (node.uptimeMillis >= startMillis.applyAsLong(peer)
+            && node.sent.get(seen) instanceof Probe probe) {
+          underWay.add(new Answer(node.uptimeMillis + tripMillis, peer, probe.nonce()));
+        }
+      }
+      while (!underWay.isEmpty() && underWay.element().dueMillis() <= node.uptimeMillis) {
+        Answer next = underWay.remove();
+        probes.echo(next.peer(), new Echo(next.nonce(), node.wallMillis(), 0));
+      }
+    }
+    return node.addressees;
   }
 
   /** The peer answers every probe, and only its own count. */

@@ -65,11 +65,17 @@ class SilentSeatsTest {
   }
 
   @Test
-  void aLargeMeshIsAskedAsAWholeOnlyOnceTheSampleHasAnswered() {
+  void aLargeMeshIsAskedAsAWholeOnlyOnceTheSampleHasAnsweredAndPagesHaveHadTheirTime() {
     silentSeats = start(1_000);
     ask();
     assertThat(node.sent(AskLastPage.class)).hasSize(Profile.STANDARD.sampleSize());
 
+    // For its first question the mesh may still be starting.
+    while (node.uptimeMillis < node.self.diallingMillis()) {
+      answer(1, 1_000, 0);
+      ask();
+      assertThat(node.sent(AskLastPage.class)).hasSize(Profile.STANDARD.sampleSize());
+    }
     answer(1, 1_000, 0);
     ask();
     assertThat(node.sent(AskLastPage.class)).hasSize(999);
@@ -89,6 +95,15 @@ class SilentSeatsTest {
     ask();
 
     assertThat(node.addressees).containsExactlyInAnyOrderElementsOf(probes.sampledSeats());
+  }
+
+  @Test
+  void aLargeMeshIsNeverAskedAsAWholeWhileTheSampleIsSilent() {
+    silentSeats = start(1_000);
+    while (node.uptimeMillis < 60_000) {
+      ask();
+      assertThat(node.sent(AskLastPage.class)).hasSize(Profile.STANDARD.sampleSize());
+    }
   }
 
   private SilentSeats start(int seats) {

@@ -1,0 +1,3 @@
+# Starting a whole mesh on too little CPU
+
+## Whom a starting node dials
