@@ -129,7 +129,7 @@ public final class Recovery {
     if (now >= askAtMillis) {
       asked = whomToAsk(now);
       // A large mesh takes long to dial.
-      askAtMillis = now + self.queueing().stretch(ASK_AGAIN_MILLIS) + asked.size();
+      askAtMillis = now + self.queueing().stretchForAnswer(ASK_AGAIN_MILLIS) + asked.size();
       ask(self.number());
       asked.forEach((int peer) -> ask(peer));
     }

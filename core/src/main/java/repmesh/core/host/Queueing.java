@@ -35,11 +35,21 @@ public final class Queueing {
 
   /** Most of the sample took at least this long to answer their last probe. */
   public void probed(long tripMillis) {
-    byProbesMillis = tripMillis - LONGEST_ROUTE_MILLIS;
+    byProbesMillis = Math.clamp(tripMillis - LONGEST_ROUTE_MILLIS, 0, MOST_MILLIS);
   }
 
   public long millis() {
     return Math.clamp(Math.max((long) (usualMillis - bestMillis), byProbesMillis), 0, MOST_MILLIS);
+  }
+
+  /** By the probes alone. An outage slows drafts too, and must not delay the search for others. */
+  public long answerMillis() {
+    return byProbesMillis;
+  }
+
+  /** As {@link #stretch}, for a question that involves no page. */
+  public long stretchForAnswer(long patienceMillis) {
+    return patienceMillis + 2 * answerMillis();
   }
 
   /** How long to wait for what takes that long in a mesh with time to spare. */

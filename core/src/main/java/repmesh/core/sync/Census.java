@@ -58,7 +58,8 @@ final class Census {
     long now = self.uptimeMillis();
     boolean hasBegun = sample.size() > 0;
     boolean isClear = answered.size() >= majority.sure() || answered.size() < majority.possible();
-    long waitMillis = hasBegun && isClear ? REST_MILLIS : self.queueing().stretch(ROUND_MILLIS);
+    long waitMillis =
+        hasBegun && isClear ? REST_MILLIS : self.queueing().stretchForAnswer(ROUND_MILLIS);
     if (now - doubtlessMillis < PATIENCE_MILLIS || now - askedMillis < waitMillis) {
       return;
     }

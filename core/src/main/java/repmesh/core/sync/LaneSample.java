@@ -112,13 +112,14 @@ public final class LaneSample {
    */
   void resize(boolean hurries, boolean needsAMajority) {
     long now = self.uptimeMillis();
-    lane.setQueueing(self.queueing().millis());
+    lane.setQueueing(self.queueing().answerMillis());
     Sample members = lane.members();
     long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
     lookedMillis = now;
     lackingMillis = suffices(hurries, needsAMajority, now) ? 0 : lackingMillis + tickMillis;
     stuckMillis = lackingMillis == 0 || isGettingOn(now) ? 0 : stuckMillis + tickMillis;
-    if (stuckMillis >= self.queueing().stretch(PATIENCE_MILLIS) && !members.isEverySeat()) {
+    if (stuckMillis >= self.queueing().stretchForAnswer(PATIENCE_MILLIS)
+        && !members.isEverySeat()) {
       lane.resize(members.resized(2 * members.size()));
       rest();
     } else if (now - resizedMillis >= NARROW_MILLIS && members.size() > leastSize && !hurries) {

@@ -213,7 +213,7 @@ public final class Probes {
    */
   boolean mayReachAMajority() {
     return self.uptimeMillis() - answeredByMillis(majority.possible())
-            <= self.queueing().stretch(IN_TOUCH_MILLIS)
+            <= self.queueing().stretchForAnswer(IN_TOUCH_MILLIS)
         && !isMeshStarting();
   }
 
@@ -286,7 +286,10 @@ public final class Probes {
     contact.askedAtByNonce.put(nonce, now);
     // A link loses next to nothing, so a peer that has one and is late is only slow.
     contact.dueMillis =
-        now + (self.isLinked(peer) ? self.queueing().stretch(2 * RETRY_MILLIS) : RETRY_MILLIS);
+        now
+            + (self.isLinked(peer)
+                ? self.queueing().stretchForAnswer(2 * RETRY_MILLIS)
+                : RETRY_MILLIS);
     self.send(peer, new Probe(nonce));
   }
 
@@ -384,11 +387,11 @@ public final class Probes {
   }
 
   private long overdueMillis() {
-    return self.queueing().stretch(periodMillis() + RETRY_MILLIS);
+    return self.queueing().stretchForAnswer(periodMillis() + RETRY_MILLIS);
   }
 
   private long periodMillis() {
     long usualMillis = contacts.size() < self.profile().mostSeatsToCompare() ? 1_000 : 3_000;
-    return usualMillis + self.queueing().millis();
+    return usualMillis + self.queueing().answerMillis();
   }
 }

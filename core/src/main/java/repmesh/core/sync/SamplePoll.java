@@ -96,15 +96,15 @@ final class SamplePoll {
       askAtMillis = now;
     }
     if (now >= askAtMillis) {
-      askAtMillis = now + self.queueing().stretch(ASK_AGAIN_MILLIS);
+      askAtMillis = now + self.queueing().stretchForAnswer(ASK_AGAIN_MILLIS);
       sample.seats().forEach((int peer) -> ask(peer));
     }
     return false;
   }
 
   private boolean isTooSmall(long stillMillis) {
-    return stillMillis > self.queueing().stretch(STUCK_MILLIS)
-        || (stillMillis > self.queueing().stretch(DIALLING_MILLIS)
+    return stillMillis > self.queueing().stretchForAnswer(STUCK_MILLIS)
+        || (stillMillis > self.queueing().stretchForAnswer(DIALLING_MILLIS)
             && (answers.size() >= sample.majority()
                 || sample.seats().intStream().filter(self::isLinked).count() < sample.majority()));
   }

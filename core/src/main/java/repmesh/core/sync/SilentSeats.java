@@ -102,9 +102,7 @@ final class SilentSeats {
     if (ageMillis <= Lag.FRESH_LAG_MILLIS || probes.isMeshStarting()) {
       sufficedMillis = self.uptimeMillis();
     }
-    if (ageMillis <= SILENT_MILLIS
-        || !gossip.isFollowing()
-        || !self.knowsTheTime()) {
+    if (ageMillis <= SILENT_MILLIS || !gossip.isFollowing() || !self.knowsTheTime()) {
       return byPagesMillis;
     }
     ask();
@@ -130,7 +128,7 @@ final class SilentSeats {
     long now = self.uptimeMillis();
     var question = new AskLastPage(now);
     int seats = self.roster().seatCount();
-    long restMillis = ASK_AGAIN_MILLIS + self.queueing().millis();
+    long restMillis = ASK_AGAIN_MILLIS + self.queueing().answerMillis();
     if (now - askedAllMillis < restMillis + seats / SEATS_PER_MILLI) {
       return;
     }
@@ -160,7 +158,7 @@ final class SilentSeats {
   private boolean isSilent(int seat) {
     return seat != self.number()
         && self.nowMillis() - gossip.logs().stampMillis(seat)
-            > self.queueing().stretch(SILENT_MILLIS);
+            > self.queueing().stretchForAnswer(SILENT_MILLIS);
   }
 
   /** Whether the seat has lately spoken of a page that is still not here. */
