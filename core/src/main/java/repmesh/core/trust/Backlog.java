@@ -1,7 +1,10 @@
 package repmesh.core.trust;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayFIFOQueue;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -26,12 +29,19 @@ final class Backlog {
   /** What a node that was behind still hears: a small mesh's whole memory, a large one's end. */
   private static final int MOST_AFTER_A_REPLAY = 1 << 17;
 
+  private static final long NONE_WAITING = Long.MAX_VALUE;
+
   record Confirmation(int seat, Prefix prefix, boolean attack, long stampMillis, long dueMillis) {}
 
-  private final Int2ObjectLinkedOpenHashMap<Queue<Confirmation>> bySeat =
-      new Int2ObjectLinkedOpenHashMap<>();
+  private final Int2ObjectMap<Queue<Confirmation>> bySeat = new Int2ObjectOpenHashMap<>();
 
   private final Queue<Confirmation> inHand = new PriorityQueue<>(Backlog::compare);
+
+  /** When each seat's first is due. Every tick looks at all of these, and at few of the queues. */
+  private long[] firstDueMillis = {};
+
+  /** The seat with which the next turn begins. */
+  private int nextSeat;
 
   /** Those stamped up to this time need not wait for verdicts. */
   private long caughtUpMillis;
@@ -43,6 +53,9 @@ final class Backlog {
 
   void resize(int rows) {
     latestPerSeat = Math.ceilDiv(MOST_AFTER_A_REPLAY, rows);
+    int before = firstDueMillis.length;
+    firstDueMillis = Arrays.copyOf(firstDueMillis, Math.max(before, rows));
+    Arrays.fill(firstDueMillis, before, firstDueMillis.length, NONE_WAITING);
   }
 
   /** Drops all but the latest of each seat. What the others taught comes with the peers' word. */
@@ -51,6 +64,7 @@ final class Backlog {
       while (queue.size() > latestPerSeat) {
         queue.remove();
       }
+      noteFirst(queue);
     }
   }
 
@@ -68,11 +82,15 @@ final class Backlog {
               stampMillis,
               Math.max(nowMillis + waitMillis, Math.min(stampMillis, nowMillis) + SORTING_MILLIS)));
     }
+    if (queue.size() == 1) {
+      noteFirst(queue);
+    }
   }
 
   /** The node holds all the news up to now, so old confirmations have no verdicts to wait for. */
   void caughtUp(long nowMillis) {
     caughtUpMillis = nowMillis;
+    bySeat.values().forEach(this::noteFirst);
   }
 
   /** Whether any from before the last catch-up have yet to be heard. */
@@ -101,26 +119,47 @@ final class Backlog {
     if (!inHand.isEmpty() || !hasLeftSome) {
       return;
     }
-    for (int passedOver = 0; passedOver < bySeat.size() && inHand.size() < MOST_IN_HAND; ) {
-      int seat = bySeat.firstIntKey();
-      Queue<Confirmation> queue = bySeat.getAndMoveToLast(seat);
-      Confirmation first = queue.element();
-      long dueMillis =
-          first.stampMillis() <= caughtUpMillis
-              ? first.stampMillis() + SORTING_MILLIS
-              : first.dueMillis();
-      long waitMillis = dueMillis - nowMillis;
-      boolean isClockSetBack = waitMillis > MOST_WAIT_MILLIS;
-      if (waitMillis > 0 && !isClockSetBack) {
-        passedOver++;
-        continue;
-      }
-      passedOver = 0;
-      inHand.add(queue.remove());
-      if (queue.isEmpty()) {
-        bySeat.remove(seat);
+    var turns = new IntArrayFIFOQueue();
+    for (int i = 0, seat = nextSeat; i < firstDueMillis.length; i++, seat++) {
+      seat = seat < firstDueMillis.length ? seat : 0;
+      if (isDue(seat, nowMillis)) {
+        turns.enqueue(seat);
       }
     }
+    while (!turns.isEmpty() && inHand.size() < MOST_IN_HAND) {
+      int seat = turns.dequeueInt();
+      inHand.add(takeFirst(seat));
+      if (isDue(seat, nowMillis)) {
+        turns.enqueue(seat);
+      }
+      nextSeat = seat + 1;
+    }
     hasLeftSome = inHand.size() == MOST_IN_HAND;
+  }
+
+  private boolean isDue(int seat, long nowMillis) {
+    long dueMillis = firstDueMillis[seat];
+    boolean isClockSetBack = dueMillis != NONE_WAITING && dueMillis > nowMillis + MOST_WAIT_MILLIS;
+    return dueMillis <= nowMillis || isClockSetBack;
+  }
+
+  private Confirmation takeFirst(int seat) {
+    Queue<Confirmation> queue = bySeat.get(seat);
+    Confirmation first = queue.remove();
+    if (queue.isEmpty()) {
+      bySeat.remove(seat);
+      firstDueMillis[seat] = NONE_WAITING;
+    } else {
+      noteFirst(queue);
+    }
+    return first;
+  }
+
+  private void noteFirst(Queue<Confirmation> queue) {
+    Confirmation first = queue.element();
+    firstDueMillis[first.seat()] =
+        first.stampMillis() <= caughtUpMillis
+            ? first.stampMillis() + SORTING_MILLIS
+            : first.dueMillis();
   }
 }

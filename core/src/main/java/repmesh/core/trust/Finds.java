@@ -1,8 +1,8 @@
 package repmesh.core.trust;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import repmesh.core.log.Prefix;
 
 /**
@@ -15,6 +15,8 @@ final class Finds {
 
   private final Docket docket;
   private final Long2ObjectLinkedOpenHashMap<Found> byAge = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final IntArrayList counts = new IntArrayList();
 
   Finds(Docket docket) {
     this.docket = docket;
@@ -31,12 +33,13 @@ final class Finds {
   }
 
   void store(Prefix prefix, char[] bySeat, int minute) {
-    int[] counts =
-        IntStream.range(0, bySeat.length)
-            .filter(seat -> bySeat[seat] > 0)
-            .map(seat -> seat << Character.SIZE | bySeat[seat])
-            .toArray();
-    byAge.putAndMoveToLast(docket.key(prefix), new Found(counts, minute));
+    counts.clear();
+    for (int seat = 0; seat < bySeat.length; seat++) {
+      if (bySeat[seat] > 0) {
+        counts.add(seat << Character.SIZE | bySeat[seat]);
+      }
+    }
+    byAge.putAndMoveToLast(docket.key(prefix), new Found(counts.toIntArray(), minute));
   }
 
   void forget(int seat) {

@@ -37,6 +37,7 @@ public final class Trust {
   private final Ledger confirmations = new Ledger();
   private final PeerWeights peerWeights = new PeerWeights();
   private final Docket docket;
+  private final EvidenceBySeat evidence;
   private final Outcomes outcomes;
   private final Opinions opinions;
   private final IntSet forks = new IntLinkedOpenHashSet();
@@ -71,7 +72,7 @@ public final class Trust {
   public Trust(Directory directory, Evidence byKey, Salt salt) {
     this.docket = new Docket(salt);
     this.directory = directory;
-    var evidence = new EvidenceBySeat(byKey, () -> this.directory.roster());
+    this.evidence = new EvidenceBySeat(byKey);
     this.opinions = new Opinions(salt, docket, evidence);
     this.outcomes = new Outcomes(salt, docket, evidence, verdicts, confirmations);
     makeRoom();
@@ -88,6 +89,7 @@ public final class Trust {
 
   private void makeRoom() {
     docket.resize(rows(), directory.roster().seatCount());
+    evidence.admit(directory.roster());
     opinions.admit(directory.roster());
     charges.resize(rows());
     for (Reporter reporter : directory.reporters()) {
