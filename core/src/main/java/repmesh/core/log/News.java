@@ -79,7 +79,10 @@ public record News(
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
   public static News decode(byte[] bytes) {
-    return ByteReader.decodeCanonical(bytes, News::read, News::write);
+    var in = new ByteReader(bytes);
+    List<Item> items = ItemCode.read(in);
+    return ByteReader.decodeCanonical(
+        in.raw(in.remaining()), rest -> readAfter(items, rest), News::writeAfterItems);
   }
 
   /**
@@ -95,7 +98,10 @@ public record News(
   }
 
   public static News read(ByteReader in) {
-    List<Item> items = ItemCode.read(in);
+    return readAfter(ItemCode.read(in), in);
+  }
+
+  private static News readAfter(List<Item> items, ByteReader in) {
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
     int state = in.upTo(2 * TELLING_ROUNDS + 1);
@@ -104,6 +110,10 @@ public record News(
 
   public void write(ByteWriter out) {
     ItemCode.write(items, out);
+    writeAfterItems(out);
+  }
+
+  private void writeAfterItems(ByteWriter out) {
     Notice.writeAll(notices, out);
     out.list(excerpts, Excerpt::write);
     out.number(2L * roundsLeft + (behind ? 1 : 0));

@@ -3,6 +3,7 @@ package repmesh.core.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -57,6 +58,41 @@ class ItemCodeTest {
     } catch (MalformedException expected) {
       assertThat(expected).hasMessageNotContaining("null");
     }
+  }
+
+  /** Few addresses, confidences and ages, so that a flipped bit often leaves valid items. */
+  @Property
+  void whateverIsReadIsWhatAWriterWouldWrite(@ForAll long seed) {
+    var random = new SplittableRandom(seed);
+    var items = new ArrayList<News.Item>();
+    for (int i = random.nextInt(1, 7); i > 0; i--) {
+      Kind kind = random.nextBoolean() ? Kind.ATTACK : Kind.ALL.get(random.nextInt(4));
+      int age = kind == Kind.ATTACK ? random.nextInt(3) * (seed % 2 == 0 ? 1_000 : 1) : 0;
+      Prefix prefix =
+          prefix(
+              new SplittableRandom(seed + random.nextInt(2)),
+              new SplittableRandom(seed + random.nextInt(3)));
+      items.add(new News.Item(kind, prefix, random.nextInt(60, 64), age));
+    }
+    byte[] written = encode(items);
+    for (int bit = 0; bit < written.length * Byte.SIZE; bit++) {
+      byte[] changed = written.clone();
+      changed[bit / Byte.SIZE] ^= (byte) (1 << bit % Byte.SIZE);
+      isMalformedOrInItsOneEncoding(changed);
+      changed[random.nextInt(changed.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      isMalformedOrInItsOneEncoding(changed);
+    }
+  }
+
+  private static void isMalformedOrInItsOneEncoding(byte[] bytes) {
+    List<News.Item> items;
+    var in = new ByteReader(bytes);
+    try {
+      items = ItemCode.read(in);
+    } catch (MalformedException _) {
+      return;
+    }
+    assertThat(encode(items)).isEqualTo(Arrays.copyOf(bytes, bytes.length - in.remaining()));
   }
 
   private static byte[] encode(List<News.Item> items) {
