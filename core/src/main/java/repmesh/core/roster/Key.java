@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.table.Salt;
+import repmesh.core.table.Salted;
 
 /** An Ed25519 public key. Its hexadecimal form is a reporter's id. */
-public final class Key implements Comparable<Key> {
+public final class Key implements Comparable<Key>, Salted {
   public static final int BYTES = 32;
 
   private final byte[] bytes;
@@ -46,6 +48,16 @@ public final class Key implements Comparable<Key> {
   @Override
   public int hashCode() {
     return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public long hash(Salt salt) {
+    var in = new ByteReader(bytes);
+    long hash = 0;
+    while (in.remaining() > 0) {
+      hash = salt.mix(hash, in.fixed64());
+    }
+    return hash;
   }
 
   @Override

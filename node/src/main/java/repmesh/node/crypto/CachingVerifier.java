@@ -1,11 +1,11 @@
 package repmesh.node.crypto;
 
 import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiPredicate;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Signer;
 import repmesh.core.roster.Verifier;
+import repmesh.core.table.SaltedMap;
 
 /** Checks and parses each key once, since that costs more than verifying a signature. */
 final class CachingVerifier implements Verifier {
@@ -13,8 +13,7 @@ final class CachingVerifier implements Verifier {
   private static final int MAX_KEYS = 32_768;
 
   private final Engine engine;
-  // Ordered, since a sponsor chooses the keys of its guests.
-  private final Map<Key, BiPredicate<byte[], byte[]>> parsed = new ConcurrentSkipListMap<>();
+  private final Map<Key, BiPredicate<byte[], byte[]>> parsed = new SaltedMap<>(NodeSalt.SALT);
 
   CachingVerifier(Engine engine) {
     this.engine = engine;
@@ -22,11 +21,14 @@ final class CachingVerifier implements Verifier {
 
   @Override
   public boolean verify(Key key, byte[] message, byte[] signature) {
+    return signature.length == Signer.SIGNATURE_BYTES && testOf(key).test(message, signature);
+  }
+
+  private synchronized BiPredicate<byte[], byte[]> testOf(Key key) {
     if (parsed.size() > MAX_KEYS) {
       parsed.clear();
     }
-    return signature.length == Signer.SIGNATURE_BYTES
-        && parsed.computeIfAbsent(key, this::parse).test(message, signature);
+    return parsed.computeIfAbsent(key, this::parse);
   }
 
   private BiPredicate<byte[], byte[]> parse(Key key) {
