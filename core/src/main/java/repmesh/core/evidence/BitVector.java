@@ -7,6 +7,8 @@ import java.util.Arrays;
 
 /** Fields of 1 to 64 bits with nothing between them, in pooled pages. Low bits come first. */
 final class BitVector {
+  static final int CACHE_LINE_BITS = 512;
+
   private static final int PAGE_SHIFT = Integer.numberOfTrailingZeros(PAGE_BITS);
 
   private final PagePool pool;
@@ -71,6 +73,16 @@ final class BitVector {
   /** Loads the place where the next field will go. */
   long touchEnd() {
     return lastSlab[lastWord];
+  }
+
+  /** Loads a word of each cache line between the two. */
+  long touch(int from, int to) {
+    long sum = 0;
+    for (int at = from; at < to; at += CACHE_LINE_BITS) {
+      int page = pages[at >>> PAGE_SHIFT];
+      sum += pool.slabOf(page)[PagePool.startOf(page) + wordOf(at)];
+    }
+    return sum;
   }
 
   /** Gives the pages back. Nothing may be called after this. */

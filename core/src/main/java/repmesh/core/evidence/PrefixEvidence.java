@@ -58,6 +58,9 @@ public final class PrefixEvidence {
 
   /** The highest tally of the verdicts stamped within one life, from any time after that one. */
   public long peak(Stance stance, Scale scale, long afterMillis) {
+    if (spanMillis(stance) < lifeMillis) {
+      return since(stance, scale, afterMillis + 1);
+    }
     long[] sorted = sortSteps(stance, scale, afterMillis);
     long sum = scale.granted();
     long peak = sum;
@@ -122,6 +125,17 @@ public final class PrefixEvidence {
     return sum;
   }
 
+  /** From the oldest verdict to the newest. */
+  private long spanMillis(Stance stance) {
+    long oldest = Long.MAX_VALUE;
+    long newest = 0;
+    for (int i = start(stance), end = end(stance); i < end; i++) {
+      oldest = Math.min(oldest, PackedVerdict.time(verdicts.get(i)));
+      newest = Math.max(newest, PackedVerdict.time(verdicts.get(i)));
+    }
+    return newest - oldest;
+  }
+
   private int countLiveSites(int most) {
     sites.clear();
     int count = 0;
@@ -164,7 +178,9 @@ public final class PrefixEvidence {
    * confidence in it. The contenders are the verdicts in the window that no older one outdoes.
    */
   private void addSteps(int from, int to, int weight, long afterMillis) {
-    contenders = contenders.length < to - from ? new int[to - from] : contenders;
+    if (contenders.length < to - from) {
+      contenders = new int[to - from];
+    }
     int end = 0;
     int best = 0;
     int counted = 0;

@@ -37,7 +37,6 @@ final class Shard {
   /** A shard with a few large rows still needs buckets for all that may be appended. */
   private static final int MOST_BITS_PER_BUCKET = 2_048;
 
-  private static final int CACHE_LINE_BITS = 512;
   private static final int LEAST_BUCKETS = 16;
   private static final int LEAST_APPENDED_BITS = 8_192;
 
@@ -214,7 +213,7 @@ final class Shard {
   long touchRows(long entry) {
     int packed = (int) entry;
     return rows.peek(packed)
-        + rows.peek(Math.min(packed + CACHE_LINE_BITS, packedEnd))
+        + rows.peek(Math.min(packed + BitVector.CACHE_LINE_BITS, packedEnd))
         + rows.peek((int) (entry >>> Integer.SIZE))
         + log.touch();
   }

@@ -4,8 +4,6 @@ import static repmesh.core.evidence.PackedVerdict.confidence;
 import static repmesh.core.evidence.PackedVerdict.time;
 import static repmesh.core.evidence.PackedVerdict.voter;
 
-import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /** The {@link PackedVerdict}s of one prefix, while they are tallied or rewritten. It is reused. */
@@ -37,7 +35,11 @@ final class VerdictList {
   /** Leaves out what has expired. */
   void add(int voter, int confidence, long stampMillis) {
     if (PackedVerdict.isInRange(stampMillis - horizonMillis)) {
-      verdicts = size < verdicts.length ? verdicts : Arrays.copyOf(verdicts, 2 * size);
+      // Storing a reference costs a memory fence in the collector's barrier, even if it is the
+      // same.
+      if (size == verdicts.length) {
+        verdicts = Arrays.copyOf(verdicts, 2 * size);
+      }
       verdicts[size++] = PackedVerdict.of(voter, stampMillis - horizonMillis, confidence);
     }
   }
@@ -132,7 +134,7 @@ final class VerdictList {
 
   private void merge(int unsorted) {
     Arrays.sort(verdicts, 0, unsorted);
-    spare = LongArrays.grow(spare, unsorted, 0);
+    reserve(unsorted);
     System.arraycopy(verdicts, 0, spare, 0, unsorted);
     int sorted = unsorted;
     int to = 0;
@@ -151,8 +153,7 @@ final class VerdictList {
    * quorum that had ended before it. So at most two of each confidence stay in any one life.
    */
   private int keepNeeded(int from, int to, int start) {
-    spare = LongArrays.grow(spare, to - from, 0);
-    stack = IntArrays.grow(stack, to - from, 0);
+    reserve(to - from);
     // First the time of the next verdict that is as confident as each.
     int depth = 0;
     for (int i = to - 1; i >= from; i--) {
@@ -173,6 +174,13 @@ final class VerdictList {
       }
     }
     return end;
+  }
+
+  private void reserve(int length) {
+    if (spare.length < length) {
+      spare = new long[2 * length];
+      stack = new int[2 * length];
+    }
   }
 
   private int popLessConfident(int depth, long verdict) {

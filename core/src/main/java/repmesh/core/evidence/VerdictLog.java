@@ -24,10 +24,17 @@ final class VerdictLog {
   /** A byte for each tag: 3 bits suit a busy prefix, 12 a rare one, 21 a guest or a clear. */
   private static final int GAP_WIDTHS = 3 | 7 << 8 | 12 << 16 | PackedVerdict.VOTER_BITS << 24;
 
+  /** Each link waits for memory in turn. So many take as long as loading all the rest at once. */
+  private static final int LONG_CHAIN = 24;
+
   private final BitVector bits;
   private final long epochMillis;
   private final int timeBits;
   private int runsEnd;
+
+  /** Keeps the compiler from dropping loads that only fill the cache. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
 
   /** It can hold at least the stamps from the epoch to {@code lastMillis}. */
   VerdictLog(PagePool pool, long epochMillis, long lastMillis) {
@@ -66,7 +73,10 @@ final class VerdictLog {
   /** Fills an empty list with all that the link leads to. */
   void read(int link, VerdictList list) {
     int at = link;
-    for (; at >= runsEnd; at = (int) bits.get(at, LINK_BITS)) {
+    for (int links = 0; at >= runsEnd; at = (int) bits.get(at, LINK_BITS)) {
+      if (++links == LONG_CHAIN) {
+        touched = bits.touch(runsEnd, at);
+      }
       long code = bits.peek(at + LINK_BITS);
       list.add(gapOf(code), confidenceOf(code), stampOf(code));
     }
