@@ -58,7 +58,9 @@ final class Docket {
     long[] after = Confirmers.with(before, Confirmers.pack(seat, attack, stampMillis));
     int added = Confirmers.count(after) - countBefore;
     heldBySeat[seat] += added;
-    shard(key).put(key, after);
+    if (after != before) {
+      shard(key).put(key, after);
+    }
     return added > 0 ? Filing.NEW : Filing.REPEAT;
   }
 
@@ -77,7 +79,7 @@ final class Docket {
       long[] kept = since(next.getValue(), beforeMillis);
       if (kept.length == 0) {
         cases.remove();
-      } else {
+      } else if (kept != next.getValue()) {
         next.setValue(kept);
       }
     }

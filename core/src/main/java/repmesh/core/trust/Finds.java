@@ -16,30 +16,57 @@ final class Finds {
   private final Docket docket;
   private final Long2ObjectLinkedOpenHashMap<Found> byAge = new Long2ObjectLinkedOpenHashMap<>();
 
-  private final IntArrayList counts = new IntArrayList();
+  /** The counts of the prefix that is open, and the seats that have one. Otherwise all zeros. */
+  private char[] bySeat = {};
+
+  private final IntArrayList seats = new IntArrayList();
+  private long openKey;
+  private boolean hasNew;
 
   Finds(Docket docket) {
     this.docket = docket;
   }
 
-  void load(Prefix prefix, char[] bySeat) {
-    Arrays.fill(bySeat, (char) 0);
-    Found found = byAge.get(docket.key(prefix));
+  void resize(int rows) {
+    bySeat = new char[rows];
+  }
+
+  /** Until {@link #close}, counts are those of this prefix. */
+  void open(Prefix prefix) {
+    openKey = docket.key(prefix);
+    Found found = byAge.get(openKey);
     if (found != null) {
       for (int count : found.counts()) {
         bySeat[count >>> Character.SIZE] = (char) count;
+        seats.add(count >>> Character.SIZE);
       }
     }
   }
 
-  void store(Prefix prefix, char[] bySeat, int minute) {
-    counts.clear();
-    for (int seat = 0; seat < bySeat.length; seat++) {
-      if (bySeat[seat] > 0) {
-        counts.add(seat << Character.SIZE | bySeat[seat]);
-      }
+  int count(int seat) {
+    return bySeat[seat];
+  }
+
+  void add(int seat) {
+    if (bySeat[seat]++ == 0) {
+      seats.add(seat);
     }
-    byAge.putAndMoveToLast(docket.key(prefix), new Found(counts.toIntArray(), minute));
+    hasNew = true;
+  }
+
+  void close(int minute) {
+    if (hasNew) {
+      int[] counts = seats.toIntArray();
+      for (int i = 0; i < counts.length; i++) {
+        counts[i] = counts[i] << Character.SIZE | bySeat[counts[i]];
+      }
+      byAge.putAndMoveToLast(openKey, new Found(counts, minute));
+    }
+    for (int i = 0; i < seats.size(); i++) {
+      bySeat[seats.getInt(i)] = 0;
+    }
+    seats.clear();
+    hasNew = false;
   }
 
   void forget(int seat) {

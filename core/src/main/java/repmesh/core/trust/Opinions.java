@@ -37,7 +37,6 @@ final class Opinions {
   /** The row after the roster's last holds the opinions of the fleet. */
   private int fleet;
 
-  private char[] found = {};
   private Stakes stakes = Stakes.of(0);
   private long sweptMillis;
   private long work;
@@ -62,7 +61,7 @@ final class Opinions {
     graph.resize(rows + 1);
     transcripts.resize(rows);
     backlog.resize(rows);
-    found = new char[rows + 1];
+    finds.resize(rows + 1);
     seated.clear();
     roster.seats().forEach(reporter -> seated.set(reporter.seat()));
     for (int seat = seated.nextClearBit(0); seat < rows; seat = seated.nextClearBit(seat + 1)) {
@@ -172,35 +171,32 @@ final class Opinions {
         Confirmers.quorumMillis(docket.confirmers(by.prefix()), !by.attack(), say);
     long[] seats = opposed.seatsBetween(borneOutMillis, by.stampMillis() + Outcomes.SLACK_MILLIS);
     char[] opinions = graph.opinionsOf(by.seat());
-    finds.load(by.prefix(), found);
-    boolean hasFinds = false;
+    finds.open(by.prefix());
     if (areTooManyToBeLiars(seats, say)) {
-      hasFinds = blame(by.seat(), fleet, opinions[fleet], minute);
+      blame(by.seat(), fleet, opinions[fleet], minute);
     } else {
       for (int word = 0; word < seats.length; word++) {
         for (long left = seats[word]; left != 0; left &= left - 1) {
           int seat = word * Long.SIZE + Long.numberOfTrailingZeros(left);
-          hasFinds |= seat != by.seat() && blame(by.seat(), seat, opinions[seat], minute);
+          if (seat != by.seat()) {
+            blame(by.seat(), seat, opinions[seat], minute);
+          }
         }
       }
     }
-    if (hasFinds) {
-      finds.store(by.prefix(), found, Minutes.of(nowMillis));
-    }
+    finds.close(Minutes.of(nowMillis));
   }
 
-  /** Tells whether the confirmer made a find. */
-  private boolean blame(int confirmer, int seat, char before, int minute) {
+  private void blame(int confirmer, int seat, char before, int minute) {
     boolean isFind =
-        found[seat] < stakes.findsPerError() && Opinion.finds(before) < stakes.mostFinds();
+        finds.count(seat) < stakes.findsPerError() && Opinion.finds(before) < stakes.mostFinds();
     if (isFind) {
-      found[seat]++;
+      finds.add(seat);
     }
     char after = Opinion.afterWrong(before, isFind, stakes.mostFinds(), minute);
     if (after != before) {
       graph.set(confirmer, seat, after);
     }
-    return isFind;
   }
 
   /** Each confirmer's turn comes at the same mesh time on every node, so their graphs agree. */
