@@ -28,6 +28,10 @@ public final class Directory {
   private final Map<Integer, Invitation> invitations;
 
   private final Int2ObjectMap<Reporter> byNumber = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The first of those. Every page looks its author up several times. */
+  private final Reporter[] rows;
+
   private final Map<Key, Reporter> byKey = new TreeMap<>();
 
   public Directory(Roster roster) {
@@ -45,6 +49,7 @@ public final class Directory {
     this.witnessGroups = witnessGroups;
     this.cells = witnessGroups.joinedInto(profile.mostCells());
     this.invitations = invitations;
+    this.rows = roster.rows().toArray(Reporter[]::new);
     roster.rows().forEach(this::list);
     Set<String> seatNames =
         roster.rows().stream()
@@ -127,7 +132,7 @@ public final class Directory {
   }
 
   public @Nullable Reporter find(int number) {
-    return byNumber.get(number);
+    return number >= 0 && number < rows.length ? rows[number] : byNumber.get(number);
   }
 
   public @Nullable Reporter find(Key key) {
