@@ -58,7 +58,7 @@ final class Docket {
     long[] after = Confirmers.with(before, Confirmers.pack(seat, attack, stampMillis));
     int added = Confirmers.count(after) - countBefore;
     heldBySeat[seat] += added;
-    if (after != before) {
+    if (after.length != before.length) {
       shard(key).put(key, after);
     }
     return added > 0 ? Filing.NEW : Filing.REPEAT;
@@ -79,7 +79,7 @@ final class Docket {
       long[] kept = since(next.getValue(), beforeMillis);
       if (kept.length == 0) {
         cases.remove();
-      } else if (kept != next.getValue()) {
+      } else if (kept.length != next.getValue().length) {
         next.setValue(kept);
       }
     }
