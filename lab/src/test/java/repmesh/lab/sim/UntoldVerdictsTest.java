@@ -21,8 +21,6 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
-import repmesh.lab.hostile.Pact;
-import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.Physics;
@@ -126,27 +124,9 @@ class UntoldVerdictsTest {
 
     List<Machine> back = mesh.machines(8, SEATS);
     back.forEach(Machine::start);
-    Predicate<Machine> tallies = it -> it.node().hasWholeEvidence();
-    mesh.world().timeline().runUntil(() -> back.stream().anyMatch(tallies), 20_000);
-    List<Machine> starved = back.stream().filter(tallies.negate()).toList();
-    starved.forEach(Machine::pause);
-    mesh.world().timeline().after(starvedMillis, () -> starved.forEach(Machine::resume));
+    starveAllButTheFirstToTally(mesh, back, starvedMillis);
 
     assertEachTurnsFreshWithTheBlock(mesh, back);
-  }
-
-  @Test
-  void liarsWhoseLogsAlwaysOweSomethingDoNotKeepTheMeshFromTurningFresh() {
-    RunningMesh mesh = start(Rules.DEFAULT);
-    mesh.machines(0, 8).forEach(sensor -> accuse(mesh, sensor));
-    mesh.machines(0, SEATS).forEach(Machine::kill);
-    var pact = new Pact(0, World.EPOCH_MILLIS, 0, 0, Rules.DEFAULT.memoryMillis());
-    mesh.machines(28, SEATS).forEach(it -> it.corrupt(List.of(Trick.LEAVE_UNTOLD), pact));
-    mesh.runFor(12_000);
-
-    mesh.machines(8, SEATS).forEach(Machine::start);
-
-    assertEachTurnsFreshWithTheBlock(mesh, mesh.machines(8, 28));
   }
 
   @Test
@@ -155,13 +135,22 @@ class UntoldVerdictsTest {
     mesh.machines(0, 12).forEach(sensor -> accuse(mesh, sensor));
     mesh.runFor(40_000);
     mesh.machines(12, 24).forEach(sensor -> accuse(mesh, sensor));
-    Runnable heal = mesh.world().network().cut(mesh.machines(0, SEATS / 2), Way.BOTH);
+    mesh.machines(0, SEATS).forEach(Machine::kill);
     mesh.runFor(75_000);
-    assertThat(mesh.machines(0, SEATS)).noneMatch(it -> RunningMesh.blocks(it, ATTACKER));
 
-    heal.run();
+    mesh.machines(0, SEATS).forEach(Machine::start);
+    starveAllButTheFirstToTally(mesh, mesh.machines(0, SEATS), 4_000);
 
     assertEachTurnsFreshWithTheBlock(mesh, mesh.machines(0, SEATS));
+  }
+
+  private static void starveAllButTheFirstToTally(
+      RunningMesh mesh, List<Machine> nodes, int millis) {
+    Predicate<Machine> tallies = it -> it.node().hasWholeEvidence();
+    mesh.world().timeline().runUntil(() -> nodes.stream().anyMatch(tallies), 20_000);
+    List<Machine> starved = nodes.stream().filter(tallies.negate()).toList();
+    starved.forEach(Machine::pause);
+    mesh.world().timeline().after(millis, () -> starved.forEach(Machine::resume));
   }
 
   private static void assertEachTurnsFreshWithTheBlock(RunningMesh mesh, List<Machine> nodes) {

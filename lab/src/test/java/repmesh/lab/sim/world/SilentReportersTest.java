@@ -31,6 +31,7 @@ import repmesh.core.log.SealedHeader;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 
 /**
@@ -204,6 +205,31 @@ class SilentReportersTest {
     ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, List.of(holder)));
 
     assertAllBlockInTime();
+  }
+
+  /** A trickle always has something waiting for its turn, and a flood empties the buckets. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2_000})
+  void liarsWhoseLogsAlwaysOweSomethingDoNotKeepAStalledMeshFromTurningFresh(int entries) {
+    live.forEach(Machine::pause);
+    runFor(10_000);
+    live.forEach(Machine::resume);
+    assertThat(live).noneMatch(it -> it.node().condition() == Condition.FRESH);
+
+    var random = new SplittableRandom(2);
+    for (int page = 0; page < 30; page++) {
+      for (Machine liar : ghosts(4)) {
+        List<Entry> untold =
+            random
+                .ints(page < 8 ? entries : 1)
+                .mapToObj(address -> accusation(Prefix.v4(address, 32), 1))
+                .toList();
+        log(liar, untold, News.NONE.markedBehind().withRoundsLeft(2), live);
+      }
+      runFor(400);
+    }
+
+    assertThat(live).allMatch(it -> it.node().condition() == Condition.FRESH);
   }
 
   @Test
