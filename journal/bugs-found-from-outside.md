@@ -142,7 +142,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | bug | why no check saw it sooner | fix | test |
 |---|---|---|---|
 | After a stall or restart of the whole mesh, liars topped up an old clear, and up to 22 of 29 nodes dropped a block for seconds, until its quiet accusers spoke. Real processes | A test demanded that a node which is not fresh wait for no lift. That was right while accusers told all. No seed stalls the mesh just as liars clear | Where accusers may be quiet, a lift always waits, waits anew when the tally starts again, and keeps the node from turning fresh. That cures the stall, and not always the restart: see below | `DecisionEngineTest.afterAStallOfTheWholeMesh...` |
-| At the same moments, nodes said fresh before untold verdicts were told | One seed in 4,000 | A wait of 3.3 s only narrowed it. A tally now counts once most seats are through [two rounds of telling](rounds-of-telling.md) | `FreshnessTest.whereVerdictsAreHeldBack...` |
+| At the same moments, nodes said fresh before untold verdicts were told | One seed in 4,000 | A wait of 3.3 s only narrowed it. A tally now counts once 40% of the seats are through [two rounds of telling](rounds-of-telling.md) | `FreshnessTest.whereVerdictsAreHeldBack...` |
 | When a cut healed, nodes took the far side's lift from their samples before their own quiet accusers had heard of the clears | The wait belonged to the own tally alone, which we thought was enough | An attested lift waits too | `DecisionLaneTest` |
 | A new seat had its evidence before the others after an outage, and said fresh without a lift at 21.3%, which it leaves to them | One seed in 3,500 | A node that does not count turns fresh only by its sample | `FreshnessTest.aSeatThatDoesNotCountYet...` |
 | Nodes that were still syncing found a quorum by a roster that they were about to learn was old, and spread it | The lane was tested with a roster that stood still | A node tallies only once it has the old decisions, and every poll brings the roster | seeds |

@@ -39,12 +39,13 @@ Nothing has been measured at 3,000 seats. There the two rounds should take two o
 - **Mixed seed 4275 was put down to this, and failed just the same with the rounds.** The page had never left an island. The check had taken a heal
   of 0 ms, between two cuts, for the end of the island.
 - **A first test, with slow disks, passed without the rounds.** It takes a node that is quicker than the rest, so the test now pauses the others.
+- **We first waited for a majority.** In 4 scaled seeds of 250 a bare majority then went stale, since one of it was restarting or had stopped its tally.
 - We hoped to delete two more rules. A lift that is waiting still puts off `fresh`, since liars can top up clears just after the rounds.
   And a node that was cut off still waits 2 s, which is about its own news, and applies to small meshes too.
 
 ## What is left
 
-- **While most seats are too slow to tally, every node is stale,** also one that keeps up.
-- A majority may lack an honest holder of some log. With liars at 20% and a bare majority, that is about one in a million for a page that all 40 witnesses hold, and one in 2,000 for one that only 21 do (model).
+- **While under 40% of the seats can tally, every node is stale,** also one that keeps up.
+- Those who are through may lack an honest holder of some log. If liars at 20% all claim to be, that is at first one in 7,500 for a page that all 40 witnesses hold, and one in 100 for one that only 21 do (model).
   The block then comes when a holder has caught up.
-- A round does not wait for a log whose bucket is empty, nor check that the pages which carried excerpts have reached this node. It has later pages of most seats by then.
+- A round does not wait for a log whose bucket is empty, nor check that the pages which carried excerpts have reached this node. It has later pages of 40% of the seats by then.

@@ -4,8 +4,11 @@ import static repmesh.core.log.News.TELLING_ROUNDS;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongPredicate;
 import repmesh.core.host.Self;
+import repmesh.core.quorum.Draws;
+import repmesh.core.roster.Reporter;
 
 /**
  * Tells up to when the mesh has told all that matters. Held-back verdicts are told only by nodes
@@ -15,12 +18,13 @@ import repmesh.core.host.Self;
  * <pre>
  * left  it tells, for itself and for the silent logs that it holds
  * 2     what its evidence calls for, and their last seconds
- * 1     what those made warm, once most seats are through the first round
+ * 1     what those made warm, once enough seats are through the first round
  * 0     whatever comes due, as it does
  * </pre>
  *
- * <p>Any majority has an honest holder of each log, but for the odds of a sample. And it can do
- * without the liars and the dead, so neither can hold it up.
+ * <p>Enough are more than twice as many as can be liars. They have an honest holder of each log,
+ * but for the odds of a sample. And a bare majority has so many without the liars, even while some
+ * of it is restarting.
  */
 public final class TellingRounds {
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -69,7 +73,7 @@ public final class TellingRounds {
     firstBeganMillis = Math.min(firstBeganMillis, now);
     if (beganMillis == NOT_YET) {
       boolean mayBegin =
-          left == TELLING_ROUNDS || byMost(throughFirstMillis, true) >= firstBeganMillis;
+          left == TELLING_ROUNDS || byEnough(throughFirstMillis, true) >= firstBeganMillis;
       beganMillis = mayBegin ? now : NOT_YET;
     } else if (hasToldAll.test(beganMillis)) {
       left--;
@@ -84,16 +88,20 @@ public final class TellingRounds {
     beganMillis = NOT_YET;
   }
 
-  /** The mesh time up to which most seats were through both, or no limit if all is always told. */
+  /**
+   * The mesh time up to which enough seats were through both, or no limit if all is always told.
+   */
   long toldMillis() {
-    return holdsBack() ? byMost(throughBothMillis, left == 0) : Long.MAX_VALUE;
+    return holdsBack() ? byEnough(throughBothMillis, left == 0) : Long.MAX_VALUE;
   }
 
-  private long byMost(Int2LongMap throughMillis, boolean isThrough) {
+  private long byEnough(Int2LongMap throughMillis, boolean isThrough) {
     long ownMillis = isThrough ? self.nowMillis() : 0;
-    return self.roster()
-        .reachedByMost(
-            seat -> seat.number() == self.number() ? ownMillis : throughMillis.get(seat.number()));
+    var times = new LongArrayList();
+    for (Reporter seat : self.roster().seats()) {
+      times.add(seat.number() == self.number() ? ownMillis : throughMillis.get(seat.number()));
+    }
+    return Draws.highestBut(2 * self.roster().liarsAtMost(), times, 0);
   }
 
   private boolean holdsBack() {

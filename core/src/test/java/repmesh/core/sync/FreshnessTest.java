@@ -64,7 +64,7 @@ class FreshnessTest {
   }
 
   @Test
-  void whereVerdictsAreHeldBackATallyCountsOnlyOnceMostSeatsAreThroughTheirRoundsOfTelling() {
+  void whereVerdictsAreHeldBackATallyCountsOnlyOnceEnoughSeatsAreThroughTheirRoundsOfTelling() {
     start(Seats.roster(1, 1, 1), Profile.scaledDown(8, 1, 1));
     peersRoundsLeft = 1;
     hearPeersFor(20_000, 0);

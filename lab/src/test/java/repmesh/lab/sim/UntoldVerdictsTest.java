@@ -132,16 +132,17 @@ class UntoldVerdictsTest {
   @Test
   void aHoldThatNobodyCouldRenewIsBackBeforeAnyNodeIsFresh() {
     RunningMesh mesh = start(new Rules(0.21, 90_000, 20_000));
-    mesh.machines(0, 12).forEach(sensor -> accuse(mesh, sensor));
-    mesh.runFor(40_000);
     mesh.machines(12, 24).forEach(sensor -> accuse(mesh, sensor));
+    mesh.runFor(40_000);
+    mesh.machines(0, 8).forEach(sensor -> accuse(mesh, sensor));
     mesh.machines(0, SEATS).forEach(Machine::kill);
-    mesh.runFor(75_000);
+    mesh.runFor(85_000);
 
-    mesh.machines(0, SEATS).forEach(Machine::start);
-    starveAllButTheFirstToTally(mesh, mesh.machines(0, SEATS), 4_000);
+    List<Machine> back = mesh.machines(10, SEATS);
+    back.forEach(Machine::start);
+    starveAllButTheFirstToTally(mesh, back, 4_000);
 
-    assertEachTurnsFreshWithTheBlock(mesh, mesh.machines(0, SEATS));
+    assertEachTurnsFreshWithTheBlock(mesh, back);
   }
 
   private static void starveAllButTheFirstToTally(
