@@ -162,6 +162,8 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 
 ## Not mended
 
+- **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile: 1 scaled seed of 200 (seed 1119, just before `31d90518`).
+  Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
 - **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
   links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.

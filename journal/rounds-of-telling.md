@@ -29,7 +29,8 @@ stayed fresh, and with the liars could have made the others fresh through their 
 
 | what | result |
 |---|---|
-| real processes: 36 nodes of a scaled mesh on six busy cores are killed just after liars have cleared, and the accusers start 20 s after the rest | no wrong answer in one run |
+| real processes: 36 nodes of a scaled mesh on six busy cores are killed just after liars have cleared, and the accusers start 20 s after the rest | no wrong answer in one run with the bar at a majority, nor in one at 40%. Before, 4 runs had 1 with wrong answers, so this shows little by itself |
+| simulated, `--profile scaled --seeds 1001..1200` | 199 pass. One has a [late lift](bugs-found-from-outside.md#not-mended) at stale nodes |
 | simulated, `UntoldVerdictsTest`: the first node to tally has the others paused for 4 s | fresh without the block with the wait, never with the rounds |
 
 Nothing has been measured at 3,000 seats. There the two rounds should take two or three heartbeats of 2 s, and up to 5 s more each if liars sit on verdicts that are wanted (model).
