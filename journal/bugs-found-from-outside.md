@@ -160,13 +160,14 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | A node that had restarted behind a cut showed no block for over 10 s after the heal. Its lane doubled three times, 1.5 s apart, to find a bare majority, and it showed nothing until it was fresh | It takes a restart, a cut of 30 s and an outage together | The lane widens at once to what the poll of heads needed, and a stale node shows its blocks once it tallies | `LaneSampleTest.itWidensAtOnce...`, `FreshnessTest.aNodeThatGaveUpSyncing...` |
 | A node turned fresh with a block whose deciding votes a power loss had taken, and withdrew it when one more peer came back to deny it | It takes a power loss within a second of the block, and then an outage | For a block of its last 5 s, a starting node needs only more deniers than can be liars. Our first try did that for any block, and dropped one that the whole mesh had held (`RestartKeepsBlocksTest`) | `DecisionCheckpointTest.withHalfThePeersAway...` |
 
+A mesh that started very short of CPU never came up. Its timers took slowness for failure, and the compilers had half of its CPU. No check saw it, since the simulator charges nothing for work. [Starting a mesh](cold-start.md) has the fixes.
+
 ## Not mended
 
 - **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile: 1 scaled seed of 200 (seed 1119, just before `31d90518`).
   Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
-- **A mesh that starts very short of CPU never comes up.** 210 real nodes on 10 cores paid for handshakes that had timed out in the queue, and dialled again. With a longer limit all
-  links were made, but the idle mesh stayed stale: stale nodes ask more, at 800 messages a second.
+- **A mesh that starts into full load with 0.16 core a node can be late,** by 4 s in one run of two. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).

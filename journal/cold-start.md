@@ -30,9 +30,34 @@ Each figure on this page is from one run. They are of real processes unless they
 | and slices in CPU time | 11 | 25 | **broken** |
 | and the quick compiler only | 0.35 | 1.0 | kept |
 | or profiles only for the hottest (**chosen**), 30 s timed | 1.0 | 3.4 | kept |
+| the same as it landed, 40 s timed, with a script reading some nodes' metrics | 1.3 | 11.7 | **broken**: 114 blocks of 2,371 and 4 lifts were late, the worst by 4 s |
+
+So 0.16 core is still on the edge. 20 nodes, at the 0.2 core of the run of 40, kept every promise with the stretched timers alone: p99 5.8 s, and 8.0 s at most.
 
 The quick compiler alone wins here, and is the better choice for a small mesh on a crowded machine (`-XX:TieredStopAtLevel=1`).
 It is not the default, since [its code costs about 40% more](overload.md#compiler-flags) for good. What the chosen flags cost a warm node of 3,000 has not been measured.
+
+## Messages by kind
+
+85 idle nodes on 4 cores have 0.047 core each, and take 70 s to listen. Before, none of the 11 that were watched was fresh 125 s after that, when the run was stopped. **Now all 85 were fresh 222 s after the launch.**
+
+Messages that a node sends in a second, from `repmesh_messages_sent_total`: the mean of 5 to 11 nodes over about 15 s. *Before* has only the changes to handshakes.
+
+| | 85, stale, before | 85, stale | 85, fresh and idle | 24, loaded |
+|---|---|---|---|---|
+| Probe, Echo | 111 | 45 | 61 | 45 |
+| AskChanges, Changes | 44 | 35 | 63 | 45 |
+| AskSummary, NodeSummary | 14 | 17 | 14 | 3 |
+| AskLastPage, LastPage | 30 | 42 | 9 | 3 |
+| Hold, Held | 40 | 19 | 44 | 19 |
+| DraftCopy | 56 | 3 | 0 | 0 |
+| Seal, Kept, Lack, Keep | 12 | 26 | 58 | 23 |
+| Relay, Heads, Pull, Pulled | 12 | 9 | 34 | 8 |
+| the rest | 3 | 2 | 13 | 9 |
+| all | 322 | 198 | 296 | 155 |
+| dropped unread | 60 | 1 | 2 | 0 |
+
+All four are short of CPU, so they send what they can afford. On `d4c0b8cf` a node that had been stale for two minutes sent 380 to 440, and dropped 100.
 
 ## Whom a starting node dials
 
