@@ -112,8 +112,18 @@ turn then took every copy of a verdict that was acknowledged before the seat was
 | Repair it as any other log | The forker alone could go on filling disks at four times its allowance |
 | **Repair the pages that are vouched for, and never from the forker** | Chosen. Pages that too few others offer are not fetched, and the log is shown as short of copies |
 
-Left: an inventory names pages by number alone, so another liar can hand out a different branch under the same numbers.
-In a large mesh, liars who are most of the log's witnesses can still pass off new pages as history to a node that has just started.
+That left pages named by number alone, so another liar could hand out a different branch under the same numbers. So could the forker, before its fork was known.
+
+| Option | Outcome |
+|---|---|
+| Fetch backwards from an agreed hash | One source at a time, for every log, and the forker can still ask a node to keep a page |
+| Fetch each page of a forker from all its holders | 16 to 40 times the traffic and the signatures |
+| Replace any page that most holders disagree with | Lying witnesses could then destroy honest copies, with no disk lost |
+| **Fetch as before, then check what was missing at the start** | Chosen. A hash in each inventory shows the fork. Then the holders vote on the last page of each run of up to 256, and a run that loses is fetched again |
+
+A log that has not forked costs no message more. A run that no vote settles is shown as short of copies. Left: pages that a forker has a node keep before the node is first fresh
+are not checked if it restarts in between; and on a disk with a gap, the pages after the gap can be outvoted too.
+In a large mesh, liars who are most of the log's witnesses can still pass off new pages, or another branch, as history to a node that has just started.
 
 ## A stolen key
 

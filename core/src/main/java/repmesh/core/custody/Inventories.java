@@ -80,7 +80,9 @@ final class Inventories {
     for (int log : logs) {
       long last = vault.highest(log);
       if (last > 0) {
-        holdings.add(new Holding(log, vault.ceiling(log, 1), vault.firstMissing(log, 1) - 1, last));
+        long gapFree = vault.firstMissing(log, 1) - 1;
+        holdings.add(
+            new Holding(log, vault.ceiling(log, 1), gapFree, last, vault.hash(log, gapFree)));
       }
     }
     return holdings;

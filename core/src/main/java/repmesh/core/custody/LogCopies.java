@@ -7,9 +7,11 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Holding;
 
 /**
@@ -76,6 +78,25 @@ final class LogCopies {
   /** Whether an honest seat has the log up to that page, wherever the liars sit. */
   boolean isSurelyHeldUpTo(long number) {
     return number <= heldUpTo(directory.roster().liarsAtMost() + 1);
+  }
+
+  /** The seats that say they have the log up to that page. */
+  IntStream holdersUpTo(long number) {
+    return seats().filter(seat -> holdsUpTo(seat, number));
+  }
+
+  /** Whether a seat names another page than this vault has under that number. */
+  boolean contradict(Vault vault) {
+    return seats()
+        .mapToObj(holdings::get)
+        .filter(it -> !it.hash().equals(Hash.NONE) && vault.has(author.number(), it.gapFreeUpTo()))
+        .anyMatch(it -> !it.hash().equals(vault.hash(author.number(), it.gapFreeUpTo())));
+  }
+
+  /** As {@link #heldUpTo(int)}, with this vault as one of the holders. */
+  long heldUpTo(int holders, Vault vault) {
+    long heldHere = vault.firstMissing(author.number(), 1) - 1;
+    return Math.max(heldUpTo(holders), Math.min(heldHere, heldUpTo(holders - 1)));
   }
 
   boolean outnumberLiars(IntPredicate among) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.custody.MissingRange.Limit;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
@@ -137,6 +138,12 @@ final class LogRepair {
         || (!believesWitnesses() && ranges.stream().anyMatch(this::isOnlyWitnessed));
   }
 
+  /** Null unless the log is silent, and enough nodes have since said what they hold of it. */
+  @Nullable LogCopies copiesAtEnd() {
+    boolean isOfSilence = isSilent && polledUpTo == Long.MAX_VALUE;
+    return isOfSilence && copies != null && copies.enoughAnswered() ? copies : null;
+  }
+
   /** Forgets what was known, since pages may have been sealed that this node did not hear of. */
   void unverify() {
     stop();
@@ -179,7 +186,8 @@ final class LogRepair {
       waitedOnWitnessesMillis += self.uptimeMillis() - reviewedMillis;
     }
     reviewedMillis = self.uptimeMillis();
-    reviewsWithVouchedMissing = lacksVouchedPages() ? reviewsWithVouchedMissing + 1 : 0;
+    boolean lacksVouchedPages = ranges.stream().anyMatch(this::isToBeHad);
+    reviewsWithVouchedMissing = lacksVouchedPages ? reviewsWithVouchedMissing + 1 : 0;
     isRepaired &= reviewsWithVouchedMissing < 2;
     verify();
     if (!inventories.isPolling(log)) {
@@ -220,7 +228,7 @@ final class LogRepair {
     } else if (isSilent || log == self.number() || end - from >= Vault.MAX_RUN_PAGES) {
       overdue = end;
     } else {
-      var all = Int2ObjectMaps.singleton(log, new Holding(log, from, 0, end));
+      var all = Int2ObjectMaps.singleton(log, new Holding(log, from, 0, end, Hash.NONE));
       askAuthorFor(new MissingRange(log, from, end, 1, false, all));
     }
   }
@@ -327,11 +335,7 @@ final class LogRepair {
   /** Goes by pages that are known to exist, or a liar could raise the alarm with a claim. */
   private boolean areTooFew(LogCopies found) {
     long end = isSilent ? end() : due;
-    long heldHere = vault.firstMissing(log, 1) - 1;
-    long heldByThree =
-        Math.max(
-            found.heldUpTo(Round.COPIES), Math.min(heldHere, found.heldUpTo(Round.COPIES - 1)));
-    return heldByThree < end
+    return found.heldUpTo(Round.COPIES, vault) < end
         || (isRepaired && vault.firstMissing(log, found.vouchedUpTo() + 1) <= end);
   }
 
@@ -356,10 +360,6 @@ final class LogRepair {
 
   private boolean isBeingFetched(MissingRange range) {
     return range.sources().intStream().anyMatch(backfill::isResponsive);
-  }
-
-  private boolean lacksVouchedPages() {
-    return ranges.stream().anyMatch(this::isToBeHad);
   }
 
   private boolean isToBeHad(MissingRange range) {

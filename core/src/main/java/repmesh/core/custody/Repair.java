@@ -31,6 +31,7 @@ public final class Repair {
 
   private final Self self;
   private final Vault vault;
+  private final Fetcher fetcher;
   private final Witness witness;
   private final IntFunction<Header> heads;
 
@@ -47,6 +48,7 @@ public final class Repair {
   private final Int2LongMap linkedAtMillis = new Int2LongOpenHashMap();
 
   private final Map<Integer, LogRepair> repairs = new TreeMap<>();
+  private final Map<Integer, BranchCheck> branchChecks = new TreeMap<>();
 
   /** The logs that it is first in line for. Any author can make it a stand-in, so not those. */
   private final IntSet owed = new IntLinkedOpenHashSet();
@@ -67,6 +69,7 @@ public final class Repair {
       BooleanSupplier hasAllHeads) {
     this.self = self;
     this.vault = vault;
+    this.fetcher = fetcher;
     this.witness = witness;
     this.heads = heads;
     this.isInTouch = isInTouch;
@@ -111,7 +114,7 @@ public final class Repair {
     inventories.tick();
     backfill.tick();
     if (verify.isDue(self.uptimeMillis())) {
-      owed.forEach(log -> repairOf(log).verify());
+      owed.forEach(this::verify);
     }
   }
 
@@ -123,20 +126,33 @@ public final class Repair {
   public RepairStatus status() {
     boolean isChecked = hasReviewedTheRoster() && canWork() && hadAllHeads;
     boolean lacksOnlyItsEnd =
-        !isRecovered && isChecked && owed.intStream().allMatch(log -> repairOf(log).isRepaired());
+        !isRecovered && isChecked && owed.intStream().allMatch(this::isRepaired);
     int logsLeft =
         (int)
             owed.intStream()
-                .filter(
-                    log -> !repairOf(log).isRepaired() || (!isRecovered && log == self.number()))
+                .filter(log -> !isRepaired(log) || (!isRecovered && log == self.number()))
                 .count();
     List<Integer> shortOfCopies =
         owed.intStream()
-            .filter(
-                log -> repairOf(log).isShortOfCopies() || (lacksOnlyItsEnd && log == self.number()))
+            .filter(log ->
+                repairOf(log).isShortOfCopies()
+                    || branchCheckOf(log).isInDoubt()
+                    || (lacksOnlyItsEnd && log == self.number()))
             .boxed()
             .toList();
     return new RepairStatus(isChecked && isRecovered && logsLeft == 0, logsLeft, shortOfCopies);
+  }
+
+  private void verify(int log) {
+    LogRepair repair = repairOf(log);
+    repair.verify();
+    if (repair.isRepaired()) {
+      branchCheckOf(log).advance(repair.copiesAtEnd());
+    }
+  }
+
+  private boolean isRepaired(int log) {
+    return repairOf(log).isRepaired() && branchCheckOf(log).hasEnded();
   }
 
   private void unverify() {
@@ -177,6 +193,7 @@ public final class Repair {
       if (isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS) {
         if (isOwed) {
           owed.add(log);
+          branchCheckOf(log);
         }
         // A forker's news may be of a branch that nobody holds, so only the holders tell its end.
         Header head = witness.isBarred(log) ? Header.origin(log) : heads.apply(log);
@@ -193,6 +210,11 @@ public final class Repair {
   /** In a slow mesh every log is late, and an inventory of each would open a link to every seat. */
   private boolean isSilent(Header head) {
     return head.stampMillis() < self.nowMillis() - self.queueing().stretch(Fetcher.SILENCE_MILLIS);
+  }
+
+  private BranchCheck branchCheckOf(int log) {
+    return branchChecks.computeIfAbsent(
+        log, _ -> new BranchCheck(self, vault, fetcher, witness::hasForked, log));
   }
 
   private LogRepair repairOf(int log) {

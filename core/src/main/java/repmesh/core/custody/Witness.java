@@ -73,6 +73,11 @@ public final class Witness {
     /** The page that was last seen to be synced to the vault. */
     long synced;
 
+    void noteDraft(long nowMillis) {
+      sinceMillis = nowMillis > untilMillis ? nowMillis : sinceMillis;
+      untilMillis = nowMillis + PAUSE_MILLIS;
+    }
+
     void remember(@Nullable Draft draft) {
       hasLargeDraft = draft != null && draft.page().weight() > LARGEST_DRAFT_IN_MEMORY_BYTES;
       smallDraft = hasLargeDraft ? null : draft;
@@ -178,7 +183,7 @@ public final class Witness {
           });
     } else {
       if (!isCopy) {
-        noteService(service);
+        service.noteDraft(self.uptimeMillis());
       }
       service.remember(draft);
       self.disk().save(draftName(author), ByteWriter.encode(draft::write));
@@ -245,13 +250,17 @@ public final class Witness {
     return service == null || now > service.untilMillis ? 0 : now - service.sinceMillis;
   }
 
+  boolean hasForked(int log) {
+    return !counts.test(log);
+  }
+
   /**
    * A forker and its guests get no new pages onto this disk. A retired key's log is still its
    * seat's history, whoever has forked it.
    */
   boolean isBarred(int log) {
     Reporter author = self.directory().get(log);
-    return !author.retired() && !(counts.test(log) && counts.test(author.sponsor()));
+    return !author.retired() && (hasForked(log) || hasForked(author.sponsor()));
   }
 
   /**
@@ -327,7 +336,6 @@ public final class Witness {
   }
 
   private void tellTail(int author, long asked) {
-    Service service = service(author);
     Bulletin last = recent.last(author);
     Draft draft = draftOf(author);
     boolean shown =
@@ -339,17 +347,9 @@ public final class Witness {
         new Tail(
             asked,
             self.roster().version(),
-            service.claim,
+            service(author).claim,
             last == null ? null : last.sealed(),
             shown ? draft : null));
-  }
-
-  private void noteService(Service service) {
-    long now = self.uptimeMillis();
-    if (now > service.untilMillis) {
-      service.sinceMillis = now;
-    }
-    service.untilMillis = now + PAUSE_MILLIS;
   }
 
   /** A holder can have missed a life's claim and still hold its draft. */

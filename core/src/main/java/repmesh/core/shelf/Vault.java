@@ -1,11 +1,14 @@
 package repmesh.core.shelf;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
 import repmesh.core.log.Page;
@@ -16,6 +19,7 @@ public final class Vault {
   private static final int MAX_RUN_BYTES = 256 << 10;
 
   private final Shelf shelf;
+  private final Int2LongMap firstMissingAtStart = new Int2LongOpenHashMap();
   private long bytesRead;
 
   public Vault(Disk disk) {
@@ -27,6 +31,7 @@ public final class Vault {
   }
 
   public void put(Page page) {
+    firstMissingAtStart(page.header().reporter());
     shelf.put(page.header().reporter(), page.header().number(), ByteWriter.encode(page::write));
   }
 
@@ -34,6 +39,12 @@ public final class Vault {
     byte[] bytes = number < 1 ? null : shelf.get(reporter, number);
     bytesRead += bytes == null ? 0 : bytes.length;
     return bytes == null ? null : ByteReader.decode(bytes, Page::read);
+  }
+
+  /** {@link Hash#NONE} if the page is not here. */
+  public Hash hash(int reporter, long number) {
+    Page page = get(reporter, number);
+    return page == null ? Hash.NONE : page.header().hash();
   }
 
   long bytesRead() {
@@ -51,6 +62,11 @@ public final class Vault {
   /** The lowest number held from {@code from} on, or 0. */
   public long ceiling(int reporter, long from) {
     return shelf.ceiling(reporter, from);
+  }
+
+  /** Every page before this one was here when the node started. */
+  public long firstMissingAtStart(int reporter) {
+    return firstMissingAtStart.computeIfAbsent(reporter, (int log) -> firstMissing(log, 1));
   }
 
   public long firstMissing(int reporter, long from) {

@@ -3,6 +3,7 @@ package repmesh.core.wire;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
@@ -79,8 +80,10 @@ public sealed interface Message {
   /**
    * The pages of one log on one disk: some from {@code first} to {@code last}. Every page up to
    * {@code gapFreeUpTo} is there, or has been archived.
+   *
+   * @param hash of the page {@code gapFreeUpTo}, or {@link Hash#NONE} if that is not on the disk
    */
-  record Holding(int reporter, long first, long gapFreeUpTo, long last) {}
+  record Holding(int reporter, long first, long gapFreeUpTo, long last, Hash hash) {}
 
   // Gossip: news, between any two nodes.
 

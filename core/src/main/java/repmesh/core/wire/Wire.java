@@ -7,6 +7,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
@@ -385,7 +386,8 @@ public final class Wire {
   }
 
   private static Holding readHolding(ByteReader in) {
-    var holding = new Holding(Reporter.readNumber(in), in.number(), in.number(), in.number());
+    var holding =
+        new Holding(Reporter.readNumber(in), in.number(), in.number(), in.number(), Hash.read(in));
     ByteReader.require(
         (holding.first() | holding.gapFreeUpTo() | holding.last()) < 1L << 48,
         "a page's number is below 2^48");
@@ -397,6 +399,7 @@ public final class Wire {
     out.number(holding.first());
     out.number(holding.gapFreeUpTo());
     out.number(holding.last());
+    holding.hash().write(out);
   }
 
   private static List<Head> readHeads(ByteReader in) {

@@ -174,7 +174,7 @@ class BackfillTest {
     List<Page> log = Pages.of(node.self.roster(), 1, 20, Follower.START_MILLIS, 0);
     for (int peer : HONEST) {
       log.subList(10, 20).forEach(vault(peer)::put);
-      claims.put(peer, List.of(new Holding(1, 11, 20, 20)));
+      claims.put(peer, List.of(new Holding(1, 11, 20, 20, log.getLast().header().hash())));
     }
 
     runUntil(this::isRepaired, 5_000);
@@ -222,7 +222,7 @@ class BackfillTest {
   private void liarClaims(int log) {
     claims
         .computeIfAbsent(LIAR, _ -> new ArrayList<>())
-        .add(new Holding(log, 1, MADE_UP_PAGES, MADE_UP_PAGES));
+        .add(new Holding(log, 1, MADE_UP_PAGES, MADE_UP_PAGES, Hash.NONE));
   }
 
   private Vault vault(int peer) {

@@ -120,7 +120,8 @@ class HistoryBudgetTest {
   private void answer(int peer, Message message) {
     boolean holds = holders.contains(peer);
     if (message instanceof AskInventory ask) {
-      List<Holding> holdings = holds ? List.of(new Holding(log, 1, claimed, claimed)) : List.of();
+      List<Holding> holdings =
+          holds ? List.of(new Holding(log, 1, claimed, claimed, Hash.NONE)) : List.of();
       long firstStamp = holds && claimed == ENDLESS ? 1 : Follower.START_MILLIS - AGE_MILLIS;
       repair.inventory(peer, new Inventory(ask.request(), holdings, firstStamp));
     } else if (message instanceof Fetch fetch && servesPages) {

@@ -90,7 +90,8 @@ final class Samples {
         new Message.Fetch(-2, 7, true, 300, 50),
         new Message.Fetched(-2, List.of(page)),
         new Message.AskInventory(-2, List.of(7, 65_536)),
-        new Message.Inventory(-2, List.of(new Message.Holding(7, 1, 200, 300)), 5_000));
+        new Message.Inventory(
+            -2, List.of(new Message.Holding(7, 1, 200, 300, Hash.of(new byte[] {1}))), 5_000));
   }
 
   private static List<Message> gossipAndFreshness() {

@@ -108,7 +108,8 @@ final class Library {
   List<Holding> holdings(List<Integer> asked) {
     return asked.stream()
         .filter(log -> isWhole(log) && !logs.get(log).isEmpty())
-        .map(log -> new Holding(log, 1, logs.get(log).size(), logs.get(log).size()))
+        .map(log -> logs.get(log).getLast().page().header())
+        .map(last -> new Holding(last.reporter(), 1, last.number(), last.number(), last.hash()))
         .toList();
   }
 

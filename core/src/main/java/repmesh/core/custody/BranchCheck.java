@@ -1,0 +1,247 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Self;
+import repmesh.core.log.Page;
+import repmesh.core.shelf.Vault;
+
+/**
+ * Checks that the pages which filled a log's gaps are the ones that its holders have. A captured
+ * key can seal its whole history again, and a page is fetched by its number alone.
+ *
+ * <p>A live log needs no check, since its pages lead up to the news. If an inventory of a silent
+ * one names another page, the holders are asked for the last, and so prove the fork. A forked one
+ * is gone through run by run: the holders vote on the last page of each, whose hashes cover the
+ * rest, and a run that loses is fetched again.
+ *
+ * <p>Liars can be most of the holders, so pages that this disk had before are never replaced.
+ */
+final class BranchCheck {
+  /** Then it warns, until the next inventory. */
+  private static final int MOST_FAILURES = 5;
+
+  private final Self self;
+  private final Vault vault;
+  private final Fetcher fetcher;
+  private final IntPredicate hasForked;
+  private final Intake intake;
+  private final int log;
+
+  /** The pages to check: from the first that was missing, to the end when the gaps were filled. */
+  private final long from;
+
+  private long to = Long.MAX_VALUE;
+  private long next;
+  private boolean isForked;
+  private boolean isDone;
+  private boolean isInDoubt;
+  private boolean isBusy;
+  private int source;
+  private int failures;
+  private @Nullable LogCopies copies;
+
+  /** One version of a page, and the seats that have shown it. */
+  private record Version(Page page, IntList holders) {}
+
+  BranchCheck(Self self, Vault vault, Fetcher fetcher, IntPredicate hasForked, int log) {
+    this.self = self;
+    this.vault = vault;
+    this.fetcher = fetcher;
+    this.hasForked = hasForked;
+    this.intake = Intake.ofRepairs(self);
+    this.log = log;
+    byte[] saved = self.disk().load(name());
+    this.from =
+        Math.min(
+            vault.firstMissingAtStart(log),
+            saved == null || saved.length == 0
+                ? Long.MAX_VALUE
+                : ByteReader.decode(saved, ByteReader::number));
+    restart();
+  }
+
+  /** Whether there is nothing more to wait for. */
+  boolean hasEnded() {
+    return (isDone || isInDoubt) && isForked == hasForked.test(log);
+  }
+
+  boolean isInDoubt() {
+    return isInDoubt;
+  }
+
+  /** Call it once the gaps are filled. {@code latest} is null unless the log is silent. */
+  @SuppressWarnings("ReferenceEquality")
+  void advance(@Nullable LogCopies latest) {
+    to = to == Long.MAX_VALUE ? vault.highest(log) : to;
+    if (isBusy) {
+      return;
+    }
+    if (isForked != hasForked.test(log)) {
+      restart();
+    }
+    failures = isInDoubt && latest != copies ? 0 : failures;
+    copies = latest;
+    if (isDone || failures >= MOST_FAILURES) {
+      return;
+    }
+    if (next > to
+        || log == self.number()
+        || (!isForked && (latest == null || !latest.contradict(vault)))) {
+      finish();
+    } else if (latest != null) {
+      checkNextRun(latest);
+    }
+  }
+
+  /** A restart of the node must not end the check, so the disk says that one is due. */
+  private void restart() {
+    isForked = hasForked.test(log);
+    isDone = false;
+    isInDoubt = false;
+    next = from;
+    source = self.number();
+    failures = 0;
+    self.disk().save(name(), ByteWriter.encode(out -> out.number(from)));
+  }
+
+  private void finish() {
+    isDone = true;
+    isInDoubt = false;
+    self.disk().save(name(), new byte[0]);
+  }
+
+  private void checkNextRun(LogCopies found) {
+    long end = Math.min(to, found.vouchedUpTo());
+    long first = vault.ceiling(log, isForked ? next : Math.max(next, end));
+    if (first == 0 || first > end) {
+      finish();
+      return;
+    }
+    // The holders may differ from some page after the capture on, so a run that fails is cut short.
+    int limit = (int) Math.min(end - first + 1, Math.max(1, Vault.MAX_RUN_PAGES >> (2 * failures)));
+    isBusy = true;
+    if (source == self.number()) {
+      vote(chain(vault.pagesFrom(log, first, limit), first), found);
+    } else {
+      fetcher.pages(source, log, first, limit, pages -> vote(chain(pages, first), found));
+    }
+  }
+
+  private void vote(List<Page> run, LogCopies found) {
+    long last = run.isEmpty() ? 0 : run.getLast().header().number();
+    int[] voters = found.holdersUpTo(last).filter(hasForked.negate()).toArray();
+    if (run.isEmpty() || voters.length == 0) {
+      fail(self.number());
+      return;
+    }
+    var vote = new Vote(run, found, voters.length);
+    for (int voter : voters) {
+      fetcher.pages(voter, log, last, 1, pages -> vote.take(voter, pages), vote::count);
+    }
+  }
+
+  private final class Vote {
+    private final List<Page> run;
+    private final LogCopies found;
+    private final int voters;
+    private final List<Version> versions = new ArrayList<>();
+    private int counted;
+    private int answered;
+    private boolean isOver;
+
+    Vote(List<Page> run, LogCopies found, int voters) {
+      this.run = run;
+      this.found = found;
+      this.voters = voters;
+      // It comes first, and so wins a tie.
+      versions.add(new Version(run.getLast(), new IntArrayList()));
+    }
+
+    void take(int voter, List<Page> pages) {
+      answered++;
+      for (Page page : pages) {
+        if (versions.stream().noneMatch(it -> it.page().header().equals(page.header()))) {
+          versions.add(new Version(page, new IntArrayList()));
+        }
+        versions.stream()
+            .filter(it -> it.page().header().equals(page.header()))
+            .forEach(it -> it.holders().add(voter));
+      }
+      count();
+    }
+
+    void count() {
+      counted++;
+      Version best =
+          versions.stream().max(Comparator.comparingInt(it -> it.holders().size())).orElseThrow();
+      IntList holders = best.holders();
+      boolean isSure = found.outnumberLiars(holders::contains);
+      boolean isVouchedFor = isSure || found.areMostWitnesses(holders::contains);
+      if (isOver || (counted < voters && !(isVouchedFor && 2 * holders.size() > voters))) {
+        return;
+      }
+      isOver = true;
+      boolean isUnopposed = answered == voters && versions.size() == 1 && source == self.number();
+      if (!best.equals(versions.getFirst())) {
+        fail(isVouchedFor ? holders.getInt(self.random().nextInt(holders.size())) : self.number());
+      } else if (isVouchedFor || isUnopposed) {
+        keep(run, isSure);
+      } else {
+        fail(self.number());
+      }
+    }
+  }
+
+  private void keep(List<Page> run, boolean isSure) {
+    for (Page page : run) {
+      Page held = vault.get(log, page.header().number());
+      if (held == null || !held.header().equals(page.header())) {
+        if (!(isSure ? page.isWellFormed() : intake.admits(page))) {
+          fail(self.number());
+          return;
+        }
+        vault.put(page);
+        self.count("pages_replaced");
+      }
+      next = page.header().number() + 1;
+    }
+    failures = 0;
+    if (source == self.number()) {
+      isBusy = false;
+    } else {
+      source = self.number();
+      self.disk().syncSoon(() -> isBusy = false);
+    }
+  }
+
+  private void fail(int nextSource) {
+    source = nextSource;
+    isBusy = false;
+    isInDoubt |= ++failures >= MOST_FAILURES;
+  }
+
+  /** The pages from {@code first} on, as far as each names the one before. */
+  private static List<Page> chain(List<Page> pages, long first) {
+    int count = pages.isEmpty() || pages.getFirst().header().number() != first ? 0 : 1;
+    while (count > 0 && count < pages.size() && follows(pages.get(count), pages.get(count - 1))) {
+      count++;
+    }
+    return pages.subList(0, count);
+  }
+
+  private static boolean follows(Page page, Page before) {
+    return page.header().follows(before.header(), before.header().hash());
+  }
+
+  private String name() {
+    return "unchecked-" + log;
+  }
+}
