@@ -148,6 +148,7 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | Nodes that were still syncing found a quorum by a roster that they were about to learn was old, and spread it | The lane was tested with a roster that stood still | A node tallies only once it has the old decisions, and every poll brings the roster | seeds |
 | After flooding liars were retired, a node that restarted found no quorum for itself, and did not say `repaired`, until their news had expired. Nobody could serve their logs, and those were more than the smaller roster has room for liars, so it took the fault for its own | It needs a flood, the retirement of the flooders and a restart: one scaled seed in 400. We took it for slow repair | Retired keys are not counted against the node | `MissingPagesTest.retiredKeys...` |
 | A second liar, or the forker itself before its fork was known, could hand a wiped node another branch in place of pages that were acknowledged before the capture. From reading | Repair went by page numbers, and the simulator's forkers fork only at their end | Inventories name a hash. What a forked log has gained since the start is put to its holders' vote, and [replaced if it loses](custody.md#a-forkers-history) | `BranchCheckTest` |
+| Two liars among a bare majority of witnesses forked a wiped author, at 27 seats (seed 21522 on `b9aefd8f`) | It was written down as a limit | Up to 32 seats a seal waits for most seats. Above that it is not mended | `LostDiskTest.upTo32Seats...` |
 | A wiped node started from a roster of four, where one liar's notice carries a quorum. It sent its own notice once it knew of eight seats, and the mesh blocked an innocent prefix | One seed in 10,000 | A starting node carries nothing before it has the roster, and a change of seats drops unsent notices | `DecisionEngineTest.aNoticeThatWasWantedByAnOldRoster...` |
 | A lone block that rested on a forker's old vote was neither followed nor withdrawn | One seed in 9,000 | Its holder judges it by the weights that the others use | `EdgeAgreementTest` |
 | A reporter that could not write when a hold was to be renewed dropped the verdicts that earned it | It takes an outage as long as a life | They are told for as long as others can count them | seeds |
@@ -171,7 +172,7 @@ A mesh that started very short of CPU never came up. Its timers took slowness fo
 - **A mesh that starts into full load with 0.16 core a node can be late,** by 4 s in one run of two. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
-- **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 16 seats ([why](lying-witnesses.md)).
+- **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 32 seats ([why, and what would close it](lying-witnesses.md#what-would-close-it)).
 - **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.
   The node can then block alone, though only with honest votes. From reading. Withdrawing whatever most peers go on denying would close it, but then more than expiry and clears would lift a block.
 - **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.

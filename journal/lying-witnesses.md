@@ -32,6 +32,36 @@ so up to about 25 seats silent liars cannot use it. I expected it to stop three 
 largest cells can seal with the author's, which leaves four silent, a quarter. It stops two. [The threat model](../docs/threats.md#a-lost-disk) says why
 no rule of this kind closes the rest.
 
+## Most seats, where that is cheap
+
+A seed then forked a log at 27 seats, with two liars on an island of seven. Up to 32 seats the witnesses and the author are about half the mesh anyway, so there a seal now waits for more than half the
+*seats*. Any recovery hears from an honest one of those, wherever the liars sit. The other seats get a copy of the draft at once if the witnesses that answer would leave fewer than two to spare.
+With 16 witnesses that is no message more in a healthy mesh of up to 27 seats, and otherwise at most 32 on top of 64 (arithmetic). A seal waits for a later receipt than it did.
+
+## What would close it
+
+Above 32 seats it is open. It can be closed, but not for nothing:
+
+1. A start must get past 20% of the seats being silent, or liars could stop any node. Today it gets past 30%. With the liars, up to half the seats can so tell it nothing.
+2. If all who hold a sealed page are in that half, the start sees just what it sees when there is no such page, and seals another.
+3. So before *each* seal, heartbeats included, the author must know that its holders are not all in any half that the attacker picks. Public holders show that only by being
+   most of the seats. Private ones show it by chance: *k* receipts from *k* are all in that half with odds of 2^-*k*.
+
+| seats that answer | all | 97% | 80% | 60% |
+|---|---|---|---|---|
+| private holders of each draft, at 100 seats | 18 | 21 | 40 | 84 |
+| at 3,000 | 20 | 25 | 64 | 485 |
+
+That is for odds of one in a million for each lost disk, so for 1,000 lost disks a year that are all attacked (hypergeometric, with no receipt to spare).
+
+| option | against |
+|---|---|
+| Those holders on top of the witnesses | A fifth more messages at 3,000 seats and half as many again at 100. Each seal waits for the slowest of them. A cut of 40% multiplies the work |
+| Those holders in place of the witnesses, who get only the sealed page | No more messages while all is well, and no start would wait for witnesses. The same price in an outage, and a new write path. Not built; it is the one to try |
+| Each start opens an epoch, and pages of two epochs are no fork | Two acknowledged entries could still get one number, which breaks promise 1. And a liar could show two histories and never be caught |
+| Acknowledge only once the news has spread | Saves what was acknowledged, but the author still forks on a page that was not |
+| Ask the sample now and then, not for each page | The page that was sealed since is hidden just the same |
+
 ## Made-up history
 
 Above 80 seats, most of a log's witnesses were enough for repair to fetch without limit and to wait without end. With a lying author they could fill a disk,

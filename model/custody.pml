@@ -41,7 +41,7 @@
 #ifndef AUTHOR_WIPES
 #define AUTHOR_WIPES true
 #endif
-/* 0 means that every seat is one. A mesh with fewer has no liars here. */
+/* The honest ones, or 0 if every seat is one. Liars are always witnesses. */
 #ifndef WITNESSES
 #define WITNESSES 0
 #endif
@@ -86,6 +86,10 @@
 /* When a recovery waits for its witnesses. It once did so only if DISK_LOOKS_BEHIND. */
 #ifndef AWAITS_WITNESSES
 #define AWAITS_WITNESSES true
+#endif
+/* Up to 32 seats. */
+#ifndef SEALS_BY_MOST_SEATS
+#define SEALS_BY_MOST_SEATS false
 #endif
 #ifndef SENDS_COPIES
 #define SENDS_COPIES true
@@ -137,7 +141,7 @@ byte h, x, count, answering, found, best;
 #define IS_REACHED(holder) (holder != 0 || incarnation != 0 || !LOSSES_SHOW)
 #define IS_WITNESS(holder) (holder >= 1 && holder <= WITNESSES)
 /* Cells.areMostWitnesses, of so many witnesses and the author. */
-#define ARE_MOST_WITNESSES(n) (2 * ((n) + 1) > WITNESSES + 1)
+#define ARE_MOST_WITNESSES(n) (2 * ((n) + 1) > WITNESSES + LIARS + 1)
 #define DISK_LOOKS_BEHIND (found > 0 && holders[0].vault < BIT(found) && \
   drafts[holders[0].draft].position < found && own_news < found)
 
@@ -176,6 +180,7 @@ inline seal() {
   /* Any holder may stand in for any cell, so x is whether there is a majority of cells. */
   h = count; x = ARE_MOST_WITNESSES(h - 1) && holders[0].draft == drafting;
   COUNT(1, IS_WITNESS(i) && holders[i].draft == drafting);
+  WHEN(SEALS_BY_MOST_SEATS, count = 0; copied = copied | BIT(drafting));
   WHEN(x && !ARE_MOST_WITNESSES(count) && SENDS_COPIES, copied = copied | BIT(drafting));
   x = x && (ARE_MOST_WITNESSES(count) || h >= MAJORITY || !SENDS_COPIES);
 #else
@@ -215,7 +220,7 @@ inline look_for_reasons_to_wait() {
   COUNT(1, IS_WITNESS(i) && !ANSWERS_NOW(i));
   h = ARE_MOST_WITNESSES(count) && AWAITS_WITNESSES;
   COUNT(0, ANSWERS_NOW(i) && drafts[holders[i].draft].position > found + 1);
-  h = h || (count > 0 && AWAITS_PAGE_BEFORE)
+  h = h || (count > LIARS && AWAITS_PAGE_BEFORE)
 #else
   skip
 #endif

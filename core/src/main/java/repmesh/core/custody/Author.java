@@ -321,15 +321,16 @@ public final class Author {
             ? page.openBody().entries().stream().anyMatch(entry -> !entry.kind().isVerdict())
             : posts.stream().anyMatch(Post::confirms);
     var round = new Round(self, holders, new Hold(draft));
+    round.alsoAskOtherSeats(new DraftCopy(draft));
     drafting = new Drafting(draft, round, posts, confirms, self.uptimeMillis());
   }
 
   /** A recovery need not hear from any stand-in, so with those most of the mesh gets a copy. */
   private void sealIfHeld(Drafting current) {
-    if (!current.round().hasMajority() || current.round().awaitsThirdCopy()) {
+    Round round = current.round();
+    if (!round.hasMajority() || round.awaitsThirdCopy() || round.awaitsMostSeats()) {
       return;
     }
-    Round round = current.round();
     if (round.restsOnStandIns()
         && !(probes.areMostOfTheMesh(round::hasReceipt)
             && RecoveryQuorum.wouldFind(self.sample(), round::hasReceipt))) {

@@ -60,6 +60,10 @@ final class Holders {
       return standIn;
     }
 
+    boolean witnessIsFailing() {
+      return self.uptimeMillis() < standInUntilMillis;
+    }
+
     void witnessFailed() {
       standInUntilMillis = Math.max(standInUntilMillis, self.uptimeMillis() + STAND_IN_MILLIS);
     }

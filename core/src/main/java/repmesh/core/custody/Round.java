@@ -22,6 +22,9 @@ final class Round {
   private static final long PATIENCE_MILLIS = 400;
   private static final int MOST_DOUBLINGS = 2;
 
+  /** Or one slow witness would hold up every page. */
+  private static final int SPARE_RECEIPTS = 2;
+
   private final Self self;
   private final Holders holders;
   private final Message message;
@@ -30,6 +33,7 @@ final class Round {
   private int keepersAsked;
   private int repeats;
   private @Nullable Message forKeepers;
+  private @Nullable Message forOtherSeats;
   private long judgeAtMillis;
   private boolean judged;
   private boolean hasSentCopies;
@@ -51,6 +55,12 @@ final class Round {
     }
   }
 
+  /** Where most seats are needed, the rest get the copy whenever the witnesses may be too few. */
+  void alsoAskOtherSeats(Message copy) {
+    forOtherSeats = copy;
+    sendToOtherSeats(copy);
+  }
+
   void receipt(int peer) {
     receipts.add(peer);
   }
@@ -68,6 +78,11 @@ final class Round {
             .mapToInt(cell -> cells.members(cell).size())
             .sum();
     return receipts.contains(self.number()) && seats * 2 > self.roster().seatCount();
+  }
+
+  /** Any recovery hears from an honest one of most seats, wherever the liars sit. */
+  boolean awaitsMostSeats() {
+    return needsMostSeats() && 2 * seatedHolders().count() <= self.roster().seatCount();
   }
 
   /**
@@ -152,6 +167,9 @@ final class Round {
       }
       sendTo(ask.standIn());
     }
+    if (forOtherSeats != null) {
+      sendToOtherSeats(forOtherSeats);
+    }
   }
 
   /** Sends again to one who was not ready for it. */
@@ -172,6 +190,28 @@ final class Round {
         .intStream()
         .filter(seat -> !receipts.contains(seat))
         .forEach(seat -> self.send(seat, keep));
+  }
+
+  private boolean needsMostSeats() {
+    return self.profile().sealsByMostSeats(self.roster().seatCount());
+  }
+
+  private void sendToOtherSeats(Message copy) {
+    if (!needsMostSeats()) {
+      return;
+    }
+    var asked = IntOpenHashSet.of(self.number());
+    int working = self.reporter().isSeated() ? 1 : 0;
+    for (Ask ask : asks) {
+      working += asked.add(ask.line().witness()) && !ask.line().witnessIsFailing() ? 1 : 0;
+      asked.add(ask.standIn());
+    }
+    if (judged || 2 * (working - SPARE_RECEIPTS) <= self.roster().seatCount()) {
+      self.roster().seats().stream()
+          .mapToInt(Reporter::number)
+          .filter(seat -> !asked.contains(seat) && !hasReceipt(seat))
+          .forEach(seat -> self.send(seat, copy));
+    }
   }
 
   private IntSet otherSeatedHolders() {

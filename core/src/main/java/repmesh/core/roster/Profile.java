@@ -76,6 +76,11 @@ public record Profile(
     return seats >= fewestSeatsToHoldBack;
   }
 
+  /** Whether a seal waits for most of the seats. It does where the witnesses are about so many. */
+  public boolean sealsByMostSeats(int seats) {
+    return seats <= 2 * fewestWitnesses;
+  }
+
   /** Whether a cell of that size may leave even one accusation of a cold prefix untold. */
   public boolean leavesUntold(int seats, int cellSize) {
     return holdsBack(seats) && cellSize * untoldPercent > 100;

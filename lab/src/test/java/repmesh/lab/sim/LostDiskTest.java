@@ -9,6 +9,7 @@ import static repmesh.lab.sim.CustodyTest.withAuthor;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,6 +21,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.log.Header;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Roster;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
@@ -233,6 +235,52 @@ class LostDiskTest {
     startsAndWaits(world, author);
 
     goesOnAfter(heal, world, author);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"17, false", "20, false", "27, false", "32, false", "20, true", "32, true"})
+  void upTo32SeatsAllTheLiarsThatThereCanBeCannotForkALog(int seats, boolean islandIsMostSeats) {
+    World world = CustodyTest.unstarted(seats);
+    Machine author = world.machine(0);
+    List<Machine> island =
+        islandIsMostSeats
+            ? world.members().subList(0, seats / 2 + 1)
+            : smallestIsland(world, author);
+    int liars = Roster.liarsAmong(seats);
+    var pact = new Pact(0, Long.MAX_VALUE, 0, 0, Rules.DEFAULT.memoryMillis());
+    List<Machine> lying = island.subList(1, 1 + liars);
+    lying.forEach(it -> it.corrupt(List.of(Trick.LIE_ABOUT_TAILS), pact));
+    var sealed = new HashSet<Header>();
+    world.watch(
+        new Watcher() {
+          @Override
+          public void sealed(Machine by, Header page) {
+            if (by.equals(author)) {
+              sealed.add(page);
+            }
+          }
+        });
+    world.members().forEach(Machine::start);
+    world.timeline().runFor(6_000);
+    Runnable restore = author.disk().backUp();
+    Runnable healIsland = world.network().cut(island, Way.BOTH);
+    Outcome first = post(world, author);
+    author.kill();
+    lying.forEach(Machine::kill);
+    lying.forEach(it -> it.disk().damage(1));
+    world.timeline().runFor(5_000);
+    Runnable heal = world.network().cut(island.subList(1 + liars, island.size()), Way.BOTH);
+    healIsland.run();
+    lying.forEach(Machine::start);
+    restore.run();
+    author.start();
+    world.timeline().runFor(12_000);
+    heal.run();
+    world.timeline().runFor(10_000);
+
+    assertThat(sealed).extracting(Header::number).doesNotHaveDuplicates();
+    assertThat(first instanceof Outcome.Acknowledged).isEqualTo(2 * island.size() > seats);
+    assertThat(post(world, author)).isInstanceOf(Outcome.Acknowledged.class);
   }
 
   /** The author, and the witnesses of the largest cells until they can seal. */
