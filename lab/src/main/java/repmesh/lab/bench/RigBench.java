@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +22,7 @@ import repmesh.lab.bench.drive.RunClock;
 import repmesh.lab.bench.drive.Sockets;
 import repmesh.lab.bench.judge.Report;
 import repmesh.lab.bench.recording.Recording;
+import repmesh.lab.bench.recording.Recording.Opinion;
 import repmesh.lab.bench.recording.Recording.Outage;
 import repmesh.lab.bench.recording.Terms;
 import repmesh.lab.cluster.Api;
@@ -60,6 +63,7 @@ public final class RigBench {
   private final Trace trace;
   private final SupportSample sample;
   private final RunClock clock = new RunClock();
+  private final Queue<Opinion> peersWeights = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Long> started = new CompletableFuture<>();
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -111,6 +115,7 @@ public final class RigBench {
     CompletableFuture<SupportCheck> support = started.thenApplyAsync(_ -> askSupport(), background);
     CompletableFuture<Optional<Throttle.Outcome>> throttling =
         started.thenApplyAsync(_ -> throttle(), background);
+    var _ = started.thenRunAsync(() -> notePeersWeights(rig), background);
     var problems = new ArrayList<String>();
     Recording recording;
     Optional<SupportCheck> check;
@@ -123,7 +128,7 @@ public final class RigBench {
       if (plan.withConsole()) {
         console.open(progress);
       }
-      recording = driver.drive(() -> begin(rig));
+      recording = driver.drive(() -> begin(rig)).withOpinions(List.copyOf(peersWeights));
       check = awaitSupport(support, problems);
       throttled = throttling.join();
       // A node that is stopped cleanly writes out its flight recording.
@@ -190,6 +195,23 @@ public final class RigBench {
     ObjectNode vitals =
         new Vitals(() -> cluster.member(node.name()), clock).watch(terms.timedUntilMillis());
     return new Timed(rig.takeWork(), vitals);
+  }
+
+  /**
+   * A node whose evidence is partial blocks by its peers' tally, and the weights that it shows
+   * stand still. So in those rounds a block is owed only if it reaches the threshold by their
+   * weights too.
+   */
+  private void notePeersWeights(Rig rig) {
+    Api api = cluster.api(node.name());
+    for (long atMillis = plan.disturbedFromMillis(); atMillis < Long.MAX_VALUE; ) {
+      clock.sleepUntil(atMillis);
+      if (!Throttle.isWell(api)) {
+        int[] lowest = rig.weights().join();
+        peersWeights.add(new Opinion(clock.millis(), lowest, new int[lowest.length]));
+      }
+      atMillis = clock.millis() + Opinion.ROUND_MILLIS;
+    }
   }
 
   private SupportCheck askSupport() {

@@ -2,6 +2,8 @@ package repmesh.lab.bench;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.lab.rig.Collusion;
 import repmesh.lab.traffic.Fault;
@@ -57,6 +59,16 @@ public record RigPlan(
           new Fault(millisOf(restartAtSeconds), Fault.Action.KILL, List.of(node), DOWN_MILLIS));
     }
     return kills;
+  }
+
+  /** When the node is first killed or throttled, or {@link Long#MAX_VALUE} if it is left alone. */
+  long disturbedFromMillis() {
+    return Stream.of(
+            wipeAtSeconds, restartAtSeconds, throttle == null ? null : throttle.atSeconds())
+        .filter(Objects::nonNull)
+        .mapToLong(this::millisOf)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** From the start of the trace. */

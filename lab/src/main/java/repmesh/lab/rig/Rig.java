@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -120,6 +121,11 @@ public final class Rig implements AutoCloseable {
   /** All since the last call. */
   public Work takeWork() {
     return pulse.take();
+  }
+
+  /** The weight by which the simulated seats now count each seat, in thousandths. */
+  public CompletableFuture<int[]> weights() {
+    return view.weights();
   }
 
   /** Failures of the rig, and of the node as its peers saw it. */

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import repmesh.core.Judgement;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.decision.DecisionEngine;
@@ -23,6 +25,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
+import repmesh.core.trust.Weights;
 import repmesh.core.wire.Message;
 import repmesh.lab.pace.OwnSample;
 import repmesh.node.store.FileDisk;
@@ -155,6 +158,21 @@ final class View implements AutoCloseable {
           }
           done.accept(answer);
         });
+  }
+
+  /** Each seat's weight, in thousandths. */
+  CompletableFuture<int[]> weights() {
+    var done = new CompletableFuture<int[]>();
+    strand.after(
+        0,
+        () -> {
+          Weights weights = judgement.trust().weights();
+          done.complete(
+              IntStream.range(0, cast.seats())
+                  .map(each -> (int) (1_000L * weights.of(each) / Weights.FULL))
+                  .toArray());
+        });
+    return done;
   }
 
   /** Says how current it is as a node does: by most logs, and by its queue of reviews. */

@@ -3,6 +3,7 @@ package repmesh.lab.bench.recording;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * What one driver saw. It holds nothing for each verdict, and for each block about two numbers.
@@ -28,6 +29,25 @@ public record Recording(
     int entriesAudited,
     int sybilsJoined,
     List<String> problems) {
+
+  /** The same, with what other honest nodes showed. */
+  public Recording withOpinions(List<Opinion> more) {
+    return new Recording(
+        sensors,
+        endMillis,
+        views,
+        outages,
+        blocksWhenFresh,
+        setbacks,
+        Stream.concat(opinions.stream(), more.stream()).toList(),
+        promptAcks,
+        lateness,
+        usage,
+        driverCores,
+        entriesAudited,
+        sybilsJoined,
+        problems);
+  }
 
   /** A span in which a node was dead, paused or cut off, or had not yet recovered from that. */
   public record Outage(int sensor, long fromMillis, long untilMillis) {}
