@@ -35,6 +35,13 @@ public final class DecisionLane {
   /** The most rows of all members that may wait to be borne out. */
   private static final int MOST_ATTESTED = 1 << 17;
 
+  /**
+   * In a flood, honest members are thousands of rows apart, and one that is made to wait falls
+   * further behind. So each row that the lane has lately brought makes room for one more of each
+   * member, up to so many. Liars alone cannot bring any.
+   */
+  private static final int MOST_EXTRA_ROWS = 60_000;
+
   private static final int MOST_ROWS_PER_ANSWER = 8_192;
 
   /** The gaps between two questions, for each member: with the own tally current, and without. */
@@ -78,6 +85,7 @@ public final class DecisionLane {
   private byte[] shown = {};
   private long uptimeMillis;
   private long queueingMillis;
+  private int adoptedLately;
   private long adoptedMillis = PeerFeed.Progress.NONE.readMillis();
 
   DecisionLane(
@@ -122,6 +130,7 @@ public final class DecisionLane {
     this.uptimeMillis = uptimeMillis;
     if (sweep.isDue(uptimeMillis)) {
       attestations.sweep(table, nowMillis);
+      adoptedLately -= Math.ceilDiv(adoptedLately, 8);
     }
     if (check.isDue(uptimeMillis)) {
       rewindThoseThatWait();
@@ -231,7 +240,7 @@ public final class DecisionLane {
 
   /** How many answers it takes to read a table as large as this node's. */
   public int answersForAllRows() {
-    return Math.ceilDiv(table.size(), quota());
+    return Math.ceilDiv(table.size(), Math.min(quota(), MOST_ROWS_PER_ANSWER));
   }
 
   /** Whether all that the member held at that uptime, or later, has been read. */
@@ -295,6 +304,7 @@ public final class DecisionLane {
       Quorums attested = attestations.attested(row.prefix(), members.liarsAtMost());
       if (attested != null) {
         adoptedMillis = uptimeMillis;
+        adoptedLately = Math.min(adoptedLately + 1, MOST_EXTRA_ROWS);
         owner.attested(attested, nowMillis);
         held = table.get(row.prefix());
       }
@@ -343,7 +353,8 @@ public final class DecisionLane {
   }
 
   private int quota() {
-    return Math.max(2, MOST_ATTESTED / Math.max(PACED_MEMBERS, feeds.size()));
+    int rows = MOST_ATTESTED + PACED_MEMBERS * adoptedLately;
+    return Math.max(2, rows / Math.max(PACED_MEMBERS, feeds.size()));
   }
 
   private long byMoreThanTheLiars(ToLongFunction<PeerFeed> time) {
