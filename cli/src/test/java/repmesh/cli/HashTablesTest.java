@@ -52,8 +52,8 @@ class HashTablesTest {
           core.custody.Acknowledgements core.custody.Fetcher core.custody.Recovery core.host.Self
           core.sync.Probes node.Node node.api.EventStreams node.api.Exposition node.api.MetricsRoute
           node.api.StaticRoutes node.enforce.device.Nftables node.http.Json node.http.Problem
-          node.http.Server node.logbook.Logbook node.net.Lobby node.net.Switchboard
-          sensor.read.JsonFields
+          node.http.Server node.logbook.Logbook node.net.Lobby node.net.PausedLinks
+          node.net.Switchboard sensor.read.JsonFields
           """,
           "its keys are from the roster, or are numbers of reporters that the directory knows",
           """

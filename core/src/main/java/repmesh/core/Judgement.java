@@ -98,10 +98,9 @@ public final class Judgement implements Tallier {
       if (savedDecisions == null) {
         savedDecisions = decisions.restore(self.disk(), self.nowMillis());
       }
-      if (learns) {
-        trust.beginTick(self.nowMillis());
-      } else {
-        trust.adjourn(self.nowMillis());
+      // A starved node that only follows its peers' decisions has no use for new weights.
+      if (decisions.scales().isCurrent() || !self.spareTime().leavesEvidenceToPeers()) {
+        tickTrust();
       }
       reweigh();
       if (self.uptimeMillis() >= saveCredibilityAtMillis) {
@@ -204,6 +203,14 @@ public final class Judgement implements Tallier {
   @Override
   public long papersDigest() {
     return papersDigest.getAsLong();
+  }
+
+  private void tickTrust() {
+    if (learns) {
+      trust.beginTick(self.nowMillis());
+    } else {
+      trust.adjourn(self.nowMillis());
+    }
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -25,6 +25,7 @@ import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.State;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
+import repmesh.core.host.Chores;
 import repmesh.core.host.Every;
 import repmesh.core.host.Host;
 import repmesh.core.host.Inbox;
@@ -72,6 +73,8 @@ public final class MeshNode implements Inbox {
   /** What any message costs of its sender's ration, besides its size. */
   private static final int MESSAGE_BYTES = 200;
 
+  private static final long TICK_MILLIS = 50;
+
   /** Hears what the node decides, on the node's thread. */
   public interface Listener extends DecisionEngine.Listener {
     void conditionChanged(Condition condition);
@@ -103,8 +106,9 @@ public final class MeshNode implements Inbox {
   private final Inquiries inquiries;
   private final DirectNotices directNotices;
   private final Dispatcher dispatcher;
-  private final Every tick = new Every(50);
+  private final Every tick = new Every(TICK_MILLIS);
   private final Every savePapers = new Every(500);
+  private final Chores chores;
 
   /**
    * Reads the disk and starts out syncing. Throws {@link RefusedException} if the roster is not
@@ -198,6 +202,20 @@ public final class MeshNode implements Inbox {
             cellExchange,
             untold,
             directNotices);
+    this.chores =
+        new Chores(
+            host.clock(),
+            TICK_MILLIS,
+            List.of(
+                judgement::beginTick,
+                gossip::tick,
+                fetcher::tick,
+                inquiries::tick,
+                this::tickTelling,
+                author::tick,
+                directNotices::tick,
+                this::tickRepair,
+                this::savePapersIfDue));
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     Bulletin ownLast = recent.last(self.number());
@@ -213,7 +231,14 @@ public final class MeshNode implements Inbox {
       self.takeMailForItself().forEach(message -> dispatcher.dispatch(self.number(), message));
     }
     if (tick.isDue(self.uptimeMillis())) {
-      tick();
+      tickDecisionLane();
+      chores.tick(self.spareTime().wasLastTickStarved());
+    }
+    if (chores.areSkipped()) {
+      return tick.dueMillis();
+    }
+    if (!chores.finishRound()) {
+      return self.uptimeMillis();
     }
     boolean hasMore = judgement.step();
     long due = Math.min(author.poll(), Math.min(gossip.poll(), tick.dueMillis()));
@@ -300,6 +325,11 @@ public final class MeshNode implements Inbox {
     return freshness.hasWholeEvidence();
   }
 
+  /** Whether the node has so little CPU that it does little but follow its peers' decisions. */
+  public boolean isStarved() {
+    return self.spareTime().isStarved();
+  }
+
   public Status status() {
     return new Status(
         self.reporter(),
@@ -360,7 +390,7 @@ public final class MeshNode implements Inbox {
   }
 
   public List<Standing> standings() {
-    return judgement.trust().standings();
+    return isStarved() ? recentStandings() : judgement.trust().standings();
   }
 
   /** Up to half a second old, and much cheaper. */
@@ -435,25 +465,30 @@ public final class MeshNode implements Inbox {
     untold.wanted(prefix);
   }
 
-  private void tick() {
+  /** What keeps the decisions current by the sample's word. It waits for nothing else. */
+  private void tickDecisionLane() {
+    gossip.timeTick();
     probes.tick();
     registry.tick();
-    judgement.beginTick();
-    gossip.tick();
     freshness.tick();
     if (freshness.hasComparedPapers()) {
       witness.setKnowsOfForks(true);
     }
-    fetcher.tick();
-    inquiries.tick();
+  }
+
+  private void tickTelling() {
     teller.sweep(self.nowMillis(), self.uptimeMillis());
     if (gossip.keepsUp()) {
       untold.tick();
     }
-    author.tick();
-    directNotices.tick();
+  }
+
+  private void tickRepair() {
     repair.setRecovered(author.isWritable());
     repair.tick();
+  }
+
+  private void savePapersIfDue() {
     if (savePapers.isDue(self.uptimeMillis())) {
       registry.save();
     }

@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -80,6 +81,10 @@ final class Attestations {
     }
     long overtaken = Math.min(clear - 1, highestBut(liarsAtMost, all, Quorums::attackMillis));
     return clear == NEVER ? null : new Quorums(prefix, overtaken, clear, NEVER);
+  }
+
+  Set<Prefix> prefixes() {
+    return byPrefix.keySet();
   }
 
   /** The seats that attest the same stance as leads in this row. */

@@ -161,6 +161,8 @@ public final class DecisionEngine implements Evidence, Demand {
   /** New verdicts on old weights could make a block that no other node would follow. */
   public void stopTally() {
     scales.stop();
+    // The lifts that waited for their accusers would wait in vain.
+    lane.allAttested().forEach(attested -> adopt(attested, lastMillis));
   }
 
   /** No lift is made on clears that came later than this, less the time for an answer. */

@@ -274,6 +274,13 @@ public final class DecisionLane {
     return attestations.attested(prefix, members.liarsAtMost());
   }
 
+  /** The same, of every prefix. */
+  List<Quorums> allAttested() {
+    return attestations.prefixes().stream()
+        .flatMap(prefix -> Stream.ofNullable(attested(prefix)))
+        .toList();
+  }
+
   /** This node's row has changed. */
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {

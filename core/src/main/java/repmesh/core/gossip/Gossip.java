@@ -107,6 +107,11 @@ public final class Gossip {
     return self.spareTime().hasAny(self.uptimeMillis()) && !gaps.areManyShed();
   }
 
+  /** Whether so much is unread or shed here that the age of the logs says nothing of the mesh. */
+  public boolean isBehindByItsOwnFault() {
+    return self.spareTime().leavesEvidenceToPeers() || gaps.areManyShed();
+  }
+
   /** A page that this node witnesses. Its seal has been checked. */
   public void witnessed(Page page) {
     pushed(self.number(), page.bulletin());
@@ -217,9 +222,14 @@ public final class Gossip {
     return followers.flushedAtMillis();
   }
 
+  /** Comes first in each tick, also in those whose other work is skipped. */
+  public void timeTick() {
+    gaps.excuse(self.spareTime().tick(self.uptimeMillis()));
+  }
+
   public void tick() {
     logs.save();
-    gaps.excuse(self.spareTime().tick(self.uptimeMillis()));
+
     if (isFollowing()) {
       sources.tick();
     }

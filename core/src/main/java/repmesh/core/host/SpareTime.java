@@ -10,20 +10,51 @@ public final class SpareTime {
 
   private static final long LONGEST_REST_MILLIS = 300;
 
+  /** At this the node has too little CPU for anything but the decision lane. */
+  private static final long STARVED_MILLIS = 400;
+
+  /** A starved node has a quick tick now and then, when it has skipped all that can wait. */
+  private static final int TICKS_TO_RECOVER = 5;
+
   private long tickedMillis = Long.MAX_VALUE;
   private long restUntilMillis;
+  private boolean hasCurrentPeers;
+  private int ticksSinceStarved = TICKS_TO_RECOVER;
 
   /** Returns by how much the tick is late, or 0. */
   public long tick(long uptimeMillis) {
     long gapMillis = uptimeMillis - tickedMillis;
     tickedMillis = uptimeMillis;
+    ticksSinceStarved =
+        gapMillis > STARVED_MILLIS ? 0 : Math.min(TICKS_TO_RECOVER, ticksSinceStarved + 1);
     if (gapMillis > LATE_TICK_MILLIS) {
       restUntilMillis = uptimeMillis + Math.min(gapMillis, LONGEST_REST_MILLIS);
     }
     return Math.max(0, gapMillis - LATE_TICK_MILLIS);
   }
 
+  /** Whether a recent tick was so late that what seems silent may only be unread. */
+  public boolean isStarved() {
+    return ticksSinceStarved < TICKS_TO_RECOVER;
+  }
+
+  /** Whether the decision lane has lately shown this node to be current. */
+  public void setHasCurrentPeers(boolean hasCurrentPeers) {
+    this.hasCurrentPeers = hasCurrentPeers;
+  }
+
+  /** A starved node leaves the evidence alone, unless its peers are no better off. */
+  public boolean leavesEvidenceToPeers() {
+    return isStarved() && hasCurrentPeers;
+  }
+
+  /** Whether the very last tick was that late. */
+  public boolean wasLastTickStarved() {
+    return ticksSinceStarved == 0;
+  }
+
+  /** Also false once the next tick is late, before it has come. */
   public boolean hasAny(long uptimeMillis) {
-    return uptimeMillis >= restUntilMillis;
+    return uptimeMillis >= restUntilMillis && uptimeMillis - tickedMillis <= LATE_TICK_MILLIS;
   }
 }

@@ -121,17 +121,23 @@ final class EvidenceLag {
   /** Stops the tally if it is time to. After a pause this must come before anything is counted. */
   void lapse() {
     long lagMillis = self.uptimeMillis() - wholeMillis;
-    if (tallies && lagMillis >= MOST_LAG_MILLIS) {
+    if (lagMillis >= MOST_LAG_MILLIS) {
+      stopTally();
+    }
+    if (!tallies && !wasAway && lagMillis >= AWAY_MILLIS) {
+      wasAway = true;
+      tallier.stopLearning();
+    }
+  }
+
+  void stopTally() {
+    if (tallies) {
       tallies = false;
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
       isPulling = false;
       rounds.restart();
       tallier.stopTally();
-    }
-    if (!tallies && !wasAway && lagMillis >= AWAY_MILLIS) {
-      wasAway = true;
-      tallier.stopLearning();
     }
   }
 
@@ -160,14 +166,15 @@ final class EvidenceLag {
     }
     long stamp = self.roster().reachedByMost(seat -> gossip.logs().stampMillis(seat.number()));
     // Seats that cannot write are asked for their word only once their pages are all here.
-    stamp = isPulling && !tallies ? stamp : silentSeats.extend(stamp);
+    boolean lacksPages = (isPulling && !tallies) || gossip.isBehindByItsOwnFault();
+    stamp = lacksPages ? stamp : silentSeats.extend(stamp);
     long byLogs = now - Math.max(0, self.nowMillis() - stamp);
     readMillis =
         Math.max(readMillis, Math.min(byLogs, probes.majorityAnsweredMillis() + CUT_OFF_MILLIS));
     long toldStamp = rounds.toldMillis();
     toldMillis = now - Math.max(0, self.nowMillis() - toldStamp);
     tallier.setToldUntil(toldStamp);
-    if (now - readMillis > FRESH_LAG_MILLIS) {
+    if (now - readMillis > FRESH_LAG_MILLIS || self.spareTime().leavesEvidenceToPeers()) {
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
     } else {
@@ -221,13 +228,22 @@ final class EvidenceLag {
   private void pollHeads(long sinceMillis, long now) {
     boolean isWorthAsking =
         now >= levelMillis || now - headsPolledMillis > MOST_LAG_MILLIS * 2 || isStuck;
-    boolean isToCatchUp = !tallies && !isPulling && caughtUpMillis == NOT_YET && isWorthAsking;
+    boolean isToCatchUp =
+        !tallies
+            && !isPulling
+            && caughtUpMillis == NOT_YET
+            && isWorthAsking
+            && !gossip.isBehindByItsOwnFault();
     if (heads == null
         && (isToCatchUp || headsPolledMillis < sinceMillis || (tallies && now >= headsDueMillis))) {
       heads = poll(AskSummary.Subject.HEADS);
     }
     if (heads != null && heads.advance()) {
-      missingPages.expect(heads.answers(), heads.liarsAtMost());
+      // A starved node has polled for the sake of the papers. Its pulls would only add to its work.
+      isPulling = !self.spareTime().leavesEvidenceToPeers();
+      if (isPulling) {
+        missingPages.expect(heads.answers(), heads.liarsAtMost());
+      }
       headsPolledMillis = heads.startedMillis();
       sufficientSize = heads.size();
       // One that began just after a change of roster does not stand for the one that is to come.
@@ -236,7 +252,6 @@ final class EvidenceLag {
               ? headsDueMillis
               : nextPollMillis(now);
       heads = null;
-      isPulling = true;
       isStuck = false;
     }
     if (isPulling && missingPages.pull()) {
@@ -255,7 +270,8 @@ final class EvidenceLag {
 
   private void pollCredibility(long sinceMillis, long now) {
     if (credibility == null
-        && (credibilityPolledMillis < sinceMillis || now >= credibilityDueMillis)) {
+        && (credibilityPolledMillis < sinceMillis
+            || (now >= credibilityDueMillis && !gossip.isBehindByItsOwnFault()))) {
       credibility = poll(AskSummary.Subject.CREDIBILITY);
     }
     if (credibility == null || !credibility.advance()) {

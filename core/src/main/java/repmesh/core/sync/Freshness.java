@@ -205,6 +205,7 @@ public final class Freshness {
       steadyMillis = now;
       evidence.restartPolls();
     }
+    self.spareTime().setHasCurrentPeers(now - lane.currentMillis() < AWAY_MILLIS);
     evidence.measure();
     boolean isAway = now - currentMillis >= AWAY_MILLIS;
     if (isInTouch) {
@@ -218,6 +219,10 @@ public final class Freshness {
       hasTheOldDecisions = runLane(isAway, now);
     } else {
       laneSample.rest();
+      // Echoes are late at a node that is short of CPU, which is when it needs the lane most.
+      if (!isAway && self.knowsTheTime()) {
+        lane.ask(self::send, true, now, self.nowMillis());
+      }
     }
     // What a node finds, its peers take from it. So it finds nothing long before it shows that too.
     if (isInTouch && hasTheOldDecisions && evidence.isReadyToTally()) {
@@ -264,6 +269,12 @@ public final class Freshness {
   private boolean runLane(boolean isAway, long now) {
     boolean hurries =
         now - talliedMillis() > PROMPT_MILLIS && laneSample.isAheadOf(talliedMillis());
+    // A tally that only falls further behind would keep lifts waiting for their accusers.
+    if (hurries
+        && self.spareTime().wasLastTickStarved()
+        && lane.currentMillis() > talliedMillis()) {
+      evidence.stopTally();
+    }
     boolean hasTheOldDecisions =
         !isAway || now - lane.currentMillis() <= MOST_LAG_MILLIS || laneSample.hasReadAMajority();
     boolean needsAMajority =

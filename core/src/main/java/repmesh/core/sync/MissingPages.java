@@ -9,8 +9,6 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -69,19 +67,15 @@ final class MissingPages {
 
   /** Takes a sample's {@link #heads}. */
   void expect(Int2ObjectMap<byte[]> answers, int liarsAtMost) {
-    var byLog = new TreeMap<Integer, List<Head>>();
-    answers.forEach((peer, answer) ->
-        read(answer)
-            .forEach((log, number) ->
-                byLog.computeIfAbsent(log, _ -> new ArrayList<>()).add(new Head(peer, number))));
+    var byLog = new Int2ObjectLinkedOpenHashMap<List<Head>>();
+    answers.forEach((peer, answer) -> note(peer, answer, byLog));
     targets.clear();
     byLog.forEach((log, heads) -> {
       if (heads.size() > liarsAtMost) {
         heads.sort(Comparator.comparingLong(Head::number).reversed());
         long number = heads.get(liarsAtMost).number();
         gossip.logs().vouchFor(log, number);
-        targets.put(
-            log.intValue(), new Target(number, List.copyOf(heads.subList(0, liarsAtMost + 1))));
+        targets.put(log, new Target(number, List.copyOf(heads.subList(0, liarsAtMost + 1))));
       }
     });
     missing = Long.MAX_VALUE;
@@ -157,20 +151,21 @@ final class MissingPages {
     stalls.clear();
   }
 
-  /** The pages of each log that one answer claims beyond what is here. */
-  private Map<Integer, Long> read(byte[] answer) {
-    var heads = new TreeMap<Integer, Long>();
+  /** Adds the pages of each log that one answer claims beyond what is here, once for each log. */
+  private void note(int peer, byte[] answer, Int2ObjectMap<List<Head>> byLog) {
     try {
       for (Position head :
           ByteReader.decode(answer, in -> in.list(Reporter.LIMIT, Wire::readPosition))) {
         if (lacks(head.reporter(), head.number()) > 0) {
-          heads.put(head.reporter(), head.number());
+          List<Head> heads = byLog.computeIfAbsent(head.reporter(), _ -> new ArrayList<>());
+          if (heads.isEmpty() || heads.getLast().peer() != peer) {
+            heads.add(new Head(peer, head.number()));
+          }
         }
       }
     } catch (MalformedException _) {
       self.count("snapshots_malformed");
     }
-    return heads;
   }
 
   /** No decision rests on a guest or a waiting seat, and any number of their logs may be bad. */

@@ -168,7 +168,10 @@ public final class Probes {
     if (!sample.isEverySeat()
         && now - answeredByMillis(majority.sure()) > overdueMillis()
         && mayReachAMajority()) {
-      census.tick(sample);
+      // Answers that wait for this node itself are no reason to ask more seats.
+      if (!self.spareTime().leavesEvidenceToPeers()) {
+        census.tick(sample);
+      }
     } else {
       census.stop();
     }

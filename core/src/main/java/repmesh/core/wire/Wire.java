@@ -360,6 +360,11 @@ public final class Wire {
     return TYPES.get(frame[0] & 0xff).getSimpleName();
   }
 
+  /** Whether the answer to this message {@link #isUrgent}. */
+  public static boolean hasAnUrgentAnswer(Message message) {
+    return message instanceof Probe || message instanceof AskChanges;
+  }
+
   private static boolean isAmong(List<Class<?>> types, byte[] frame) {
     return frame.length > 0
         && (frame[0] & 0xff) < TYPES.size()

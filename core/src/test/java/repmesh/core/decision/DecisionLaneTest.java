@@ -147,6 +147,24 @@ class DecisionLaneTest {
   }
 
   @Test
+  void anAttestedLiftWaitsNoLongerOnceTheTallyHasStopped() {
+    var quiet =
+        new TestNode(Rules.DEFAULT.with(Profile.scaledDown(5, 2, 1)), TestNode.roster(10), 0, 1);
+    quiet.open();
+    quiet.engine.lane().restart(Sample.draw(TestNode.roster(10), 0, 3, new SplittableRandom(1)));
+    List.of(peer, quiet).forEach(each -> each.tell(ATTACK, 0, 3));
+    List.of(peer, quiet).forEach(each -> each.pass(5_000));
+    peer.tell(CLEAR, 3, 6);
+    List.of(peer, quiet).forEach(each -> each.pass(5_000));
+    quiet.read(_ -> peer);
+    assertThat(quiet.blocks()).hasSize(1);
+
+    quiet.engine.stopTally();
+
+    assertThat(quiet.blocks()).isEmpty();
+  }
+
+  @Test
   void aClearTimeThatWasPassedOverIsSentAgainOnceItWouldMakeADifference() {
     node.open();
     List.of(peer, node).forEach(each -> each.tell(CLEAR, 3, 6));

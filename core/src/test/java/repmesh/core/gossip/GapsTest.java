@@ -176,6 +176,7 @@ class GapsTest {
 
   @Test
   void aNodeWhoseTicksAreAlwaysLateAsksOneHolderAtATimeAndStillGetsThere() {
+    node.gossip.timeTick();
     node.gossip.tick();
     IntStream.range(1, 64).forEach(log -> node.gossip.want(CLAIMANT, log, PAGES));
 
@@ -188,6 +189,7 @@ class GapsTest {
   private void tickLate(int ticks) {
     for (int tick = 0; tick < ticks && node.gossip.logs().reached(AUTHOR) < PAGES; tick++) {
       node.uptimeMillis += 500;
+      node.gossip.timeTick();
       node.gossip.tick();
       asked.clear();
       run(10, (_, pull) -> fromTheVault(pull));

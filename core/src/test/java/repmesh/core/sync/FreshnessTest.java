@@ -145,6 +145,64 @@ class FreshnessTest {
   }
 
   @Test
+  void theLaneGoesOnWhileEchoesAreLate() {
+    hearPeersFor(5_000, 0);
+    node.uptimeMillis += 7_000;
+
+    probes.tick();
+    freshness.tick();
+
+    assertThat(node.sent(Message.AskChanges.class)).hasSize(2);
+  }
+
+  @Test
+  void aStarvedNodeGivesUpATallyThatTheLaneHasOvertakenAndAsksNobodyAboutItsLog() {
+    peersLagMillis = 500;
+    hearPeersFor(5_000, 0);
+    assertThat(freshness.hasWholeEvidence()).isTrue();
+
+    for (int second = 0; second < 5; second++) {
+      node.uptimeMillis += 1_000;
+      node.self.spareTime().tick(node.uptimeMillis - 1_000);
+      node.self.spareTime().tick(node.uptimeMillis);
+      probes.tick();
+      freshness.tick();
+      assertThat(node.sent(Message.AskLastPage.class)).isEmpty();
+      List.of(1, 2).forEach(peer -> List.copyOf(node.sent).forEach(ask -> answer(peer, ask)));
+      node.sent.clear();
+    }
+
+    assertThat(freshness.hasWholeEvidence()).isFalse();
+    assertThat(said).containsExactly(FRESH);
+  }
+
+  @Test
+  void aStarvedNodeWhosePeersAreNoBetterOffTurnsFreshByItsOwnTally() {
+    for (int step = 0; step < 50; step++) {
+      node.self.spareTime().tick(node.uptimeMillis - 1_000);
+      node.self.spareTime().tick(node.uptimeMillis);
+      hearPeersFor(200, 0);
+    }
+
+    assertThat(said).containsExactly(FRESH);
+  }
+
+  @Test
+  void oneShortPauseDoesNotCostTheTally() {
+    peersLagMillis = 500;
+    hearPeersFor(5_000, 0);
+    node.self.spareTime().tick(node.uptimeMillis);
+    node.uptimeMillis += 4_000;
+
+    for (int tick = 0; tick < 3; tick++) {
+      node.self.spareTime().tick(node.uptimeMillis);
+      hearPeersFor(200, NO_PAGES);
+    }
+
+    assertThat(freshness.hasWholeEvidence()).isTrue();
+  }
+
+  @Test
   void itIsStaleAtOnceAfterALongPause() {
     hearPeersFor(3_000, 0);
     node.uptimeMillis += 9_000;

@@ -4,6 +4,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
 import repmesh.core.Status;
 import repmesh.core.custody.Recovery;
@@ -27,11 +30,13 @@ import tools.jackson.core.JsonGenerator;
 final class StatusRoutes {
   private static final long NOTABLE_CLOCK_ERROR_MILLIS = 2_000;
   private static final int MOST_NAMED = 5;
+  private static final long REUSE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final CoreCalls core;
   private final double threshold;
   private final EnforcerRoutes enforcers;
   private final Budget answers;
+  private @Nullable Rendered whileStarved;
 
   private record Glance(
       Status status,
@@ -51,6 +56,8 @@ final class StatusRoutes {
 
   private record Row(Standing standing, Conduct conduct, boolean forked, long lastSeq) {}
 
+  private record Rendered(CompletableFuture<Answer> answer, long atNanos) {}
+
   StatusRoutes(CoreCalls core, double threshold, EnforcerRoutes enforcers, Budget answers) {
     this.enforcers = enforcers;
     this.core = core;
@@ -63,7 +70,8 @@ final class StatusRoutes {
         Route.get(
             "/v1/status",
             _ -> core.ask(Glance::new).thenApply(at -> Answer.object(out -> write(at, out)))),
-        Route.get("/v1/reporters", _ -> core.ask(StatusRoutes::standings).thenApply(this::list)));
+        Route.get(
+            "/v1/reporters", _ -> core.ask(MeshNode::isStarved).thenCompose(this::reporters)));
   }
 
   private void write(Glance at, JsonGenerator out) {
@@ -159,6 +167,32 @@ final class StatusRoutes {
       warnings.add("This node's log has forked, so it weighs nothing. Give its seat a new key.");
     }
     return warnings;
+  }
+
+  /** A row for each seat, every few seconds, would take a sixth of a starved node's CPU. */
+  private CompletableFuture<Answer> reporters(boolean isStarved) {
+    if (!isStarved) {
+      whileStarved = null;
+      return core.ask(StatusRoutes::standings).thenApply(this::list);
+    }
+    if (whileStarved == null || System.nanoTime() - whileStarved.atNanos() > REUSE_NANOS) {
+      whileStarved =
+          new Rendered(
+              core.ask(StatusRoutes::standings).thenApply(StatusRoutes::whole), System.nanoTime());
+    }
+    return whileStarved.answer().copy();
+  }
+
+  private static Answer whole(List<Row> rows) {
+    return Answer.object(out -> {
+      out.writeArrayPropertyStart("reporters");
+      for (Row row : rows) {
+        out.writeStartObject();
+        writeRow(row, out);
+        out.writeEndObject();
+      }
+      out.writeEndArray();
+    });
   }
 
   private static List<Row> standings(MeshNode node) {

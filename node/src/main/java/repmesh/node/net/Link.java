@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ final class Link {
 
   private static final int TICKS_A_SECOND = 1000 / TICK_MILLIS;
   private static final int KEEP_ALIVE_TICKS = TICKS_A_SECOND;
+  private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_250);
   private static final int SILENCE_TICKS = 4 * TICKS_A_SECOND;
 
   /** How long a first dial waits for the peer's part of the handshake. */
@@ -88,6 +90,9 @@ final class Link {
   Stage stage = Stage.OPENING;
   int handshakeTicks = HANDSHAKE_TICKS;
 
+  /** Whether the core has put a question on it whose answer is urgent. */
+  boolean bringsUrgentAnswers;
+
   private final SocketChannel channel;
   private final Owner owner;
   private final Traffic traffic;
@@ -95,6 +100,8 @@ final class Link {
   private final Meter meter = new Meter();
   private boolean writing;
   private boolean answered;
+  private boolean isPaused;
+  private long wroteNanos = System.nanoTime();
   private int ageTicks;
   private int waitedTicks;
 
@@ -116,7 +123,7 @@ final class Link {
     channel
         .config()
         .setTcpNoDelay(true)
-        .setRecvByteBufAllocator(new ReadSizes(traffic))
+        .setRecvByteBufAllocator(new ReadSizes(this::mayReadMuch))
         .setMessageSizeEstimator(() -> out -> out instanceof ByteBuf bytes ? bytes.capacity() : 0)
         .setWriteBufferWaterMark(UNSENT);
     channel.pipeline().addLast(meter, new Frames());
@@ -164,8 +171,15 @@ final class Link {
 
   byte[] takeFrame(Priority priority) {
     byte[] frame = intake.takeFrame(priority);
-    readOnIfEmpty();
+    readOnIfThereIsRoom();
     return frame;
+  }
+
+  /** While paused, the socket is left unread. */
+  void setPaused(boolean isPaused) {
+    this.isPaused = isPaused;
+    channel.config().setAutoRead(false);
+    readOnIfThereIsRoom();
   }
 
   /** The link carried a message of the core's, either way. */
@@ -179,6 +193,7 @@ final class Link {
     }
     writing = true;
     quietTicks = 0;
+    wroteNanos = System.nanoTime();
     channel
         .writeAndFlush(outbox.take(channel.alloc(), WRITE_BYTES))
         .addListener(written -> {
@@ -197,11 +212,11 @@ final class Link {
     quietTicks++;
     unusedTicks++;
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
-    silentTicks = intake.hasFrame() ? 0 : silentTicks + 1;
+    silentTicks = intake.hasFrame() || isPaused ? 0 : silentTicks + 1;
     holdingTicks = intake.bytes() > 0 ? holdingTicks + 1 : 0;
     if (ageTicks % STALE_TICKS == 0 && intake.hasFrame()) {
       intake.dropStale();
-      readOnIfEmpty();
+      readOnIfThereIsRoom();
     }
   }
 
@@ -211,8 +226,12 @@ final class Link {
         : waitedTicks > handshakeTicks;
   }
 
-  boolean needsKeepAlive() {
-    return stage == Stage.UP && quietTicks >= KEEP_ALIVE_TICKS;
+  /**
+   * Late ticks may be seconds apart, so a link that the node cannot spare goes by the clock too.
+   */
+  boolean needsKeepAlive(long nowNanos) {
+    boolean isOverdue = bringsUrgentAnswers && nowNanos - wroteNanos > OVERDUE_NANOS;
+    return stage == Stage.UP && (quietTicks >= KEEP_ALIVE_TICKS || isOverdue);
   }
 
   /** How much received memory it has tied up, and for how long. */
@@ -230,10 +249,15 @@ final class Link {
     }
   }
 
-  private void readOnIfEmpty() {
-    if (!intake.hasFrame()) {
-      holdingTicks = 0;
-      channel.config().setAutoRead(true);
+  private boolean mayReadMuch() {
+    return bringsUrgentAnswers || !traffic.hasReadEnoughForATurn();
+  }
+
+  private void readOnIfThereIsRoom() {
+    holdingTicks = intake.hasFrame() ? holdingTicks : 0;
+    // An urgent answer must not stay in the socket for a keep-alive that waits its turn.
+    if (!intake.hasFrame() || intake.bytes() <= ReadSizes.SMALL_BYTES) {
+      channel.config().setAutoRead(!isPaused);
     }
   }
 
@@ -273,7 +297,7 @@ final class Link {
       } finally {
         ReferenceCountUtil.release(bytes);
       }
-      int mostBytes = traffic.hasReadEnoughForATurn() ? ReadSizes.SMALL_BYTES : READ_AHEAD_BYTES;
+      int mostBytes = mayReadMuch() ? READ_AHEAD_BYTES : ReadSizes.SMALL_BYTES;
       if (intake.hasFrame() && intake.bytes() > mostBytes) {
         channel.config().setAutoRead(false);
       }

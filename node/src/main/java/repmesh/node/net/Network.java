@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +50,13 @@ public final class Network implements Links, AutoCloseable {
    */
   private static final int URGENT_FRAMES = 256;
 
-  /** The core asks for a turn every 50 ms. */
-  private static final long LATE_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** A turn that ends this long after it was due is late. */
+  private static final long LATE_MILLIS = 400;
+
+  /** One in so many late turns does what can wait, or a starved mesh would never come up. */
+  private static final int LATE_TURNS_PER_FULL_ONE = 8;
+
+  private static final long ROUND_TRIP_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
 
   /** A small mesh has few messages to gather into a turn, so it would only lose time. */
   private static final long BEAT_NANOS_PER_SEAT = 120_000;
@@ -65,12 +71,15 @@ public final class Network implements Links, AutoCloseable {
   private final CoreThread thread;
   private final Traffic traffic = new Traffic();
   private final Switchboard switchboard;
+  private final PausedLinks paused = new PausedLinks();
   private final FairQueue urgentReaders = new FairQueue();
   private final FairQueue promptReaders = new FairQueue();
   private final FairQueue otherReaders = new FairQueue();
   private final ArrayDeque<Peer> writers = new ArrayDeque<>();
   private final InetSocketAddress address;
   private long turnedNanos = System.nanoTime();
+  private long turnDueMillis = Long.MAX_VALUE;
+  private int lateTurnsInARow;
   private @Nullable Inbox inbox;
   private @Nullable Future<?> ticks;
 
@@ -90,7 +99,7 @@ public final class Network implements Links, AutoCloseable {
   /** {@code poll} is called in each turn, and returns the uptime at which the next is due. */
   public void start(Inbox inbox, LongSupplier poll) {
     this.inbox = inbox;
-    switchboard.accept();
+    switchboard.setAccepting(true);
     ticks =
         thread
             .loop()
@@ -126,6 +135,9 @@ public final class Network implements Links, AutoCloseable {
     peer.outbox.add(lastFrame);
     if (peer.link != null) {
       peer.link.used();
+      if (Wire.hasAnUrgentAnswer(message)) {
+        paused.asked(peer.link);
+      }
       flushSoon(peer);
     } else {
       // A starting node asks every seat for its tail and its inventory, and can spare many of the
@@ -204,15 +216,34 @@ public final class Network implements Links, AutoCloseable {
   private long turn(LongSupplier poll) {
     traffic.bytesInAtLastTurn = traffic.bytesIn;
     // On a slow machine, reading the sockets must not outrun the reading of what they brought.
-    long promptNanos = Math.max(SLICE_NANOS, System.nanoTime() - turnedNanos);
+    long promptNanos = Math.clamp(System.nanoTime() - turnedNanos, SLICE_NANOS, 10 * SLICE_NANOS);
     deliver(Priority.URGENT, urgentReaders, URGENT_FRAMES, SLICE_NANOS);
     deliver(Priority.PROMPT, promptReaders, 0, promptNanos);
-    deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
+    if (!putsOffWhatCanWait()) {
+      deliver(Priority.CAN_WAIT, otherReaders, 0, SLICE_NANOS);
+    }
     long dueMillis = poll.getAsLong();
     flush();
-    long lastNanos = turnedNanos;
+
     turnedNanos = System.nanoTime();
-    return Math.min(dueMillis, switchboard.dial(turnedNanos - lastNanos > LATE_NANOS));
+    boolean isLate = thread.uptimeMillis() - turnDueMillis > LATE_MILLIS;
+    turnDueMillis = Math.max(dueMillis, thread.uptimeMillis());
+    lateTurnsInARow = isLate ? lateTurnsInARow + 1 : 0;
+    // Peers give up on a starved node and dial again. It cannot afford their handshakes.
+    switchboard.setAccepting(!putsOffWhatCanWait());
+    if (isLate) {
+      sendKeepAlives();
+      // Answers that miss the next reading of the sockets would wait for a whole turn more.
+      LockSupport.parkNanos(ROUND_TRIP_NANOS);
+    }
+    if (paused.turned(isLate) || !otherReaders.isEmpty()) {
+      thread.wake();
+    }
+    return Math.min(dueMillis, switchboard.dial(isLate));
+  }
+
+  private boolean putsOffWhatCanWait() {
+    return lateTurnsInARow % LATE_TURNS_PER_FULL_ONE != 0;
   }
 
   private void deliver(Priority priority, FairQueue readers, int leastFrames, long sliceNanos) {
@@ -312,14 +343,25 @@ public final class Network implements Links, AutoCloseable {
 
   private void tick() {
     switchboard.tick();
-    for (Link link : List.copyOf(switchboard.links())) {
+    for (Link link : switchboard.links()) {
       Peer peer = link.peer;
       if (peer != null && link == peer.link) {
         peer.backlogTicks = peer.outbox.isEmpty() ? 0 : peer.backlogTicks + 1;
-        if (link.needsKeepAlive() && peer.outbox.isEmpty()) {
-          peer.outbox.add(Link.KEEP_ALIVE);
-          link.write(peer.outbox);
-        }
+      }
+    }
+    sendKeepAlives();
+  }
+
+  private void sendKeepAlives() {
+    long nowNanos = System.nanoTime();
+    for (Link link : List.copyOf(switchboard.links())) {
+      Peer peer = link.peer;
+      if (peer != null
+          && link == peer.link
+          && link.needsKeepAlive(nowNanos)
+          && peer.outbox.isEmpty()) {
+        peer.outbox.add(Link.KEEP_ALIVE);
+        link.write(peer.outbox);
       }
     }
   }
@@ -341,6 +383,9 @@ public final class Network implements Links, AutoCloseable {
 
     @Override
     public void readable(Peer peer) {
+      if (peer.link != null) {
+        paused.read(peer.link);
+      }
       if (peer.link != null && peer.link.hasFrame(Priority.URGENT)) {
         urgentReaders.add(peer.number);
         thread.wake();

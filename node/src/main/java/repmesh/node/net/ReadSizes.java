@@ -1,21 +1,22 @@
 package repmesh.node.net;
 
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+import java.util.function.BooleanSupplier;
 
 /**
  * Says how much to read from a socket at a time. Every ready socket is read before the core's next
- * turn, so once much has been read since the last, the rest get only a little. A node that is far
- * behind thus still answers small messages soon.
+ * turn, so once much has been read since the last, the rest get only a little, unless they bring
+ * urgent answers. A node that is far behind thus still answers small messages soon.
  */
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   static final int SMALL_BYTES = 4 << 10;
   private static final int LARGE_BYTES = 64 << 10;
 
-  private final Traffic traffic;
+  private final BooleanSupplier mayReadMuch;
 
-  ReadSizes(Traffic traffic) {
+  ReadSizes(BooleanSupplier mayReadMuch) {
     super(2);
-    this.traffic = traffic;
+    this.mayReadMuch = mayReadMuch;
   }
 
   @Override
@@ -24,7 +25,7 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     return new MaxMessageHandle() {
       @Override
       public int guess() {
-        return !traffic.hasReadEnoughForATurn() && lastBytesRead() >= SMALL_BYTES
+        return mayReadMuch.getAsBoolean() && lastBytesRead() >= SMALL_BYTES
             ? LARGE_BYTES
             : SMALL_BYTES;
       }

@@ -48,7 +48,9 @@ final class Sockets implements AutoCloseable {
     this.listen = listen;
   }
 
-  /** Blocks, so it is not for the core's thread. Nothing is accepted before {@link #accept}. */
+  /**
+   * Blocks, so it is not for the core's thread. Nothing is accepted before {@link #setAccepting}.
+   */
   InetSocketAddress bind(Consumer<SocketChannel> accepted) throws IOException {
     ChannelFactory<ServerChannel> serverSockets = Transport::newServerSocket;
     ChannelFuture bound =
@@ -76,9 +78,9 @@ final class Sockets implements AutoCloseable {
     return (InetSocketAddress) server.localAddress();
   }
 
-  void accept() {
+  void setAccepting(boolean accepts) {
     if (server != null) {
-      server.config().setAutoRead(true);
+      server.config().setAutoRead(accepts);
     }
   }
 

@@ -83,8 +83,8 @@ final class Switchboard implements Link.Owner, AutoCloseable {
     return sockets.bind(this::accepted);
   }
 
-  void accept() {
-    sockets.accept();
+  void setAccepting(boolean accepts) {
+    sockets.setAccepting(accepts);
   }
 
   /** Links to those who are no longer admitted end at the next tick. */
