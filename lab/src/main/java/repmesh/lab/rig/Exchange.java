@@ -33,6 +33,10 @@ import repmesh.node.net.Tls;
 final class Exchange {
   private static final long REDIAL_MILLIS = 400;
   private static final int MOST_WAITING = 16;
+
+  /** After this a real peer closes the link, and dials again when it next has something to say. */
+  private static final int SILENCE_SECONDS = 4;
+
   private static final WriteBufferWaterMark CONGESTED =
       new WriteBufferWaterMark(512 << 10, 512 << 10);
 
@@ -149,7 +153,7 @@ final class Exchange {
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(0, 1, 0),
+            new IdleStateHandler(SILENCE_SECONDS, 1, 0),
             station.tls.newHandler(dialled, handshakes),
             // A real node writes all that one turn has for a peer at once.
             new FlushConsolidationHandler(MOST_WAITING, true),

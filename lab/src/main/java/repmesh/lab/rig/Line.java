@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
+import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import repmesh.core.host.Links;
 import repmesh.core.roster.Directory;
@@ -89,8 +90,12 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
     if (event instanceof SslHandshakeCompletionEvent done && done.isSuccess() && !dialled) {
       write(KEEP_ALIVE, new byte[0]);
       comeUp();
-    } else if (event instanceof IdleStateEvent && up) {
-      write(KEEP_ALIVE, new byte[0]);
+    } else if (event instanceof IdleStateEvent idle && up) {
+      if (idle.state() == IdleState.READER_IDLE) {
+        close();
+      } else {
+        write(KEEP_ALIVE, new byte[0]);
+      }
     }
   }
 
