@@ -21,6 +21,9 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   /** A real peer drops what it cannot queue, and so bounds its memory. */
   private static final long MOST_UNSENT_BYTES = 4 << 20;
 
+  /** A real peer is four times as patient with a node that asks it, and that it does not ask. */
+  private static final int SILENCES_OF_A_READER = 4;
+
   /** Hears what happens on lines. */
   interface Listener {
     void up(Line line);
@@ -36,6 +39,9 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
   private final Strand wire;
   private final Listener listener;
   private boolean up;
+  private boolean asks;
+  private boolean isAsked;
+  private int silences;
 
   Line(
       int seat,
@@ -54,6 +60,7 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
 
   void send(Message message) {
     byte[] frame = Wire.encode(message);
+    asks |= Wire.hasAnUrgentAnswer(message);
     String kind = message.getClass().getSimpleName();
     delay(() -> write(kind, frame));
   }
@@ -92,7 +99,10 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
       comeUp();
     } else if (event instanceof IdleStateEvent idle && up) {
       if (idle.state() == IdleState.READER_IDLE) {
-        close();
+        silences = idle.isFirst() ? 1 : silences + 1;
+        if (silences >= (isAsked && !asks ? SILENCES_OF_A_READER : 1)) {
+          close();
+        }
       } else {
         write(KEEP_ALIVE, new byte[0]);
       }
@@ -128,6 +138,7 @@ final class Line extends SimpleChannelInboundHandler<ByteBuf> implements Links {
 
   private void receive(byte[] frame) {
     Message message = Wire.decode(frame);
+    isAsked |= Wire.hasAnUrgentAnswer(message);
     wire.pulse().fromNode.add(message.getClass().getSimpleName(), frame.length);
     listener.receive(this, message);
   }

@@ -38,6 +38,12 @@ final class Link {
   private static final long OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_250);
   private static final int SILENCE_TICKS = 4 * TICKS_A_SECOND;
 
+  /**
+   * For a peer that has this node in its sample, and is not in this node's. If it is starved of
+   * CPU, its decisions hang on the link, and it could not afford another.
+   */
+  private static final int READERS_SILENCE_TICKS = 16 * TICKS_A_SECOND;
+
   /** How long a first dial waits for the peer's part of the handshake. */
   static final int HANDSHAKE_TICKS = 8 * TICKS_A_SECOND;
 
@@ -92,6 +98,9 @@ final class Link {
 
   /** Whether the core has put a question on it whose answer is urgent. */
   boolean bringsUrgentAnswers;
+
+  /** Whether the peer has. */
+  boolean takesUrgentAnswers;
 
   private final SocketChannel channel;
   private final Owner owner;
@@ -221,8 +230,10 @@ final class Link {
   }
 
   boolean isExpired() {
+    int mostSilentTicks =
+        takesUrgentAnswers && !bringsUrgentAnswers ? READERS_SILENCE_TICKS : SILENCE_TICKS;
     return stage == Stage.UP
-        ? silentTicks > SILENCE_TICKS || unusedTicks > UNUSED_TICKS
+        ? silentTicks > mostSilentTicks || unusedTicks > UNUSED_TICKS
         : waitedTicks > handshakeTicks;
   }
 

@@ -294,6 +294,7 @@ public final class Network implements Links, AutoCloseable {
       switchboard.dismiss(link, "it sent a malformed frame: " + e.getMessage());
       return;
     }
+    link.takesUrgentAnswers |= Wire.hasAnUrgentAnswer(message);
     tell(peer, _ -> core.receive(peer.number, message));
   }
 

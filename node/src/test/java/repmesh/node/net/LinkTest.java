@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import javax.net.ssl.SSLEngine;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The timeouts that are too long to wait for, counted in ticks. */
 class LinkTest implements Link.Owner {
@@ -54,6 +56,21 @@ class LinkTest implements Link.Owner {
   @Test
   void aLinkInUseStays() {
     assertThat(millisUntilExpired(Link.Stage.UP, Link::used)).isEqualTo(60_000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false, 4250", "true, true, 4250", "false, true, 16250"})
+  void onlyAPeerThatAsksAndIsNotAskedMayBeSilentForLong(boolean isAsked, boolean asks, int millis) {
+    var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
+    link.stage = Link.Stage.UP;
+    link.bringsUrgentAnswers = isAsked;
+    link.takesUrgentAnswers = asks;
+    int ticks = 0;
+    for (; !link.isExpired(); ticks++) {
+      link.tick();
+    }
+
+    assertThat(ticks * Link.TICK_MILLIS).isEqualTo(millis);
   }
 
   /** Gives the link a keep-alive before every tick, for a minute at most. */
