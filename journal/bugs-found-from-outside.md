@@ -161,6 +161,8 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 | In a large outage a node stayed `syncing` for good. It asked the silent seats of its first sample, and waited for answers from the one that it had drawn since | The two are the same until a sample is unlucky | It asks the one that it judges | `SilentSeatsTest.theSampleThatIsAsked...` |
 | A node that had restarted behind a cut showed no block for over 10 s after the heal. Its lane doubled three times, 1.5 s apart, to find a bare majority, and it showed nothing until it was fresh | It takes a restart, a cut of 30 s and an outage together | The lane widens at once to what the poll of heads needed, and a stale node shows its blocks once it tallies | `LaneSampleTest.itWidensAtOnce...`, `FreshnessTest.aNodeThatGaveUpSyncing...` |
 | A node turned fresh with a block whose deciding votes a power loss had taken, and withdrew it when one more peer came back to deny it | It takes a power loss within a second of the block, and then an outage | For a block of its last 5 s, a starting node needs only more deniers than can be liars. Our first try did that for any block, and dropped one that the whole mesh had held (`RestartKeepsBlocksTest`) | `DecisionCheckpointTest.withHalfThePeersAway...` |
+| In a flood, a node that had only the lane stood still, since a member's quota was 0.3 s of it | The test of a flood had three members, who answered at once | [The quota grows with what the lane brings](decision-lane.md#room-in-a-flood) | `LaneInAFloodTest` |
+| With a twentieth of a core, a node showed no block for over 30 s | The simulator pauses a node, but charges nothing for its work | [The lane is served first](starved-node.md) | the rig; `ChoresTest`, `PausedLinksTest`, `FreshnessTest` |
 
 A mesh that started very short of CPU never came up. Its timers took slowness for failure, and the compilers had half of its CPU. No check saw it, since the simulator charges nothing for work. [Starting a mesh](cold-start.md) has the fixes.
 
@@ -170,7 +172,7 @@ A mesh that started very short of CPU never came up. Its timers took slowness fo
   Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
 - **A mesh that starts into full load with 0.16 core a node can be late,** by 4 s in one run of two. [A start with still less CPU](cold-start.md) now comes up, in minutes.
-- **A node that has only the lane can go stale in a flood,** while members that stopped at different prefixes are read again. Asking them by prefix would end that.
+- **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 32 seats ([why, and what would close it](lying-witnesses.md#what-would-close-it)).
 - **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.

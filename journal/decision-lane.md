@@ -37,6 +37,19 @@ row need be looked at for that: each member has a queue of its rows that would c
 
 A member's word on how current it is may itself come from its lane. That cannot go round in a circle, since each step takes a minimum and only a tally moves the time on.
 
+### Room in a flood
+
+Half a quota was 0.3 s of the largest flood. A member that had to wait fell further behind, and then had still more rows that the others had not shown. With answers of up to 0.6 s, a node that had only the lane
+stood still for as long as the flood lasted (`LaneInAFloodTest`, simulated: 6,600 rows a second, 32 members).
+
+| option | why, or why not |
+|---|---|
+| Ask the others by prefix | A new message, and liars' rows would be asked of everyone. Not built |
+| A larger quota always | Liars would fill it at every node. Not built |
+| **One more row for each member, for each that the lane has lately brought,** up to 60,000 | Liars alone bring none, and a node that tallies hardly any. The worst lag was 1.8 s, and 2.8 s with members 1.5 s apart |
+
+A long reading still scans the table at 16,384 rows an answer. With answers of up to 1 s the lag reached 11 s, and a node that started 10 s into the flood, with answers of up to 0.6 s, stayed 6 to 9 s behind.
+
 ## Calls are gone
 
 A node's changes are read by about 32 others, so each is a call already. That took away the lottery, the call notice and the special path for a node that cannot write. Notices

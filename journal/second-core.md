@@ -53,6 +53,18 @@ the rig too was up to 6 s behind. Other work held the machine's load at 100 to 7
 | wiped, until `fresh` | 15 s | 6.3 s and 12.4 s with one or two minutes of news. 19 s and 124 s with more, and the rig behind. In one run 7 blocks were missing at the end, not traced |
 | a twentieth of a core, at 1,000 seats | every block within 10 s | the worst took 25 s. It recovers by itself |
 
+## The runs that broke a promise
+
+Each was run again. Rig, 3,000 seats, 14 cores of a shared machine, one run each, with builds and tests beside it on the same cores.
+
+| case | cause | now |
+|---|---|---|
+| a twentieth of a core | [The lane was not served first](starved-node.md) | blocks within 4.9 s, lifts within 7.1 |
+| 7 blocks missing after a wipe | **They were not owed.** The reference took the liars' weights from the node, where they had stood at 0.034 since it began to catch up. In the mesh they had sunk to 0.003, which left the three prefixes that the report named at 20.95 to 20.98% | the reference also goes by the peers' weights then |
+| wiped, until `fresh` | The slow runs had the rig behind | 6.4 s, 7.1 s, and 12.4 s with 17 minutes of news and 68,000 blocks; nothing wrong after it. In that run the evidence was **not whole 210 s later,** which fails the run: it comes in at 400,000 items a second, on one core |
+| 258 late blocks, 984 s into a run | Not reproduced. Nothing happens at that time. But the core thread is 90% busy by then, so it has little to make up a stall with | no late block in 1,040 s |
+| `--zipf 0.7 --seconds 240` | The rig did not fit the machine | kept; p99 1,199 ms, 1.01 cores, 526 MiB. No longer run was made |
+FLOOD
 ## Where the cost is
 
 - **Signatures are 35% of the node's Java CPU,** evidence 19% and credibility 15%. Telling less cut the items of a long run from 275,000 a second to 150,000, and left the 4,500 pages as they were.
