@@ -42,7 +42,7 @@ class SwitchboardTest implements Switchboard.Listener {
   @Test
   void anAcceptedConnectionOutlastsTheLongestDial() throws IOException {
     InetSocketAddress address = board.bind();
-    board.accept();
+    board.setAccepting(true);
     mesh.keep(RawPeer.connect(address));
     eventually(() -> onCore(() -> !board.links().isEmpty()));
 
