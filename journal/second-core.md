@@ -59,12 +59,13 @@ Each was run again. Rig, 3,000 seats, 14 cores of a shared machine, one run each
 
 | case | cause | now |
 |---|---|---|
-| a twentieth of a core | [The lane was not served first](starved-node.md) | blocks within 4.9 s, lifts within 7.1 |
+| a twentieth of a core | [The lane was not served first](starved-node.md) | blocks within 3.7 s, lifts within 6.6 |
 | 7 blocks missing after a wipe | **They were not owed.** The reference took the liars' weights from the node, where they had stood at 0.034 since it began to catch up. In the mesh they had sunk to 0.003, which left the three prefixes that the report named at 20.95 to 20.98% | the reference also goes by the peers' weights then |
-| wiped, until `fresh` | The slow runs had the rig behind | 6.4 s, 7.1 s, and 12.4 s with 17 minutes of news and 68,000 blocks; nothing wrong after it. In that run the evidence was **not whole 210 s later,** which fails the run: it comes in at 400,000 items a second, on one core |
+| wiped, until `fresh` | Not reproduced. The slow runs had the rig behind | 6.4 s, 7.1 s, and 12.4 s with 17 minutes of news and 68,000 blocks; nothing wrong after it. In that run the evidence was **not whole 210 s later,** which fails the run: it comes in at 400,000 items a second, on one core |
 | 258 late blocks, 984 s into a run | Not reproduced. Nothing happens at that time. But the core thread is 90% busy by then, so it has little to make up a stall with | no late block in 1,040 s |
-| `--zipf 0.7 --seconds 240` | The rig did not fit the machine | kept; p99 1,199 ms, 1.01 cores, 526 MiB. No longer run was made |
-FLOOD
+| `--zipf 0.7 --seconds 240` | Not reproduced. The rig had not fitted the machine | kept; p99 1,199 ms, 1.01 cores, 526 MiB. No longer run was made |
+| `--flood 1000 --keep-warm` | The core thread is full, so the node sheds logs and lives by the lane. The earlier run's staleness was not reproduced with a prompt rig | `--seconds 90`, before these changes: kept; p99 1,467 ms, 1.04 cores, 530 MiB. A longer run was stopped at 520 s, unjudged, with 1.1 GiB. The node was stale for about 100 s of it, in and around two stretches in which the rig was 15 to 25 s behind. **So a long flood is not shown** |
+
 ## Where the cost is
 
 - **Signatures are 35% of the node's Java CPU,** evidence 19% and credibility 15%. Telling less cut the items of a long run from 275,000 a second to 150,000, and left the 4,500 pages as they were.

@@ -33,11 +33,12 @@ Rig, 14 cores of a shared machine, one run each, on the way to this change. Time
 | seats | build | blocks p50, max, s | lifts max, s | |
 |---|---|---|---|---|
 | 3,000 | before | | | broken: p99 35 s, 1,455 blocks late and 8 missing |
-| 3,000 | most of the table | 4.0, 8.0 | 9.6 | kept; whole again 88 s after, with 4 minutes of news |
+| 3,000 | most of the table | 4.0, 8.0 | 9.6 | kept; whole again 88 s after, with 4 minutes of news. Its seats closed no links |
 | 3,000 | all of it, and the rig's seats close silent links | 1.7, 4.9 | 7.1 | kept, and fresh throughout; whole again 33 s after |
 | 1,000 | the same, three runs | 1.6, 5.5 | 7.2 | kept in one. **Two collapsed,** beside other rigs on the same cores |
 | 1,000 | and with patience for readers | 2.4, 6.8 | 9.3 | kept |
-ROW
+| 3,000 | as it landed, `--seconds 70 --warmup 40 --throttle-at 20 --throttle-for 45` | 1.5, 3.7 | 6.6 | kept; whole again 16 s after |
+
 A lift takes 3.5 s in any node, so it has the least room. **The margin is thin.** The worst turn is the one in which some 300 other peers close their links.
 
 ## The rig was too kind
