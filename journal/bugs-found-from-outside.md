@@ -171,7 +171,7 @@ A mesh that started very short of CPU never came up. Its timers took slowness fo
 - **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile: 1 scaled seed of 200 (seed 1119, just before `31d90518`).
   Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
-- **A mesh that starts into full load with 0.16 core a node can be late,** by 4 s in one run of two. [A start with still less CPU](cold-start.md) now comes up, in minutes.
+- **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 32 seats ([why, and what would close it](lying-witnesses.md#what-would-close-it)).

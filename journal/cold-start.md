@@ -32,7 +32,8 @@ Each figure on this page is from one run. They are of real processes unless they
 | or profiles only for the hottest (**chosen**), 30 s timed | 1.0 | 3.4 | kept |
 | the same as it landed, 40 s timed, with a script reading some nodes' metrics | 1.3 | 11.7 | **broken**: 114 blocks of 2,371 and 4 lifts were late, the worst by 4 s |
 
-So 0.16 core is still on the edge. 20 nodes, at the 0.2 core of the run of 40, kept every promise with the stretched timers alone: p99 5.8 s, and 8.0 s at most.
+So 0.16 core is still on the edge. 20 nodes, at the 0.2 core of the run of 40, kept every promise with the stretched timers alone: p99 5.8 s, and 8.0 s at most. As it landed, their p99 was 1.2 s and the most 1.5 s, with every promise kept.
+44 nodes at 20 verdicts a second have 0.08 core each, and **broke** promise 2: 65 blocks of 1,224 and 10 lifts were late, the worst block after 14.8 s. No block was missing or false.
 
 The quick compiler alone wins here, and is the better choice for a small mesh on a crowded machine (`-XX:TieredStopAtLevel=1`).
 It is not the default, since [its code costs about 40% more](overload.md#compiler-flags) for good. What the chosen flags cost a warm node of 3,000 has not been measured.
