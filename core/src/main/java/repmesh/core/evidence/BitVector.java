@@ -40,6 +40,12 @@ final class BitVector {
     return (slab[word] >>> at) | (next << 1 << ~at);
   }
 
+  /** The whole word in which that bit lies. It is so little code that many loads overlap. */
+  long word(int at) {
+    int page = pages[at >>> PAGE_SHIFT];
+    return pool.slabOf(page)[PagePool.startOf(page) + wordOf(at)];
+  }
+
   long get(int at, int width) {
     return peek(at) & mask(width);
   }
@@ -61,12 +67,14 @@ final class BitVector {
     int at = size;
     size = Math.addExact(size, width);
     lastSlab[lastWord] |= value << at;
-    if (wordOf(size) != wordOf(at)) {
-      lastWord++;
-      if (wordOf(size) == 0) {
-        lastSlab = addPage();
-      }
-      lastSlab[lastWord] = value >>> 1 >>> ~at;
+    long overflow = value >>> 1 >>> ~at;
+    if (wordOf(at) + 1 < PAGE_WORDS) {
+      // Whether a field ends in the next word is as good as random, so there is no branch on that.
+      lastSlab[lastWord + 1] = overflow;
+      lastWord += wordOf(size) - wordOf(at);
+    } else if (wordOf(size) == 0) {
+      lastSlab = addPage();
+      lastSlab[lastWord] = overflow;
     }
   }
 
@@ -79,8 +87,7 @@ final class BitVector {
   long touch(int from, int to) {
     long sum = 0;
     for (int at = from; at < to; at += CACHE_LINE_BITS) {
-      int page = pages[at >>> PAGE_SHIFT];
-      sum += pool.slabOf(page)[PagePool.startOf(page) + wordOf(at)];
+      sum += word(at);
     }
     return sum;
   }

@@ -98,8 +98,8 @@ final class Shard {
 
   int find(PrefixKey key, long hash) {
     int entry = bucketOf(hash) * Long.SIZE;
-    long places = rows.peek(entry);
-    int end = (int) rows.peek(entry + Long.SIZE);
+    long places = rows.word(entry);
+    int end = (int) rows.word(entry + Long.SIZE);
     for (int row = (int) places; row < end; ) {
       long head = rows.peek(row);
       if (isOf(key, row, head)) {
@@ -206,15 +206,15 @@ final class Shard {
 
   /** Loads a bucket's entry in the directory. */
   long touchBucket(long hash) {
-    return rows.peek(bucketOf(hash) * Long.SIZE);
+    return rows.word(bucketOf(hash) * Long.SIZE);
   }
 
   /** Loads the first rows that a search of the bucket with that entry will meet. */
   long touchRows(long entry) {
     int packed = (int) entry;
-    return rows.peek(packed)
-        + rows.peek(Math.min(packed + BitVector.CACHE_LINE_BITS, packedEnd))
-        + rows.peek((int) (entry >>> Integer.SIZE))
+    return rows.word(packed)
+        + rows.word(Math.min(packed + BitVector.CACHE_LINE_BITS, packedEnd))
+        + rows.word((int) (entry >>> Integer.SIZE))
         + log.touch();
   }
 
