@@ -25,8 +25,9 @@ public final class SaltedMap<K extends Salted, V>
   public List<V> lastValuesWhile(Predicate<V> test) {
     var last = new ArrayList<V>();
     if (!isEmpty()) {
-      for (var keys = keySet().iterator(lastKey()); keys.hasPrevious(); ) {
-        V value = get(keys.previous());
+      var entries = object2ObjectEntrySet().fastIterator(object2ObjectEntrySet().last());
+      while (entries.hasPrevious()) {
+        V value = entries.previous().getValue();
         if (!test.test(value)) {
           break;
         }
