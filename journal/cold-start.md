@@ -72,12 +72,12 @@ starting, and repair for each log that it had not yet heard.
 | **Draw the sample from the key and the seats** | A wiped node can name it. The keepers are its first members |
 
 A page on stand-ins is sealed only once a quarter of that sample has it, besides the 45% of the sample that is probed, which is mostly the same one.
-A recovery then takes 80% of the sample in place of 70% of the seats, and its witnesses as before. With no liars the two always meet. With liars, all honest holders
-must be in the silent 20%. If the honest part of the island is under 30% of the mesh, the old count was misled too. If it is more, the odds are about 1 in 200 at 30%, and fall fast
-(arithmetic). The model does not cover this. After a change of roster the earlier sample is unknown, so **a node that has not sealed under the present roster, or has lost its disk since any change, still asks every seat.**
+A recovery then takes eight ninths of the sample in place of 70% of the seats, and its witnesses as before. With no liars the two always meet. With liars, all honest holders
+must be in the silent ninth. If the honest part of the island is under 30% of the mesh, the old count was misled too. If it is more, the odds are under 2 in ten million
+(arithmetic). The share was 80% at first, which left 1 in 240. The model does not cover this. After a change of roster the earlier sample is unknown, so **a node that has not sealed under the present roster, or has lost its disk since any change, still asks every seat.**
 
 Everything else that would dial every seat first waits as long as that takes: 10 ms for each seat beyond the sample, or 29 s at 3,000. Nothing widens while the sample
-is still coming up, for twice that at the most. The price is that a node which starts with over 20% of its sample away writes that much later, and that a large mesh
+is still coming up, for twice that at the most. The price is that a node which starts with over a ninth of its sample away writes that much later (3 nodes in 10 if a tenth of the mesh is away), and that a large mesh
 in which most seats are up but cannot write is stale for that long.
 
 Simulated, 1,000 seats that start within 10 s:

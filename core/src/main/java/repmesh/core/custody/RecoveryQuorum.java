@@ -66,13 +66,14 @@ final class RecoveryQuorum {
   /**
    * Whether the sample's answers stand for the count of all seats. They do if this is the only
    * roster under which the author may have sealed, since the same key then drew the same sample,
-   * and left its copies there. It takes a larger share than the count does, to make up for chance.
+   * and left its copies there. The share is so large that a cut which would stop the count gets
+   * past it less than once in a million times.
    */
   static boolean speakForAll(
       Sample sample, Roster roster, SealingRoster since, IntPredicate counts) {
     return !sample.isEverySeat()
         && since.equals(SealingRoster.of(roster))
-        && 5 * sample.seats().intStream().filter(counts).count() >= 4L * sample.size();
+        && 9 * sample.seats().intStream().filter(counts).count() >= 8L * sample.size();
   }
 
   /**

@@ -14,14 +14,16 @@ import repmesh.core.roster.Roster;
  *
  * @param newestSeatMillis when the newest of its seats joined
  * @param retiredKeys how many keys it had retired
+ * @param version with the newest seat, this tells exactly which seats counted; 0 if unknown
  */
-record SealingRoster(long newestSeatMillis, int retiredKeys) {
+record SealingRoster(long newestSeatMillis, int retiredKeys, long version) {
   private static final String NAME = "sealing-roster";
 
   static SealingRoster of(Roster roster) {
     return new SealingRoster(
         roster.seats().stream().mapToLong(Reporter::countsFromMillis).max().orElse(0),
-        (int) roster.rows().stream().filter(Reporter::retired).count());
+        (int) roster.rows().stream().filter(Reporter::retired).count(),
+        roster.version());
   }
 
   /** For a disk that does not say: the roster as it was just before the author's seat joined. */
@@ -33,14 +35,18 @@ record SealingRoster(long newestSeatMillis, int retiredKeys) {
             .filter(millis -> millis < joinedMillis)
             .max()
             .orElse(0),
-        0);
+        0,
+        1);
   }
 
   static @Nullable SealingRoster load(Disk disk) {
     byte[] bytes = disk.load(NAME);
     return bytes == null || bytes.length == 0
         ? null
-        : ByteReader.decode(bytes, in -> new SealingRoster(in.number(), in.integer()));
+        : ByteReader.decode(
+            bytes,
+            in ->
+                new SealingRoster(in.number(), in.integer(), in.remaining() > 0 ? in.number() : 0));
   }
 
   /** Makes the disk as good as empty, until the next seal. */
@@ -54,6 +60,7 @@ record SealingRoster(long newestSeatMillis, int retiredKeys) {
         ByteWriter.encode(out -> {
           out.number(newestSeatMillis);
           out.number(retiredKeys);
+          out.number(version);
         }));
   }
 }

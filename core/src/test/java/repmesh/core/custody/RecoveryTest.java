@@ -17,8 +17,10 @@ import repmesh.core.log.Draft;
 import repmesh.core.log.Page;
 import repmesh.core.log.Pages;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.quorum.ExactOdds;
 import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Profile;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
 import repmesh.core.wire.Message.AskRoster;
@@ -177,7 +179,7 @@ class RecoveryTest {
     List<Integer> silent =
         node.self.sample().seats().stream()
             .filter(seat -> !witnesses(node, seat))
-            .limit(26)
+            .limit(15)
             .toList();
     recovery.tell(0, answer);
     asked.stream()
@@ -215,6 +217,46 @@ class RecoveryTest {
             seat -> seat == 0 || witnesses(node, seat) || node.self.sample().seats().contains(seat))
         .forEach(seat -> recovery.tell(seat, answer));
     assertThat(endsWithinAMinute(recovery, node)).isFalse();
+  }
+
+  /** With the liars, such an island is most of the mesh, so it may have sealed on stand-ins. */
+  @Test
+  void anIslandThatStopsTheCountOfAllSeatsSlipsPastTheSampleUnderOnceInAMillion() {
+    var node = new Follower(Seats.roster(3_000));
+    Sample sample = node.self.sample();
+    Roster roster = node.self.roster();
+    int island = 3_000 - RecoveryQuorum.answersNeeded(3_000);
+    int silent = 0;
+    while (RecoveryQuorum.speakForAll(
+        sample,
+        roster,
+        SealingRoster.of(roster),
+        sample.seats().subList(silent + 1, sample.size())::contains)) {
+      silent++;
+    }
+
+    assertThat(1 - ExactOdds.ofExceeding(silent, sample.size(), 2_999, island)).isLessThan(1e-6);
+  }
+
+  /** The sample follows from all the seats, and the time of the newest does not tell those. */
+  @Test
+  void norDoesItSpeakForASeatThatWasAddedWithTheSameTimeAsTheLast() {
+    Roster before = Seats.roster(3_000).add(Seats.applicant(3_000, "new"), 1);
+    Roster after = before.add(Seats.applicant(3_001, "newer"), 1);
+    Sample sample = new Follower(after).self.sample();
+
+    assertThat(RecoveryQuorum.speakForAll(sample, after, SealingRoster.of(after), _ -> true))
+        .isTrue();
+    assertThat(RecoveryQuorum.speakForAll(sample, after, SealingRoster.of(before), _ -> true))
+        .isFalse();
+  }
+
+  @Test
+  void aMeshThatSealsByMostSeatsCountsThemAllAtAStart() {
+    IntStream.rangeClosed(3, 3_000)
+        .filter(Profile.STANDARD::sealsByMostSeats)
+        .forEach(seats ->
+            assertThat(new Follower(Seats.roster(seats)).self.sample().isEverySeat()).isTrue());
   }
 
   @Test
