@@ -355,11 +355,11 @@ class DecisionEngineTest {
 
   @Test
   void aLiftWaitsForAsLongAsTooFewNodesAreTellingWhatWasHeldBack() {
-    TestNode large = TestNode.open(Rules.DEFAULT, 200);
-    large.tell(ATTACK, 0, 42);
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
     large.pass(1_000);
     large.engine.setToldUntil(large.nowMillis);
-    large.tell(CLEAR, 100, 142);
+    large.tell(CLEAR, 200, 284);
 
     large.pass(16_000);
     assertThat(large.heard()).isEqualTo(BLOCK);

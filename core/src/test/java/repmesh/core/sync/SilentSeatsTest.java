@@ -71,7 +71,7 @@ class SilentSeatsTest {
     assertThat(node.sent(AskLastPage.class)).hasSize(Profile.STANDARD.sampleSize());
 
     // For its first question the mesh may still be starting.
-    while (node.uptimeMillis < node.self.diallingMillis()) {
+    while (node.uptimeMillis < 8_710) {
       answer(1, 1_000, 0);
       ask();
       assertThat(node.sent(AskLastPage.class)).hasSize(Profile.STANDARD.sampleSize());

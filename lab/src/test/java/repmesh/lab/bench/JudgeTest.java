@@ -227,6 +227,25 @@ class JudgeTest {
   }
 
   @Test
+  void aBlockThatNeedsALiarWhomOnlyThePeersHaveSunkMayGoEitherWay() {
+    run.say(500, ATTACK, 0, 1, LIAR);
+    assertBroken("missing_blocks");
+
+    run.sinkAtPeersOnly(LIAR);
+    assertKept();
+    run.showEverywhere(true, 530);
+    assertKept();
+  }
+
+  @Test
+  void peersThatSinkHonestSeatsExcuseNoBlock() {
+    accuse();
+    run.sinkAtPeersOnly(0, 1, 2);
+
+    assertBroken("missing_blocks");
+  }
+
+  @Test
   void aNodeThatSaysFreshMayLackOnlyTheBlocksOfTheLastTenSeconds() {
     accuse();
     run.showEverywhere(true, 1_030);

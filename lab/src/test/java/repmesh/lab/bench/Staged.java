@@ -43,6 +43,7 @@ public final class Staged implements Trace {
   final List<Setback> setbacks = new ArrayList<>();
   Label label = new Label("staged", Label.Truth.ATTACKER);
   private final List<Opinion> opinions = new ArrayList<>();
+  private final List<Opinion> atPeers = new ArrayList<>();
   private final List<Event> events = new ArrayList<>();
   private final Sightings together = new Sightings(IntStream.range(0, APART).boxed().toList());
   private final Sightings apart = new Sightings(List.of(APART));
@@ -79,6 +80,14 @@ public final class Staged implements Trace {
     opinions.add(new Opinion(0, weights, weights));
   }
 
+  /** As the rig notes of a node that is not well. */
+  void sinkAtPeersOnly(int... sensors) {
+    sink();
+    int[] lowest = opinions.getLast().lowest().clone();
+    Arrays.stream(sensors).forEach(sensor -> lowest[sensor] = 0);
+    atPeers.add(new Opinion(0, lowest, new int[10]));
+  }
+
   JsonNode judge(boolean benchmark) {
     var terms = new Terms(benchmark, 0, lengthMillis(), 0.21, 600_000, 3_600_000, this::isJudged);
     var recording =
@@ -98,7 +107,12 @@ public final class Staged implements Trace {
             0,
             List.of());
     Report report =
-        Bench.judge(JsonNodeFactory.instance.objectNode(), this, terms, List.of(recording), 0);
+        Bench.judge(
+            JsonNodeFactory.instance.objectNode(),
+            this,
+            terms,
+            List.of(recording.withOpinions(atPeers)),
+            0);
     return JsonMapper.shared().readTree(report.json());
   }
 

@@ -59,7 +59,7 @@ class LinkTest implements Link.Owner {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false, 4250", "true, true, 4250", "false, true, 16250"})
+  @CsvSource({"false, false, 4250", "true, false, 4250", "true, true, 4250", "false, true, 16250"})
   void onlyAPeerThatAsksAndIsNotAskedMayBeSilentForLong(boolean isAsked, boolean asks, int millis) {
     var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
     link.stage = Link.Stage.UP;
