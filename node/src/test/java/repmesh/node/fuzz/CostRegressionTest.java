@@ -44,6 +44,8 @@ class CostRegressionTest {
         "message=Relay pages=16 items=10000 news=excerpts",
         "message=Relay pages=16 items=10000 news=excerpts count=3000 prefixes=same-hash ages=random",
         "message=Relay frames=64 fresh=no items=10000 news=excerpts from=guest",
+        "message=Excerpts frames=1000 count=1",
+        "message=Excerpts frames=64 count=64 prefixes=same-hash ages=random",
         "message=Keep frames=16 items=10000 news=untold prefixes=long",
         "message=Keep frames=16 items=10000 news=untold prefixes=one confidences=falling",
         "message=Keep frames=1000 items=1 news=untold",
