@@ -60,6 +60,17 @@ class StarvedNodeTest {
     assertThat(mesh.world().timeline().runUntil(() -> !isFresh(starved), 4_000)).isTrue();
   }
 
+  @Test
+  void itKnowsThatItsTicksAreLate() {
+    starved.pause();
+    mesh.runFor(1_000);
+    starved.resume();
+
+    assertThat(mesh.world().timeline().runUntil(starved.node()::isStarved, 100)).isTrue();
+    mesh.runFor(1_000);
+    assertThat(starved.node().isStarved()).isFalse();
+  }
+
   private void checkItsAnswer() {
     long now = mesh.world().nowMillis();
     if (isFresh(starved)) {
