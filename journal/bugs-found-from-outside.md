@@ -175,6 +175,7 @@ A mesh that started very short of CPU never came up. Its timers took slowness fo
 - **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
 - **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 32 seats ([why, and what would close it](lying-witnesses.md#what-would-close-it)).
+- **So can 15 to 19% of liars on an island that seals on stand-ins,** above 129 seats. A seal takes 45% of a sample, and a start gets past 30% of the seats and the liars. From arithmetic; no test plays it.
 - **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.
   The node can then block alone, though only with honest votes. From reading. Withdrawing whatever most peers go on denying would close it, but then more than expiry and clears would lift a block.
 - **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.
@@ -279,3 +280,26 @@ Another reviewer, who wrote none of them, asked of six more changes whether the 
 | `b078d3e`: `GapsTest` for `PullsTest` | The order, the cap and silent peers are kept. That small gaps are asked for at once was still true and no longer tested there. Restored |
 | `925444b`: `RenewalTest` for the test of 41% | Right, since reporters now go quiet sooner by design, and stricter on times and on clears. It dropped the headroom of a blocked prefix. Restored |
 | `1d43c25`, read by yet another: `BLOCKS_END` goes by the last accusation logged, not the last told | Right: a verdict counts from the stamp of the page that logged it, whoever tells it, so the old check forbade a lawful hold. Not as strict as it could be: it goes by the last accusation and not the last quorum, so it would pass a hold that a lone accuser renews. A bound by `Reference.mayBlock` raised no alarm in 52 mixed seeds, too few to adopt it. No planted bug aims at this check |
+
+Another reviewer, who wrote none of them, read the changes from `d4c0b8cf` on, and three older ones.
+
+| change | verdict |
+|---|---|
+| `1afdb2fe`: `VerdictReach` ignores a heal of 0 ms | Right. The excuse goes on only if the author is on an island again in that same millisecond |
+| `325d4654`: `FreshnessTest` waits for rounds of telling, where it waited 3.3 s | Required, since the timer is gone. Stricter: not fresh for 20 s, fresh within 0.6 s, and stale again |
+| `bd6ae60f`, `31d90518`: `UntoldVerdictsTest` | Only tests that were new in this range. The one with liars moved to `SilentReportersTest`. No test now heals a cut after a hold that nobody could renew; it restarts the mesh |
+| `d36bbb18`: a simulated node may start from its copy of the roster | Narrow: only where it and the liars are most of its first roster. Kinder than a real node, whose copy is written in the background and can fail with a warning |
+| `f986efa8`: `LostDiskTest` at 34 seats, where it had 20 | Right: no minority can seal at 20 any more. Sizes from 17 to 32 now face all the liars there can be, which is stricter |
+| `85d09d85`: the model counts liars as witnesses | The same without liars. Its proof needs a start that counts all seats, which `RecoveryTest` now pins for real nodes. A scaled mesh does not have that |
+| `8680b17d`: `wait-for-missed-lifts` dropped | Right for the simulator, since it costs only time. Planted again, it fails two tests of `DecisionEngineTest` |
+| `b621a49e`: the rig also goes by its peers' weights | Right, and bounded: an honest seat stays at 0.98 or more, and no block is allowed that was not. But a low weight holds for the rest of the run, not only for that round. It had no test, and has two in `JudgeTest` |
+| `e866647c`, `739d2900`: the rig's seats close silent links | Stricter than before, when they never did, and the same rule as a real peer's. `LinkTest` lacked one of its four cases. Added |
+| `4b9c8580`: `SilentSeatsTest` waits before every seat is asked | Looser by 8.7 s, as intended, but it took that from the code under test. Pinned |
+| `4b9c8580`: `KeepersTest` shuffles for itself | The same draws and assertions |
+| `4b9c8580`: 80% of the sample ends a recovery | **Weaker than the count that it stood for,** in two ways, both mended. A cut of just over 30% let one start in 240 through, so it now takes eight ninths. And a seat added with the same time as the last drew another sample unnoticed. Nothing tested that a seal waits for that sample; `AuthorTest` does |
+| `0c5a3783`: `GapsTest` times its own ticks | No assertion changed, but the test no longer shows that a node times them. `StarvedNodeTest` now does |
+| `SwitchboardTest`, `HashTablesTest`, `LinkTest`'s loop, `PageTarget`, `MissingPagesTest`, `UnwitnessedPagesTest` | No assertion is weaker. `PausedLinks` is keyed by this process's own objects |
+| `14a26e62`: `DecisionEngineTest` at 400 seats, and `large` from 301 | Right, and in proportion. But a test that landed beside it stayed at 200 seats, where nothing is held back. Moved to 400 |
+| `16503e98`: `KeepersTest` allows 18 keepers, where it allowed 15 | Required by the fleet's odds, which it now checks in whole numbers. The limits on rounds are unchanged |
+| `9e468184`: the cost fuzzer's recipe for `Excerpts` | Only adds. Its cap of 64 is the wire's own. No everyday case sent many small ones; two now do |
+| `0d9ce0af`: the rig's `wrong_when_fresh` | Only adds, and is pinned at 10 s from both sides. It is narrow: one list for each outage, none if the node is stale again by then, and none for a throttled node |
