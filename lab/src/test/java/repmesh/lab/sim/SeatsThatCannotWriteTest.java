@@ -87,11 +87,16 @@ class SeatsThatCannotWriteTest {
     mesh.runFor(2_000);
     mesh.machines(6, 13).forEach(Machine::kill);
     mesh.machines(13, 19).forEach(RunningMesh::restart);
-    mesh.runFor(16_000);
+    mesh.runFor(14_800);
+    // Or its relay of the vote would race the forker's other branch.
+    Runnable heal = mesh.world().network().cut(mesh.machines(0, 1), Way.OUT);
+    mesh.runFor(800);
+    heal.run();
+    mesh.runFor(400);
     List<Machine> honest =
         Stream.concat(mesh.machines(0, 6).stream(), mesh.machines(13, 19).stream()).toList();
     assertThat(honest).filteredOn(it -> it.node().status().writable()).hasSize(6);
-    assertThat(honest).filteredOn(it -> blocks(it, NEW)).hasSizeBetween(1, 3);
+    assertThat(honest).filteredOn(it -> blocks(it, NEW)).hasSize(1);
 
     mesh.runFor(9_000);
 
