@@ -41,6 +41,7 @@ record DirectNotices(Self self, DecisionEngine decisions, IntToLongFunction stam
   }
 
   private boolean writes(int seat) {
-    return self.nowMillis() - stampMillis.applyAsLong(seat) < SILENT_MILLIS;
+    return self.nowMillis() - stampMillis.applyAsLong(seat)
+        < self.queueing().stretch(SILENT_MILLIS) + self.queueing().newsGraceMillis();
   }
 }

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.DecisionCheckpoint;
 import repmesh.core.decision.DecisionEngine;
+import repmesh.core.host.Queueing;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
@@ -173,6 +174,8 @@ public final class Judgement implements Tallier {
   @Override
   public void setEvidenceLag(long millis) {
     decisions.scales().setLagMillis(millis);
+    Queueing queueing = self.queueing();
+    decisions.scales().setLateLogMillis(queueing.slowPeerMillis() + queueing.newsGraceMillis());
   }
 
   @Override

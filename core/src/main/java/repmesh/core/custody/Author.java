@@ -267,6 +267,9 @@ public final class Author {
     keys.drafted(body);
     News news =
         telling.tell(body.entries(), stamp, self.uptimeMillis(), Math.min(room, News.MAX_ITEMS));
+    self.count("items_told", news.items().size());
+    self.count("notices_told", news.notices().size());
+    self.count("pages_behind", news.owes() == News.Owes.NOTHING ? 0 : 1);
     propose(Batch.page(last, stamp, allowance, body, news), batch.posts());
   }
 

@@ -293,7 +293,13 @@ public final class DecisionEngine implements Evidence, Demand {
 
   @Override
   public boolean isCurrent() {
-    return scales.isCurrent() && reviews.lagMillis(lastMillis) < OVERDUE_MILLIS;
+    return scales.isCurrent()
+        && reviews.lagMillis(lastMillis) < OVERDUE_MILLIS + scales.lateLogMillis();
+  }
+
+  @Override
+  public boolean isBehindItsPeers() {
+    return isFresh && !scales.isCurrent();
   }
 
   @Override

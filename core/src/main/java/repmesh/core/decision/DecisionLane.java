@@ -253,6 +253,12 @@ public final class DecisionLane {
     return feeds.containsKey(seat) && feeds.get(seat).progress().currentMillis() >= sinceMillis;
   }
 
+  /** How far behind the member last said that it was. */
+  public long lagMillisOf(int seat) {
+    PeerFeed.Progress progress = feeds.get(seat).progress();
+    return progress.readMillis() - progress.currentMillis();
+  }
+
   /** Whether the member has ever caught up. */
   public boolean isInformed(int seat) {
     return feeds.containsKey(seat) && feeds.get(seat).informedSinceMillis() < ByteReader.MAX_NUMBER;

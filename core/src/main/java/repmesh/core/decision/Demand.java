@@ -15,6 +15,9 @@ public interface Demand {
   /** Whether this node has heard and weighed the news. Until then it cannot tell what is needed. */
   boolean isCurrent();
 
+  /** Whether it is not current, but knows that enough of its peers are to decide for it. */
+  boolean isBehindItsPeers();
+
   /**
    * The stamp up to which accusations of the prefix can change nothing for now, since it is blocked
    * and uncontested, here and at this node's peers.

@@ -149,7 +149,7 @@ final class EdgeAgreement {
     if (askMillis <= nowMillis) {
       // Nobody waits in a contest, or one disagreement would run into the next.
       boolean isContest = warm.held.clearMillis() != NEVER;
-      long graceMillis = isContest ? 0 : GRACE_MILLIS + scales.lagMillis();
+      long graceMillis = isContest ? 0 : GRACE_MILLIS + scales.lagMillis() + scales.lateLogMillis();
       boolean liftsByItself = wouldLift && warm.overtakenMillis != NOT_DUE && !isContest;
       askMillis =
           liftsByItself ? NOT_DUE : Math.max(earliestMillis, warm.behindMillis + graceMillis);

@@ -73,7 +73,7 @@ final class OwnTally {
     if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {
       return NOT_DUE;
     }
-    if (!waitsToLift && !accusersMayBeQuiet()) {
+    if (!waitsToLift && !accusersMayBeQuiet() && toldMillis >= nowMillis) {
       return warm.overtakenMillis;
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;

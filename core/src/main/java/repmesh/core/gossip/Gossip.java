@@ -242,7 +242,9 @@ public final class Gossip {
       if (gaps.isShed(log)) {
         continue;
       }
-      if (self.uptimeMillis() - batch.sinceMillis < SHED_MILLIS) {
+      // What is shed must be pulled later at a higher cost, so it pays only while others decide.
+      if (self.uptimeMillis() - batch.sinceMillis < SHED_MILLIS
+          || self.spareTime().isLevelWithPeers(self.uptimeMillis())) {
         recent.chargeReads(self.rations(), batch.peer, () -> take(batch));
         taken++;
       } else if (sources.isSource(batch.peer, log)) {

@@ -17,10 +17,19 @@ public final class Queueing {
 
   private static final long MOST_MILLIS = 2_000;
 
+  /** Most logs have a page younger than this in a mesh of any size that keeps up. */
+  private static final long USUAL_NEWS_AGE_MILLIS = 2_000;
+
+  // In a busy mesh, the slowest tenth of the nodes are seconds behind the median.
+  private static final long EASY_MILLIS = 50;
+  private static final int SLOW_PEER_FACTOR = 16;
+  private static final long MOST_SLOW_PEER_MILLIS = 4_000;
+
   private double usualMillis;
   private double bestMillis = SLOW_MILLIS;
   private boolean wasSlow;
   private long byProbesMillis;
+  private long newsAgeMillis;
 
   /** A draft took this long to reach a majority. */
   public void observe(long roundMillis) {
@@ -55,5 +64,23 @@ public final class Queueing {
   /** How long to wait for what takes that long in a mesh with time to spare. */
   public long stretch(long patienceMillis) {
     return patienceMillis + 2 * millis();
+  }
+
+  /** How much later than this node the slower of its peers may be. Nothing in a mesh at ease. */
+  public long slowPeerMillis() {
+    return Math.clamp(SLOW_PEER_FACTOR * (millis() - EASY_MILLIS), 0, MOST_SLOW_PEER_MILLIS);
+  }
+
+  /** Most logs are whole here up to so long ago. */
+  public void setNewsAge(long millis) {
+    newsAgeMillis = millis;
+  }
+
+  /**
+   * How much longer than usual a log may seem silent here, and yet be only as late as the others.
+   * Some are always later than most.
+   */
+  public long newsGraceMillis() {
+    return 2 * Math.max(0, newsAgeMillis - USUAL_NEWS_AGE_MILLIS);
   }
 }

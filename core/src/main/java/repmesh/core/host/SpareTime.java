@@ -16,9 +16,13 @@ public final class SpareTime {
   /** A starved node has a quick tick now and then, when it has skipped all that can wait. */
   private static final int TICKS_TO_RECOVER = 5;
 
+  /** Longer than the ticks of a busy mesh are apart. After a longer pause, peers may be ahead. */
+  private static final long LEVEL_MILLIS = 2_000;
+
   private long tickedMillis = Long.MAX_VALUE;
   private long restUntilMillis;
   private boolean hasCurrentPeers;
+  private long levelMillis = Long.MIN_VALUE / 2;
   private int ticksSinceStarved = TICKS_TO_RECOVER;
 
   /** Returns by how much the tick is late, or 0. */
@@ -45,7 +49,17 @@ public final class SpareTime {
 
   /** A starved node leaves the evidence alone, unless its peers are no better off. */
   public boolean leavesEvidenceToPeers() {
-    return isStarved() && hasCurrentPeers;
+    return isStarved() && hasCurrentPeers && !isLevelWithPeers(tickedMillis);
+  }
+
+  /** Most of the sample answer, and are no further with the news than this node. */
+  public void noteLevelWithPeers(long uptimeMillis) {
+    levelMillis = uptimeMillis;
+  }
+
+  /** Whether nobody would decide for this node, if it gave up the evidence. */
+  public boolean isLevelWithPeers(long uptimeMillis) {
+    return uptimeMillis - levelMillis < LEVEL_MILLIS;
   }
 
   /** Whether the very last tick was that late. */

@@ -11,15 +11,11 @@ import repmesh.core.table.Salted;
  * The part of a page that goes to every node. Its time is the page's stamp.
  *
  * @param excerpts what this reporter passes on for others that have fallen silent
- * @param behind whether it may still owe the mesh something that was due {@link #SETTLE_MILLIS} ago
+ * @param owes what it may still owe the mesh, of what was due {@link #SETTLE_MILLIS} ago
  * @param roundsLeft of those in which it tells what is due, each time that its tally starts
  */
 public record News(
-    List<Item> items,
-    List<Notice> notices,
-    List<Excerpt> excerpts,
-    boolean behind,
-    int roundsLeft) {
+    List<Item> items, List<Notice> notices, List<Excerpt> excerpts, Owes owes, int roundsLeft) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
@@ -30,8 +26,18 @@ public record News(
 
   public static final int TELLING_ROUNDS = 2;
 
+  private static final List<Owes> OWES = List.of(Owes.values());
+
+  /** What a reporter leaves to the holders of its log. */
+  public enum Owes {
+    NOTHING,
+    /** It is behind with the news, but has told all that its cell's bound calls for. */
+    WANTED_PREFIXES,
+    ANYTHING
+  }
+
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), false, 0);
+    this(items, notices, List.of(), Owes.NOTHING, 0);
   }
 
   /**
@@ -65,16 +71,16 @@ public record News(
     return size;
   }
 
-  public News markedBehind() {
-    return new News(items, notices, excerpts, true, roundsLeft);
+  public News owing(Owes untold) {
+    return new News(items, notices, excerpts, untold, roundsLeft);
   }
 
   public News withRoundsLeft(int rounds) {
-    return new News(items, notices, excerpts, behind, rounds);
+    return new News(items, notices, excerpts, owes, rounds);
   }
 
   public News carrying(List<Excerpt> passedOn) {
-    return new News(items, notices, passedOn, behind, roundsLeft);
+    return new News(items, notices, passedOn, owes, roundsLeft);
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -104,8 +110,8 @@ public record News(
   private static News readAfter(List<Item> items, ByteReader in) {
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
-    int state = in.upTo(2 * TELLING_ROUNDS + 1);
-    return new News(items, notices, excerpts, state % 2 == 1, state / 2);
+    int state = in.upTo(OWES.size() * (TELLING_ROUNDS + 1) - 1);
+    return new News(items, notices, excerpts, OWES.get(state % OWES.size()), state / OWES.size());
   }
 
   public void write(ByteWriter out) {
@@ -116,6 +122,6 @@ public record News(
   private void writeAfterItems(ByteWriter out) {
     Notice.writeAll(notices, out);
     out.list(excerpts, Excerpt::write);
-    out.number(2L * roundsLeft + (behind ? 1 : 0));
+    out.number((long) OWES.size() * roundsLeft + OWES.indexOf(owes));
   }
 }

@@ -29,6 +29,7 @@ public final class Scales {
   private long rise;
   private boolean isCurrent;
   private long lagMillis;
+  private long lateLogMillis;
 
   /** A table that still holds the weights down. */
   private record Replaced(Weights weights, long atMillis) {}
@@ -112,6 +113,15 @@ public final class Scales {
    */
   public long lagMillis() {
     return lagMillis;
+  }
+
+  public void setLateLogMillis(long millis) {
+    lateLogMillis = millis;
+  }
+
+  /** How much later than most an honest log may come, in a mesh that is busy. */
+  public long lateLogMillis() {
+    return lateLogMillis;
   }
 
   public void tick(long nowMillis) {

@@ -17,7 +17,8 @@ import repmesh.core.wire.Message.AskSummary;
 import repmesh.core.wire.Message.NodeSummary;
 
 /**
- * Tells how far this node's evidence is whole, and lets it tally only while that is recent.
+ * Tells how far this node's evidence is whole, and lets it tally only while that is recent, or as
+ * recent as at its peers.
  *
  * <p>While it tallies, most logs being recent is enough. Once it has fallen behind, it then also
  * pulls every page that its sample has. If it was away for long it then takes their credibility
@@ -25,6 +26,9 @@ import repmesh.core.wire.Message.NodeSummary;
  */
 final class EvidenceLag {
   private static final long NOT_YET = Long.MAX_VALUE;
+
+  /** A node so late that it is stale lifts nothing, since it may not have heard the accusers. */
+  private static final long NOTHING_TOLD = 0;
 
   /** How long weights take to reflect the news. */
   private static final long LEARNING_MILLIS = 1_500;
@@ -99,6 +103,11 @@ final class EvidenceLag {
         : LONG_AGO;
   }
 
+  /** The uptime up to which most logs are here. */
+  long readMillis() {
+    return readMillis;
+  }
+
   /** When the last poll of heads began. Those who answer one first send any newer roster. */
   long headsPolledMillis() {
     return headsPolledMillis;
@@ -122,7 +131,13 @@ final class EvidenceLag {
   void lapse() {
     long lagMillis = self.uptimeMillis() - wholeMillis;
     if (lagMillis >= MOST_LAG_MILLIS) {
-      stopTally();
+      // If its peers are as late, giving up would leave nobody to block, and add to their work.
+      if (lagMillis >= AWAY_MILLIS || !self.spareTime().isLevelWithPeers(self.uptimeMillis())) {
+        stopTally();
+      } else if (tallies) {
+        rounds.restart();
+        tallier.setToldUntil(NOTHING_TOLD);
+      }
     }
     if (!tallies && !wasAway && lagMillis >= AWAY_MILLIS) {
       wasAway = true;
@@ -173,13 +188,14 @@ final class EvidenceLag {
         Math.max(readMillis, Math.min(byLogs, probes.majorityAnsweredMillis() + CUT_OFF_MILLIS));
     long toldStamp = rounds.toldMillis();
     toldMillis = now - Math.max(0, self.nowMillis() - toldStamp);
-    tallier.setToldUntil(toldStamp);
+    tallier.setToldUntil(tallies && now - readMillis >= MOST_LAG_MILLIS ? NOTHING_TOLD : toldStamp);
     if (now - readMillis > FRESH_LAG_MILLIS || self.spareTime().leavesEvidenceToPeers()) {
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
     } else {
       levelMillis = Math.min(levelMillis, now + LEVELLING_MILLIS);
     }
+    self.queueing().setNewsAge(Math.min(now - readMillis, AWAY_MILLIS));
     if (tallies) {
       wholeMillis = Math.max(wholeMillis, readMillis);
       tallier.setEvidenceLag(now - wholeMillis);

@@ -205,8 +205,11 @@ public final class Freshness {
       steadyMillis = now;
       evidence.restartPolls();
     }
-    self.spareTime().setHasCurrentPeers(now - lane.currentMillis() < AWAY_MILLIS);
     evidence.measure();
+    if (isInTouch && laneSample.isLevelWith(evidence.readMillis())) {
+      self.spareTime().noteLevelWithPeers(now);
+    }
+    self.spareTime().setHasCurrentPeers(now - lane.currentMillis() < AWAY_MILLIS);
     boolean isAway = now - currentMillis >= AWAY_MILLIS;
     if (isInTouch) {
       evidence.advance(
@@ -261,6 +264,10 @@ public final class Freshness {
         : LONG_AGO;
   }
 
+  private boolean isLateWithItsPeers() {
+    return evidence.tallies() && self.spareTime().isLevelWithPeers(self.uptimeMillis());
+  }
+
   private boolean owesALift() {
     return tallier.owesALiftOlderThan(FRESH_LAG_MILLIS);
   }
@@ -272,6 +279,7 @@ public final class Freshness {
     // A tally that only falls further behind would keep lifts waiting for their accusers.
     if (hurries
         && self.spareTime().wasLastTickStarved()
+        && self.spareTime().leavesEvidenceToPeers()
         && lane.currentMillis() > talliedMillis()) {
       evidence.stopTally();
     }
@@ -282,7 +290,7 @@ public final class Freshness {
     if (needsAMajority) {
       laneSample.takeInUpTo(evidence.sufficientSize());
     }
-    laneSample.resize(hurries, needsAMajority);
+    laneSample.resize(hurries, needsAMajority, isLateWithItsPeers());
     lane.ask(self::send, hurries, now, self.nowMillis());
     return hasTheOldDecisions;
   }

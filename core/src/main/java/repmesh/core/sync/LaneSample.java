@@ -2,6 +2,7 @@ package repmesh.core.sync;
 
 import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
 import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
+import static repmesh.core.sync.Lag.PROMISED_MILLIS;
 
 import java.util.function.IntPredicate;
 import repmesh.core.decision.DecisionLane;
@@ -31,6 +32,9 @@ public final class LaneSample {
 
   /** Nodes that are equally late differ by less than this. */
   private static final long LEAD_MILLIS = 500;
+
+  /** A member that is later than this is short of CPU, or has its own decisions from a lane. */
+  private static final long LATE_MILLIS = 2_000;
 
   private static final long NARROW_MILLIS = 600_000;
 
@@ -109,14 +113,18 @@ public final class LaneSample {
   /**
    * @param hurries whether only the lane can keep the node current
    * @param needsAMajority whether the node waits for {@link #hasReadAMajority}
+   * @param isLateWithThem whether it tallies, and most members are no further
    */
-  void resize(boolean hurries, boolean needsAMajority) {
+  void resize(boolean hurries, boolean needsAMajority, boolean isLateWithThem) {
     long now = self.uptimeMillis();
     lane.setQueueing(self.queueing().answerMillis());
     Sample members = lane.members();
     long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
     lookedMillis = now;
-    lackingMillis = suffices(hurries, needsAMajority, now) ? 0 : lackingMillis + tickMillis;
+    // In a mesh that is late as a whole, members differ until the news has reached them all.
+    long graceMillis = isLateWithThem ? self.queueing().newsGraceMillis() : 0;
+    lackingMillis =
+        suffices(hurries, needsAMajority, graceMillis, now) ? 0 : lackingMillis + tickMillis;
     stuckMillis = lackingMillis == 0 || isGettingOn(now) ? 0 : stuckMillis + tickMillis;
     if (stuckMillis >= self.queueing().stretchForAnswer(PATIENCE_MILLIS)
         && !members.isEverySeat()) {
@@ -135,13 +143,22 @@ public final class LaneSample {
         > Math.min(lane.members().liarsAtMost(), PROMISING_SHARE * lane.members().size());
   }
 
+  /** Whether most members are late themselves, or answer and are no further than that uptime. */
+  boolean isLevelWith(long readMillis) {
+    long sinceMillis = self.uptimeMillis() - PROMISED_MILLIS;
+    IntPredicate isRead = seat -> lane.hasRead(seat, sinceMillis);
+    long read = count(isRead);
+    long late = count(isRead.and(seat -> lane.lagMillisOf(seat) > LATE_MILLIS));
+    return read >= lane.members().majority() && (2 * late > read || !isAheadOf(readMillis));
+  }
+
   private boolean isGettingOn(long now) {
     return (now - lane.adoptedMillis() < PATIENCE_MILLIS / 3 || lane.isReadingMany())
         && lackingMillis < PATIENCE_MILLIS + ANSWER_MILLIS * lane.answersForAllRows();
   }
 
-  private boolean suffices(boolean hurries, boolean needsAMajority, long now) {
-    long askedMillis = now - lane.periodMillis(hurries);
+  private boolean suffices(boolean hurries, boolean needsAMajority, long graceMillis, long now) {
+    long askedMillis = now - lane.periodMillis(hurries) - graceMillis;
     long sinceMillis = now - FRESH_LAG_MILLIS;
     long current = count(seat -> lane.saysItIsCurrent(seat, sinceMillis));
     boolean lacksCurrentMembers =

@@ -80,6 +80,7 @@ public final class Teller implements Telling {
   private IntSet kept;
 
   private @Nullable Unsealed unsealed;
+  private long checkMillis = CHECK_MILLIS;
   private long newestRecalledMillis;
   private long sweptBuckets;
   private int seats;
@@ -175,6 +176,7 @@ public final class Teller implements Telling {
   @Override
   public void queueing(long millis) {
     hurry.queueing(millis);
+    checkMillis = Math.min(CHECK_MILLIS + 2 * millis, News.SETTLE_MILLIS);
   }
 
   @Override
@@ -189,7 +191,7 @@ public final class Teller implements Telling {
 
   @Override
   public News tell(List<Entry> entries, long stampMillis, long uptimeMillis, int room) {
-    checkUpTo(stampMillis - CHECK_MILLIS, uptimeMillis);
+    checkUpTo(stampMillis - checkMillis, uptimeMillis);
     hurry.told(uptimeMillis);
     var page =
         new Unsealed(stampMillis, new ArrayList<>(), new ArrayList<>(), kept, new ArrayList<>());
@@ -210,8 +212,10 @@ public final class Teller implements Telling {
     List<Notice> notices = demand.takeNotices(room - items.size());
     release(page, items, room - notices.size());
     var news = new News(items, notices);
-    boolean isBehind = page.released().size() < wanted.size() || (holdsBack() && !isInformed());
-    return isBehind ? news.markedBehind() : news;
+    if (page.released().size() < wanted.size() || (holdsBack() && !hasRecalled())) {
+      return news.owing(News.Owes.ANYTHING);
+    }
+    return holdsBack() && !demand.isCurrent() ? news.owing(News.Owes.WANTED_PREFIXES) : news;
   }
 
   @Override
@@ -246,7 +250,7 @@ public final class Teller implements Telling {
       releasedMillis = new SaltedMap<>(salt);
     }
     var told = new SaltedSet<>(ByteReader.decode(page.news(), News::read).items(), salt);
-    boolean wasChecked = stampMillis <= newestRecalledMillis - CHECK_MILLIS;
+    boolean wasChecked = stampMillis <= newestRecalledMillis - News.SETTLE_MILLIS;
     for (Entry entry :
         page.header().entryCount() == 0 ? List.<Entry>of() : page.openBody().entries()) {
       Prefix prefix = entry.prefix();
@@ -297,7 +301,8 @@ public final class Teller implements Telling {
   }
 
   private boolean keepsCold(Prefix prefix, long uptimeMillis) {
-    if (!isInformed() || !isCold(prefix)) {
+    // Telling everything is the quicker way for a node that is behind, if the mesh can take it.
+    if (!hasRecalled() || demand.isBehindItsPeers() || !isCold(prefix)) {
       return false;
     }
     int fingerprint = Fingerprint.of(prefix);
@@ -307,11 +312,6 @@ public final class Teller implements Telling {
     }
     crowded(fingerprint, uptimeMillis);
     return false;
-  }
-
-  /** Whether it knows both what it has left untold, and what the mesh needs. */
-  private boolean isInformed() {
-    return hasRecalled() && demand.isCurrent();
   }
 
   private boolean isQuiet(Prefix prefix, long stampMillis) {

@@ -24,9 +24,6 @@ import repmesh.core.shelf.Vault;
  * needs.
  */
 final class ExcerptQueue {
-  /** Time for a holder to seal a page, and for the others to hear it. */
-  private static final long WAVE_MILLIS = 1_000;
-
   private static final int SECOND_WAVE_HOLDERS = 3;
 
   /** The living renew a hold first, which most often leaves nothing to add. */
@@ -97,7 +94,12 @@ final class ExcerptQueue {
   boolean owesFrom(long queuedMillis, Allowance allowance, long nowMillis) {
     return (!hasBacklog() || canPassOn(allowance, nowMillis))
         && Stream.concat(ready.stream(), waiting.stream())
-            .anyMatch(turn -> turn.sinceMillis <= queuedMillis);
+            .anyMatch(
+                turn -> turn.sinceMillis <= queuedMillis && !isItsOwnToTell(turn.owed, nowMillis));
+  }
+
+  private boolean isItsOwnToTell(Owed owed, long nowMillis) {
+    return !owed.wanted() && nowMillis < silent.leftFromMillis(log, owed);
   }
 
   private boolean hasDue(long nowMillis) {
@@ -115,15 +117,15 @@ final class ExcerptQueue {
     for (; done < work && hasDue(nowMillis); done += PAGE_WORK) {
       Turn turn = waiting.remove();
       Owed owed = turn.owed;
-      if (silent.hasSettled(log, owed.dueMillis())) {
+      if (silent.hasSettled(log, owed)) {
         continue;
       }
       int place = silent.placeInLine(ownSeat, witnesses, owed.part() * 31 + log, nowMillis);
       long turnMillis =
-          Math.max(turn.sinceMillis, silent.silentFromMillis(log))
+          Math.max(turn.sinceMillis, silent.leftFromMillis(log, owed))
               + (owed.urgent() || hurries ? 0 : RENEWAL_MILLIS)
-              + WAVE_MILLIS * (place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2);
-      if (nowMillis >= turnMillis || hurries) {
+              + silent.waveMillis() * (place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2);
+      if (nowMillis >= turnMillis || (hurries && !isItsOwnToTell(owed, nowMillis))) {
         Page page = vault.get(log, owed.page());
         done +=
             ASK_WORK * owed.offsets().cardinality()
@@ -134,7 +136,7 @@ final class ExcerptQueue {
       }
       if (nowMillis < turnMillis) {
         // Those ahead in line may turn out to have died with the reporter.
-        waiting.add(turn.at(Math.min(turnMillis, nowMillis + WAVE_MILLIS / 2), place));
+        waiting.add(turn.at(Math.min(turnMillis, nowMillis + SilentLogs.WAVE_MILLIS / 2), place));
       } else {
         ready.add(turn.at(nowMillis, place));
       }
@@ -154,7 +156,7 @@ final class ExcerptQueue {
   @Nullable Excerpt take(int room, Allowance allowance, long horizonMillis, long nowMillis) {
     Turn turn = ready.remove();
     Owed owed = turn.owed;
-    Page page = silent.hasSettled(log, owed.dueMillis()) ? null : vault.get(log, owed.page());
+    Page page = silent.hasSettled(log, owed) ? null : vault.get(log, owed.page());
     if (page == null || !stillOwed(owed, page, horizonMillis, nowMillis)) {
       return null;
     }

@@ -38,7 +38,8 @@ final class LogScan {
       Comparator.comparingLong(Key::page)
           .thenComparingInt(Key::part)
           .thenComparingLong(Key::dueMillis)
-          .thenComparing(Key::urgent);
+          .thenComparing(Key::urgent)
+          .thenComparing(Key::wanted);
 
   private final int log;
   private final Vault vault;
@@ -68,7 +69,7 @@ final class LogScan {
   }
 
   /** What tells one {@link Owed} from another while they are gathered. */
-  private record Key(long page, int part, long dueMillis, boolean urgent) {}
+  private record Key(long page, int part, long dueMillis, boolean urgent, boolean wanted) {}
 
   LogScan(int log, Vault vault, SilentLogs silent, Needs needs, Salt salt) {
     this.log = log;
@@ -132,7 +133,7 @@ final class LogScan {
     var found = new TreeMap<Key, BitSet>(ORDER);
     for (Prefix prefix : prefixes) {
       for (AccusationIndex.Place place : index.find(prefix.hash(salt))) {
-        note(found, place.page(), place.offset(), nowMillis, !needs.isBlocked(prefix));
+        note(found, place.page(), place.offset(), nowMillis, !needs.isBlocked(prefix), true);
       }
     }
     handOn(found, owe);
@@ -147,7 +148,7 @@ final class LogScan {
   private void read(Page page, Unread range, long nowMillis, Map<Key, BitSet> found) {
     Header header = page.header();
     List<Entry> entries = page.openBody().entries();
-    boolean settled = silent.hasSettled(log, header.stampMillis());
+    boolean settled = silent.hasChecked(log, header.stampMillis());
     long[] hashes = new long[entries.size()];
     for (int offset = 0; offset < hashes.length; offset++) {
       Entry entry = entries.get(offset);
@@ -163,7 +164,7 @@ final class LogScan {
       if ((wanted || (!settled && !needs.isBlocked(prefix)))
           && needs.wouldAdd(prefix, log, entry.confidence(), header.stampMillis())) {
         long dueMillis = wanted ? nowMillis : header.stampMillis();
-        note(found, header.number(), offset, dueMillis, !needs.isBlocked(prefix));
+        note(found, header.number(), offset, dueMillis, !needs.isBlocked(prefix), wanted);
       }
     }
     if (range.isNew) {
@@ -187,13 +188,18 @@ final class LogScan {
   }
 
   private static void note(
-      Map<Key, BitSet> found, long page, int offset, long dueMillis, boolean urgent) {
-    var key = new Key(page, offset / Owed.PART_ENTRIES, dueMillis, urgent);
+      Map<Key, BitSet> found,
+      long page,
+      int offset,
+      long dueMillis,
+      boolean urgent,
+      boolean wanted) {
+    var key = new Key(page, offset / Owed.PART_ENTRIES, dueMillis, urgent, wanted);
     found.computeIfAbsent(key, _ -> new BitSet()).set(offset);
   }
 
   private static void handOn(Map<Key, BitSet> found, Consumer<Owed> owe) {
-    found.forEach(
-        (key, offsets) -> owe.accept(new Owed(key.page, offsets, key.dueMillis, key.urgent)));
+    found.forEach((key, offsets) ->
+        owe.accept(new Owed(key.page, offsets, key.dueMillis, key.urgent, key.wanted)));
   }
 }

@@ -8,8 +8,9 @@ import repmesh.core.log.Excerpt;
  *
  * @param dueMillis since when their reporter had to tell them
  * @param urgent false if they can only lengthen a hold
+ * @param wanted whether told support calls for them; if not, their cell's bound may
  */
-record Owed(long page, BitSet offsets, long dueMillis, boolean urgent) {
+record Owed(long page, BitSet offsets, long dueMillis, boolean urgent, boolean wanted) {
   static final int PART_ENTRIES = Excerpt.MAX_ENTRIES;
 
   /** The same at every holder, and different for each part of a log. */

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import repmesh.core.host.Every;
+import repmesh.core.host.Queueing;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Excerpt;
@@ -44,13 +45,14 @@ final class ProxyTeller {
   private final IntPredicate counts;
   private final long memoryMillis;
   private final Salt salt;
-  private final SilentLogs silent = new SilentLogs();
+  private final SilentLogs silent;
   private final Int2ObjectLinkedOpenHashMap<HeldLog> held = new Int2ObjectLinkedOpenHashMap<>();
   private final ArrayDeque<Prefix> wanted = new ArrayDeque<>();
   private final Every survey = new Every(SURVEY_MILLIS);
 
-  /** For each silent log, the last page of it that was found to be too old to matter. */
-  private final Int2LongMap expired = new Int2LongOpenHashMap();
+  // For each log that has seemed silent, the number and the stamp of the last page held then.
+  private final Int2LongMap opened = new Int2LongOpenHashMap();
+  private final Int2LongMap openedMillis = new Int2LongOpenHashMap();
 
   private boolean hasExcerpts;
   private long surveyedMillis;
@@ -63,6 +65,7 @@ final class ProxyTeller {
 
   ProxyTeller(Self self, Vault vault, Needs needs, IntPredicate counts, long memoryMillis) {
     this.counts = counts;
+    this.silent = new SilentLogs(self::isLinked);
     this.self = self;
     this.vault = vault;
     this.needs = needs;
@@ -86,7 +89,11 @@ final class ProxyTeller {
   void tick(boolean hurries) {
     hasExcerpts = false;
     // A mesh that is merely slow must not be given more to do.
-    silent.expectEvery(pace().heartbeatMillis() + 4 * self.queueing().millis());
+    Queueing queueing = self.queueing();
+    silent.expectEvery(
+        pace().heartbeatMillis() + 4 * queueing.millis() + queueing.newsGraceMillis(),
+        queueing.slowPeerMillis());
+    silent.setLateness(queueing.slowPeerMillis() + queueing.newsGraceMillis());
     if (!needs.isCurrent() || !self.reporter().isSeated()) {
       return;
     }
@@ -172,7 +179,7 @@ final class ProxyTeller {
       int log = seat.number();
       if (log != self.number() && now >= silent.silentFromMillis(log) && counts.test(log)) {
         long highest = vault.highest(log);
-        if (held.containsKey(log) || isWorthReading(log, highest)) {
+        if (isWorthReading(log, highest)) {
           HeldLog silentLog = held.computeIfAbsent(log, _ -> hold(log));
           silentLog.scan.extendTo(highest);
           if (!silentLog.queue.hasBacklog()) {
@@ -184,17 +191,17 @@ final class ProxyTeller {
   }
 
   private boolean isWorthReading(int log, long number) {
-    if (number == expired.get(log)) {
-      return false;
+    if (number != opened.get(log)) {
+      opened.put(log, number);
+      Page page = vault.get(log, number);
+      // After a start or with a gap, this node has not followed the log as far as it holds it.
+      if (page != null) {
+        openedMillis.put(log, page.header().stampMillis());
+        silent.heard(page.header(), News.decode(page.news()));
+      }
     }
-    Page page = vault.get(log, number);
-    if (page == null || page.header().stampMillis() < horizonMillis()) {
-      expired.put(log, number);
-      return false;
-    }
-    // After a start, this node may not have followed the log as far as it holds it.
-    silent.heard(page.header(), News.decode(page.news()));
-    return self.nowMillis() >= silent.silentFromMillis(log);
+    return openedMillis.get(log) >= horizonMillis()
+        && self.nowMillis() >= silent.silentFromMillis(log);
   }
 
   private HeldLog hold(int log) {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 
@@ -12,34 +13,75 @@ import repmesh.core.log.News;
  * dead, cut off, unable to write or behind with telling is all the same here.
  */
 final class SilentLogs {
+  static final long WAVE_MILLIS = 1_000;
+
   /** By log, the stamp of the last page that was not behind. */
   private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
 
+  /** By log, the stamp of the last page that left nothing of its cell's bound to others. */
+  private final Int2LongMap checkedMillis = new Int2LongOpenHashMap();
+
+  private final IntPredicate isLinked;
   private long patienceMillis;
+  private long linkedGraceMillis;
+  private long latenessMillis;
+
+  SilentLogs(IntPredicate isLinked) {
+    this.isLinked = isLinked;
+  }
 
   void heard(Header page, News news) {
-    if (!news.behind()) {
+    if (news.owes() == News.Owes.NOTHING) {
       spokeMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
+    }
+    if (news.owes() != News.Owes.ANYTHING) {
+      checkedMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
   }
 
-  /** A healthy reporter now seals a page at least this often. */
-  void expectEvery(long gapMillis) {
+  /**
+   * A healthy reporter now seals a page at least this often.
+   *
+   * @param linkedGraceMillis how much later one may be that has a link, and so is only slow
+   */
+  void expectEvery(long gapMillis, long linkedGraceMillis) {
+    this.linkedGraceMillis = linkedGraceMillis;
     patienceMillis = gapMillis + UntoldVerdicts.LATE_MILLIS;
+  }
+
+  /** Pages now take so much longer than usual to be sealed and heard everywhere. */
+  void setLateness(long millis) {
+    latenessMillis = millis;
+  }
+
+  /** Time for a holder to seal a page, and for the others to hear it. */
+  long waveMillis() {
+    return WAVE_MILLIS + latenessMillis;
   }
 
   /** When the log fell silent, or will if nothing more comes. */
   long silentFromMillis(int log) {
-    return spokeMillis.get(log) + patienceMillis;
+    return spokeMillis.get(log) + patienceMillisWith(log);
+  }
+
+  /** From when it is left to others. A reporter that is only behind the news keeps its bound. */
+  long leftFromMillis(int log, Owed owed) {
+    return (owed.wanted() ? spokeMillis : checkedMillis).get(log) + patienceMillisWith(log);
   }
 
   boolean isOverdue(long stampMillis, long nowMillis) {
     return nowMillis >= stampMillis + patienceMillis;
   }
 
-  /** Whether the reporter has itself told whatever was due at that time. */
-  boolean hasSettled(int log, long dueMillis) {
-    return spokeMillis.get(log) > dueMillis + News.SETTLE_MILLIS;
+  /** Whether the reporter has held what it logged at that time against its cellmates'. */
+  boolean hasChecked(int log, long stampMillis) {
+    return checkedMillis.get(log) > stampMillis + News.SETTLE_MILLIS;
+  }
+
+  /** Whether the reporter has itself told whatever of that was due. */
+  boolean hasSettled(int log, Owed owed) {
+    return (owed.wanted() ? spokeMillis : checkedMillis).get(log)
+        > owed.dueMillis() + News.SETTLE_MILLIS;
   }
 
   /**
@@ -54,6 +96,10 @@ final class SilentLogs {
       place += draw(other, part) < own && nowMillis < silentFromMillis(other) ? 1 : 0;
     }
     return place;
+  }
+
+  private long patienceMillisWith(int log) {
+    return patienceMillis + (linkedGraceMillis > 0 && isLinked.test(log) ? linkedGraceMillis : 0);
   }
 
   private static long draw(int seat, long part) {

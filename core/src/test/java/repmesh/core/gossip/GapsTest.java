@@ -148,6 +148,20 @@ class GapsTest {
   }
 
   @Test
+  void nothingIsShedWhileItsPeersAreNoFurther() {
+    int source = cells.witness(node.self.cell(), AUTHOR);
+    node.gossip.tick();
+    node.gossip.relay(source, new Relay(List.of(LOG.get(EXPIRED + 20).bulletin())));
+    node.uptimeMillis += 2_000;
+    node.self.spareTime().noteLevelWithPeers(node.uptimeMillis);
+
+    node.gossip.poll();
+    node.gossip.tick();
+
+    assertThat(node.sent(Follow.class)).allMatch(Follow::on);
+  }
+
+  @Test
   void onlyALogsSourceCanMakeItShed() {
     node.gossip.tick();
     node.gossip.relay(CLAIMANT, new Relay(List.of(LOG.get(EXPIRED + 20).bulletin())));

@@ -136,11 +136,50 @@ class FreshnessTest {
   }
 
   @Test
-  void aNodeThatIsFurtherBehindFindsNoneOnItsOldWeights() {
+  void aNodeThatIsFurtherBehindThanItsPeersFindsNoneOnItsOldWeights() {
+    peersLagMillis = 500;
     hearPeersFor(3_000, 0);
     hearPeersFor(20_000, 8_500);
 
+    assertThat(freshness.hasWholeEvidence()).isFalse();
+    assertThat(stateAfterAnAccusation()).isNotEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aNodeThatIsAsLateAsItsPeersIsStaleAndBlocksButLiftsOnlyOnceItHasCaughtUp() {
+    hearPeersFor(3_000, 0);
+    hearPeersFor(20_000, 8_500);
     assertThat(said).containsExactly(FRESH, STALE);
+    assertThat(stateAfterAnAccusation()).isEqualTo(State.BLOCK);
+
+    hearPeersFor(1_000, 8_500);
+    var clear = new News(List.of(new News.Item(Kind.CLEAR, PREFIX, 100)), List.of());
+    judgement.decisions().count(2, node.self.nowMillis(), clear, node.self.nowMillis());
+    hearPeersFor(20_000, 8_500);
+    assertThat(state()).isEqualTo(State.BLOCK);
+
+    hearPeersFor(5_000, 0);
+    assertThat(state()).isNotEqualTo(State.BLOCK);
+    assertThat(said).containsExactly(FRESH, STALE, FRESH);
+  }
+
+  @Test
+  void evenWithItsPeersAsLateItFindsNoQuorumOnWeightsHalfAMinuteOld() {
+    hearPeersFor(3_000, 0);
+    hearPeersFor(40_000, 30_500);
+
+    assertThat(said).containsExactly(FRESH, STALE);
+    assertThat(stateAfterAnAccusation()).isNotEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aPauseEndsTheTallyEvenIfItsPeersWereAsLateBefore() {
+    hearPeersFor(3_000, 0);
+    hearPeersFor(20_000, 8_500);
+
+    node.uptimeMillis += 3_000;
+
+    assertThat(freshness.hasWholeEvidence()).isFalse();
     assertThat(stateAfterAnAccusation()).isNotEqualTo(State.BLOCK);
   }
 
@@ -262,6 +301,10 @@ class FreshnessTest {
   private State stateAfterAnAccusation() {
     var news = new News(List.of(new News.Item(Kind.ATTACK, PREFIX, 100)), List.of());
     judgement.decisions().count(1, node.self.nowMillis(), news, node.self.nowMillis());
+    return state();
+  }
+
+  private State state() {
     return judgement.decisions().decide(PREFIX, node.self.nowMillis()).state();
   }
 

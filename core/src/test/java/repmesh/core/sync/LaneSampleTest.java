@@ -160,7 +160,7 @@ class LaneSampleTest {
         lane.take(next.seat, next.changes, node.uptimeMillis, node.wallMillis());
       }
       engine.tick(node.wallMillis());
-      laneSample.resize(true, false);
+      laneSample.resize(true, false, false);
       lane.ask(this::ask, true, node.uptimeMillis, node.wallMillis());
     }
   }

@@ -151,6 +151,7 @@ class ColdVerdictsTest {
     Prefix other = Prefix.parse("192.0.2.0/24");
     cell.accuseSlowly(other, 0, 1, 2, 3, 4);
     cell.accuseSlowly(PREFIX, 0, 1);
+    cell.runFor(2_000);
     cell.members.forEach(Member::start);
     cell.runFor(5_000);
     cell.accuseSlowly(PREFIX, 2, 3);
@@ -194,8 +195,20 @@ class ColdVerdictsTest {
   }
 
   @Test
-  void aNodeThatIsBehindTheNewsTakesNothingForCold() {
+  void whenAllAreBehindTheNewsTheCellsBoundStillHoldsAndNoMoreIsTold() {
     cell.demand.isCurrent = false;
+
+    cell.accuseSlowly(PREFIX, 0, 1, 2, 3);
+    assertThat(cell.untold(PREFIX)).isEqualTo(4);
+
+    cell.accuseSlowly(PREFIX, 4);
+    assertThat(cell.untold(PREFIX)).isZero();
+  }
+
+  @Test
+  void aNodeThatIsBehindItsPeersTakesNothingForCold() {
+    cell.demand.isCurrent = false;
+    cell.demand.isBehindItsPeers = true;
 
     cell.accuseSlowly(PREFIX, 0);
 

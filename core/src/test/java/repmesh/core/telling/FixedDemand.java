@@ -8,6 +8,7 @@ import repmesh.core.log.Prefix;
 /** Says the same of every prefix. */
 final class FixedDemand implements Demand {
   boolean isCurrent = true;
+  boolean isBehindItsPeers;
   long quietUntilMillis = NONE_QUIET;
   int headroom;
 
@@ -18,6 +19,11 @@ final class FixedDemand implements Demand {
   @Override
   public boolean isCurrent() {
     return isCurrent;
+  }
+
+  @Override
+  public boolean isBehindItsPeers() {
+    return isBehindItsPeers;
   }
 
   @Override

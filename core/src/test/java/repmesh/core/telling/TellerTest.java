@@ -151,15 +151,15 @@ class TellerTest {
 
   @Test
   void aPageSaysThatItIsBehindUntilAllIsRecalledAndHasFoundRoom() {
-    assertThat(teller.tell(List.of(), 1_000, 1_000, 10).behind()).isTrue();
+    assertThat(teller.tell(List.of(), 1_000, 1_000, 10).owes()).isEqualTo(News.Owes.ANYTHING);
     teller.recalledAll();
     view.quietUntilMillis = Demand.ALL_QUIET;
     tell(2_000, attack(70));
     view.quietUntilMillis = Demand.NONE_QUIET;
     teller.wanted(PREFIX, 3_000);
 
-    assertThat(teller.tell(List.of(), 3_000, 3_000, 0).behind()).isTrue();
-    assertThat(teller.tell(List.of(), 4_000, 4_000, 1).behind()).isFalse();
+    assertThat(teller.tell(List.of(), 3_000, 3_000, 0).owes()).isEqualTo(News.Owes.ANYTHING);
+    assertThat(teller.tell(List.of(), 4_000, 4_000, 1).owes()).isEqualTo(News.Owes.NOTHING);
   }
 
   @Test
@@ -186,7 +186,8 @@ class TellerTest {
     view.headroom = 0;
     teller.wanted(PREFIX, 200_000);
     teller.sweep(200_000, 200_000);
-    assertThat(teller.tell(List.of(), 200_000, 200_000, 10)).isEqualTo(News.NONE.markedBehind());
+    assertThat(teller.tell(List.of(), 200_000, 200_000, 10))
+        .isEqualTo(News.NONE.owing(News.Owes.WANTED_PREFIXES));
 
     view.isCurrent = true;
     teller.sweep(200_050, 200_050);

@@ -56,7 +56,10 @@ final class Quoting {
                 () -> {
                   var entries = new ArrayList<>(List.of(accusation(means.innocent())));
                   means.accused().forEach(prefix -> entries.add(accusation(prefix)));
-                  News news = means.random().nextInt(3) == 0 ? News.NONE : News.NONE.markedBehind();
+                  News news =
+                      means.random().nextInt(3) == 0
+                          ? News.NONE
+                          : News.NONE.owing(News.Owes.ANYTHING);
                   Page page = log.write(entries, news, means.wallMillis());
                   means.send(means.pact().victim(), new Message.Keep(page));
                   Ghostwriting.show(means, page, means.peers());

@@ -138,6 +138,11 @@ final class Scribe implements Demand {
   }
 
   @Override
+  public boolean isBehindItsPeers() {
+    return false;
+  }
+
+  @Override
   public boolean isCurrent() {
     return true;
   }

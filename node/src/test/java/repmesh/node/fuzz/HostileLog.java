@@ -151,7 +151,7 @@ final class HostileLog {
       return excerpts(stampMillis);
     }
     if (recipe.is(Trait.NEWS, "untold")) {
-      return News.NONE.markedBehind();
+      return News.NONE.owing(News.Owes.ANYTHING);
     }
     var told = new ArrayList<News.Item>();
     var notices = new ArrayList<Notice>();

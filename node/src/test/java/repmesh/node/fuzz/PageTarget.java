@@ -73,7 +73,7 @@ final class PageTarget implements Target {
                         news.items().reversed(),
                         news.notices(),
                         news.excerpts(),
-                        news.behind(),
+                        news.owes(),
                         news.roundsLeft())
                     ::write))
         .isEqualTo(input);
@@ -87,7 +87,7 @@ final class PageTarget implements Target {
         news.items().stream().sorted(Comparator.comparing(News.Item::toString)).toList(),
         news.notices(),
         news.excerpts(),
-        news.behind(),
+        news.owes(),
         news.roundsLeft());
   }
 

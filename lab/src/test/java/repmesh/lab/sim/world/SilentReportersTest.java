@@ -107,7 +107,25 @@ class SilentReportersTest {
     ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
     heartbeats(ghosts(3), 8, News.NONE);
     accuse(live.subList(0, 3));
-    heartbeats(ghosts(3), 10, News.NONE.markedBehind());
+    heartbeats(ghosts(3), 10, News.NONE.owing(News.Owes.ANYTHING));
+
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
+  @Test
+  void ofAReporterThatIsBehindOnlyWithTheNewsOnlyWhatIsWantedIsPassedOn() {
+    ghosts(3).forEach(ghost -> log(ghost, amongOthers(ACCUSATION), News.NONE, live));
+    heartbeats(ghosts(3), 6, News.NONE);
+    News behind = News.NONE.owing(News.Owes.WANTED_PREFIXES);
+    for (int second = 0; second < 15; second++) {
+      List<Entry> cold = List.of(accusation(Prefix.v4(11 << 24 | second, 32), 50));
+      ghosts(3).forEach(ghost -> log(ghost, cold, behind, live));
+      runFor(1_000);
+    }
+    assertThat(total("excerpts_carried")).isZero();
+
+    accuse(live.subList(0, 3));
+    heartbeats(ghosts(3), 8, behind);
 
     assertThat(live).allMatch(SilentReportersTest::blocks);
   }
@@ -196,7 +214,7 @@ class SilentReportersTest {
     for (int page = 0; page < 4; page++) {
       List<Entry> flood =
           random.ints(9_000).mapToObj(address -> accusation(Prefix.v4(address, 32), 1)).toList();
-      log(liar, flood, News.NONE.markedBehind(), List.of(holder));
+      log(liar, flood, News.NONE.owing(News.Owes.ANYTHING), List.of(holder));
       runFor(200);
     }
     runFor(8_000);
@@ -224,7 +242,7 @@ class SilentReportersTest {
                 .ints(page < 8 ? entries : 1)
                 .mapToObj(address -> accusation(Prefix.v4(address, 32), 1))
                 .toList();
-        log(liar, untold, News.NONE.markedBehind().withRoundsLeft(2), live);
+        log(liar, untold, News.NONE.owing(News.Owes.ANYTHING).withRoundsLeft(2), live);
       }
       runFor(400);
     }
