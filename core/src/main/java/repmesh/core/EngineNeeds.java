@@ -28,6 +28,11 @@ record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller tell
   }
 
   @Override
+  public void setAnsweredUntil(long millis) {
+    decisions.setAnsweredUntil(millis);
+  }
+
+  @Override
   public boolean isWanted(Prefix prefix) {
     return teller.isWanted(prefix, self.nowMillis());
   }

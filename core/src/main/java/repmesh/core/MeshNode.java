@@ -478,9 +478,8 @@ public final class MeshNode implements Inbox {
 
   private void tickTelling() {
     teller.sweep(self.nowMillis(), self.uptimeMillis());
-    if (gossip.keepsUp()) {
-      untold.tick();
-    }
+    // However short of CPU it is: while it tallies, its pages say that it tells for the silent.
+    untold.tick();
   }
 
   private void tickRepair() {

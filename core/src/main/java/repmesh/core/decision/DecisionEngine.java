@@ -170,6 +170,11 @@ public final class DecisionEngine implements Evidence, Demand {
     ownTally.setToldUntil(millis);
   }
 
+  /** The same for every single accuser, which a lift waits for if liars may have tipped it. */
+  public void setAnsweredUntil(long millis) {
+    ownTally.setAnsweredUntil(millis);
+  }
+
   /** How far the tally is behind the evidence. */
   public long reviewLagMillis(long nowMillis) {
     return reviews.lagMillis(nowMillis);
@@ -408,7 +413,7 @@ public final class DecisionEngine implements Evidence, Demand {
         warm.liftAttestedMillis = Math.min(warm.challengedMillis, nowMillis);
         reviews.reviewSoon(warm, nowMillis);
       }
-      long dueMillis = ownTally.answeredMillis(warm.liftAttestedMillis, nowMillis);
+      long dueMillis = ownTally.answeredMillis(warm, warm.liftAttestedMillis, nowMillis);
       if (nowMillis < dueMillis) {
         return dueMillis;
       }

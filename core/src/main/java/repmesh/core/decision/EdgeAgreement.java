@@ -137,7 +137,8 @@ final class EdgeAgreement {
       WarmPrefix warm, Side side, Side rival, PrefixEvidence evidence, long nowMillis) {
     // Short of more notices than can be lies, a lift waits for the accusers here as anywhere.
     boolean wouldLift = side.stance() == CLEAR && warm.challengedMillis != NOT_DUE;
-    long earliestMillis = wouldLift ? ownTally.answeredMillis(warm.challengedMillis, nowMillis) : 0;
+    long earliestMillis =
+        wouldLift ? ownTally.answeredMillis(warm, warm.challengedMillis, nowMillis) : 0;
     long answer = Math.min(side.notices.latest(), side.known());
     long answerMillis =
         Math.max(earliestMillis, answerMillis(answer, side, rival, evidence, nowMillis));

@@ -17,7 +17,8 @@ import repmesh.core.quorum.Seats;
  *
  * <p>A newer attack quorum counts at once. A clear quorum that would lift a block first waits for
  * the accusers' answer: they tell little of a prefix that is blocked, and liars can top up old
- * clears in an instant.
+ * clears in an instant. Unless the honest clears are a quorum by themselves, it waits for every
+ * seat, or for the holders of its log.
  */
 final class OwnTally {
   /** Time for a page of every accuser, in a mesh that keeps up. */
@@ -37,6 +38,7 @@ final class OwnTally {
   private final Scales scales;
   private boolean waitsToLift;
   private long toldMillis = Long.MAX_VALUE;
+  private long allAnsweredMillis = Long.MAX_VALUE;
 
   OwnTally(Rules rules, int ownSeat, Scales scales) {
     this.rules = rules;
@@ -56,6 +58,10 @@ final class OwnTally {
     toldMillis = millis;
   }
 
+  void setAnsweredUntil(long millis) {
+    allAnsweredMillis = millis;
+  }
+
   /** The newest quorums that this node may act on now. */
   Quorums count(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
     Quorums held = warm.held;
@@ -63,6 +69,10 @@ final class OwnTally {
     long clearMillis = find(CLEAR, held, evidence, nowMillis);
     boolean wouldLift = held.blocks() && CLEAR.wins(clearMillis, attackMillis);
     warm.overtakenMillis = wouldLift ? Math.min(warm.overtakenMillis, nowMillis) : NOT_DUE;
+    warm.isClearedWithoutLiars =
+        wouldLift
+            && evidence.since(CLEAR, scales.current(), attackMillis + 1)
+                >= scales.seats().beyondTheLiars();
     boolean waits = wouldLift && nowMillis < liftMillis(warm, nowMillis);
     warm.waitingClearMillis = waits ? clearMillis : NEVER;
     return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
@@ -78,7 +88,8 @@ final class OwnTally {
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
     return Math.max(
-        answeredMillis(warm.overtakenMillis, nowMillis), warm.overtakenMillis + contestMillis);
+        answeredMillis(warm, warm.overtakenMillis, nowMillis),
+        warm.overtakenMillis + contestMillis);
   }
 
   boolean accusersMayBeQuiet() {
@@ -89,9 +100,11 @@ final class OwnTally {
    * When accusers will have been heard, that clears gave a reason to speak at that time. While too
    * few nodes are telling for that to be known, it is when to look again.
    */
-  long answeredMillis(long askedMillis, long nowMillis) {
+  long answeredMillis(WarmPrefix warm, long askedMillis, long nowMillis) {
+    long heardMillis =
+        warm.isClearedWithoutLiars ? toldMillis : Math.min(toldMillis, allAnsweredMillis);
     long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
-    return toldMillis >= askedMillis + ANSWER_MILLIS / 2
+    return heardMillis >= askedMillis + ANSWER_MILLIS / 2
         ? dueMillis
         : Math.max(dueMillis, nowMillis + 1 + (nowMillis - askedMillis) / LOOK_AGAIN_DIVISOR);
   }

@@ -99,14 +99,6 @@ public final class Gossip {
     return unreplayed.isEmpty();
   }
 
-  /**
-   * False while this node is short of CPU, and until it has filled in most of what it shed. Work
-   * that can wait should then, and a log that seems silent may not be.
-   */
-  public boolean keepsUp() {
-    return self.spareTime().hasAny(self.uptimeMillis()) && !gaps.areManyShed();
-  }
-
   /** Whether so much is unread or shed here that the age of the logs says nothing of the mesh. */
   public boolean isBehindByItsOwnFault() {
     return self.spareTime().leavesEvidenceToPeers() || gaps.areManyShed();

@@ -87,6 +87,11 @@ public final class Seats {
     return beyondDoubt;
   }
 
+  /** At this the honest reach the threshold by themselves. */
+  public long beyondTheLiars() {
+    return threshold + (long) liarsAtMost() * Weights.FULL * Entry.CERTAIN;
+  }
+
   public double share(long tally) {
     return tally / ((double) count * Weights.FULL * Entry.CERTAIN);
   }

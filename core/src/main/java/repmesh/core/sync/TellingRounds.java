@@ -91,7 +91,7 @@ public final class TellingRounds {
   /**
    * The mesh time up to which enough seats were through both, or no limit if all is always told.
    */
-  long toldMillis() {
+  public long toldMillis() {
     return holdsBack() ? byEnough(throughBothMillis, left == 0) : Long.MAX_VALUE;
   }
 

@@ -107,6 +107,17 @@ final class ProxyTeller {
     }
   }
 
+  /** Up to when every seat has told what was due, given up to when enough holders have. */
+  long answeredMillis(long holdersMillis) {
+    long millis = holdersMillis;
+    for (Reporter seat : self.roster().seats()) {
+      if (counts.test(seat.number())) {
+        millis = Math.min(millis, silent.answeredMillis(seat.number(), holdersMillis));
+      }
+    }
+    return millis;
+  }
+
   /** Whether this node, whose last page this is, is as silent as most seats. */
   boolean hasWritingStopped(Header own) {
     return isOverdue(own)

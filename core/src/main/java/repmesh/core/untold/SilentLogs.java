@@ -69,6 +69,17 @@ final class SilentLogs {
     return (owed.wanted() ? spokeMillis : checkedMillis).get(log) + patienceMillisWith(log);
   }
 
+  /**
+   * Up to when the log has told what was due, by itself or through its holders.
+   *
+   * @param holdersMillis up to when enough holders have told for the logs that are silent
+   */
+  long answeredMillis(int log, long holdersMillis) {
+    return holdersMillis >= silentFromMillis(log) + waveMillis()
+        ? holdersMillis - latenessMillis
+        : spokeMillis.get(log);
+  }
+
   boolean isOverdue(long stampMillis, long nowMillis) {
     return nowMillis >= stampMillis + patienceMillis;
   }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import repmesh.core.custody.Telling;
+import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Excerpt;
@@ -35,6 +36,7 @@ public final class UntoldVerdicts {
   private final RecentExcerpts recent;
   private final ProxyTeller proxy;
   private final ExcerptFlood flood;
+  private final Every measure = new Every(250);
   private Header ownHead;
   private boolean floods;
   private long pageAtMillis;
@@ -90,6 +92,11 @@ public final class UntoldVerdicts {
       }
     }
     flood.tick();
+    if (measure.isDue(self.uptimeMillis())) {
+      long toldMillis = rounds.toldMillis();
+      needs.setAnsweredUntil(
+          toldMillis == Long.MAX_VALUE ? toldMillis : proxy.answeredMillis(toldMillis));
+    }
     if (needs.hasWeighedTheNews()) {
       rounds.advance(dueMillis -> !canPassOn() || proxy.hasToldAll(dueMillis));
     }

@@ -205,6 +205,42 @@ class SilentReportersTest {
     assertThat(live).allMatch(SilentReportersTest::blocks);
   }
 
+  /** Their last page is from after the clears, and still has no answer. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 600, 1_200})
+  void norDoTheyIfTheAccusersDieJustAsTheClearsCome(int lastPageAfterMillis) {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(20_000);
+    post(live.subList(0, 2), CLEAR);
+    heartbeats(ghosts(6), 5, News.NONE);
+    ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    heartbeats(ghosts(6), 10, News.NONE);
+
+    post(live.subList(2, 6), CLEAR);
+    runFor(lastPageAfterMillis);
+    ghosts(6).forEach(ghost -> log(ghost, List.of(), News.NONE, List.of()));
+    world.timeline().runUntil(() -> !live.stream().allMatch(SilentReportersTest::blocks), 15_000);
+
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
+  @Test
+  void holdersWhoseEveryTickIsLateStillSpeakForTheDead() {
+    ghosts(3).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    heartbeats(ghosts(3), 8, News.NONE);
+    accuse(live.subList(0, 3));
+
+    for (int slice = 0; slice < 80; slice++) {
+      live.forEach(Machine::pause);
+      runFor(200);
+      live.forEach(Machine::resume);
+      runFor(50);
+    }
+
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
   /** The one holder is given more than it may pass on, by a liar that never tells. */
   @Test
   void aFloodOfUntoldAccusationsIsCappedAndHoldsUpNoOtherLog() {
