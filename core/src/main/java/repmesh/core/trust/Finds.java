@@ -10,16 +10,19 @@ import repmesh.core.log.Prefix;
  * few finds against each seat, which bounds this.
  */
 final class Finds {
+  private static final int[] NO_COUNTS = {};
+
   /** Each count has its seat in the upper half. */
   private record Found(int[] counts, int minute) {}
 
   private final Docket docket;
   private final Long2ObjectLinkedOpenHashMap<Found> byAge = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The counts of the prefix that is open, and the seats that have one. Otherwise all zeros. */
+  /** The counts of the prefix that is open. Otherwise all zeros. */
   private char[] bySeat = {};
 
-  private final IntArrayList seats = new IntArrayList();
+  private int[] opened = NO_COUNTS;
+  private final IntArrayList newSeats = new IntArrayList();
   private long openKey;
   private boolean hasNew;
 
@@ -35,11 +38,9 @@ final class Finds {
   void open(Prefix prefix) {
     openKey = docket.key(prefix);
     Found found = byAge.get(openKey);
-    if (found != null) {
-      for (int count : found.counts()) {
-        bySeat[count >>> Character.SIZE] = (char) count;
-        seats.add(count >>> Character.SIZE);
-      }
+    opened = found == null ? NO_COUNTS : found.counts();
+    for (int count : opened) {
+      bySeat[count >>> Character.SIZE] = (char) count;
     }
   }
 
@@ -49,23 +50,23 @@ final class Finds {
 
   void add(int seat) {
     if (bySeat[seat]++ == 0) {
-      seats.add(seat);
+      newSeats.add(seat);
     }
     hasNew = true;
   }
 
   void close(int minute) {
     if (hasNew) {
-      int[] counts = seats.toIntArray();
+      int[] counts = new int[opened.length + newSeats.size()];
       for (int i = 0; i < counts.length; i++) {
-        counts[i] = counts[i] << Character.SIZE | bySeat[counts[i]];
+        int seat =
+            i < opened.length ? opened[i] >>> Character.SIZE : newSeats.getInt(i - opened.length);
+        counts[i] = seat << Character.SIZE | bySeat[seat];
       }
       byAge.putAndMoveToLast(openKey, new Found(counts, minute));
     }
-    for (int i = 0; i < seats.size(); i++) {
-      bySeat[seats.getInt(i)] = 0;
-    }
-    seats.clear();
+    Arrays.fill(bySeat, (char) 0);
+    newSeats.clear();
     hasNew = false;
   }
 
