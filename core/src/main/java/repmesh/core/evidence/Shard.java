@@ -142,7 +142,7 @@ final class Shard {
     int link =
         log.append(
             VerdictLog.EMPTY_RUN,
-            VerdictLog.gapOf(code),
+            VerdictLog.voterOf(code),
             VerdictLog.confidenceOf(code),
             log.stampOf(code));
     rows.set(row, KIND_BITS, REPLACED);
@@ -165,7 +165,7 @@ final class Shard {
     if (kindOf(rows.peek(row)) == FULL) {
       return body;
     }
-    long verdict = PackedVerdict.of(VerdictLog.gapOf(body), 0, VerdictLog.confidenceOf(body));
+    long verdict = PackedVerdict.of(VerdictLog.voterOf(body), 0, VerdictLog.confidenceOf(body));
     return RowSummary.raise(
         0, Stance.of(PackedVerdict.isAttack(verdict)), PackedVerdict.bound(verdict));
   }
@@ -183,7 +183,7 @@ final class Shard {
       log.read((int) rows.peek(bodyOf(row) + Long.SIZE), list);
     } else {
       long code = rows.peek(bodyOf(row));
-      list.add(VerdictLog.gapOf(code), VerdictLog.confidenceOf(code), log.stampOf(code));
+      list.add(VerdictLog.voterOf(code), VerdictLog.confidenceOf(code), log.stampOf(code));
       list.finish(0);
     }
   }

@@ -80,6 +80,12 @@ final class VerdictList {
     return verdicts[index];
   }
 
+  /** The index of the first verdict of a higher voter, or else the size. */
+  int firstAfter(int voter) {
+    // No verdict has this confidence, so it is never found.
+    return ~Arrays.binarySearch(verdicts, 0, size, PackedVerdict.of(voter + 1, 0, 0) - 1);
+  }
+
   long stampMillis(int index) {
     return horizonMillis + time(verdicts[index]);
   }

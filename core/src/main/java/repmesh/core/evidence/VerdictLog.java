@@ -3,13 +3,13 @@ package repmesh.core.evidence;
 import static repmesh.core.evidence.PackedVerdict.CONFIDENCE_BITS;
 
 /**
- * The verdicts of one {@link Shard}. It begins with a sorted run for each prefix. Later verdicts
- * are appended one by one, each with a link to the one before it on its prefix, or to the run.
+ * The verdicts of one {@link Shard}. It begins with a sorted run for each prefix, in the {@link
+ * RunCode}. Later verdicts are appended one by one, each with a link to the one before it on its
+ * prefix, or to the run.
  *
  * <pre>
- * run:      width of count (5)  count  verdicts
  * appended: link (32)  verdict
- * verdict:  width of gap (2)  gap from the voter before  confidence (7)  time from the epoch
+ * verdict:  is wide (1)  voter  confidence (7)  time from the epoch
  * </pre>
  */
 final class VerdictLog {
@@ -18,16 +18,14 @@ final class VerdictLog {
 
   static final int LINK_BITS = 32;
 
-  private static final int COUNT_WIDTH_BITS = 5;
-  private static final int TAG_BITS = 2;
-
-  /** A byte for each tag: 3 bits suit a busy prefix, 12 a rare one, 21 a guest or a clear. */
-  private static final int GAP_WIDTHS = 3 | 7 << 8 | 12 << 16 | PackedVerdict.VOTER_BITS << 24;
+  /** Enough for the accusers of a mesh of 4,096. Guests and clearers are wide. */
+  private static final int NARROW_BITS = 12;
 
   /** Each link waits for memory in turn. So many take as long as loading all the rest at once. */
   private static final int LONG_CHAIN = 24;
 
   private final BitVector bits;
+  private final RunCode runs;
   private final long epochMillis;
   private final int timeBits;
   private int runsEnd;
@@ -41,7 +39,8 @@ final class VerdictLog {
     this.bits = new BitVector(pool);
     this.epochMillis = epochMillis;
     this.timeBits = Math.min(PackedVerdict.TIME_BITS, widthOf(lastMillis - epochMillis));
-    appendCount(0);
+    this.runs = new RunCode(bits, epochMillis, timeBits);
+    runs.appendEmpty();
     runsEnd = bits.size();
   }
 
@@ -51,13 +50,7 @@ final class VerdictLog {
 
   /** Returns the link to the run. All runs come before the first {@link #append}. */
   int appendRun(VerdictList list) {
-    int link = bits.size();
-    appendCount(list.size());
-    for (int i = 0, before = 0; i < list.size(); i++) {
-      int voter = PackedVerdict.voter(list.get(i));
-      write(bits, voter - before, PackedVerdict.confidence(list.get(i)), list.stampMillis(i));
-      before = voter;
-    }
+    int link = runs.append(list);
     runsEnd = bits.size();
     return link;
   }
@@ -78,46 +71,35 @@ final class VerdictLog {
         touched = bits.touch(runsEnd, at);
       }
       long code = bits.peek(at + LINK_BITS);
-      list.add(gapOf(code), confidenceOf(code), stampOf(code));
+      list.add(voterOf(code), confidenceOf(code), stampOf(code));
     }
     int unsorted = list.size();
-    int countWidth = (int) bits.get(at, COUNT_WIDTH_BITS);
-    int count = (int) bits.get(at + COUNT_WIDTH_BITS, countWidth);
-    at += COUNT_WIDTH_BITS + countWidth;
-    for (int voter = 0; count > 0; count--) {
-      long code = bits.peek(at);
-      voter += gapOf(code);
-      list.add(voter, confidenceOf(code), stampOf(code));
-      at += lengthOf(code);
-    }
+    runs.read(at, list);
     list.finish(unsorted);
   }
 
   /** Writes a verdict in this log's code, to be read with the methods that follow. */
-  void write(BitVector out, int gap, int confidence, long stampMillis) {
-    int tag = 0;
-    for (int narrower = 0; narrower < (1 << TAG_BITS) - 1; narrower++) {
-      tag += -(gap >>> gapWidthOf(narrower)) >>> (Integer.SIZE - 1);
-    }
+  void write(BitVector out, int voter, int confidence, long stampMillis) {
+    int tag = voter >>> NARROW_BITS == 0 ? 0 : 1;
     long rest = (stampMillis - epochMillis) << CONFIDENCE_BITS | confidence;
-    out.append((rest << gapWidthOf(tag) | gap) << TAG_BITS | tag, lengthOf(tag));
+    out.append((rest << voterBitsOf(tag) | voter) << 1 | tag, lengthOf(tag));
   }
 
   int lengthOf(long code) {
-    return TAG_BITS + gapWidthOf(code) + CONFIDENCE_BITS + timeBits;
+    return 1 + voterBitsOf(code) + CONFIDENCE_BITS + timeBits;
   }
 
-  static int gapOf(long code) {
-    return (int) ((code >>> TAG_BITS) & BitVector.mask(gapWidthOf(code)));
+  static int voterOf(long code) {
+    return (int) ((code >>> 1) & BitVector.mask(voterBitsOf(code)));
   }
 
   static int confidenceOf(long code) {
-    return (int) ((code >>> (TAG_BITS + gapWidthOf(code))) & BitVector.mask(CONFIDENCE_BITS));
+    return (int) ((code >>> (1 + voterBitsOf(code))) & BitVector.mask(CONFIDENCE_BITS));
   }
 
   long stampOf(long code) {
     return epochMillis
-        + ((code >>> (TAG_BITS + gapWidthOf(code) + CONFIDENCE_BITS)) & BitVector.mask(timeBits));
+        + ((code >>> (1 + voterBitsOf(code) + CONFIDENCE_BITS)) & BitVector.mask(timeBits));
   }
 
   /** In bits. */
@@ -134,13 +116,8 @@ final class VerdictLog {
     bits.release();
   }
 
-  private void appendCount(int count) {
-    bits.append(
-        (long) count << COUNT_WIDTH_BITS | widthOf(count), COUNT_WIDTH_BITS + widthOf(count));
-  }
-
-  private static int gapWidthOf(long code) {
-    return (GAP_WIDTHS >>> (Byte.SIZE * ((int) code & ((1 << TAG_BITS) - 1)))) & 0xff;
+  private static int voterBitsOf(long code) {
+    return (code & 1) == 0 ? NARROW_BITS : PackedVerdict.VOTER_BITS;
   }
 
   private static int widthOf(long value) {

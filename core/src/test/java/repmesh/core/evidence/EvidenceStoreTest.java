@@ -123,6 +123,20 @@ class EvidenceStoreTest {
   }
 
   @Test
+  void aSuddenAttackTakesUnderThreeBytesAVerdict() {
+    var random = new Random(1);
+    for (int seat = 0; seat < 400; seat += 2) {
+      for (int n = 0; n < 2_000; n++) {
+        long stampMillis = node.nowMillis - random.nextInt(2_000);
+        node.store.add(
+            prefix(n), ATTACK, seat, random.nextInt(60, 101), stampMillis, node.nowMillis);
+      }
+    }
+    node.pass(LIFE / 10);
+    assertThat(node.store.bytes()).isLessThan(200 * 2_000 * 3);
+  }
+
+  @Test
   void aScanMissesNothingWhileShardsSplit() {
     flood(node, 0, 50_000);
     var found = new TreeSet<Prefix>();
