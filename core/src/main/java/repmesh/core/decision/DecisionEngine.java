@@ -431,7 +431,7 @@ public final class DecisionEngine implements Evidence, Demand {
     long beforeMillis = warm.renewal.quietUntilMillis();
     long dueMillis = NOT_DUE;
     if (warm.held.blocks() && !mayBeContested(warm.prefix) && warm.liftAttestedMillis == NOT_DUE) {
-      dueMillis = warm.renewal.review(warm.held.attackMillis(), nowMillis);
+      dueMillis = warm.renewal.review(warm.held, nowMillis);
     } else {
       warm.renewal.wantAll();
     }

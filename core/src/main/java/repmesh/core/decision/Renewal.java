@@ -15,6 +15,10 @@ import static repmesh.core.decision.TimerQueue.NOT_DUE;
  * newest   5 s without one                        all
  * any      it is lifted, or clears contest it     all
  * </pre>
+ *
+ * <p>Busy prefixes that were blocked together, as when a mesh starts, would be renewed together for
+ * good. So the first rest is cut short at a point drawn by lot. That asks only for the newest, and
+ * if they make no quorum the rest goes on.
  */
 final class Renewal {
   /** Time for reporters to tell all that they have held back, before the oldest of it expires. */
@@ -26,15 +30,25 @@ final class Renewal {
   /** Prefixes that were blocked together are renewed over this part of a life. */
   private static final int STAGGER_DIVISOR = 6;
 
+  private static final int LOTS = 1 << 10;
+
   private final long lifeMillis;
   private final long restMillis;
+
+  /** How much of the first rest is taken, out of {@link #LOTS}. */
+  private final int firstShare;
+
+  private boolean hasRested;
   private long quietUntilMillis = NONE_QUIET;
 
   /** How old the quorum was when it was found: about the time in which as many accuse again. */
   private long spanMillis;
 
   private long allAtMillis;
-  private boolean isReviewed;
+
+  /** Whether the others are in the middle of a rest, as a node finds them that has just started. */
+  private boolean restsAnyway = true;
+
   private long confidenceSinceReview;
 
   /** {@code lot} is any number that differs between prefixes, and is the same at every node. */
@@ -45,6 +59,7 @@ final class Renewal {
             - AHEAD_MILLIS
             - NEWEST_MILLIS
             - Math.floorMod(lot, lifeMillis / STAGGER_DIVISOR + 1);
+    this.firstShare = Math.floorMod(lot, LOTS);
   }
 
   /** See {@link Demand#quietUntilMillis}. */
@@ -61,25 +76,31 @@ final class Renewal {
   /** The prefix is not blocked, or is contested. */
   void wantAll() {
     quietUntilMillis = NONE_QUIET;
-    isReviewed = true;
+    restsAnyway = false;
   }
 
-  /** The prefix is blocked by a quorum of that time. Returns when to review it again. */
-  long review(long quorumMillis, long nowMillis) {
+  /** The prefix is blocked. Returns when to review it again. */
+  long review(Quorums held, long nowMillis) {
+    long quorumMillis = held.attackMillis();
     long renewMillis = quorumMillis + restMillis;
-    // A node that has just started finds the others in the middle of their rest.
-    boolean isWorthARest = quorumMillis >= nowMillis - lifeMillis / 2 || !isReviewed;
-    isReviewed = true;
+    long firstMillis = held.sinceMillis() + (renewMillis - held.sinceMillis()) * firstShare / LOTS;
+    boolean isWorthARest = quorumMillis >= nowMillis - lifeMillis / 2 || restsAnyway;
+    restsAnyway = false;
     confidenceSinceReview = 0;
     if (quietUntilMillis != ALL_QUIET && isWorthARest && nowMillis < renewMillis) {
       quietUntilMillis = ALL_QUIET;
       spanMillis = nowMillis - quorumMillis;
-    } else if (quietUntilMillis == ALL_QUIET && nowMillis >= renewMillis) {
+      hasRested |= nowMillis >= firstMillis;
+    }
+    long wakeMillis = hasRested ? renewMillis : Math.min(firstMillis, renewMillis);
+    if (quietUntilMillis == ALL_QUIET && nowMillis >= wakeMillis) {
       quietUntilMillis = nowMillis - spanMillis - spanMillis / 4;
-      allAtMillis = renewMillis + NEWEST_MILLIS;
+      allAtMillis = wakeMillis + NEWEST_MILLIS;
+      hasRested = true;
+      restsAnyway = wakeMillis < renewMillis;
     }
     if (quietUntilMillis == ALL_QUIET) {
-      return renewMillis;
+      return wakeMillis;
     }
     quietUntilMillis = nowMillis < allAtMillis ? quietUntilMillis : NONE_QUIET;
     return quietUntilMillis == NONE_QUIET ? NOT_DUE : allAtMillis;

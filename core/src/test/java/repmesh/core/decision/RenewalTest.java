@@ -9,11 +9,13 @@ import static repmesh.core.log.Kind.ATTACK;
 import static repmesh.core.log.Kind.CLEAR;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Sample;
@@ -51,6 +53,12 @@ class RenewalTest {
 
     passUntilWanted();
     assertThat(node.nowMillis - quietUntilMillis()).isBetween(40_000L, 55_000L);
+
+    // That was the first rest cut short. It made no quorum, and none is needed yet.
+    node.pass(5_100);
+    assertThat(quietUntilMillis()).isEqualTo(ALL_QUIET);
+    passUntilWanted();
+    assertThat(quietUntilMillis()).isBetween(0L, node.nowMillis);
     passUntilWanted();
 
     assertThat(quietUntilMillis()).isEqualTo(NONE_QUIET);
@@ -88,12 +96,17 @@ class RenewalTest {
 
   @Test
   void prefixesThatWereBlockedTogetherAreNotRenewedTogether() {
-    var tenSeconds =
-        IntStream.range(1, 200)
-            .map(i -> Prefix.v4(i << 24, 24).hashCode())
-            .mapToLong(lot -> new Renewal(LIFE, lot).review(START_MILLIS, START_MILLIS) / 10_000);
-
-    assertThat(tenSeconds.distinct().count()).isGreaterThanOrEqualTo(10);
+    var held = new Quorums(PREFIX, START_MILLIS, Stance.NEVER, START_MILLIS);
+    int[] firstByMinute = new int[10];
+    var nextTenSeconds = new HashSet<Long>();
+    for (int i = 0; i < 1_000; i++) {
+      var renewal = new Renewal(LIFE, Prefix.v4(i << 8, 24).hashCode());
+      long firstMillis = renewal.review(held, START_MILLIS);
+      firstByMinute[(int) (firstMillis - START_MILLIS) / 60_000]++;
+      nextTenSeconds.add(renewal.review(held, renewal.review(held, firstMillis)) / 10_000);
+    }
+    assertThat(IntStream.of(firstByMinute).max().orElseThrow()).isLessThan(150);
+    assertThat(nextTenSeconds).hasSizeGreaterThanOrEqualTo(10);
   }
 
   private void hearPeers() {

@@ -62,6 +62,7 @@ public final class PaceModel {
   private final Map<Prefix, Event> deciding = new HashMap<>();
   private final Map<String, LongArrayList> waitsByTag = new TreeMap<>();
   private final SplittableRandom random = new SplittableRandom(0);
+  private final Map<Long, Long> itemsByMinute = new TreeMap<>();
   private long nowMillis;
   private long timedPages;
   private long timedEntries;
@@ -142,6 +143,9 @@ public final class PaceModel {
         timedPages / workload.seconds(),
         timedEntries / workload.seconds(),
         timedItems / workload.seconds());
+    System.out.println(
+        "told a second, in each minute: "
+            + itemsByMinute.values().stream().map(items -> items / 60).toList());
     waitsByTag.forEach((tag, waits) -> {
       waits.sort(null);
       System.out.printf(
@@ -191,6 +195,7 @@ public final class PaceModel {
     reporter.teller.sealed(nowMillis, nowMillis);
     long heardAtMillis = nowMillis + lagMillis * 3 / 4 + random.nextInt(lagMillis / 2);
     onTheirWay.add(new Sent(heardAtMillis, reporter.seat, nowMillis, news));
+    itemsByMinute.merge(nowMillis / 60_000, (long) news.items().size(), Long::sum);
     if (isTimed(nowMillis)) {
       timedPages++;
       timedEntries += reporter.waiting.size();
