@@ -41,9 +41,7 @@ final class Renewal {
   private boolean hasRested;
   private long quietUntilMillis = NONE_QUIET;
 
-  /** How old the quorum was when it was found: about the time in which as many accuse again. */
-  private long spanMillis;
-
+  private long quietSinceMillis;
   private long allAtMillis;
 
   /** Whether the others are in the middle of a rest, as a node finds them that has just started. */
@@ -89,11 +87,14 @@ final class Renewal {
     confidenceSinceReview = 0;
     if (quietUntilMillis != ALL_QUIET && isWorthARest && nowMillis < renewMillis) {
       quietUntilMillis = ALL_QUIET;
-      spanMillis = nowMillis - quorumMillis;
+      quietSinceMillis = nowMillis;
       hasRested |= nowMillis >= firstMillis;
     }
     long wakeMillis = hasRested ? renewMillis : Math.min(firstMillis, renewMillis);
     if (quietUntilMillis == ALL_QUIET && nowMillis >= wakeMillis) {
+      // The time in which as many accuse again. When the rest began, pages were still on their way,
+      // and by the quorum of that moment each renewal would ask for more than the last.
+      long spanMillis = Math.max(0, quietSinceMillis - quorumMillis);
       quietUntilMillis = nowMillis - spanMillis - spanMillis / 4;
       allAtMillis = wakeMillis + NEWEST_MILLIS;
       hasRested = true;

@@ -81,6 +81,18 @@ class RenewalTest {
   }
 
   @Test
+  void aRenewalAsksForNoMoreThanTheLastOneNeeded() {
+    hearPeers();
+    passUntilWanted();
+    node.tell(ATTACK, PREFIX, 30, 51, node.nowMillis - 50_000);
+    node.pass(200);
+    assertThat(quietUntilMillis()).isEqualTo(ALL_QUIET);
+    node.tell(ATTACK, PREFIX, 51, 72, node.nowMillis - 40_000);
+    passUntilWanted();
+    assertThat(node.nowMillis - quietUntilMillis()).isBetween(40_000L, 55_000L);
+  }
+
+  @Test
   void clearsThatCouldLiftTheBlockHaveAllAccusationsWanted() {
     hearPeers();
     node.tell(CLEAR, 50, 69);
