@@ -35,7 +35,7 @@ final class Shard {
   private static final int ROWS_PER_BUCKET = 6;
 
   /** A shard with a few large rows still needs buckets for all that may be appended. */
-  private static final int MOST_BITS_PER_BUCKET = 2_048;
+  private static final int MOST_BITS_PER_BUCKET = 4_096;
 
   private static final int LEAST_BUCKETS = 16;
   private static final int LEAST_APPENDED_BITS = 8_192;
