@@ -303,3 +303,9 @@ Another reviewer, who wrote none of them, read the changes from `d4c0b8cf` on, a
 | `16503e98`: `KeepersTest` allows 18 keepers, where it allowed 15 | Required by the fleet's odds, which it now checks in whole numbers. The limits on rounds are unchanged |
 | `9e468184`: the cost fuzzer's recipe for `Excerpts` | Only adds. Its cap of 64 is the wire's own. No everyday case sent many small ones; two now do |
 | `0d9ce0af`: the rig's `wrong_when_fresh` | Only adds, and is pinned at 10 s from both sides. It is narrow: one list for each outage, none if the node is stale again by then, and none for a throttled node |
+| `0294941b`: `FreshnessTest` lets a node that is as late as its peers block, and `ColdVerdictsTest` lets it keep cold verdicts | Reversed on purpose: such a node now tallies on old weights, marked stale. Both old assertions stay for a node that is behind its peers. The new limit is pinned only loosely, between 8.5 and 30.5 s. No simulated liar says that it owes only wanted prefixes |
+| `0294941b`: `ColdVerdictsTest` waits 2 s more before a restart | Needed, since the check of a cold verdict may now come later, and a restart tells all that may be unchecked. It errs towards telling |
+| `0294941b`: `TellerTest` names what a page owes. `2f4b0c4e`: `RenewalTest` | Stricter. The spread of renewals is now also bounded for each minute, and the deadline before expiry is unchanged |
+
+That reviewer changed one test itself, which **nobody else has read**. `db278d06`: `SeatsThatCannotWriteTest` left it to a race whether a forker's vote reached at most three nodes, and failed
+when it reached four. A short cut now makes it exactly one. The deadline is the same, and it still fails without notices over the links.
