@@ -28,8 +28,8 @@ record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller tell
   }
 
   @Override
-  public void setAnsweredUntil(long millis) {
-    decisions.setAnsweredUntil(millis);
+  public void setAnsweredUntil(long[] ascendingMillis) {
+    decisions.setAnsweredUntil(ascendingMillis);
   }
 
   @Override

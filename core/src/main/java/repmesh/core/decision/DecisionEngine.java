@@ -170,9 +170,9 @@ public final class DecisionEngine implements Evidence, Demand {
     ownTally.setToldUntil(millis);
   }
 
-  /** The same for every single accuser, which a lift waits for if liars may have tipped it. */
-  public void setAnsweredUntil(long millis) {
-    ownTally.setAnsweredUntil(millis);
+  /** The same for each seat, by itself or through the holders of its log. */
+  public void setAnsweredUntil(long[] ascendingMillis) {
+    ownTally.setAnsweredUntil(ascendingMillis);
   }
 
   /** How far the tally is behind the evidence. */
@@ -395,7 +395,8 @@ public final class DecisionEngine implements Evidence, Demand {
     Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
     return Math.min(
-        dueMillis, Math.min(ownTally.liftMillis(warm, nowMillis), reviewRenewal(warm, nowMillis)));
+        dueMillis,
+        Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));
   }
 
   /**
@@ -413,7 +414,12 @@ public final class DecisionEngine implements Evidence, Demand {
         warm.liftAttestedMillis = Math.min(warm.challengedMillis, nowMillis);
         reviews.reviewSoon(warm, nowMillis);
       }
-      long dueMillis = ownTally.answeredMillis(warm, warm.liftAttestedMillis, nowMillis);
+      long dueMillis =
+          ownTally.answeredMillis(
+              warm.liftAttestedMillis,
+              attested.clearMillis(),
+              evidence.read(warm.prefix, nowMillis),
+              nowMillis);
       if (nowMillis < dueMillis) {
         return dueMillis;
       }

@@ -138,7 +138,9 @@ final class EdgeAgreement {
     // Short of more notices than can be lies, a lift waits for the accusers here as anywhere.
     boolean wouldLift = side.stance() == CLEAR && warm.challengedMillis != NOT_DUE;
     long earliestMillis =
-        wouldLift ? ownTally.answeredMillis(warm, warm.challengedMillis, nowMillis) : 0;
+        wouldLift
+            ? ownTally.answeredMillis(warm.challengedMillis, side.known(), evidence, nowMillis)
+            : 0;
     long answer = Math.min(side.notices.latest(), side.known());
     long answerMillis =
         Math.max(earliestMillis, answerMillis(answer, side, rival, evidence, nowMillis));

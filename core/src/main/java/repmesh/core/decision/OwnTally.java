@@ -7,18 +7,20 @@ import static repmesh.core.evidence.Stance.NEVER;
 
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.Entry;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
 import repmesh.core.quorum.Seats;
+import repmesh.core.trust.Weights;
 
 /**
  * Finds quorums in this node's own evidence, at the threshold and on its own weights.
  *
  * <p>A newer attack quorum counts at once. A clear quorum that would lift a block first waits for
  * the accusers' answer: they tell little of a prefix that is blocked, and liars can top up old
- * clears in an instant. Unless the honest clears are a quorum by themselves, it waits for every
- * seat, or for the holders of its log.
+ * clears in an instant. Unless the honest clears are a quorum by themselves, it waits until the
+ * seats that have neither answered nor been spoken for are too few to matter.
  */
 final class OwnTally {
   /** Time for a page of every accuser, in a mesh that keeps up. */
@@ -38,7 +40,7 @@ final class OwnTally {
   private final Scales scales;
   private boolean waitsToLift;
   private long toldMillis = Long.MAX_VALUE;
-  private long allAnsweredMillis = Long.MAX_VALUE;
+  private long[] answeredMillis = {};
 
   OwnTally(Rules rules, int ownSeat, Scales scales) {
     this.rules = rules;
@@ -58,8 +60,8 @@ final class OwnTally {
     toldMillis = millis;
   }
 
-  void setAnsweredUntil(long millis) {
-    allAnsweredMillis = millis;
+  void setAnsweredUntil(long[] ascendingMillis) {
+    answeredMillis = ascendingMillis;
   }
 
   /** The newest quorums that this node may act on now. */
@@ -69,17 +71,14 @@ final class OwnTally {
     long clearMillis = find(CLEAR, held, evidence, nowMillis);
     boolean wouldLift = held.blocks() && CLEAR.wins(clearMillis, attackMillis);
     warm.overtakenMillis = wouldLift ? Math.min(warm.overtakenMillis, nowMillis) : NOT_DUE;
-    warm.isClearedWithoutLiars =
-        wouldLift
-            && evidence.since(CLEAR, scales.current(), attackMillis + 1)
-                >= scales.seats().beyondTheLiars();
-    boolean waits = wouldLift && nowMillis < liftMillis(warm, nowMillis);
+    warm.overtakingMillis = clearMillis;
+    boolean waits = wouldLift && nowMillis < liftMillis(warm, evidence, nowMillis);
     warm.waitingClearMillis = waits ? clearMillis : NEVER;
     return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
   }
 
   /** When the clears that have overtaken a block may lift it. */
-  long liftMillis(WarmPrefix warm, long nowMillis) {
+  long liftMillis(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
     if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {
       return NOT_DUE;
     }
@@ -88,7 +87,7 @@ final class OwnTally {
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
     return Math.max(
-        answeredMillis(warm, warm.overtakenMillis, nowMillis),
+        answeredMillis(warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
         warm.overtakenMillis + contestMillis);
   }
 
@@ -97,12 +96,11 @@ final class OwnTally {
   }
 
   /**
-   * When accusers will have been heard, that clears gave a reason to speak at that time. While too
-   * few nodes are telling for that to be known, it is when to look again.
+   * When accusers will have been heard, that clears gave a reason to speak at the first time. While
+   * too few nodes are telling for that to be known, it is when to look again.
    */
-  long answeredMillis(WarmPrefix warm, long askedMillis, long nowMillis) {
-    long heardMillis =
-        warm.isClearedWithoutLiars ? toldMillis : Math.min(toldMillis, allAnsweredMillis);
+  long answeredMillis(long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    long heardMillis = Math.min(toldMillis, allThatMatterMillis(clearMillis, evidence));
     long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
     return heardMillis >= askedMillis + ANSWER_MILLIS / 2
         ? dueMillis
@@ -126,6 +124,17 @@ final class OwnTally {
       shortfall = Math.min(shortfall, bar - peak(ATTACK, evidence, scale, bar, afterMillis));
     }
     return Math.max(1, shortfall);
+  }
+
+  /** Up to when so many seats have answered that the others cannot outdo a quorum of that time. */
+  private long allThatMatterMillis(long clearMillis, PrefixEvidence evidence) {
+    Seats seats = scales.seats();
+    long lacking = seats.floor() - evidence.since(ATTACK, scales.current(), clearMillis);
+    long harmless = Math.max(0, lacking - 1) / ((long) Weights.FULL * Entry.CERTAIN);
+    return harmless >= answeredMillis.length
+            || evidence.since(CLEAR, scales.current(), clearMillis) >= seats.beyondTheLiars()
+        ? Long.MAX_VALUE
+        : answeredMillis[(int) harmless];
   }
 
   /** Nobody follows a node without a seat, so it leaves the edge of the threshold to the seats. */

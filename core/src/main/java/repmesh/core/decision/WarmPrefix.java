@@ -25,8 +25,8 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** Since when they have overtaken it at the threshold, by this node's own weights. */
   long overtakenMillis = NOT_DUE;
 
-  /** Whether they would have, whichever of them are lies. */
-  boolean isClearedWithoutLiars;
+  /** The time of their quorum. */
+  long overtakingMillis = NEVER;
 
   /** Since when accusers have had reason to answer a lift that the sample has attested. */
   long liftAttestedMillis = NOT_DUE;

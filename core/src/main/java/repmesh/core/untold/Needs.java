@@ -12,8 +12,8 @@ public interface Needs {
   /** Whether it also knows by now which prefixes are wanted. */
   boolean hasWeighedTheNews();
 
-  /** Up to that time every seat has told what it had reason to, or has been spoken for. */
-  void setAnsweredUntil(long millis);
+  /** Up to when each seat has told what it had reason to, or has been spoken for. */
+  void setAnsweredUntil(long[] ascendingMillis);
 
   /** Whether a reporter would tell its accusations of the prefix now. */
   boolean isWanted(Prefix prefix);

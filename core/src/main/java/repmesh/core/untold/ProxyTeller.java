@@ -107,15 +107,14 @@ final class ProxyTeller {
     }
   }
 
-  /** Up to when every seat has told what was due, given up to when enough holders have. */
-  long answeredMillis(long holdersMillis) {
-    long millis = holdersMillis;
-    for (Reporter seat : self.roster().seats()) {
-      if (counts.test(seat.number())) {
-        millis = Math.min(millis, silent.answeredMillis(seat.number(), holdersMillis));
-      }
-    }
-    return millis;
+  /** Up to when each seat has told what was due, given up to when enough holders have. Sorted. */
+  long[] answeredMillis(long holdersMillis) {
+    return self.roster().seats().stream()
+        .mapToInt(Reporter::number)
+        .filter(counts)
+        .mapToLong(log -> silent.answeredMillis(log, holdersMillis))
+        .sorted()
+        .toArray();
   }
 
   /** Whether this node, whose last page this is, is as silent as most seats. */

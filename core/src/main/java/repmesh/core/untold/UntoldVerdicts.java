@@ -95,7 +95,7 @@ public final class UntoldVerdicts {
     if (measure.isDue(self.uptimeMillis())) {
       long toldMillis = rounds.toldMillis();
       needs.setAnsweredUntil(
-          toldMillis == Long.MAX_VALUE ? toldMillis : proxy.answeredMillis(toldMillis));
+          toldMillis == Long.MAX_VALUE ? new long[0] : proxy.answeredMillis(toldMillis));
     }
     if (needs.hasWeighedTheNews()) {
       rounds.advance(dueMillis -> !canPassOn() || proxy.hasToldAll(dueMillis));
