@@ -416,6 +416,7 @@ public final class DecisionEngine implements Evidence, Demand {
       }
       long dueMillis =
           ownTally.answeredMillis(
+              warm,
               warm.liftAttestedMillis,
               attested.clearMillis(),
               evidence.read(warm.prefix, nowMillis),

@@ -87,7 +87,7 @@ final class OwnTally {
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
     return Math.max(
-        answeredMillis(warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
+        answeredMillis(warm, warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
         warm.overtakenMillis + contestMillis);
   }
 
@@ -99,8 +99,17 @@ final class OwnTally {
    * When accusers will have been heard, that clears gave a reason to speak at the first time. While
    * too few nodes are telling for that to be known, it is when to look again.
    */
-  long answeredMillis(long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
-    long heardMillis = Math.min(toldMillis, allThatMatterMillis(clearMillis, evidence));
+  long answeredMillis(
+      WarmPrefix warm,
+      long askedMillis,
+      long clearMillis,
+      PrefixEvidence evidence,
+      long nowMillis) {
+    long sinceTheBlock = evidence.since(CLEAR, scales.current(), warm.held.attackMillis() + 1);
+    long heardMillis =
+        sinceTheBlock >= scales.seats().beyondTheLiars()
+            ? toldMillis
+            : Math.min(toldMillis, allThatMatterMillis(clearMillis, evidence));
     long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
     return heardMillis >= askedMillis + ANSWER_MILLIS / 2
         ? dueMillis
@@ -131,10 +140,7 @@ final class OwnTally {
     Seats seats = scales.seats();
     long lacking = seats.floor() - evidence.since(ATTACK, scales.current(), clearMillis);
     long harmless = Math.max(0, lacking - 1) / ((long) Weights.FULL * Entry.CERTAIN);
-    return harmless >= answeredMillis.length
-            || evidence.since(CLEAR, scales.current(), clearMillis) >= seats.beyondTheLiars()
-        ? Long.MAX_VALUE
-        : answeredMillis[(int) harmless];
+    return harmless >= answeredMillis.length ? Long.MAX_VALUE : answeredMillis[(int) harmless];
   }
 
   /** Nobody follows a node without a seat, so it leaves the edge of the threshold to the seats. */

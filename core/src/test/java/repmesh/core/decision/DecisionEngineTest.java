@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
@@ -320,6 +321,26 @@ class DecisionEngineTest {
     large.pass(1_000);
     assertThat(large.engine.owesALiftFrom(large.nowMillis)).isFalse();
     assertThat(large.heard()).isNotEqualTo(BLOCK);
+  }
+
+  /** A quorum is 84 seats of 400, and 79 can be liars. */
+  @ParameterizedTest
+  @CsvSource({"84, 79, true", "84, 80, false", "162, 80, false", "163, 80, true"})
+  void aLiftWaitsForUnansweredSeatsOnlyIfTheyCouldOutdoItAndLiarsMayHaveTippedIt(
+      int clears, int unanswered, boolean lifts) {
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
+    large.pass(1_000);
+    long[] answeredMillis = new long[400];
+    Arrays.fill(answeredMillis, unanswered, 400, Long.MAX_VALUE);
+    large.engine.setAnsweredUntil(answeredMillis);
+
+    large.tell(CLEAR, 200, 150 + clears);
+    large.pass(100);
+    large.tell(CLEAR, 150 + clears, 200 + clears);
+    large.pass(9_000);
+
+    assertThat(large.heard() != BLOCK).isEqualTo(lifts);
   }
 
   @Test
