@@ -71,6 +71,7 @@ Each was run again. Rig, 3,000 seats, 14 cores of a shared machine, one run each
 - **Signatures are 35% of the node's Java CPU,** evidence 19% and credibility 15%. Telling less cut the items of a long run from 275,000 a second to 150,000, and left the 4,500 pages as they were.
   Fewer pages is the one change that would cut signatures, headers (3.9 Mbit/s) and segments together.
 - **Memory grows for 11 minutes,** from 370 MiB to 870. The model had 19 million live verdicts and 83,000 items a second, and up to 50,000 more for the attacks.
+  [They have since been counted](steady-state.md): it is 90 million, and the 26 Mbit/s were a wave of renewals.
 - **Credibility still keeps its own copy** of what it reads.
 
 ## Wrong guesses
