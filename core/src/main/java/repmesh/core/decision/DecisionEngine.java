@@ -3,6 +3,7 @@ package repmesh.core.decision;
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
 import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -323,12 +324,17 @@ public final class DecisionEngine implements Evidence, Demand {
   @Override
   public int headroom(Prefix prefix) {
     WarmPrefix warm = reviews.find(prefix);
-    if (table.get(prefix).blocks() && (warm == null || warm.challengedMillis == NOT_DUE)) {
+    Quorums held = table.get(prefix);
+    if (held.blocks() && (warm == null || warm.challengedMillis == NOT_DUE)) {
       return BLOCKED;
     }
     long byBound = scales.seats().threshold() / Weights.FULL - evidence.bound(prefix, ATTACK);
     long byTally = warm == null ? 0 : (warm.dueRise - scales.rise()) / Weights.FULL;
-    return (int) Math.max(0, Math.max(byBound, byTally));
+    int headroom = (int) Math.max(0, Math.max(byBound, byTally));
+    // What was left quiet while it was blocked is under no cell's bound, so it is never cold.
+    return held.attackMillis() == NEVER
+        ? headroom
+        : Math.min(headroom, times.rules().profile().warmHeadroom(scales.seats().count()));
   }
 
   @Override
@@ -416,7 +422,6 @@ public final class DecisionEngine implements Evidence, Demand {
       }
       long dueMillis =
           ownTally.answeredMillis(
-              warm,
               warm.liftAttestedMillis,
               attested.clearMillis(),
               evidence.read(warm.prefix, nowMillis),

@@ -19,8 +19,8 @@ import repmesh.core.trust.Weights;
  *
  * <p>A newer attack quorum counts at once. A clear quorum that would lift a block first waits for
  * the accusers' answer: they tell little of a prefix that is blocked, and liars can top up old
- * clears in an instant. Unless the honest clears are a quorum by themselves, it waits until the
- * seats that have neither answered nor been spoken for are too few to matter.
+ * clears in an instant. Unless the honest clears of the last seconds are a quorum by themselves, it
+ * waits until the seats that have neither answered nor been spoken for are too few to matter.
  */
 final class OwnTally {
   /** Time for a page of every accuser, in a mesh that keeps up. */
@@ -87,7 +87,7 @@ final class OwnTally {
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
     return Math.max(
-        answeredMillis(warm, warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
+        answeredMillis(warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
         warm.overtakenMillis + contestMillis);
   }
 
@@ -99,15 +99,10 @@ final class OwnTally {
    * When accusers will have been heard, that clears gave a reason to speak at the first time. While
    * too few nodes are telling for that to be known, it is when to look again.
    */
-  long answeredMillis(
-      WarmPrefix warm,
-      long askedMillis,
-      long clearMillis,
-      PrefixEvidence evidence,
-      long nowMillis) {
-    long sinceTheBlock = evidence.since(CLEAR, scales.current(), warm.held.attackMillis() + 1);
+  long answeredMillis(long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    long recentClears = evidence.since(CLEAR, scales.current(), askedMillis - ANSWER_MILLIS);
     long heardMillis =
-        sinceTheBlock >= scales.seats().beyondTheLiars()
+        recentClears >= scales.seats().beyondTheLiars()
             ? toldMillis
             : Math.min(toldMillis, allThatMatterMillis(clearMillis, evidence));
     long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);

@@ -323,6 +323,34 @@ class DecisionEngineTest {
     assertThat(large.heard()).isNotEqualTo(BLOCK);
   }
 
+  @Test
+  void oldHonestClearsAreNoReasonToLiftBeforeTheUnansweredSeatsAreHeard() {
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
+    large.pass(1_000);
+    large.tell(CLEAR, 100, 179);
+    large.pass(20_000);
+    large.engine.setAnsweredUntil(new long[400]);
+
+    large.tell(CLEAR, 200, 284);
+    large.pass(9_000);
+
+    assertThat(large.heard()).isEqualTo(BLOCK);
+  }
+
+  @Test
+  void aPrefixThatHasBeenLiftedIsNotColdSinceItsAccusersMayHaveBeenQuiet() {
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
+    large.pass(1_000);
+    large.tell(CLEAR, 200, 284);
+    large.pass(9_000);
+
+    assertThat(large.heard()).isNotEqualTo(BLOCK);
+    assertThat(large.engine.headroom(PREFIX))
+        .isLessThanOrEqualTo(Rules.DEFAULT.profile().warmHeadroom(400));
+  }
+
   /** A quorum is 84 seats of 400, and 79 can be liars. */
   @ParameterizedTest
   @CsvSource({"84, 79, true", "84, 80, false", "162, 80, false", "163, 80, true"})
