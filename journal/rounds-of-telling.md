@@ -41,6 +41,8 @@ Nothing has been measured at 3,000 seats. There the two rounds should take two o
   of 0 ms, between two cuts, for the end of the island.
 - **A first test, with slow disks, passed without the rounds.** It takes a node that is quicker than the rest, so the test now pauses the others.
 - **We first waited for a majority.** In 4 scaled seeds of 250 a bare majority then went stale, since one of it was restarting or had stopped its tally.
+- **A round waited for reporters that spoke again.** If one saw no reason to tell what a holder thought wanted, that holder's round stood still for the 5 s
+  in which a reporter may tell, and a heartbeat. Scaled seed 772 lifted late. In a round the holders now tell it after one wave (`ExcerptQueueTest`).
 - We hoped to delete two more rules. A lift that is waiting still puts off `fresh`, since liars can top up clears just after the rounds.
   And a node that was cut off still waits 2 s, which is about its own news, and applies to small meshes too.
 

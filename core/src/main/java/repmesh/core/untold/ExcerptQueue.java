@@ -121,8 +121,13 @@ final class ExcerptQueue {
         continue;
       }
       int place = silent.placeInLine(ownSeat, witnesses, owed.part() * 31 + log, nowMillis);
+      long leftMillis = silent.leftFromMillis(log, owed);
+      if (hurries && owed.wanted()) {
+        // The mesh waits for this, and a reporter that speaks again may see no reason to tell it.
+        leftMillis = Math.min(leftMillis, turn.sinceMillis + silent.waveMillis());
+      }
       long turnMillis =
-          Math.max(turn.sinceMillis, silent.leftFromMillis(log, owed))
+          Math.max(turn.sinceMillis, leftMillis)
               + (owed.urgent() || hurries ? 0 : RENEWAL_MILLIS)
               + silent.waveMillis() * (place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2);
       if (nowMillis >= turnMillis || (hurries && !isItsOwnToTell(owed, nowMillis))) {
