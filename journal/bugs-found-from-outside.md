@@ -166,8 +166,13 @@ Sweeps of some 30,000 seeds on that day, and a tester with real processes who wr
 
 A mesh that started very short of CPU never came up. Its timers took slowness for failure, and the compilers had half of its CPU. No check saw it, since the simulator charges nothing for work. [Starting a mesh](cold-start.md) has the fixes.
 
+Under real load the whole mesh went stale for good, and liars' clears could lift a block whose quiet accusers had just died. [Both are in one entry](late-mesh.md).
+
 ## Not mended
 
+- **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
+- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late at fresh nodes:** after 10.5 to 14 s, with 0.8 to 1.1 s of delay each way or a tenth of the CPU.
+  Holders wait longer there, and freshness does not allow for it. Found from outside, on 20 real nodes with the scaled profile.
 - **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile: 1 scaled seed of 200 (seed 1119, just before `31d90518`).
   Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
 - **So can a lift that liars may have tipped, just after an outage** (scaled seed 511 at `194d8df9`). Drafts that waited out the cut are taken for load, and only later drafts undo that.
