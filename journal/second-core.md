@@ -1,7 +1,7 @@
 # The second core beside the first
 
 The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much and needs no scratch files. Whether a wiped node comes back faster
-with all 11 minutes of news has not been shown. It takes about as much CPU, and more memory. Its traffic is a third less at first, and nearly as much after ten minutes. No run of 15 minutes at 3,000 seats has yet kept every promise.
+with all 11 minutes of news has not been shown. It takes about as much CPU, and more memory. Its traffic is a third less at first, and nearly as much after ten minutes. One run of 15 minutes at 3,000 seats has kept every promise. On real processes it is [slower](#a-hundred-real-nodes), and [330 nodes have not passed](late-mesh.md).
 
 | step | commit | entry |
 |---|---|---|
@@ -28,6 +28,20 @@ Rig, 32 cores, three runs each, alternately. Each commit ran its own rig. All si
 
 The new core is about 40 ms slower in most ten seconds, which is what the model gave for keeping cold verdicts in their cell. The gain in CPU is within the spread of the old runs.
 
+## A hundred real nodes
+
+    ./repmesh bench burst --nodes 100 --seed 11 --seconds 40 --warmup 70 --json
+
+Real processes on 32 cores, which they all but fill, three runs each, alternately. All kept every promise. The first pair met a busy host.
+
+| | `52a0110` | `92c47979` |
+|---|---|---|
+| p50, ms | 234; 160; 168 | 725; 589; 560 |
+| p99 | 1,626; 555; 621 | 1,855; 1,487; 1,632 |
+| cores, mean | 0.27; 0.25; 0.25 | 0.29; 0.30; 0.29 |
+
+**The second core is worse here,** and nothing was traded for it.
+
 ## Long runs
 
 All are of the rig, `./repmesh bench rig --nodes 3000`, one run each. Costs are the worst minute's. *Usual* is the median of the p99s of each ten seconds.
@@ -39,13 +53,14 @@ All are of the rig, `./repmesh bench rig --nodes 3000`, one run each. Costs are 
 | `b70e10bb`, `--seconds 780` | the same † | 4,858 | 1.04 | 931 | 26 | **broken**: one lift took 10.6 s |
 | the same, `--seconds 600`, under a flight recording | the same † | | 1.06 | 880 | 30 | **broken**, with the rig up to 15 s behind |
 | `f65f4def`, `--seconds 900` | 32 cores, shared | 4,669, **681** | 0.88 | 930 | 26 | **broken**: 258 blocks and 5 lifts late |
+| `c7c0201e`, `--seconds 900` | 14 cores of that machine | **844**, 699 | 0.96 | 794 | 17 | kept |
 | `b70e10bb`, `--seconds 660 --zipf 0.7` | 8-core VM † | | 1.02 | 1,186 | 137 | **broken**, with the rig up to 55 s behind |
 | `b70e10bb`, `--seconds 720 --flood 1000 --keep-warm` | 8-core VM † | | 1.05 | 1,416 | 95 | **broken**, with the rig up to 65 s behind |
 
 † The rig did not keep up: it wants 7 cores, which leaves the node one. These rows tell memory and traffic, and little about time. They do not
 clear the node either. Under the flood it also went stale within 20 s on the larger machine, and that has not been traced.
 
-The run on 32 cores wrote 0.77 MB/s and sent 3,400 segments a second. For 880 s no ten seconds had a p99 over 1,251 ms, and two were over 1,000. All its late blocks fell in the last 20 s, when
+Both runs of 900 s on the larger machine wrote 0.77 MB/s, and that of `c7c0201e` sent 2,700 segments a second. That of `f65f4def` sent 3,400. For 880 s no ten seconds had a p99 over 1,251 ms, and two were over 1,000. All its late blocks fell in the last 20 s, when
 the rig too was up to 6 s behind. Other work held the machine's load at 100 to 700, so that may be the cause; it was not shown.
 
 | case | to reach | measured, one run each |
