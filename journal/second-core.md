@@ -1,7 +1,7 @@
 # The second core beside the first
 
 The second design was to cost a third of the first. **So far it does not.** It writes a fifteenth as much and needs no scratch files. Whether a wiped node comes back faster
-with all 11 minutes of news has not been shown. It takes about as much CPU, and more memory. Its traffic is a third less at first, and nearly as much after ten minutes. One run of 15 minutes at 3,000 seats has kept every promise. On real processes it is [slower](#a-hundred-real-nodes), and [330 nodes have not passed](late-mesh.md).
+with all 11 minutes of news has not been shown. It takes about as much CPU, and more memory. Its traffic is a third less. One run of 15 minutes at 3,000 seats has kept every promise. On real processes it is [slower](#a-hundred-real-nodes), and [330 nodes have not passed](late-mesh.md).
 
 | step | commit | entry |
 |---|---|---|
@@ -41,6 +41,9 @@ Real processes on 32 cores, which they all but fill, three runs each, alternatel
 | cores, mean | 0.27; 0.25; 0.25 | 0.29; 0.30; 0.29 |
 
 **The second core is worse here,** and nothing was traded for it.
+
+We guessed at the compiler flags for [cold starts](cold-start.md), and were wrong. Without them, on a busier host, the p99 was 1,736, 1,591 and 1,728 ms. In turn with those, `d4c0b8cf` had 1,874 and 2,872,
+and collapsed once, with missing blocks and four that counted as false. So the loss is older than the work on overload. Its cause is not known.
 
 ## Long runs
 
