@@ -185,9 +185,6 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
   Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
 - **So can a lift that liars may have tipped, just after an outage** (scaled seed 511 at `194d8df9`). Drafts that waited out the cut are taken for load, and only later drafts undo that.
   For several seconds the holders of silent logs then get 4 s more to speak. Forgetting load sooner would shorten that wait in a real overload too, and promise 3 wins.
-- **A bare majority can be stale for over 20 s if liars have left gaps in their logs and much of it restarts** (scaled seed 722 at `194d8df9`). The restarted nodes cannot pull pages
-  that the others once followed, and tally only when they give those logs up, after three tries of 8 s. Of 10 seats in reach, 6 tallied, and the [rounds](rounds-of-telling.md) needed 7.
-  Giving up sooner could leave out an honest log that is only slow.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).

@@ -151,6 +151,7 @@ final class EvidenceLag {
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
       isPulling = false;
+      missingPages.renewBudget();
       rounds.restart();
       tallier.stopTally();
     }
@@ -161,6 +162,7 @@ final class EvidenceLag {
     heads = null;
     credibility = null;
     isPulling = false;
+    missingPages.renewBudget();
     caughtUpMillis = NOT_YET;
     headsDueMillis = self.uptimeMillis() + SPREAD_MILLIS;
   }
@@ -235,7 +237,7 @@ final class EvidenceLag {
   void startTally() {
     tallies = true;
     wholeMillis = readMillis;
-    missingPages.forgetStalls();
+    missingPages.renewBudget();
     tallier.setEvidenceLag(self.uptimeMillis() - wholeMillis);
     tallier.startTally(wasAway);
     wasAway = false;
@@ -257,6 +259,9 @@ final class EvidenceLag {
     if (heads != null && heads.advance()) {
       // A starved node has polled for the sake of the papers. Its pulls would only add to its work.
       isPulling = !self.spareTime().leavesEvidenceToPeers();
+      if (tallies) {
+        missingPages.renewBudget();
+      }
       if (isPulling) {
         missingPages.expect(heads.answers(), heads.liarsAtMost());
       }

@@ -1,6 +1,5 @@
 package repmesh.core.sync;
 
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
@@ -23,13 +22,27 @@ import repmesh.core.wire.Wire;
 /**
  * The pages that an honest member of the sample is known to have, and this node lacks. Most logs
  * being recent does not show that there are none: a dead reporter's last pages count too.
+ *
+ * <p>An honest log can be had whole from its witnesses. A liar's may have a gap at every node that
+ * claims it, or come page by page for ever. So a catch-up has one budget of time for waiting on as
+ * few logs as can be liars', whichever logs they are and however many polls it takes. Then it goes
+ * on without them, and the blocks that rest on them come by the decision lane.
  */
 final class MissingPages {
   /** With no progress for this long, those who claimed the pages may have gone. */
   private static final long STUCK_MILLIS = 8_000;
 
-  /** A log that none of so many polls could serve is given up. */
-  private static final int MOST_STALLS = 3;
+  /** The budget for the last few logs. */
+  private static final long MOST_WAIT_MILLIS = 24_000;
+
+  /** How much of that may pass with no page of them coming at all. */
+  private static final long MOST_IDLE_MILLIS = 8_000;
+
+  /** Time for a pull to be answered. Each poll gets this, whatever is left of the budget. */
+  private static final long PULL_MILLIS = 1_000;
+
+  /** The rest of a longer gap between two looks is this node's own delay. */
+  private static final long LONGEST_TICK_MILLIS = 100;
 
   /** A page that an honest node has, and those who say that they have it. */
   private record Target(long number, List<Head> claimants) {}
@@ -38,11 +51,8 @@ final class MissingPages {
 
   private final Self self;
   private final Gossip gossip;
-  private final Every pullAgain = new Every(1_000);
+  private final Every pullAgain = new Every(PULL_MILLIS);
   private final Int2ObjectMap<Target> targets = new Int2ObjectLinkedOpenHashMap<>();
-
-  /** How often each log was still missing when the pulls got stuck. */
-  private final Int2IntOpenHashMap stalls = new Int2IntOpenHashMap();
 
   /** For each log that was given up, the page that an honest node has. */
   private final Int2LongMap unreached = new Int2LongOpenHashMap();
@@ -50,6 +60,13 @@ final class MissingPages {
   private long missing;
   private long progressedMillis;
   private long pulledMillis = Long.MIN_VALUE / 2;
+  private long lookedMillis;
+  private boolean wasStuck;
+
+  // Time spent on the last few logs: in this catch-up, of that in vain, and since the last poll.
+  private long waitedMillis;
+  private long idleMillis;
+  private long waitedSincePollMillis;
 
   MissingPages(Self self, Gossip gossip) {
     this.self = self;
@@ -80,12 +97,13 @@ final class MissingPages {
     });
     missing = Long.MAX_VALUE;
     progressedMillis = self.uptimeMillis();
+    lookedMillis = progressedMillis;
+    waitedSincePollMillis = 0;
   }
 
-  /** Asks for what is still missing, and tells whether nothing is. */
+  /** Asks for what is still missing, and tells whether there is nothing more to wait for. */
   boolean pull() {
     long now = self.uptimeMillis();
-    int logsBefore = targets.size();
     long left = 0;
     for (var each = targets.int2ObjectEntrySet().iterator(); each.hasNext(); ) {
       Int2ObjectMap.Entry<Target> target = each.next();
@@ -98,11 +116,12 @@ final class MissingPages {
     if (left < missing) {
       pulledMillis = missing == Long.MAX_VALUE ? pulledMillis : now;
       missing = left;
-      // The last few logs may all be liars', who can hand out their pages one by one for ever.
-      if (targets.size() > self.roster().liarsAtMost() || targets.size() < logsBefore) {
-        progressedMillis = now;
-      }
+      progressedMillis = now;
     }
+    if (!targets.isEmpty() && mayAllBeLiars()) {
+      spendBudget(now);
+    }
+    lookedMillis = now;
     if (!targets.isEmpty() && pullAgain.isDue(now)) {
       targets.forEach((log, target) -> {
         Head claimant = target.claimants().get(self.random().nextInt(target.claimants().size()));
@@ -117,22 +136,14 @@ final class MissingPages {
     return pulledMillis;
   }
 
-  /** Tells whether the sample must be asked again, and if so holds that against the logs. */
+  /** Tells whether the sample must be asked again, since more is missing than liars explain. */
   boolean giveUpIfStuck() {
-    // A node that is short of CPU gains nothing by asking again.
-    if (self.uptimeMillis() - progressedMillis <= (isOwnFault() ? 4 : 1) * STUCK_MILLIS) {
-      return false;
-    }
-    stalls
-        .keySet()
-        .removeIf((int log) -> !targets.containsKey(log) && stalls.get(log) < MOST_STALLS);
-    targets.keySet().forEach((int log) -> stalls.addTo(log, 1));
-    targets.forEach((log, target) -> {
-      if (isGivenUp(log)) {
-        unreached.put(log, target.number());
-      }
-    });
-    return true;
+    // A node that is short of CPU gains nothing by asking again and again.
+    boolean isStuck =
+        !mayAllBeLiars()
+            && self.uptimeMillis() - progressedMillis > (wasStuck ? 4 : 1) * STUCK_MILLIS;
+    wasStuck |= isStuck;
+    return isStuck;
   }
 
   /**
@@ -146,9 +157,24 @@ final class MissingPages {
     return logs;
   }
 
-  /** The next catch-up tries every log again. */
-  void forgetStalls() {
-    stalls.clear();
+  /** A catch-up has ended, or has yet to begin. Nothing that a liar does may lead here. */
+  void renewBudget() {
+    waitedMillis = 0;
+    idleMillis = 0;
+    wasStuck = false;
+  }
+
+  private void spendBudget(long now) {
+    long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
+    long answerMillis = self.queueing().stretchForAnswer(PULL_MILLIS);
+    waitedMillis += tickMillis;
+    waitedSincePollMillis += tickMillis;
+    idleMillis += now - pulledMillis > answerMillis ? tickMillis : 0;
+    if ((waitedMillis >= MOST_WAIT_MILLIS || idleMillis >= MOST_IDLE_MILLIS)
+        && waitedSincePollMillis >= Math.min(answerMillis, Lag.FRESH_LAG_MILLIS)) {
+      targets.forEach((log, target) -> unreached.put(log, target.number()));
+      targets.clear();
+    }
   }
 
   /** Adds the pages of each log that one answer claims beyond what is here, once for each log. */
@@ -173,22 +199,13 @@ final class MissingPages {
     return !Reporter.isGuest(log)
             && gossip.logs().counts(log)
             && !self.directory().get(log).waiting()
-            && !isGivenUp(log)
         ? Math.max(0, number - gossip.logs().reached(log))
         : 0;
   }
 
-  /**
-   * An honest log can be had whole from its witnesses. A liar's may have a gap at every node that
-   * claims it, and the blocks that rest on it come by the decision lane.
-   */
-  private boolean isGivenUp(int log) {
-    return stalls.get(log) >= MOST_STALLS && !isOwnFault();
-  }
-
-  /** More logs are missing than there can be liars. Any number of retired keys may have lied. */
-  private boolean isOwnFault() {
-    return stalls.keySet().intStream().filter(log -> !self.directory().get(log).retired()).count()
-        > self.roster().liarsAtMost();
+  /** Any number of retired keys may have lied. */
+  private boolean mayAllBeLiars() {
+    return targets.keySet().intStream().filter(log -> !self.directory().get(log).retired()).count()
+        <= self.roster().liarsAtMost();
   }
 }

@@ -19,7 +19,7 @@ class MissingPagesTest {
   @Test
   void aLogThatPeersClaimAndNeverServeIsGivenUp() {
     assertThat(endsThoughNobodyServes(5, 1)).isTrue();
-    assertThat(node.uptimeMillis).isBetween(24_000L, 26_000L);
+    assertThat(node.uptimeMillis).isBetween(8_000L, 10_000L);
   }
 
   @Test
@@ -34,7 +34,7 @@ class MissingPagesTest {
         new Follower(eight.retire(eight.rows().get(6).name()).retire(eight.rows().get(7).name()));
 
     assertThat(endsThoughNobodyServes(5, 1, 6, 7)).isTrue();
-    assertThat(node.uptimeMillis).isBetween(24_000L, 26_000L);
+    assertThat(node.uptimeMillis).isBetween(8_000L, 10_000L);
   }
 
   @Test
@@ -43,12 +43,39 @@ class MissingPagesTest {
     assertThat(node.uptimeMillis).isLessThan(1_000);
   }
 
-  private boolean endsThoughNobodyServes(int claimants, int... logs) {
+  @Test
+  void anotherLogInEachPollDoesNotRenewTheWait() {
     var missing = new MissingPages(node.self, node.gossip);
+    for (int poll = 0; !missing.givenUp().get(1) && !missing.givenUp().get(2); poll++) {
+      missing.expect(claims(5, 1 + poll % 2), 1);
+      for (int tick = 0; tick < 60 && !missing.pull(); tick++) {
+        node.uptimeMillis += 50;
+      }
+      assertThat(node.uptimeMillis).isLessThan(11_000);
+    }
+  }
+
+  @Test
+  void aPauseOfThisNodeIsNotHeldAgainstALog() {
+    var missing = new MissingPages(node.self, node.gossip);
+    missing.expect(claims(5, 1), 1);
+    missing.pull();
+    node.uptimeMillis += 30_000;
+
+    assertThat(missing.pull()).isFalse();
+  }
+
+  private static Int2ObjectLinkedOpenHashMap<byte[]> claims(int claimants, int... logs) {
     List<Position> claims = IntStream.of(logs).mapToObj(log -> new Position(log, 9)).toList();
     byte[] heads = ByteWriter.encode(out -> out.list(claims, Wire::writePosition));
     var answers = new Int2ObjectLinkedOpenHashMap<byte[]>();
     IntStream.rangeClosed(1, claimants).forEach(peer -> answers.put(peer, heads));
+    return answers;
+  }
+
+  private boolean endsThoughNobodyServes(int claimants, int... logs) {
+    var missing = new MissingPages(node.self, node.gossip);
+    var answers = claims(claimants, logs);
     missing.expect(answers, 1);
     for (; node.uptimeMillis < 200_000; node.uptimeMillis += 50) {
       if (missing.pull()) {
