@@ -46,7 +46,7 @@ final class StaticRoutes {
   }
 
   private CompletableFuture<Answer> consoleFile(String name) {
-    if (!name.matches("[A-Za-z]+(\\.[a-z]+)*\\.(css|js|svg)")) {
+    if (!name.matches("[A-Za-z]+(\\.[a-z]+){0,3}\\.(css|js|svg)")) {
       throw missing();
     }
     return serve((name.startsWith("uPlot.") ? CHARTS : CONSOLE) + name);

@@ -14,6 +14,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -23,10 +24,10 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -34,21 +35,30 @@ import repmesh.node.logbook.Logbook;
  *
  * <p>A POST runs as soon as it is read, so that pipelined verdicts share a page. A GET runs when
  * all before it are answered, so it sees their effect, and one long answer is held at a time.
+ * Nothing behind a GET is parsed until it is answered, so a client that may only read has one
+ * request in memory at a time.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which we hear.
 final class Connection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logbook LOG = Logbook.of(Connection.class);
 
+  /** Decides what a connection may take up, by the token that it shows. */
+  interface Admission {
+    /** Returns the budget for one request, or refuses it with a {@link Problem}. */
+    Budget admit(Connection connection, Access access);
+  }
+
   private final SocketChannel channel;
   private final Router router;
   private final Limits limits;
-  private final Budget budget;
   private final IntConsumer statusSent;
-  private final Consumer<Connection> onToken;
+  private final Admission admission;
+  private final RequestDecoder decoder = new RequestDecoder(this::nextInput, this::throttle);
   private final ArrayDeque<Exchange> unanswered = new ArrayDeque<>();
   private @Nullable Exchange incoming;
   private @Nullable Source streaming;
   private boolean showedToken;
+  private boolean mayReport;
   private boolean takesRequests = true;
   private boolean clientFinished;
   private boolean sendScheduled;
@@ -59,21 +69,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       SocketChannel channel,
       Router router,
       Limits limits,
-      Budget budget,
       IntConsumer statusSent,
-      Consumer<Connection> onToken) {
+      Admission admission) {
     this.channel = channel;
     this.router = router;
     this.limits = limits;
-    this.budget = budget;
     this.statusSent = statusSent;
-    this.onToken = onToken;
+    this.admission = admission;
+  }
+
+  /** Takes over the channel, above TLS if there is any. */
+  void start() {
+    SocketReads.limit(channel, () -> mayReport);
+    channel.pipeline().addLast(decoder, new HttpResponseEncoder(), this);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest head && takesRequests) {
-      incoming = new Exchange(head, limits, budget, this::sendSoon);
+      incoming = new Exchange(head, limits, this::sendSoon);
       unanswered.add(incoming);
       ticksReading = 0;
     }
@@ -129,6 +143,10 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    if (cause.getCause() instanceof MalformedException) {
+      drop();
+      return;
+    }
     if (!(cause instanceof IOException || cause.getCause() instanceof SSLException)) {
       LOG.warn("Closed the API connection from {}: {}", channel.remoteAddress(), cause.toString());
     }
@@ -159,13 +177,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** Closes beneath TLS, which would wait for the client to take its goodbye. */
   void drop() {
-    channel.pipeline().firstContext().close();
+    ChannelHandlerContext socket = channel.pipeline().firstContext();
+    if (socket != null) {
+      socket.close();
+    }
   }
 
   private void read(Exchange exchange, HttpObject part) {
     if (part.decoderResult().isFailure()) {
       exchange.makeLast();
-      throw Problem.badRequest("This is not well-formed HTTP, or its headers are too long.");
+      throw Problem.badRequest(
+          "This is not well-formed HTTP, or its headers are too long or too many.");
     }
     if (part instanceof HttpRequest head) {
       exchange.route(router, admit(exchange, head));
@@ -179,12 +201,23 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** Without a token, a connection is good for one request to an open route. */
+  /**
+   * Without a token, a connection is good for one request to an open route. Those are answered at
+   * once and need no budget, so that a probe is never refused for what others hold.
+   */
   private Access admit(Exchange exchange, HttpRequest head) {
     if (!router.isOpen(head)) {
       Access access = router.checkToken(head);
       showedToken = true;
-      onToken.accept(this);
+      mayReport = access != Access.READ;
+      try {
+        exchange.chargeTo(admission.admit(this, access));
+      } catch (Problem noRoom) {
+        if (!mayReport) {
+          exchange.makeLast();
+        }
+        throw noRoom;
+      }
       return access;
     }
     if (!showedToken) {
@@ -193,10 +226,25 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     return Access.READ;
   }
 
-  /** A client that is not taking its answers may ask no more. After the last, input is drained. */
+  /** Only posts that are paid for may queue up. After the last request, input is drained. */
+  private RequestDecoder.Input nextInput() {
+    if (incoming != null) {
+      return RequestDecoder.Input.PARSE;
+    }
+    if (!takesRequests || !channel.isActive()) {
+      return RequestDecoder.Input.DISCARD;
+    }
+    Exchange newest = unanswered.peekLast();
+    boolean mayQueue = newest == null || (mayReport && newest.isPost() && newest.isCharged());
+    return mayQueue && channel.isWritable() && unanswered.size() < limits.pipelined()
+        ? RequestDecoder.Input.PARSE
+        : RequestDecoder.Input.HOLD;
+  }
+
+  /** Nothing is read from a client that is not taking its answers, or whose input still waits. */
   private void throttle() {
-    boolean hasRoom = unanswered.size() < limits.pipelined() && channel.isWritable();
-    channel.config().setAutoRead(hasRoom || !takesRequests);
+    boolean takesAnswers = channel.isWritable() || channel.isOutputShutdown();
+    channel.config().setAutoRead(takesAnswers && !decoder.isHolding());
   }
 
   private void refuseIncoming(Problem problem) {
@@ -232,12 +280,24 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
       unanswered.remove().close();
     }
     channel.flush();
+    if (decoder.isHolding() && nextInput() != RequestDecoder.Input.HOLD) {
+      channel.eventLoop().schedule(this::resume, 0, TimeUnit.NANOSECONDS);
+    }
     throttle();
     boolean done = !takesRequests && unanswered.isEmpty();
     if (clientFinished && streaming != null && streaming.isEndless()) {
       channel.close();
     } else if (done && channel.isActive()) {
       channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> finish());
+    }
+  }
+
+  /** In a turn of its own, so that a client with many requests waiting takes turns with others. */
+  private void resume() {
+    ChannelHandlerContext context = channel.pipeline().context(decoder);
+    if (context != null) {
+      decoder.resume(context);
+      throttle();
     }
   }
 

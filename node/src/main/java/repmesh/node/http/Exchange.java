@@ -2,10 +2,13 @@ package repmesh.node.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
 import java.io.ByteArrayOutputStream;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -28,6 +31,9 @@ final class Exchange {
   /** What a request costs beyond its text, so that many small ones are bounded too. */
   private static final int OVERHEAD_BYTES = 1_024;
 
+  /** The same for each header, and each value in the query. */
+  private static final int FIELD_BYTES = 192;
+
   private enum Step {
     READING,
     WAITING,
@@ -35,39 +41,51 @@ final class Exchange {
     ANSWERED
   }
 
-  private final HttpRequest head;
   private final Limits limits;
-  private final Budget budget;
   private final Runnable onAnswer;
+  private HttpRequest head;
   private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
   private Step step = Step.READING;
   private Router.@Nullable Match match;
   private @Nullable Answer answer;
+  private boolean isLengthy;
+  private @Nullable Budget budget;
   private long takenBytes;
+  private boolean isWithRoute;
+  private boolean isClosed;
   private boolean last;
 
-  Exchange(HttpRequest head, Limits limits, Budget budget, Runnable onAnswer) {
+  Exchange(HttpRequest head, Limits limits, Runnable onAnswer) {
     this.head = head;
     this.limits = limits;
-    this.budget = budget;
     this.onAnswer = onAnswer;
     this.last = !HttpUtil.isKeepAlive(head);
   }
 
+  /** Pays for its place in the line, which it keeps until it is closed, even if it is refused. */
+  void chargeTo(Budget payer) {
+    payer.take(OVERHEAD_BYTES);
+    budget = payer;
+  }
+
   void route(Router router, Access access) {
     match = router.match(head);
+    isLengthy = match.route().lengthy();
     access.checkAllows(match.route());
     checkSize(HttpUtil.getContentLength(head, 0L));
-    int bytes = OVERHEAD_BYTES + head.uri().length();
+    int bytes = head.uri().length();
+    for (List<String> values : match.query().values()) {
+      bytes += FIELD_BYTES * values.size();
+    }
     for (Map.Entry<String, String> header : head.headers()) {
-      bytes += header.getKey().length() + header.getValue().length();
+      bytes += FIELD_BYTES + header.getKey().length() + header.getValue().length();
     }
     take(bytes);
   }
 
-  /** The body of a refused request is dropped as it comes. */
+  /** The body of a GET, or of a refused request, is dropped as it comes. */
   void append(ByteBuf content) {
-    if (step == Step.READING && content.isReadable()) {
+    if (step == Step.READING && content.isReadable() && !head.method().equals(HttpMethod.GET)) {
       checkSize((long) body.size() + content.readableBytes());
       take(content.readableBytes());
       body.writeBytes(ByteBufUtil.getBytes(content));
@@ -86,12 +104,13 @@ final class Exchange {
       return;
     }
     step = Step.RUNNING;
+    isWithRoute = true;
     var request = new Request(match.subject(), match.query(), head.headers(), body.toByteArray());
     body = new ByteArrayOutputStream(0);
     CompletableFuture<Answer> outcome;
     try {
       outcome = match.route().handler().handle(request);
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       outcome = CompletableFuture.failedFuture(e);
     }
     var _ = outcome.exceptionally(this::explain).thenAccept(this::routeAnswered);
@@ -107,6 +126,7 @@ final class Exchange {
 
   /** The answer has been sent, or never will be. */
   void close() {
+    isClosed = true;
     stop();
     discard(answer);
     answer = null;
@@ -121,6 +141,11 @@ final class Exchange {
     return last;
   }
 
+  /** Whether a budget bounds it, so that more requests may queue behind it. */
+  boolean isCharged() {
+    return budget != null;
+  }
+
   boolean isPost() {
     return head.method().equals(HttpMethod.POST);
   }
@@ -131,9 +156,10 @@ final class Exchange {
 
   /** Whether its route has it, and ought to answer within seconds. */
   boolean expectsAnswer() {
-    return step == Step.RUNNING && match != null && !match.route().lengthy();
+    return step == Step.RUNNING && !isLengthy;
   }
 
+  /** Once there is an answer, only its method and its version are left. */
   HttpRequest head() {
     return head;
   }
@@ -143,7 +169,8 @@ final class Exchange {
   }
 
   private void routeAnswered(Answer given) {
-    giveBack();
+    isWithRoute = false;
+    release();
     if (step == Step.ANSWERED) {
       discard(given);
     } else {
@@ -155,9 +182,8 @@ final class Exchange {
 
   /** A running request keeps its share of the budget, since the core still holds its entries. */
   private void stop() {
-    if (step == Step.READING || step == Step.WAITING) {
-      giveBack();
-      body = new ByteArrayOutputStream(0);
+    if (!isWithRoute) {
+      release();
     }
     step = Step.ANSWERED;
   }
@@ -179,12 +205,23 @@ final class Exchange {
   }
 
   private void take(int bytes) {
-    budget.take(bytes);
-    takenBytes += bytes;
+    if (budget != null) {
+      budget.take(bytes);
+      takenBytes += bytes;
+    }
   }
 
-  private void giveBack() {
-    budget.giveBack(takenBytes);
+  /** Lets go of all that the client sent, and gives back its price. */
+  private void release() {
+    head =
+        new DefaultHttpRequest(
+            head.protocolVersion(), head.method(), "", EmptyHttpHeaders.INSTANCE);
+    match = null;
+    body = new ByteArrayOutputStream(0);
+    if (budget != null) {
+      budget.giveBack(takenBytes + (isClosed ? OVERHEAD_BYTES : 0));
+      budget = isClosed ? null : budget;
+    }
     takenBytes = 0;
   }
 

@@ -11,6 +11,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
+import repmesh.node.net.MeteredTls;
 
 /**
  * TLS for clients on other machines. Anyone can start a handshake, so their arithmetic has a thread
@@ -43,6 +44,6 @@ public final class Https {
   }
 
   SslHandler newHandler(ByteBufAllocator allocator) {
-    return context.newHandler(allocator, handshakes);
+    return new MeteredTls(context.newEngine(allocator), handshakes);
   }
 }

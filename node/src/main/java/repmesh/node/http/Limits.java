@@ -21,4 +21,17 @@ public record Limits(
     int idleTicks) {
   public static final Limits DEFAULT =
       new Limits(8_192, 4_096, 2 << 20, 32 << 20, 96 << 20, 2_000, 15, 1_800);
+
+  /**
+   * How many connections may be on loopback without a token, and how many may have only a read
+   * token. The rest of the room is for those that report.
+   */
+  int lesserConnections() {
+    return Math.max(4, connections / 8);
+  }
+
+  /** Memory for the requests of read tokens, which take none of {@link #requestBytes}. */
+  long readerBytes() {
+    return requestBytes / 4;
+  }
 }

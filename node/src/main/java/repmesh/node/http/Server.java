@@ -10,13 +10,12 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -38,12 +37,20 @@ final class Server implements Executor, AutoCloseable {
   /** Those over TLS that have shown no token. Each can tie up an answer by not reading it. */
   private final Lobby<Connection> strangers = new Lobby<>(Connection::hasHadItsChance);
 
+  /** The same on loopback, where an address tells nothing, oldest first. */
+  private final SequencedSet<Connection> localStrangers = new LinkedHashSet<>();
+
+  /** Those whose last token may only read. */
+  private final Set<Connection> readers = new LinkedHashSet<>();
+
   private final Limits limits;
   private final Budget requests;
+  private final Budget readersRequests;
 
   public Server(Limits limits) {
     this.limits = limits;
     this.requests = new Budget(limits.requestBytes());
+    this.readersRequests = new Budget(limits.readerBytes());
     everyTicks(1, () -> List.copyOf(connections).forEach(Connection::tick));
   }
 
@@ -114,23 +121,45 @@ final class Server implements Executor, AutoCloseable {
       channel.close();
       return;
     }
-    var connection =
-        new Connection(channel, router, limits, requests, statusSent, strangers::leave);
+    var connection = new Connection(channel, router, limits, statusSent, this::admit);
     connections.add(connection);
     channel
         .closeFuture()
         .addListener(_ -> {
           connections.remove(connection);
           strangers.leave(connection);
+          localStrangers.remove(connection);
+          readers.remove(connection);
         });
     if (https != null) {
       channel.pipeline().addLast(https.newHandler(channel.alloc()));
     }
-    channel.pipeline().addLast(new HttpRequestDecoder(), new HttpResponseEncoder(), connection);
+    connection.start();
     Connection loser =
-        https == null ? null : strangers.enter(connection, channel.remoteAddress().getAddress());
+        https == null
+            ? enterLocally(connection)
+            : strangers.enter(connection, channel.remoteAddress().getAddress());
     if (loser != null) {
       loser.drop();
     }
+  }
+
+  /** Returns the connection to close for lack of room. */
+  private @Nullable Connection enterLocally(Connection newcomer) {
+    localStrangers.add(newcomer);
+    return localStrangers.size() > limits.lesserConnections() ? localStrangers.removeFirst() : null;
+  }
+
+  /** Read tokens have connections and memory of their own, and take none from the sensor. */
+  private Budget admit(Connection connection, Access access) {
+    if (access != Access.READ) {
+      readers.remove(connection);
+    } else if (readers.add(connection) && readers.size() > limits.lesserConnections()) {
+      readers.remove(connection);
+      throw Problem.unavailable("Too many connections with a read token are open. Close some.");
+    }
+    strangers.leave(connection);
+    localStrangers.remove(connection);
+    return access == Access.READ ? readersRequests : requests;
   }
 }

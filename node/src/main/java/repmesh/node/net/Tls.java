@@ -52,7 +52,7 @@ public final class Tls {
     SSLEngine engine = context.createSSLEngine();
     engine.setUseClientMode(dialling);
     engine.setSSLParameters(parameters());
-    var handler = new SslHandler(engine, worker);
+    var handler = new MeteredTls(engine, worker);
     handler.setHandshakeTimeoutMillis(0);
     return handler;
   }

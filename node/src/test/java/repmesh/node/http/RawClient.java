@@ -7,6 +7,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.Map;
@@ -69,6 +70,14 @@ public final class RawClient implements AutoCloseable {
   public RawClient send(String text) throws IOException {
     socket.getOutputStream().write(text.getBytes(UTF_8));
     return this;
+  }
+
+  boolean hasInput() {
+    try {
+      return in.available() > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void finishSending() throws IOException {

@@ -83,6 +83,38 @@ class HostilePeerTest {
   }
 
   @Test
+  void aFloodOfKeyUpdatesClosesTheLinkEvenWithFramesBetween() throws Exception {
+    RawPeer peer = mesh.linkAs(2, victim);
+    peer.tls().startHandshake();
+    peer.send(HELLO);
+    eventually(() -> victim.from(2).contains(HELLO));
+
+    try {
+      for (int i = 0; i < 200; i++) {
+        peer.tls().startHandshake();
+        peer.send(HELLO);
+      }
+    } catch (IOException _) {
+      // It has been closed already.
+    }
+
+    peer.framesUntilClosed();
+    assertThat(victim.count("links_closed_for_cause_total")).isOne();
+    assertHonestPeerGetsThrough();
+  }
+
+  @Test
+  void aHelloInTinyRecordsIsCutShort() throws Exception {
+    var stranger = mesh.keep(new BareTlsClient(victim.address()));
+
+    stranger.trickleHello(200);
+
+    stranger.awaitClose();
+    assertThat(victim.count("links_closed_for_cause_total")).isOne();
+    assertHonestPeerGetsThrough();
+  }
+
+  @Test
   void aMessageThatTheCoreFailsOnClosesOnlyThatLink() throws Exception {
     var recording = victim.onMessage;
     victim.onMessage =
