@@ -1,0 +1,97 @@
+"""What must and must not be blocked, worked out from the clients' record alone, by docs/decisions.md.
+
+A verdict was stamped somewhere between its first sending and its acknowledgement. So each quorum has an earliest certain
+time (from acknowledged honest verdicts at 21%) and a latest possible one (from all that was sent, with every hostile peer for it, at 20%).
+Between the two, either answer is right.
+"""
+import collections
+import math
+
+INF = float("inf")
+DUE = 10  # seconds, from the README's second promise
+SKEW = 1.5  # allowed between a stamp and this clock
+Vote = collections.namedtuple("Vote", "node stance hundredths sent acked reachable truthful")
+
+
+def quorum_time(votes, bar, life):
+    """The latest moment such that the votes within a life from then reach the bar. A vote is (stamp, other bound, node, weight)."""
+    def reached(chosen):
+        best, total = {}, 0
+        for count, (_, _, node, weight) in enumerate(chosen, 1):
+            total += max(0, weight - best.get(node, 0))
+            best[node] = max(weight, best.get(node, 0))
+            if total >= bar - 1e-6:
+                return count
+
+    votes = sorted(votes, reverse=True)
+    for k in range((reached(votes) or len(votes) + 1) - 1, len(votes)):
+        moment = votes[k][0]
+        if reached(vote for vote in votes if vote[0] >= moment and vote[1] <= moment + life):
+            return moment
+    return -INF
+
+
+def tenth_up(t):
+    return t if t == INF else math.ceil(t * 10) / 10
+
+
+class Reference:
+    """`spans` maps "block", "never", "lifted" and "expired" to the stretches of time in which a current node must agree."""
+
+    def __init__(self, votes, run):
+        self.votes, self.run = votes, run
+        possible = {stance: self.possible(stance) for stance in ("attack", "clear")}
+        certain = {stance: self.certain(stance) for stance in ("attack", "clear")}
+        lasts = run.life + run.hold
+        self.may_block_from = next((t for t, _ in possible["attack"]), INF)
+        self.may_clear_from = next((t for t, _ in possible["clear"]), INF)
+        self.crossed = next((t - DUE for t, _ in certain["attack"]), INF)
+        self.may_expire_from = min((vote.sent for vote in votes), default=0) + lasts - SKEW
+        edges = {0, INF, *(t for steps in (*possible.values(), *certain.values()) for t, _ in steps)}
+        edges |= {at + lasts - SKEW for _, at in certain["attack"]} | {at + lasts + DUE + SKEW for _, at in possible["attack"]}
+        edges, self.spans = sorted(edges), collections.defaultdict(list)
+        for start, end in zip(edges, edges[1:]):
+            may, may_clear, sure, sure_clear = (max((at for t, at in steps if t <= start), default=-INF)
+                                                for steps in (*possible.values(), *certain.values()))
+            if may == -INF:
+                state = "never"
+            elif sure > may_clear + SKEW and start < sure + lasts - SKEW:
+                state = "block"
+            elif sure_clear > may + SKEW:
+                state = "lifted"
+            elif start >= may + lasts + DUE + SKEW:
+                state = "expired"
+            else:
+                continue
+            spans = self.spans[state]
+            spans.append((spans.pop()[0] if spans and spans[-1][1] == start else start, end))
+
+    def possible(self, stance):
+        """Steps (from when, latest possible time of a quorum), under any roster that has been in force."""
+        votes, steps = [vote for vote in self.votes if vote.stance == stance and vote.node not in self.run.hostile], []
+        for t in sorted({math.floor(vote.sent * 10) / 10 for vote in votes} | {roster["t0"] for roster in self.run.rosters}):
+            best = -INF
+            for roster in self.run.rosters:
+                if roster["t0"] <= t:
+                    bar = 20 * len(roster["seats"]) - 100 * len(self.run.hostile & roster["seats"])
+                    counted = [(v.acked, v.sent - SKEW, v.node, v.hundredths) for v in votes
+                               if v.node in roster["seats"] and v.sent < min(t + 0.1, roster["over"] + 30)]
+                    best = max(best, quorum_time(counted, bar, self.run.life) if bar > 0 else INF)
+            if best > (steps[-1][1] if steps else -INF):
+                steps.append((t, best))
+        return steps
+
+    def certain(self, stance):
+        """Steps (due from, earliest certain time of a quorum), under every roster that may have been in force meanwhile."""
+        votes, steps = [vote for vote in self.votes if vote.stance == stance and vote.truthful and vote.reachable < INF], []
+        for t in sorted({tenth_up(vote.reachable) for vote in votes} | {roster["t1"] + 1.1 for roster in self.run.rosters[1:]}):
+            live = [v for v in votes if v.reachable <= t < v.sent + self.run.life - DUE - SKEW]
+            best = min(quorum_time([(v.sent, v.acked + SKEW, v.node, v.hundredths * self.run.least_weight[v.node]) for v in live if v.node in roster["seats"]],
+                                   21 * len(roster["seats"]), self.run.life)
+                       for roster in self.run.rosters if roster["t0"] <= t + DUE + 2 and t - 1 <= roster["over"])
+            if best > (steps[-1][1] if steps else -INF):
+                steps.append((t + DUE, best))
+        return steps
+
+    def holds(self, state, t0, t1):
+        return any(start <= t0 and t1 < end for start, end in self.spans[state])
