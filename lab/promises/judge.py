@@ -144,11 +144,15 @@ class Judge:
             harmed[line["node"]].append((line["t"] - 2, INF))
         harmed = {i: merged(harmed[i]) for i in self.nodes}
         edges = sorted({t for spans in harmed.values() for span in spans for t in span} | {roster["t0"] for roster in self.rosters} | {INF})
-        no_majority = []
+        no_majority, too_few = [], []
         for start, end in zip(edges, edges[1:]):
             seats = self.seats_at(start)
-            if 2 * sum(not any(a <= start < b for a, b in harmed[i]) for i in seats - self.hostile) <= len(seats):
+            in_touch = sum(not any(a <= start < b for a, b in harmed[i]) for i in seats - self.hostile)
+            if 2 * in_touch <= len(seats):
                 no_majority.append((start, end))
+            if 2 * in_touch <= len(seats) + (len(seats) - 1) // 5:
+                too_few.append((start, end))
+        self.too_few_for_fresh = merged(too_few)
         self.apart = {i: merged(harmed[i] + no_majority) for i in self.nodes}
 
     def connected(self, node, t0, t1):
@@ -457,7 +461,13 @@ class Judge:
                 if view["state"] == "fresh":
                     self.fail("goes_stale", view["t0"], f"{self.where(node, view['t0'])} says fresh")
         tested["returns"] += sum(views[0]["t0"] < end < views[-1]["t0"] for _, end in self.apart[node]) if views else 0
-        for wrong, group in itertools.groupby(views, lambda view: view["state"] != "fresh" and self.connected(node, view["t0"], view["t1"])):
+
+        def may_be_stale(view):
+            """With (N + f) / 2 seats or fewer in touch. Being connected, it still owes every block and lift: see `bound`."""
+            return view["state"] == "stale" and touches(self.too_few_for_fresh, view["t0"], view["t1"])
+
+        self.rightly_stale += sum(may_be_stale(view) and self.connected(node, view["t0"], view["t1"]) for view in views)
+        for wrong, group in itertools.groupby(views, lambda view: view["state"] != "fresh" and self.connected(node, view["t0"], view["t1"]) and not may_be_stale(view)):
             if wrong:
                 group = list(group)
                 t, length = group[0]["t0"], group[-1]["t1"] - group[0]["t0"]
@@ -505,7 +515,7 @@ class Judge:
 
     def run(self):
         self.found.broken += [line["why"] for line in self.of["broken"]] + ["the run did not end"] * (not self.of["end"])
-        self.stale_lifts, delays = [], []
+        self.stale_lifts, self.rightly_stale, delays = [], 0, []
         self.judge_logs()
         self.judge_posting()
         self.judge_agreement({node: self.judge_views(node) for node in list(self.views)})
@@ -518,6 +528,8 @@ class Judge:
         self.found.notes.append(f"the checker's own worst lateness: {max((line['by'] for line in self.of['late']), default=0.05):.2f} s; faults: "
                                 + ", ".join(f"{count} {kind}" for kind, count in collections.Counter(f["kind"] for f in self.of["fault"]).items()))
         self.found.notes += [f"support shown for one cold accusation, and for a block accused by 50%: {line['support']}" for line in self.of["held_back"]]
+        if self.rightly_stale:
+            self.found.notes.append(f"held to their blocks alone: {self.rightly_stale} stale answers of connected nodes with too few seats in touch to be fresh")
         if self.stale_lifts:
             self.found.notes.append(f"not counted: {len(self.stale_lifts)} wrong lifts marked stale, such as {self.stale_lifts[0]}")
         return self.found
