@@ -40,6 +40,9 @@ final class NodeCommand implements Callable<Integer> {
   @Option(names = "--hostile", hidden = true, split = ",", paramLabel = "TRICK")
   private List<Trick> tricks = new ArrayList<>();
 
+  @Option(names = "--hostile-orders", hidden = true)
+  private boolean takesOrders;
+
   @Override
   public Integer call() throws IOException {
     Config loaded = Config.load(config);
@@ -47,7 +50,11 @@ final class NodeCommand implements Callable<Integer> {
       StartCheck.run(loaded);
       return 0;
     }
-    Node node = Node.start(loaded, tricks.isEmpty() ? Tap.NONE : new HostileTap(loaded, tricks));
+    Tap tap = tricks.isEmpty() && !takesOrders ? Tap.NONE : new HostileTap(loaded, tricks);
+    Node node = Node.start(loaded, tap);
+    if (takesOrders && tap instanceof HostileTap hostile) {
+      hostile.obey(System.in);
+    }
     if (Files.getPosixFilePermissions(config).contains(PosixFilePermission.OTHERS_READ)) {
       LOG.warn("every user can read the tokens in the config; run: chmod o-r {}", config);
     }

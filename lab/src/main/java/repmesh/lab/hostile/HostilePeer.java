@@ -16,6 +16,7 @@ public final class HostilePeer {
 
   private final Host real;
   private final Means means;
+  private final Orders orders;
   private final Route outward;
   private final Route inward;
 
@@ -24,8 +25,10 @@ public final class HostilePeer {
       Host real, Signer spareKey, Collection<Trick> tricks, Pact pact, Sockets sockets) {
     this.real = real;
     means = new Means(real, spareKey, pact, sockets);
-    Route out = means::send;
-    Route in = (peer, message) -> means.node().receive(peer, message);
+    orders = new Orders(means);
+    Route node = (peer, message) -> means.node().receive(peer, message);
+    Route out = (peer, message) -> orders.send(peer, message, means::send);
+    Route in = (peer, message) -> orders.receive(peer, message, node);
     for (Trick trick : tricks) {
       Tactic tactic = trick.tactic(means);
       Route outOnward = out;
@@ -56,6 +59,11 @@ public final class HostilePeer {
       default -> {}
     }
     inward.pass(peer, message);
+  }
+
+  /** Does as one line of a script says. */
+  public void obey(String order) {
+    orders.obey(order);
   }
 
   public void tick() {

@@ -1,5 +1,10 @@
 package repmesh.lab.hostile.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.BufferedReader;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -34,6 +39,15 @@ public final class HostileTap implements Tap {
   public HostileTap(Config config, List<Trick> tricks) {
     this.config = config;
     this.tricks = List.copyOf(tricks);
+  }
+
+  /** Once the node has started: takes orders, one to a line, until they end. */
+  public void obey(InputStream orders) {
+    Parts made = Objects.requireNonNull(parts);
+    var lines = new BufferedReader(new InputStreamReader(orders, UTF_8)).lines();
+    Thread.ofPlatform()
+        .daemon()
+        .start(() -> lines.forEach(line -> made.coreThread.execute(() -> made.peer.obey(line))));
   }
 
   @Override
