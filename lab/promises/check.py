@@ -2,6 +2,7 @@
 """Black-box check of the promises in docs/promise-list.md, on real nodes. Run it from a checkout's root.
 
   check.py                          the whole suite, on as many lanes as the cores allow
+  check.py directed                 the scenarios of directed.py, which the suite leaves out
   check.py list                     the scenarios
   check.py top-up slow --scaled     some scenarios; with --scaled, on the code paths of a large mesh
   check.py judge OUT/top-up-*       judges kept records again; --prefix P shows all that is known of P
@@ -27,14 +28,16 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 os.environ["PYTHONDONTWRITEBYTECODE"] = "1"
+import directed
 import judge
 import plant
+from directed_judge import DirectedJudge
 from scenarios import SCENARIOS, Play
 
 HERE = Path(__file__).resolve().parent
 DEFAULTS = dict(nodes=20, sites=5, liars=-1, tricks="", seed=1, seconds=130, life=600, hold=3600, rate=20.0, post_every=0.5, confirm_every=3.0,
                 look_every=0.4, hurry=6, weigh_every=5.0, story_every=1.5, copies_every=1.0, stagger=0.05, start_patience=90, start_grace=60,
-                drivers=1, warm_up=3, linger=14, relayed=False, jvm="", sample=0, cells=0, load=0)
+                drivers=1, warm_up=3, linger=14, relayed=False, jvm="", sample=0, cells=0, load=0, captives=0, preloaded=False)
 SCALED = dict(scaled=True)
 SUITE = [("stalls", SCALED), ("top-up", SCALED), ("top-up-restarts", SCALED), ("expiry", SCALED), ("starved", SCALED), ("slow", SCALED), ("cuts", SCALED), ("hostile", SCALED),
          ("mixed", SCALED), ("restarts", SCALED), ("roster", SCALED), ("lost-accusers", SCALED), ("disks", SCALED), ("partial-cuts", SCALED), ("cut-in-a-lift", SCALED),
@@ -74,7 +77,8 @@ def play_inside(plan):
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
 
     async def play():
-        await Play(plan, Path(plan.out), Path(plan.scratch)).run(SCENARIOS[plan.scenario][0])
+        script = SCENARIOS[plan.scenario][0]
+        await getattr(script, "stage", Play)(plan, Path(plan.out), Path(plan.scratch)).run(script)
         os._exit(0)
     asyncio.run(play())
 
@@ -110,7 +114,7 @@ def run_all(plans, options, scratch):
 
 def report(folder):
     try:
-        findings = judge.Judge(judge.load(folder)).run()
+        findings = DirectedJudge(judge.load(folder)).run()
     except Exception:  # the other runs must still be reported
         findings = judge.Findings()
         findings.broken.append(traceback.format_exc())
@@ -136,14 +140,16 @@ def main():
     if options.inside:
         return play_inside(argparse.Namespace(**json.loads(options.inside)))
     if verb == "list":
-        return print("\n".join(f"{name:14} {play.__doc__}" for name, (play, _) in SCENARIOS.items()))
+        return print("\n".join(f"{name:22} {play.__doc__}" for name, (play, _) in SCENARIOS.items()))
     if verb == "plant":
         return plant.prove([judge.load(folder) for folder in rest])
     if verb == "judge" and options.prefix:
-        return judge.Judge(judge.load(rest[0])).explain(options.prefix)
+        return DirectedJudge(judge.load(rest[0])).explain(options.prefix)
     if verb == "judge":
         results = [report(folder) for folder in rest]
     else:
+        if verb == "directed":
+            options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is directed.Directed]
         if unknown := set(options.words) - set(SCENARIOS):
             parser.error(f"no such scenario: {', '.join(unknown)}")
         plans = [plan_of(name, preset, options) for name, preset in [(name, {}) for name in options.words] or SUITE]

@@ -23,7 +23,8 @@ RULES = {
     "weights_hold": "lists of reporters", "liars_fall": "lists of reporters after liars were caught",
     "goes_stale": "answers after 30 s of a cut", "local_decisions": "verdicts of 0.95 after 30 s of a cut",
     "no_stale_confirmation": "confirmations after 30 s of a cut", "returns": "returns of a node from a fault",
-    "events_match": "copies kept from events", "no_crash": "starts of a process"}
+    "events_match": "copies kept from events", "no_crash": "starts of a process",
+    "says_unready": "probes of a node whose disk has long failed"}
 STALE_AFTER = 30
 MILD_DELAY = 0.6  # each way. With more, or short of CPU, a node is held only to what it says when fresh
 
