@@ -198,6 +198,26 @@ class OperatorTest {
   }
 
   @Test
+  void theLogOfAGuestIsShownAfterItsSponsorHasANewKey() throws IOException {
+    startAll();
+    prepare("guest", "invitation_file=invitation");
+    String invite = "guest invite ./invitation --config ./a.toml --name guest --key " + id("guest");
+    await().atMost(Duration.ofSeconds(30)).until(() -> run(invite).status() == 0);
+    start("guest");
+    String report = "report 198.51.100.0/24 --category scan --confidence 0.8 --config ./guest.toml";
+    await().atMost(Duration.ofSeconds(30)).until(() -> run(report).status() == 0);
+    run("roster fetch ./next --config ./b.toml").succeeds();
+    run("key new ./a2.key").succeeds();
+    run("roster rotate ./next --name a --key " + id("a2")).succeeds();
+    sign("next");
+    run("roster publish ./next --config ./b.toml").succeeds();
+
+    assertThat(run("log %s --limit 1 --config ./b.toml".formatted(id("guest"))).succeeds().out())
+        .contains("198.51.100.0/24");
+    run("log %s --config ./b.toml".formatted(id("e1"))).failsWith(1, "No reporter");
+  }
+
+  @Test
   void aClientOnAnotherMachineChecksTheCertificateAndItsTokenLimitsIt() throws IOException {
     String address = freeAddress();
     reserved.getLast().close();

@@ -2,6 +2,7 @@ package repmesh.cli.operate;
 
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.Locale;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -15,7 +16,6 @@ import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Progress;
 import repmesh.cli.print.Result;
 import repmesh.cli.print.Show;
-import repmesh.node.config.RosterFile;
 import tools.jackson.databind.JsonNode;
 
 /** {@code repmesh log}: what a reporter has said. Entries are printed as they come. */
@@ -68,8 +68,12 @@ public final class LogCommand implements Callable<Integer> {
     if (limit < 1 || (fromSeq != null && fromSeq < 1)) {
       throw new ParameterException(command.commandLine(), "--from and --limit are from 1 up.");
     }
-    if (who != null && isRetiredKey(who)) {
-      print(who, fromSeq != null ? fromSeq : 1, all ? Long.MAX_VALUE : limit, 0);
+    if (who != null && isUnlisted(who)) {
+      print(
+          who.toLowerCase(Locale.ROOT),
+          fromSeq != null ? fromSeq : 1,
+          all ? Long.MAX_VALUE : limit,
+          0);
       return 0;
     }
     JsonNode reporter =
@@ -82,11 +86,13 @@ public final class LogCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** The list of reporters leaves such a key out, so the end of its log is not known. */
-  private boolean isRetiredKey(String id) throws IOException, InterruptedException {
-    return id.matches("[0-9a-f]{64}")
-        && RosterFile.parse(node.get("/v1/roster")).roster().rows().stream()
-            .anyMatch(row -> row.retired() && row.key().toString().equals(id));
+  /** Retired keys and their guests are not listed, so the end of such a log is not known. */
+  private boolean isUnlisted(String id) throws IOException, InterruptedException {
+    return id.matches("[0-9a-fA-F]{64}")
+        && node.getJson("/v1/reporters")
+            .required("reporters")
+            .valueStream()
+            .noneMatch(reporter -> reporter.required("id").asString().equalsIgnoreCase(id));
   }
 
   /** A log that is being written has no end, so this stops once it has passed {@code lastSeq}. */
