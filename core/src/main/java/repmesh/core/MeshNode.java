@@ -335,12 +335,17 @@ public final class MeshNode implements Inbox {
         self.reporter(),
         condition(),
         freshness.status(),
-        author.isWritable(),
+        author.isWritable() && !author.hasAnotherLog() && !self.reporter().retired(),
         self.clockErrorMillis(),
         registry.forked(),
         self.disk().failure(),
         repair.status(),
         self.counts());
+  }
+
+  /** See {@link Author#hasAnotherLog}. */
+  public boolean hasAnotherLog() {
+    return author.hasAnotherLog();
   }
 
   /** The search for the end of this node's own log, for as long as it keeps it from writing. */
@@ -431,6 +436,8 @@ public final class MeshNode implements Inbox {
                 .count()
             >= Roster.MIN_SEATS,
         "fewer than 3 of its seats count now; retire the old seats once the new ones count");
+    // Not for a roster from a peer: nodes that knew different guests would keep different rosters.
+    self.directory().checkSeatsNoGuest(next.roster());
     registry.enrol(next);
     registry.save();
     self.disk().sync(() -> done.accept(next));

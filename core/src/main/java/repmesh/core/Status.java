@@ -11,7 +11,7 @@ import repmesh.core.sync.SyncStatus;
 /**
  * A node at a glance.
  *
- * @param writable whether its own tail is settled, so that it can log entries
+ * @param writable whether it can log entries: its own tail is settled, and its key may write
  * @param clockErrorMillis how far its machine's clock is from the mesh's
  * @param forked the numbers of the reporters that are proven to have forked
  * @param counts named totals since the start, such as {@code pages_sealed}

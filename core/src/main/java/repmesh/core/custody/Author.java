@@ -95,6 +95,12 @@ public final class Author {
     return recovery == null && self.disk().failure() == null;
   }
 
+  /** Whether this key has a log under another number. A second would reuse its entries' names. */
+  public boolean hasAnotherLog() {
+    return last.number() == 0
+        && self.directory().hasAnotherLog(self.number(), log -> vault.highest(log) > 0);
+  }
+
   /** The search for the end of this node's log, while it goes on. */
   public Optional<Recovery> recovery() {
     return Optional.ofNullable(recovery);
@@ -116,6 +122,8 @@ public final class Author {
       withdrawConfirmations();
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
+    } else if (hasAnotherLog()) {
+      post.answer(new Outcome.NotDurable("this node's key has another log, so it needs a new key"));
     } else if (keys.answerAsRetry(post, acknowledgements)) {
       return false;
     } else if (waitMillis > 0) {
@@ -130,7 +138,7 @@ public final class Author {
   /** Drafts a page if one is due, and returns the uptime at which the next may be. */
   public long poll() {
     // An island can have a member in most cells, but a recovery need not hear from any of it.
-    if (drafting != null || !isWritable() || probes.isOnAnIsland()) {
+    if (drafting != null || !isWritable() || hasAnotherLog() || probes.isOnAnIsland()) {
       return Long.MAX_VALUE;
     }
     boolean hasEntries = outbox.entries() > 0;

@@ -163,6 +163,7 @@ public final class Witness {
             || isOfALaterLife(held, draft.incarnation());
     if (draft.header().reporter() != author
         || isBarred(author)
+        || (number == 1 && self.directory().hasAnotherLog(author, recent::hasAny))
         || (!fenced && isOlder(draft, held))
         || !draft.page().isWellFormed()) {
       return;

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,9 @@ public final class Directory {
   private final Reporter[] rows;
 
   private final Map<Key, Reporter> byKey = new TreeMap<>();
+
+  /** Only the keys that have several numbers. */
+  private final Map<Key, List<Reporter>> sharingAKey = new TreeMap<>();
 
   public Directory(Roster roster) {
     this(roster, Profile.STANDARD);
@@ -58,7 +62,12 @@ public final class Directory {
     var guests = new ArrayList<Reporter>();
     for (Invitation invitation : invitations.values()) {
       guests.add(guest(invitation, seatNames));
-      byKey.putIfAbsent(invitation.key(), guests.getLast());
+      Reporter first = byKey.putIfAbsent(invitation.key(), guests.getLast());
+      if (first != null) {
+        sharingAKey
+            .computeIfAbsent(first.key(), _ -> new ArrayList<>(List.of(first)))
+            .add(guests.getLast());
+      }
     }
     guests.stream().sorted(Comparator.comparingInt(Reporter::number)).forEach(this::list);
   }
@@ -137,6 +146,35 @@ public final class Directory {
 
   public @Nullable Reporter find(Key key) {
     return byKey.get(key);
+  }
+
+  /**
+   * Every number that the key has been given, with that of {@link #find} first. Any seat can invite
+   * any key, so only a page that the key has signed shows which log is its own.
+   */
+  public List<Reporter> withKey(Key key) {
+    Reporter first = find(key);
+    return first == null
+        ? List.of()
+        : Collections.unmodifiableList(sharingAKey.getOrDefault(key, List.of(first)));
+  }
+
+  /** Whether the reporter's key has begun a log under another number. */
+  public boolean hasAnotherLog(int number, IntPredicate hasBegun) {
+    return withKey(get(number).key()).stream()
+        .anyMatch(other -> other.number() != number && hasBegun.test(other.number()));
+  }
+
+  /** Throws {@link RefusedException} if a row that is new in the roster has a guest's key. */
+  public void checkSeatsNoGuest(Roster next) {
+    for (Reporter row : next.rows()) {
+      Reporter known = find(row.key());
+      if (known != null && known.isGuest()) {
+        throw new RefusedException(
+            "%s has the key of %s, a guest of %s, and a key has only one log; give the seat a new key"
+                .formatted(row.name(), known.name(), get(known.sponsor()).name()));
+      }
+    }
   }
 
   /** Who a node with this key is. Throws {@link RefusedException} if it may not run. */

@@ -130,6 +130,11 @@ public final class RecentNews {
     }
   }
 
+  /** Whether any page of the log is here. */
+  public boolean hasAny(int reporter) {
+    return highest(reporter) > 0;
+  }
+
   private long highest(int reporter) {
     return Math.max(ring.highest(reporter), vault.highest(reporter));
   }

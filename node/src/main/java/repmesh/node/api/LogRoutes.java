@@ -1,13 +1,18 @@
 package repmesh.node.api;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
 import repmesh.core.log.Entry;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.Reporter;
 import repmesh.node.http.Answer;
@@ -95,29 +100,72 @@ final class LogRoutes {
   }
 
   private CompletableFuture<Answer> read(Request request) {
-    Key key = Fields.parse("id", request.subject(), Key::parse);
+    Function<Directory, List<Reporter>> named = named(request.subject());
     long fromSeq = request.positiveNumber("from", 1);
     int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", DEFAULT_LIMIT));
     boolean local = request.flag("local");
     return entriesBeingRead
-        .pass(limit, () -> fetch(key, fromSeq, limit, local))
+        .pass(
+            limit,
+            () ->
+                core.ask(node -> named.apply(node.directory()))
+                    .thenCompose(logs -> choose(logs, local))
+                    .thenCompose(log -> fetch(log, fromSeq, limit, local)))
         .thenApply(this::list);
   }
 
-  private CompletableFuture<Reading> fetch(Key key, long fromSeq, int limit, boolean local) {
-    return core.await((node, done) -> {
-      Reporter reporter = node.directory().find(key);
-      if (reporter == null) {
-        throw new Problem(404, "No reporter has the id " + key + ". See /v1/reporters.");
-      }
-      node.read(reporter.number(), fromSeq, limit, local, done);
-    });
+  /** The logs that an id, or a reporter's number, may name. */
+  private static Function<Directory, List<Reporter>> named(String subject) {
+    if (subject.matches("[0-9]{1,6}")) {
+      return directory -> Stream.ofNullable(directory.find(Integer.parseInt(subject))).toList();
+    }
+    Key key = Fields.parse("id", subject, Key::parse);
+    return directory -> directory.withKey(key);
+  }
+
+  private CompletableFuture<Reporter> choose(List<Reporter> logs, boolean local) {
+    if (logs.isEmpty()) {
+      throw new Problem(404, "No reporter has that id. See /v1/reporters.");
+    }
+    return logs.size() == 1 ? completedFuture(logs.getFirst()) : firstBegun(logs, 0, local);
+  }
+
+  /** A key that was given several numbers writes under one, so the others must not hide it. */
+  private CompletableFuture<Reporter> firstBegun(List<Reporter> logs, int index, boolean local) {
+    if (index == logs.size()) {
+      return completedFuture(logs.getFirst());
+    }
+    Reporter log = logs.get(index);
+    return hasBegun(log, local)
+        .thenCompose(begun -> begun ? completedFuture(log) : firstBegun(logs, index + 1, local));
+  }
+
+  private CompletableFuture<Boolean> hasBegun(Reporter log, boolean local) {
+    return core.ask(node -> node.lastPage(log.number()) > 0)
+        .thenCompose(isFollowed ->
+            isFollowed
+                ? completedFuture(true)
+                : fetch(log, 1, 1, local).thenApply(LogRoutes::hasEntries));
+  }
+
+  private static boolean hasEntries(Reading reading) {
+    return switch (reading) {
+      case Reading.Unavailable(String reason) -> throw unavailable(reason);
+      case Reading.Entries found -> !found.entries().isEmpty();
+    };
+  }
+
+  private CompletableFuture<Reading> fetch(Reporter log, long fromSeq, int limit, boolean local) {
+    return core.await((node, done) -> node.read(log.number(), fromSeq, limit, local, done));
+  }
+
+  private static Problem unavailable(String reason) {
+    return Problem.unavailable("The entries cannot be fetched now: " + reason + ".");
   }
 
   private Answer list(Reading reading) {
     return switch (reading) {
-      case Reading.Unavailable(String reason) ->
-          Problem.unavailable("The entries cannot be fetched now: " + reason + ".").toAnswer();
+      case Reading.Unavailable(String reason) -> unavailable(reason).toAnswer();
       case Reading.Entries(long firstSeq, List<Entry> entries) -> {
         var seq = new AtomicLong(firstSeq);
         yield Listing.answer(

@@ -43,6 +43,7 @@ final class StatusRoutes {
       Directory directory,
       List<Roll.Seat> listed,
       Optional<String> waitsFor,
+      boolean hasAnotherLog,
       double sharedErrors) {
     Glance(MeshNode node) {
       this(
@@ -50,6 +51,7 @@ final class StatusRoutes {
           node.directory(),
           Roll.listed(node),
           node.recovery().map(Recovery::waitsFor),
+          node.hasAnotherLog(),
           node.sharedErrors());
     }
   }
@@ -104,6 +106,11 @@ final class StatusRoutes {
     out.writeArrayPropertyStart("warnings");
     enforcers.warnings().forEach(out::writeString);
     warnings(status, directory.roster()).forEach(out::writeString);
+    if (at.hasAnotherLog) {
+      out.writeString(
+          "This node takes no verdicts, since its key already has a log as a guest. Give it a new"
+              + " key: for a seat, with `repmesh roster rotate`.");
+    }
     at.waitsFor
         .map(
             "This node takes no verdicts, since %s. Start those, or see `repmesh recover --help`."

@@ -15,7 +15,7 @@ export function showHealth(mesh, status) {
       `${percent(mesh.heard_credibility)}, needs ${percent(status.threshold)}`),
     check(age != null && age <= LATE_NEWS_MS, "bad", "News", age == null ? "none yet" : `${duration(age)} old`),
     check(!status.partial, "warn", "Evidence", status.partial ? "partial" : "whole"),
-    check(status.writable, "bad", "Own log", status.writable ? "takes entries" : "waits for more seats"),
+    check(status.writable, "bad", "Own log", status.writable ? "takes entries" : "takes no entries"),
     check(!status.disk_failure, "bad", "Disk", status.disk_failure ? "has failed" : "works"),
     check(status.repaired, "warn", "Repair",
       status.repaired ? "done" : status.logs_to_repair ? `${count(status.logs_to_repair)} logs to go` : "waits"),

@@ -116,6 +116,26 @@ final class SmallMesh implements AutoCloseable {
     running.put(seat, Node.start(configs.get(seat), new ClockAndDiskTap(seat)));
   }
 
+  /** Starts a node that is no founder, with the files that its index names. */
+  void start(int index, Path folder, @Nullable Path invitation) throws IOException {
+    Config like = configs.getFirst();
+    var config =
+        new Config(
+            folder.resolve("key-" + index),
+            like.rosterFile(),
+            invitation,
+            folder.resolve("data-" + index),
+            new InetSocketAddress("127.0.9." + (index + 1), 0),
+            like.apiListen(),
+            null,
+            like.apiTokens(),
+            like.rules(),
+            List.of(),
+            folder.resolve("allowlist-" + index),
+            like.enforcing());
+    running.put(index, Node.start(config, new ClockAndDiskTap(index)));
+  }
+
   /** Returns when all are fresh. */
   void startAll() throws IOException {
     for (int seat = 0; seat < configs.size(); seat++) {
