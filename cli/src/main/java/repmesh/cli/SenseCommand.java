@@ -150,7 +150,9 @@ final class SenseCommand implements Callable<Integer> {
   }
 
   private Feed feed(Outlet outlet) throws IOException {
-    return file.equals(STDIN) ? Feed.of(System.in) : Feed.open(file, follow, outlet.bookmark());
+    return file.equals(STDIN)
+        ? Feed.of(System.in)
+        : Feed.open(file, follow, outlet.bookmark(), this::note);
   }
 
   /** By default, one for each pair of a log and a node. */

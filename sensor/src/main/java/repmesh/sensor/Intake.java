@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.follow.Lines;
 import repmesh.sensor.read.BadLine;
 import repmesh.sensor.read.Format;
@@ -24,30 +26,46 @@ final class Intake {
   /** As lines are decoded, a character to a byte. */
   private static final String BYTE_ORDER_MARK = new String("\uFEFF".getBytes(UTF_8), ISO_8859_1);
 
-  private final Format format;
-
-  private final Networks networks;
   private final Detectors detectors;
   private final Consumer<String> notes;
-  private LogReader reader;
+
+  /** One for all files: a writer whose file is rotated need not write its header again. */
+  private final LogReader reader;
+
+  /** The header at the bookmark, until the replay is over. That may pass by an older one. */
+  private @Nullable String savedHeader;
+
   private long records;
   private long badLines;
   private long oldRecords;
 
   Intake(Format format, Networks networks, Detectors detectors, Consumer<String> notes) {
-    this.format = format;
-    this.networks = networks;
     this.detectors = detectors;
     this.notes = notes;
     reader = format.reader(networks.home()::covers);
+  }
+
+  /** Takes the columns from where an earlier run stopped. */
+  void resume(@Nullable Bookmark from) {
+    savedHeader = from == null ? null : from.header();
+    if (savedHeader != null) {
+      readHeader(savedHeader);
+    }
+  }
+
+  /** Where to resume after the lines that were read last. */
+  @Nullable Bookmark bookmarkAfter(Lines lines) {
+    Bookmark after = lines.after();
+    return after == null ? null : after.withHeader(reader.header());
   }
 
   /**
    * Returns the entries that the lines give, passing over records from before {@code sinceMillis}.
    */
   List<Entry> read(Lines lines, long sinceMillis) {
-    if (lines.firstNumber() == 1) {
-      reader = format.reader(networks.home()::covers);
+    if (savedHeader != null && !lines.isReplay()) {
+      readHeader(savedHeader);
+      savedHeader = null;
     }
     int counted = lines.isReplay() ? 0 : 1;
     Consumer<Sighting> out =
@@ -91,6 +109,14 @@ final class Intake {
 
   long oldRecords() {
     return oldRecords;
+  }
+
+  private void readHeader(String line) {
+    try {
+      reader.read(line, _ -> {});
+    } catch (BadLine _) {
+      // The earlier run read another format.
+    }
   }
 
   private static String withoutMark(String line) {

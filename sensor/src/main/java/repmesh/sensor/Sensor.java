@@ -40,6 +40,7 @@ public final class Sensor {
     this.outlet = outlet;
     detectors = new Detectors(networks);
     intake = new Intake(format, networks, detectors, notes);
+    intake.resume(outlet.bookmark());
   }
 
   /** Reads to the end with no node, whatever the records' age. */
@@ -77,7 +78,7 @@ public final class Sensor {
           long sinceMillis = oldestMillis.applyAsLong(System.currentTimeMillis());
           List<Entry> entries = intake.read(lines, sinceMillis);
           count(entries);
-          outlet.add(entries, lines.after());
+          outlet.add(entries, intake.bookmarkAfter(lines));
         }
         tick();
       }

@@ -7,6 +7,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,20 +16,25 @@ public interface Feed extends Closeable {
   /** Waits for more lines. Null at the end. */
   @Nullable Lines next() throws IOException, InterruptedException;
 
-  /**
-   * Only a plain file can be followed or resumed. A pipe, or a name ending in .gz, is read once.
-   */
   static Feed open(Path file, boolean follow, @Nullable Bookmark from) throws IOException {
+    return open(file, follow, from, _ -> {});
+  }
+
+  /**
+   * A file can be resumed, and followed unless its name ends in .gz. A pipe is read once. {@code
+   * notes} hears of records that may have been skipped.
+   */
+  static Feed open(Path file, boolean follow, @Nullable Bookmark from, Consumer<String> notes)
+      throws IOException {
     try {
       if (Files.isDirectory(file)) {
         throw new IOException(file + " is a folder; name a log in it");
       }
-      if (file.toString().endsWith(".gz")) {
-        return of(new GZIPInputStream(Files.newInputStream(file)));
+      if (Files.isRegularFile(file)) {
+        return new Tail(file, follow, from, notes);
       }
-      return Files.isRegularFile(file)
-          ? new Tail(file, follow, from)
-          : of(Files.newInputStream(file));
+      InputStream in = Files.newInputStream(file);
+      return of(file.toString().endsWith(OpenLog.COMPRESSED) ? new GZIPInputStream(in) : in);
     } catch (NoSuchFileException e) {
       throw new IOException("there is no file " + file, e);
     } catch (AccessDeniedException e) {

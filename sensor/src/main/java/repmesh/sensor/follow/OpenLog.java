@@ -16,9 +16,12 @@ final class OpenLog implements Closeable {
   /** How much is read again after a restart, so that the detectors know what came just before. */
   static final long REPLAY_BYTES = 32 << 20;
 
-  private static final int CHECKED_BYTES = 1024;
+  static final int CHECKED_BYTES = 1024;
+
+  static final String COMPRESSED = ".gz";
 
   private final FileChannel channel;
+  private final @Nullable GzipContent gzip;
   private final Splitter splitter = new Splitter();
   private final ByteBuffer piece = ByteBuffer.allocate(Splitter.PIECE_BYTES);
   private Bookmark mark;
@@ -28,6 +31,7 @@ final class OpenLog implements Closeable {
   OpenLog(Path file) throws IOException {
     mark = new Bookmark(keyOf(file), 0, 0, 0);
     channel = FileChannel.open(file);
+    gzip = file.toString().endsWith(COMPRESSED) ? new GzipContent(channel) : null;
   }
 
   static String keyOf(Path file) throws IOException {
@@ -38,18 +42,43 @@ final class OpenLog implements Closeable {
     return mark.fileKey();
   }
 
-  /** Goes on from the bookmark if this file holds what was read then, and says whether it does. */
-  boolean resume(Bookmark from) throws IOException {
+  /**
+   * Goes on from the bookmark if this file holds what was read then, and says whether it does.
+   *
+   * @param withReplay only for detectors that have not seen those lines, or they would count twice
+   */
+  boolean resume(Bookmark from, boolean withReplay) throws IOException {
     boolean fits = holds(from);
     if (fits) {
-      mark = new Bookmark(key(), from.offsetBytes(), from.lines(), from.checksum());
+      mark =
+          new Bookmark(
+              key(), from.offsetBytes(), from.lines(), from.checksum(), from.headChecksum(), null);
+      positionBytes = withReplay ? 0 : from.offsetBytes();
     }
     return fits;
   }
 
-  /** Whether the file was emptied in place, even if it has grown again since. */
-  boolean wasOverwritten() throws IOException {
-    return !holds(mark);
+  /** Whether the file was emptied in place since that mark, even if it has grown again. */
+  boolean wasOverwritten(Bookmark earlier) throws IOException {
+    return gzip == null && !holds(earlier);
+  }
+
+  /** Whether it begins like the file of the bookmark. It may be shorter than that was. */
+  boolean beginsLike(Bookmark place) throws IOException {
+    Long head = place.headChecksum();
+    return head == null
+        ? gzip == null && holds(place)
+        : head == checksum(Math.min(CHECKED_BYTES, place.offsetBytes()));
+  }
+
+  /** Whether all of this is also at the start of the other file. */
+  boolean isStartOf(OpenLog other) throws IOException {
+    long size = channel.size();
+    return gzip == null && checksum(size) == other.checksum(size);
+  }
+
+  boolean holds(Bookmark place) throws IOException {
+    return place.checksum() >= 0 && checksum(place.offsetBytes()) == place.checksum();
   }
 
   Bookmark mark() {
@@ -103,26 +132,35 @@ final class OpenLog implements Closeable {
   }
 
   private int read(int mostBytes) throws IOException {
-    int length = channel.read(piece.clear().limit(mostBytes), positionBytes);
+    int length = read(piece.clear().limit(mostBytes), positionBytes);
     positionBytes += Math.max(0, length);
     return length;
+  }
+
+  private int read(ByteBuffer into, long fromBytes) throws IOException {
+    return gzip == null ? channel.read(into, fromBytes) : gzip.read(into, fromBytes);
   }
 
   private Lines advance(List<String> texts) throws IOException {
     long firstNumber = mark.lines() + 1;
     long offsetBytes = positionBytes - splitter.unfinishedBytes();
-    mark = new Bookmark(key(), offsetBytes, mark.lines() + texts.size(), checksum(offsetBytes));
+    Long head = mark.headChecksum();
+    if (head == null || mark.offsetBytes() < CHECKED_BYTES) {
+      head = checksum(Math.min(CHECKED_BYTES, offsetBytes));
+    }
+    mark =
+        new Bookmark(
+            key(), offsetBytes, mark.lines() + texts.size(), checksum(offsetBytes), head, null);
     return new Lines(texts, firstNumber, false, mark);
   }
 
-  private boolean holds(Bookmark place) throws IOException {
-    return channel.size() >= place.offsetBytes()
-        && checksum(place.offsetBytes()) == place.checksum();
-  }
-
+  /** Negative if the file ends before that. */
   private long checksum(long endBytes) throws IOException {
     var bytes = ByteBuffer.allocate((int) Math.min(CHECKED_BYTES, endBytes));
-    channel.read(bytes, endBytes - bytes.capacity());
+    read(bytes, endBytes - bytes.capacity());
+    if (bytes.hasRemaining()) {
+      return -1;
+    }
     var sum = new CRC32();
     sum.update(bytes.flip());
     return sum.getValue();

@@ -16,6 +16,11 @@ final class Splitter {
     var text = new String(bytes, 0, length, ISO_8859_1);
     var lines = new ArrayList<String>();
     int start = 0;
+    // A writer that does not append leaves a hole at the start of a file that was emptied under it.
+    while (unfinished.isEmpty() && start < length && bytes[start] == 0) {
+      start++;
+      unfinishedBytes++;
+    }
     for (int end = text.indexOf('\n'); end >= 0; end = text.indexOf('\n', start)) {
       if (unfinishedBytes == 0) {
         lines.add(text.substring(start, end));

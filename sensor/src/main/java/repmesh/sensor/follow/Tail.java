@@ -1,32 +1,53 @@
 package repmesh.sensor.follow;
 
+import java.io.EOFException;
 import java.io.IOException;
-import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
+import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
+import repmesh.sensor.follow.RotatedFiles.Neighbour;
 
-/** The lines written under one name, across rotations by renaming or by copying and emptying. */
+/**
+ * The lines written under one name, each once, across rotations by renaming or by copying and
+ * emptying. It reads the file that it was in to its end, then each that was rotated since, and then
+ * the present one.
+ */
 final class Tail implements Feed {
   private static final Duration POLL = Duration.ofMillis(50);
 
+  /** How often the folder is searched while the present file is empty. */
+  private static final Duration SEARCH = Duration.ofSeconds(1);
+
   private final Path file;
   private final boolean follow;
+  private final Consumer<String> notes;
   private OpenLog log;
 
-  Tail(Path file, boolean follow, @Nullable Bookmark from) throws IOException {
+  /** Where reading stopped, once nothing more is to be had from {@link #log}. */
+  private @Nullable Bookmark spentAt;
+
+  private long searchedNanos = System.nanoTime() - SEARCH.toNanos();
+  private long caughtUpNanos = searchedNanos;
+
+  Tail(Path file, boolean follow, @Nullable Bookmark from, Consumer<String> notes)
+      throws IOException {
     this.file = file;
     this.follow = follow;
+    this.notes = notes;
     log = new OpenLog(file);
-    if (from != null && !log.resume(from)) {
-      OpenLog rotated = findRotated(from);
-      if (rotated != null) {
-        log.close();
-        log = rotated;
+    if (from != null) {
+      OpenLog renamed =
+          log.key().equals(from.fileKey())
+              ? null
+              : RotatedFiles.open(file, files -> files.renamed(from));
+      if (renamed != null) {
+        resumeIn(renamed, from, true);
+      } else if (!log.resume(from, true)) {
+        resumeInCopy(from, true);
       }
     }
   }
@@ -34,22 +55,25 @@ final class Tail implements Feed {
   @Override
   public @Nullable Lines next() throws IOException, InterruptedException {
     while (true) {
-      if (log.wasOverwritten()) {
-        OpenLog copy = findRotated(log.mark());
-        switchTo(copy != null ? copy : new OpenLog(file));
-      }
-      // Asked before the read, so that nothing written to the old file meanwhile is left behind.
-      boolean isReplaced = isReplaced();
-      Lines lines = log.next();
-      if (lines == null && (isReplaced || !follow)) {
-        lines = log.finish();
-      }
+      Lines lines = read(false);
       if (lines != null) {
         return lines;
       }
-      if (isReplaced) {
-        switchTo(new OpenLog(file));
+      OpenLog finished = log;
+      OpenLog successor = isLive() ? null : openSuccessor();
+      // Again, so that nothing written to the old file meanwhile is left behind.
+      lines = successor != null || !follow ? read(true) : null;
+      if (lines != null || !finished.equals(log)) {
+        if (successor != null) {
+          successor.close();
+        }
+        if (lines != null) {
+          return lines;
+        }
+      } else if (successor != null) {
+        switchTo(successor);
       } else if (follow) {
+        caughtUpNanos = System.nanoTime();
         Thread.sleep(POLL);
       } else {
         return null;
@@ -62,42 +86,109 @@ final class Tail implements Feed {
     log.close();
   }
 
-  /** While the new file is empty, its writer may not have let go of the old one. */
-  private boolean isReplaced() throws IOException {
+  /** Checked after the read, since the file can be emptied at any moment. */
+  private @Nullable Lines read(boolean isLast) throws IOException {
+    while (spentAt == null) {
+      Bookmark before = log.mark();
+      try {
+        Lines lines = log.next();
+        lines = lines == null && isLast ? log.finish() : lines;
+        if (!log.wasOverwritten(before)) {
+          return lines;
+        }
+      } catch (ZipException | EOFException e) {
+        if (isLive()) {
+          throw e;
+        }
+        notes.accept("a rotated file is damaged, so its rest is skipped: " + e.getMessage());
+        spentAt = before;
+        return null;
+      }
+      resumeInCopy(before, false);
+    }
+    return null;
+  }
+
+  private void resumeInCopy(Bookmark from, boolean withReplay) throws IOException {
+    OpenLog copy = RotatedFiles.open(file, files -> files.find(from));
+    if (copy == null) {
+      spentAt = from;
+    } else {
+      resumeIn(copy, from, withReplay);
+    }
+  }
+
+  private void resumeIn(OpenLog rotated, Bookmark from, boolean withReplay) throws IOException {
+    switchTo(rotated);
     try {
-      return !OpenLog.keyOf(file).equals(log.key()) && Files.size(file) > 0;
+      spentAt = rotated.resume(from, withReplay) ? null : from;
+    } catch (ZipException | EOFException e) {
+      notes.accept("a rotated file is damaged, so its rest is skipped: " + e.getMessage());
+      spentAt = from;
+    }
+  }
+
+  private boolean isLive() throws IOException {
+    try {
+      return spentAt == null && OpenLog.keyOf(file).equals(log.key());
     } catch (NoSuchFileException _) {
       return false;
     }
   }
 
+  /** The present file is opened first, so that a rotation after that cannot put one before it. */
+  private @Nullable OpenLog openSuccessor() throws IOException {
+    OpenLog live = openUnlessEmpty();
+    if (live == null && follow && isRecent(searchedNanos)) {
+      return null;
+    }
+    searchedNanos = System.nanoTime();
+    Bookmark end = spentAt == null ? log.mark() : spentAt;
+    var isPlaced = new boolean[1];
+    OpenLog between =
+        RotatedFiles.open(
+            file,
+            files -> {
+              Neighbour finished = files.find(end);
+              isPlaced[0] = finished != null;
+              return finished == null ? null : files.after(finished);
+            });
+    if (between == null) {
+      if (live != null && !isPlaced[0] && !isRecent(caughtUpNanos)) {
+        notes.accept(
+            ("%s was rotated or replaced, and what was being read is not beside it, plain or as"
+                    + " .gz. Records from before the present file may be skipped")
+                .formatted(file));
+      }
+      return live;
+    }
+    // A copy of a file that has not been emptied yet.
+    if (live != null && between.isStartOf(live)) {
+      between.close();
+      return live;
+    }
+    if (live != null) {
+      live.close();
+    }
+    return between;
+  }
+
+  /** While the new file is empty, its writer may not have let go of the old one. */
+  private @Nullable OpenLog openUnlessEmpty() throws IOException {
+    try {
+      return Files.size(file) > 0 ? new OpenLog(file) : null;
+    } catch (NoSuchFileException _) {
+      return null;
+    }
+  }
+
+  private static boolean isRecent(long atNanos) {
+    return System.nanoTime() - atNanos < SEARCH.toNanos();
+  }
+
   private void switchTo(OpenLog next) throws IOException {
     log.close();
     log = next;
-  }
-
-  /** The same inode in the same folder, or else a copy whose name starts with the file's. */
-  private @Nullable OpenLog findRotated(Bookmark from) throws IOException {
-    List<Path> neighbours;
-    try (Stream<Path> all = Files.list(file.toAbsolutePath().getParent())) {
-      neighbours = all.filter(Files::isRegularFile).filter(Files::isReadable).toList();
-    } catch (AccessDeniedException _) {
-      return null;
-    }
-    for (Path other : neighbours) {
-      try {
-        if (OpenLog.keyOf(other).equals(from.fileKey())
-            || other.getFileName().toString().startsWith(file.getFileName().toString())) {
-          var candidate = new OpenLog(other);
-          if (candidate.resume(from)) {
-            return candidate;
-          }
-          candidate.close();
-        }
-      } catch (NoSuchFileException _) {
-        // It was compressed or removed just now.
-      }
-    }
-    return null;
+    spentAt = null;
   }
 }

@@ -1,7 +1,10 @@
 package repmesh.sensor.read;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.sensor.read.Flow.Fate;
 
 /** The project's own CSV, for generated traffic and for any source with no reader of its own. */
@@ -10,12 +13,14 @@ public final class FlowsReader implements LogReader {
   public static final String HEADER = "at_ms,src,dst,dst_port,state,packets,bytes,duration_ms";
 
   private Columns columns = new Columns(HEADER, ",", Map.of());
+  private @Nullable String header;
 
   FlowsReader() {}
 
   @Override
   public boolean read(String line, Consumer<Sighting> out) {
-    if (line.contains("at_ms")) {
+    if (isHeader(line)) {
+      header = line;
       columns = new Columns(line, ",", Map.of());
       return false;
     }
@@ -34,6 +39,23 @@ public final class FlowsReader implements LogReader {
             row.count("bytes"),
             row.count("duration_ms")));
     return true;
+  }
+
+  @Override
+  public @Nullable String header() {
+    return header;
+  }
+
+  /** An attacker may write a cell of a record, but cannot take its time out of it. */
+  private static boolean isHeader(String line) {
+    if (!line.contains("at_ms")) {
+      return false;
+    }
+    List<String> cells =
+        Stream.of(line.split(",")).map(cell -> cell.replace("\"", "").strip()).toList();
+    return cells.size() > 1
+        && cells.contains("at_ms")
+        && cells.stream().noneMatch(cell -> cell.matches("[0-9]+"));
   }
 
   private static Fate fate(String state) {

@@ -1,8 +1,9 @@
 package repmesh.sensor.read;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Reads the lines of one file, in order, and remembers its headers. */
+/** Reads the lines of one log, in order, and remembers its header until the next comes. */
 public interface LogReader {
   /**
    * Gives {@code out} what the line says, if anything. After a {@link BadLine} it reads on.
@@ -10,4 +11,9 @@ public interface LogReader {
    * @return whether the line ended a record, as opposed to a header or a part of one
    */
   boolean read(String line, Consumer<Sighting> out);
+
+  /** The line that named the columns now in use, if one did. */
+  default @Nullable String header() {
+    return null;
+  }
 }

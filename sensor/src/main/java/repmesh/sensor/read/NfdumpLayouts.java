@@ -57,6 +57,11 @@ final class NfdumpLayouts {
 
   private final StringBuilder object = new StringBuilder();
   private @Nullable Columns named;
+  private @Nullable String header;
+
+  @Nullable String header() {
+    return header;
+  }
 
   /** Tells whether the line ended a record. */
   boolean read(String line, Consumer<Row> out) {
@@ -75,6 +80,7 @@ final class NfdumpLayouts {
     }
     if (!isNumeric && CSV_HEADER.matcher(line).lookingAt()) {
       named = columns(line);
+      header = line;
       return false;
     }
     out.accept(line.contains("->") ? text(line) : csv(line));

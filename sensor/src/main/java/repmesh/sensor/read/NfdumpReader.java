@@ -36,6 +36,11 @@ final class NfdumpReader implements LogReader {
     return layouts.read(line.strip(), row -> record(row, out));
   }
 
+  @Override
+  public @Nullable String header() {
+    return layouts.header();
+  }
+
   private void record(Row row, Consumer<Sighting> out) {
     long startMillis = times.millis(row, "ts");
     long endMillis =

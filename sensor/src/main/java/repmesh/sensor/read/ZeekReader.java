@@ -34,11 +34,13 @@ final class ZeekReader implements LogReader {
 
   private final Times times = new Times(ZoneOffset.UTC);
   private @Nullable Columns columns;
+  private @Nullable String header;
 
   @Override
   public boolean read(String line, Consumer<Sighting> out) {
     if (line.startsWith("#")) {
       if (line.startsWith(FIELDS)) {
+        header = line;
         columns = new Columns(line.substring(FIELDS.length()), "\t", Map.of());
       }
       return false;
@@ -53,6 +55,11 @@ final class ZeekReader implements LogReader {
       throw new BadLine("it has no conn_state and no note; give a conn or a notice log");
     }
     return true;
+  }
+
+  @Override
+  public @Nullable String header() {
+    return header;
   }
 
   private Row row(String line) {

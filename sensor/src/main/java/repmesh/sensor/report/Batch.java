@@ -4,21 +4,28 @@ import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One request, fixed before it is first sent, so that every retry has the same key and body. */
-record Batch(String key, String path, String body, int size, long madeMillis) {
+/**
+ * One request, fixed before it is first sent, so that every retry has the same key and body.
+ *
+ * @param forgeable whether forged packets could have caused it. An older version did not save this.
+ */
+record Batch(
+    String key, String path, String body, int size, long madeMillis, @Nullable Boolean forgeable) {
   /** {@code entries} are all verdicts or all confirmations. */
-  static Batch of(List<Entry> entries, long nowMillis) {
+  static Batch of(List<Entry> entries, boolean forgeable, long nowMillis) {
     return new Batch(
         UUID.randomUUID().toString(),
         entries.getFirst().kind().isVerdict() ? "/v1/verdicts" : "/v1/confirmations",
         entries.stream().map(Batch::json).collect(Collectors.joining(",", "[", "]")),
         entries.size(),
-        nowMillis);
+        nowMillis,
+        forgeable);
   }
 
   static String json(Entry entry) {

@@ -25,9 +25,9 @@ final class Delivery {
   private long pauseMillis;
   private long dueMillis;
 
-  Delivery(Batch batch, boolean isForgeable) {
+  Delivery(Batch batch) {
     this.batch = batch;
-    this.isForgeable = isForgeable;
+    this.isForgeable = Boolean.TRUE.equals(batch.forgeable());
   }
 
   boolean isUnderWay() {

@@ -59,7 +59,7 @@ public final class Outbox implements Outlet {
     if (stateFile != null) {
       State saved = stateFile.read();
       bookmark = saved.bookmark();
-      saved.batches().forEach(batch -> deliveries.add(new Delivery(batch, false)));
+      saved.batches().forEach(batch -> deliveries.add(new Delivery(batch)));
     }
   }
 
@@ -156,7 +156,7 @@ public final class Outbox implements Outlet {
   private void batch(List<Entry> entries, boolean isForgeable, long nowMillis) {
     for (int from = 0; from < entries.size(); from += BATCH_ENTRIES) {
       int to = Math.min(entries.size(), from + BATCH_ENTRIES);
-      deliveries.add(new Delivery(Batch.of(entries.subList(from, to), nowMillis), isForgeable));
+      deliveries.add(new Delivery(Batch.of(entries.subList(from, to), isForgeable, nowMillis)));
     }
   }
 

@@ -105,6 +105,41 @@ class TailTest {
         .containsExactly(Lines.MAX_CHARS, 4);
   }
 
+  @Test
+  void aCopyThatLacksTheLastLinesIsNotReadAgain() throws Exception {
+    append("log", "x".repeat(2_000) + "\n");
+    Files.copy(log(), folder.resolve("log.1"));
+    Bookmark mark = readAfterWriting("late\n");
+    Files.writeString(log(), "new\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("new");
+  }
+
+  @Test
+  void aFileThatIsCopiedAndNotYetEmptiedIsReadOnce() throws Exception {
+    Bookmark mark = readAfterWriting("one\n");
+    Files.copy(log(), folder.resolve("log.2"));
+    Files.writeString(log(), "two\n");
+    Files.copy(log(), folder.resolve("log.1"));
+    assertThat(texts(readFrom(mark), false)).containsExactly("two");
+  }
+
+  @Test
+  void theHoleThatAWriterLeavesInAnEmptiedFileIsNoPartOfALine() throws Exception {
+    append("log", "\0".repeat(2 * Lines.MAX_CHARS) + "one\n");
+    assertThat(texts(readFrom(null), false)).containsExactly("one");
+  }
+
+  @Test
+  void aRotatedFileThatCannotBeFoundIsReported() throws Exception {
+    Bookmark mark = readAfterWriting("one\n");
+    Files.writeString(log(), "two\n");
+    var notes = new ArrayList<String>();
+    try (Feed feed = Feed.open(log(), false, mark, notes::add)) {
+      assertThat(next(feed).texts()).containsExactly("two");
+    }
+    assertThat(notes).singleElement().asString().contains("may be skipped");
+  }
+
   private Bookmark readAfterWriting(String text) throws Exception {
     append("log", text);
     return requireNonNull(readFrom(null).getLast().after());

@@ -1,0 +1,169 @@
+package repmesh.sensor.follow;
+
+import static repmesh.sensor.follow.OpenLog.COMPRESSED;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
+
+/** The files beside a log at one moment, and which of them it was rotated to, in what order. */
+final class RotatedFiles {
+  /** A larger number in a name is a date, which rises with time. A count of rotations falls. */
+  private static final int MOST_COUNT_DIGITS = 3;
+
+  private static final int MOST_TRIES = 20;
+
+  private final String liveName;
+
+  /** Newest first. */
+  private final List<Neighbour> neighbours = new ArrayList<>();
+
+  /** {@code name} has no ending for compression. */
+  record Neighbour(Path path, String name, String key, FileTime modified, long sizeBytes) {}
+
+  interface Search {
+    @Nullable Neighbour in(RotatedFiles files) throws IOException;
+  }
+
+  private RotatedFiles(Path live) throws IOException {
+    liveName = live.getFileName().toString();
+    var paths = new TreeSet<Path>();
+    try (Stream<Path> all = Files.list(live.toAbsolutePath().getParent())) {
+      all.forEach(paths::add);
+    } catch (AccessDeniedException _) {
+      return;
+    }
+    for (Path path : paths) {
+      String whole = path.getFileName().toString();
+      String name = whole.substring(0, whole.length() - (whole.endsWith(COMPRESSED) ? 3 : 0));
+      // Both are there while the one is being made from the other.
+      boolean isUnfinished = !name.equals(whole) && paths.contains(path.resolveSibling(name));
+      if (!whole.equals(liveName) && !isUnfinished && Files.isReadable(path)) {
+        var seen = Files.readAttributes(path, BasicFileAttributes.class);
+        if (seen.isRegularFile()) {
+          String key = String.valueOf(seen.fileKey());
+          neighbours.add(new Neighbour(path, name, key, seen.lastModifiedTime(), seen.size()));
+        }
+      }
+    }
+    neighbours.sort(Comparator.comparing(Neighbour::modified).thenComparing(this::rank).reversed());
+  }
+
+  /**
+   * Opens what the search finds. A rotation renames many files in turn, so a search that overlaps
+   * one is made again.
+   */
+  static @Nullable OpenLog open(Path live, Search search) throws IOException {
+    for (int tries = 1; tries <= MOST_TRIES; tries++) {
+      OpenLog opened = null;
+      try {
+        var files = new RotatedFiles(live);
+        Neighbour found = search.in(files);
+        opened = found == null ? null : new OpenLog(found.path);
+        if (tries == MOST_TRIES || files.keys().equals(new RotatedFiles(live).keys())) {
+          return opened;
+        }
+      } catch (NoSuchFileException _) {
+        // It was compressed or removed just now.
+      }
+      if (opened != null) {
+        opened.close();
+      }
+    }
+    return null;
+  }
+
+  /** The file of the bookmark itself, under another name. */
+  @Nullable Neighbour renamed(Bookmark mark) throws IOException {
+    for (Neighbour other : neighbours) {
+      if (other.key.equals(mark.fileKey()) && passes(other, log -> log.beginsLike(mark))) {
+        return other;
+      }
+    }
+    return null;
+  }
+
+  /** That, or else a copy of it, which may have been made before the bookmark's last lines. */
+  @Nullable Neighbour find(Bookmark mark) throws IOException {
+    Neighbour renamed = renamed(mark);
+    if (renamed != null || mark.offsetBytes() == 0) {
+      return renamed;
+    }
+    // Another log may have the same stem and the same header, but not the same records.
+    int dot = liveName.lastIndexOf('.');
+    boolean isDistinct = mark.offsetBytes() >= OpenLog.CHECKED_BYTES;
+    String start = isDistinct && dot > 0 ? liveName.substring(0, dot) : liveName;
+    var alike = new ArrayList<Neighbour>();
+    for (Neighbour other : neighbours) {
+      if (other.name.startsWith(start) && passes(other, log -> log.beginsLike(mark))) {
+        alike.add(other);
+      }
+    }
+    for (Neighbour other : alike) {
+      if (alike.size() == 1 || passes(other, log -> log.holds(mark))) {
+        return other;
+      }
+    }
+    return alike.isEmpty() ? null : alike.getFirst();
+  }
+
+  /** The next that was rotated after it, by both its name and its time, unless that is empty. */
+  @Nullable Neighbour after(Neighbour known) {
+    return neighbours.stream()
+        .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
+        .filter(other -> rank(other).compareTo(rank(known)) > 0)
+        .filter(other -> other.modified.compareTo(known.modified) >= 0)
+        .min(Comparator.comparing(this::rank))
+        .orElse(null);
+  }
+
+  private interface Check {
+    boolean of(OpenLog log) throws IOException;
+  }
+
+  private static boolean passes(Neighbour file, Check check) throws IOException {
+    try (var log = new OpenLog(file.path)) {
+      return check.of(log);
+    } catch (ZipException | EOFException _) {
+      return false;
+    }
+  }
+
+  private List<String> keys() {
+    return neighbours.stream().map(other -> other.name + " " + other.key).sorted().toList();
+  }
+
+  private String shape(Neighbour file) {
+    int shared = sharedChars(file);
+    return file.name.substring(0, shared) + file.name.substring(shared).replaceAll("[0-9]+", "/");
+  }
+
+  /** Among names of one shape, the later file's sorts last. */
+  private String rank(Neighbour file) {
+    String digits = file.name.substring(sharedChars(file)).replaceAll("[^0-9]", "");
+    return digits.isEmpty() || digits.length() > MOST_COUNT_DIGITS
+        ? digits
+        : Integer.toString(9_999 - Integer.parseInt(digits));
+  }
+
+  private int sharedChars(Neighbour file) {
+    int shared = 0;
+    while (shared < Math.min(liveName.length(), file.name.length())
+        && liveName.charAt(shared) == file.name.charAt(shared)) {
+      shared++;
+    }
+    return shared;
+  }
+}
