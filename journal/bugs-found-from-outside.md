@@ -171,8 +171,6 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 ## Not mended
 
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
-- **Liars' topped-up clears can still lift a block for up to a second,** if its quiet accusers are stopped for 2 s at a time: 1 prefix of 12, on 11 real nodes with the scaled profile (`4b6b9dfb`).
-  We guess that an accuser which wakes writes a page before it has read the clears, and that this counts as its answer. A page would have to say how far its author has read.
 - **In a slow mesh, a lift by a bare quorum can come 13 to 21 s late at nodes that say `fresh`:** 5 of about 20, with 0.4 to 0.9 s of delay each way and nodes paused. It is the price of waiting for unanswered seats, but the node should say `stale`.
 - **Scaled seed 1509 leaves nodes apart on one block for 10 s** after a cut has healed (`4b6b9dfb`). It passed on `194d8df9`. Not traced.
 - **Three of the 10,000 standard seeds fail on `c7c0201e`.**

@@ -124,8 +124,6 @@ Liars can fill the queue. A node does not count what it has no room to send on, 
 - **Colluders can make prefixes warm** while many seats are away, and so empty the buckets of honest logs. A real
   attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s. So does a site that dies
   within seconds of posting thousands of verdicts at every seat.
-- **A block can be lifted for a few seconds** if clears overtake its told quorum, and the newer accusations are a silent
-  reporter's. The lift waits 3 s. That is enough for holders of a log that is silent already, and not if it has only just died.
 - **A carrier that forks** may have shown its excerpts to one node only, and the fork does not cost the quoted seats
   their weight. So a node keeps the last 10 s of excerpts, and carries a forker's again. That memory is 8 MB, and
   liars that flood it can push their own out. The quorum that one node then sees alone is a real one.

@@ -164,7 +164,15 @@ public final class MeshNode implements Inbox {
             Salt.draw(self.random()));
     var needs = new EngineNeeds(self, rules, judgement.decisions(), teller);
     this.untold =
-        new UntoldVerdicts(self, vault, rules.memoryMillis(), gossip.logs()::counts, needs, rounds);
+        new UntoldVerdicts(
+            self,
+            vault,
+            rules.memoryMillis(),
+            gossip.logs()::counts,
+            needs,
+            rounds,
+            judgement.decisions(),
+            teller);
     judgement.decisions().onWanted(this::wanted);
     this.cellExchange = new CellExchange(self, cellmates, teller);
     this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);

@@ -13,6 +13,8 @@ import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Every;
+import repmesh.core.log.ContestAnswer;
+import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -21,6 +23,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
 import repmesh.core.quorum.Seats;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.trust.Evidence;
@@ -63,6 +66,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final Scales scales;
   private final EvidenceStore evidence;
   private final DecisionTable table;
+  private final AnswerTable answers;
   private final OwnTally ownTally;
   private final EdgeAgreement agreement;
   private final DecisionLane lane;
@@ -72,6 +76,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final Every forgetNotices = new Every(10_000);
 
   private Consumer<Prefix> onWanted = _ -> {};
+  private Consumer<Prefix> onContested = _ -> {};
   private boolean isFresh;
 
   /** The present as of the last call, for the calls that do not give it. */
@@ -88,7 +93,8 @@ public final class DecisionEngine implements Evidence, Demand {
     scales = new Scales(rules, roster);
     evidence = new EvidenceStore(rules, scales, salt, this::watchFlipped);
     table = new DecisionTable(times, salt, this::decided);
-    ownTally = new OwnTally(rules, ownSeat, scales);
+    answers = new AnswerTable(rules.tellableMillis(), salt);
+    ownTally = new OwnTally(rules, ownSeat, scales, answers);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, new LaneOwner(), salt, random);
     reviews = new ReviewQueue(times, scales, evidence, table, salt, this::review);
@@ -110,6 +116,11 @@ public final class DecisionEngine implements Evidence, Demand {
       }
     }
     reviews.reviewWhatMayBlock(nowMillis);
+    // A seat that waits to count is heard too, since it may count before its answer has ended.
+    for (ContestAnswer answer :
+        Reporter.isGuest(seat) ? List.<ContestAnswer>of() : news.answers()) {
+      answers.add(seat, answer, stampMillis, reviews.find(answer.prefix()) != null);
+    }
     // Others' logs need not reach every node, so only the seats that count are heard.
     for (Notice notice : scales.seats().has(seat) ? news.notices() : List.<Notice>of()) {
       long quorumMillis = notice.quorumMillis();
@@ -118,6 +129,13 @@ public final class DecisionEngine implements Evidence, Demand {
         int seats = agreement.heard().add(seat, topic, quorumMillis);
         reviews.noticed(seat, notice.prefix(), seats > scales.seats().liarsAtMost(), nowMillis);
       }
+    }
+  }
+
+  /** A seat that cannot write has answered for the logs that it holds. No quota pays for that. */
+  public void answeredDirectly(int seat, Prefix prefix, long askedMillis) {
+    if (scales.seats().has(seat) && reviews.find(prefix) != null) {
+      answers.add(seat, new ContestAnswer(prefix, Scope.HELD_LOGS), askedMillis, true);
     }
   }
 
@@ -224,6 +242,7 @@ public final class DecisionEngine implements Evidence, Demand {
     agreement.own().tick(nowMillis);
     if (forgetNotices.isDue(nowMillis)) {
       agreement.heard().forgetBefore(nowMillis - times.rules().memoryMillis());
+      answers.forgetWhatHasEnded(nowMillis);
     }
     evidence.tick(nowMillis);
     reviews.tick(nowMillis);
@@ -261,6 +280,10 @@ public final class DecisionEngine implements Evidence, Demand {
 
   public LocalDecisions local() {
     return local;
+  }
+
+  public AnswerTable answers() {
+    return answers;
   }
 
   /** The weights in use. */
@@ -311,7 +334,10 @@ public final class DecisionEngine implements Evidence, Demand {
   @Override
   public long quietUntilMillis(Prefix prefix) {
     WarmPrefix warm = reviews.find(prefix);
-    return warm == null || !warm.held.blocks() || lane.isLone(prefix)
+    return warm == null
+            || !warm.held.blocks()
+            || lane.isLone(prefix)
+            || answers.holds(ownSeat, new ContestAnswer(prefix, Scope.OWN_LOG), lastMillis)
         ? NONE_QUIET
         : warm.renewal.quietUntilMillis();
   }
@@ -319,6 +345,28 @@ public final class DecisionEngine implements Evidence, Demand {
   /** Names who hears when a prefix turns warm, or less quiet. It must not call the engine. */
   public void onWanted(Consumer<Prefix> listener) {
     onWanted = listener;
+  }
+
+  /**
+   * Names who hears, again and again, of clears that want an answer. It must not call the engine.
+   */
+  public void onContested(Consumer<Prefix> listener) {
+    onContested = listener;
+  }
+
+  /** Whether the prefix is blocked, and clears may be a quorum at some node. */
+  public boolean isContestedBlock(Prefix prefix) {
+    WarmPrefix warm = reviews.find(prefix);
+    return warm != null && warm.held.blocks() && isContested(warm);
+  }
+
+  /** Whether the prefix is blocked by a quorum that is newer than any that its clears may be. */
+  public boolean outdoesItsClears(Prefix prefix) {
+    WarmPrefix warm = reviews.find(prefix);
+    return warm != null
+        && warm.held.blocks()
+        && warm.challengedMillis == NOT_DUE
+        && warm.liftAttestedMillis == NOT_DUE;
   }
 
   @Override
@@ -401,7 +449,7 @@ public final class DecisionEngine implements Evidence, Demand {
     Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
     return Math.min(
-        dueMillis,
+        Math.min(dueMillis, reviewContest(warm, nowMillis)),
         Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));
   }
 
@@ -420,12 +468,14 @@ public final class DecisionEngine implements Evidence, Demand {
         warm.liftAttestedMillis = Math.min(warm.challengedMillis, nowMillis);
         reviews.reviewSoon(warm, nowMillis);
       }
+      long askedMillis = warm.liftAttestedMillis;
+      long clearMillis = attested.clearMillis();
+      PrefixEvidence verdicts = evidence.read(warm.prefix, nowMillis);
+      // Others answer only for a block that they have held, and clears that they still have.
       long dueMillis =
-          ownTally.answeredMillis(
-              warm.liftAttestedMillis,
-              attested.clearMillis(),
-              evidence.read(warm.prefix, nowMillis),
-              nowMillis);
+          lane.isLone(warm.prefix) || !mayBeContested(warm.prefix)
+              ? ownTally.pagesHeardMillis(askedMillis, clearMillis, verdicts, nowMillis)
+              : ownTally.answeredMillis(warm.prefix, askedMillis, clearMillis, verdicts, nowMillis);
       if (nowMillis < dueMillis) {
         return dueMillis;
       }
@@ -439,10 +489,26 @@ public final class DecisionEngine implements Evidence, Demand {
     return evidence.bound(prefix, CLEAR) >= scales.leastBoundWithForkers();
   }
 
+  private boolean isContested(WarmPrefix warm) {
+    return mayBeContested(warm.prefix) || warm.liftAttestedMillis != NOT_DUE;
+  }
+
+  /** A node that has lifted answers too, since others may still be waiting for it. */
+  private long reviewContest(WarmPrefix warm, long nowMillis) {
+    boolean mayBeBlockedSomewhere =
+        warm.held.attackMillis() != NEVER
+            || evidence.bound(warm.prefix, ATTACK) >= scales.leastBound();
+    if (!ownTally.accusersMayBeQuiet() || !mayBeBlockedSomewhere || !isContested(warm)) {
+      return NOT_DUE;
+    }
+    onContested.accept(warm.prefix);
+    return warm.held.blocks() ? answers.nextTermMillis(warm.prefix, nowMillis) : NOT_DUE;
+  }
+
   private long reviewRenewal(WarmPrefix warm, long nowMillis) {
     long beforeMillis = warm.renewal.quietUntilMillis();
     long dueMillis = NOT_DUE;
-    if (warm.held.blocks() && !mayBeContested(warm.prefix) && warm.liftAttestedMillis == NOT_DUE) {
+    if (warm.held.blocks() && !isContested(warm)) {
       dueMillis = warm.renewal.review(warm.held, nowMillis);
     } else {
       warm.renewal.wantAll();

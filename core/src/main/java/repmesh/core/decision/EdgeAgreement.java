@@ -139,7 +139,8 @@ final class EdgeAgreement {
     boolean wouldLift = side.stance() == CLEAR && warm.challengedMillis != NOT_DUE;
     long earliestMillis =
         wouldLift
-            ? ownTally.answeredMillis(warm.challengedMillis, side.known(), evidence, nowMillis)
+            ? ownTally.answeredMillis(
+                warm.prefix, warm.challengedMillis, side.known(), evidence, nowMillis)
             : 0;
     long answer = Math.min(side.notices.latest(), side.known());
     long answerMillis =

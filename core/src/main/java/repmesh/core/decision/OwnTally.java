@@ -7,7 +7,10 @@ import static repmesh.core.evidence.Stance.NEVER;
 
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.ContestAnswer;
+import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
@@ -21,6 +24,10 @@ import repmesh.core.trust.Weights;
  * the accusers' answer: they tell little of a prefix that is blocked, and liars can top up old
  * clears in an instant. Unless the honest clears of the last seconds are a quorum by themselves, it
  * waits until the seats that have neither answered nor been spoken for are too few to matter.
+ *
+ * <p>A later page is no answer by itself, since its author may not have read the clears. It has to
+ * name the prefix ({@link ContestAnswer}). The waits are only for accusations that are on their
+ * way.
  */
 final class OwnTally {
   /** Time for a page of every accuser, in a mesh that keeps up. */
@@ -38,11 +45,13 @@ final class OwnTally {
   private final Rules rules;
   private final int ownSeat;
   private final Scales scales;
+  private final AnswerTable answers;
   private boolean waitsToLift;
   private long toldMillis = Long.MAX_VALUE;
   private long[] answeredMillis = {};
 
-  OwnTally(Rules rules, int ownSeat, Scales scales) {
+  OwnTally(Rules rules, int ownSeat, Scales scales, AnswerTable answers) {
+    this.answers = answers;
     this.rules = rules;
     this.ownSeat = ownSeat;
     this.scales = scales;
@@ -87,7 +96,8 @@ final class OwnTally {
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
     return Math.max(
-        answeredMillis(warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
+        answeredMillis(
+            warm.prefix, warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
         warm.overtakenMillis + contestMillis);
   }
 
@@ -99,16 +109,27 @@ final class OwnTally {
    * When accusers will have been heard, that clears gave a reason to speak at the first time. While
    * too few nodes are telling for that to be known, it is when to look again.
    */
-  long answeredMillis(long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
-    long recentClears = evidence.since(CLEAR, scales.current(), askedMillis - ANSWER_MILLIS);
+  long answeredMillis(
+      Prefix prefix, long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    long dueMillis = pagesHeardMillis(askedMillis, clearMillis, evidence, nowMillis);
+    return nowMillis < dueMillis
+            || needsNoLiar(askedMillis, evidence)
+            || isAnswered(prefix, harmlessSeats(clearMillis, evidence), nowMillis)
+        ? dueMillis
+        : lookAgainMillis(askedMillis, nowMillis);
+  }
+
+  /** The same by the stamps of their pages alone, for clears that nobody is going to answer. */
+  long pagesHeardMillis(
+      long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
     long heardMillis =
-        recentClears >= scales.seats().beyondTheLiars()
+        needsNoLiar(askedMillis, evidence)
             ? toldMillis
             : Math.min(toldMillis, allThatMatterMillis(clearMillis, evidence));
     long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
     return heardMillis >= askedMillis + ANSWER_MILLIS / 2
         ? dueMillis
-        : Math.max(dueMillis, nowMillis + 1 + (nowMillis - askedMillis) / LOOK_AGAIN_DIVISOR);
+        : Math.max(dueMillis, lookAgainMillis(askedMillis, nowMillis));
   }
 
   /** How much more it takes, at least, before another review could change anything. */
@@ -130,12 +151,41 @@ final class OwnTally {
     return Math.max(1, shortfall);
   }
 
+  private static long lookAgainMillis(long askedMillis, long nowMillis) {
+    return nowMillis + 1 + (nowMillis - askedMillis) / LOOK_AGAIN_DIVISOR;
+  }
+
+  private boolean needsNoLiar(long askedMillis, PrefixEvidence evidence) {
+    return evidence.since(CLEAR, scales.current(), askedMillis - ANSWER_MILLIS)
+        >= scales.seats().beyondTheLiars();
+  }
+
+  /**
+   * Whether all but so many seats have answered for themselves, or enough for the logs that they
+   * hold. Enough are as many as for a round of telling.
+   */
+  private boolean isAnswered(Prefix prefix, long harmless, long nowMillis) {
+    return harmless >= answeredMillis.length
+        || answeredMillis.length - countAnswers(prefix, Scope.OWN_LOG, nowMillis) <= harmless
+        || countAnswers(prefix, Scope.HELD_LOGS, nowMillis) > 2L * scales.seats().liarsAtMost();
+  }
+
+  private long countAnswers(Prefix prefix, Scope scope, long nowMillis) {
+    return answers.seatsThatGave(new ContestAnswer(prefix, scope), nowMillis).stream()
+        .filter(seat -> scales.seats().has(seat) && !scales.hasForked(seat))
+        .count();
+  }
+
   /** Up to when so many seats have answered that the others cannot outdo a quorum of that time. */
   private long allThatMatterMillis(long clearMillis, PrefixEvidence evidence) {
-    Seats seats = scales.seats();
-    long lacking = seats.floor() - evidence.since(ATTACK, scales.current(), clearMillis);
-    long harmless = Math.max(0, lacking - 1) / ((long) Weights.FULL * Entry.CERTAIN);
+    long harmless = harmlessSeats(clearMillis, evidence);
     return harmless >= answeredMillis.length ? Long.MAX_VALUE : answeredMillis[(int) harmless];
+  }
+
+  /** So many cannot outdo a quorum of clears of that time, whatever they hold back. */
+  private long harmlessSeats(long clearMillis, PrefixEvidence evidence) {
+    long lacking = scales.seats().floor() - evidence.since(ATTACK, scales.current(), clearMillis);
+    return Math.max(0, lacking - 1) / ((long) Weights.FULL * Entry.CERTAIN);
   }
 
   /** Nobody follows a node without a seat, so it leaves the edge of the threshold to the seats. */

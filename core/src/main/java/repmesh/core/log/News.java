@@ -13,9 +13,15 @@ import repmesh.core.table.Salted;
  * @param excerpts what this reporter passes on for others that have fallen silent
  * @param owes what it may still owe the mesh, of what was due {@link #SETTLE_MILLIS} ago
  * @param roundsLeft of those in which it tells what is due, each time that its tally starts
+ * @param answers to clears that contest a block. They count as of the end of this page
  */
 public record News(
-    List<Item> items, List<Notice> notices, List<Excerpt> excerpts, Owes owes, int roundsLeft) {
+    List<Item> items,
+    List<Notice> notices,
+    List<Excerpt> excerpts,
+    Owes owes,
+    int roundsLeft,
+    List<ContestAnswer> answers) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
@@ -28,6 +34,9 @@ public record News(
 
   private static final List<Owes> OWES = List.of(Owes.values());
 
+  /** Added to the state if answers follow, so that pages from before there were any stay valid. */
+  private static final int HAS_ANSWERS = OWES.size() * (TELLING_ROUNDS + 1);
+
   /** What a reporter leaves to the holders of its log. */
   public enum Owes {
     NOTHING,
@@ -37,7 +46,7 @@ public record News(
   }
 
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), Owes.NOTHING, 0);
+    this(items, notices, List.of(), Owes.NOTHING, 0, List.of());
   }
 
   /**
@@ -64,7 +73,7 @@ public record News(
 
   /** What it counts as against its author's allowance. */
   public int size() {
-    int size = items.size() + notices.size();
+    int size = items.size() + notices.size() + answers.size();
     for (Excerpt excerpt : excerpts) {
       size += excerpt.size();
     }
@@ -72,15 +81,19 @@ public record News(
   }
 
   public News owing(Owes untold) {
-    return new News(items, notices, excerpts, untold, roundsLeft);
+    return new News(items, notices, excerpts, untold, roundsLeft, answers);
   }
 
   public News withRoundsLeft(int rounds) {
-    return new News(items, notices, excerpts, owes, rounds);
+    return new News(items, notices, excerpts, owes, rounds, answers);
   }
 
   public News carrying(List<Excerpt> passedOn) {
-    return new News(items, notices, passedOn, owes, roundsLeft);
+    return new News(items, notices, passedOn, owes, roundsLeft, answers);
+  }
+
+  public News answering(List<ContestAnswer> given) {
+    return new News(items, notices, excerpts, owes, roundsLeft, given);
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -110,8 +123,14 @@ public record News(
   private static News readAfter(List<Item> items, ByteReader in) {
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
-    int state = in.upTo(OWES.size() * (TELLING_ROUNDS + 1) - 1);
-    return new News(items, notices, excerpts, OWES.get(state % OWES.size()), state / OWES.size());
+    int code = in.upTo(2 * HAS_ANSWERS - 1);
+    List<ContestAnswer> answers =
+        code < HAS_ANSWERS ? List.of() : in.list(MAX_ITEMS, ContestAnswer::read);
+    ByteReader.require(
+        code < HAS_ANSWERS || !answers.isEmpty(), "answers are announced, and none follow");
+    int state = code % HAS_ANSWERS;
+    return new News(
+        items, notices, excerpts, OWES.get(state % OWES.size()), state / OWES.size(), answers);
   }
 
   public void write(ByteWriter out) {
@@ -122,6 +141,12 @@ public record News(
   private void writeAfterItems(ByteWriter out) {
     Notice.writeAll(notices, out);
     out.list(excerpts, Excerpt::write);
-    out.number((long) OWES.size() * roundsLeft + OWES.indexOf(owes));
+    out.number(
+        (long) OWES.size() * roundsLeft
+            + OWES.indexOf(owes)
+            + (answers.isEmpty() ? 0 : HAS_ANSWERS));
+    if (!answers.isEmpty()) {
+      out.list(answers, ContestAnswer::write);
+    }
   }
 }

@@ -66,7 +66,13 @@ final class SilentSeats {
   void answer(int peer, AskLastPage ask) {
     if (gossip.isFollowing()) {
       long stampMillis = gossip.logs().stampMillis(self.number());
-      self.send(peer, new LastPage(ask.askedMillis(), stampMillis, rounds.left()));
+      self.send(
+          peer,
+          new LastPage(
+              ask.askedMillis(),
+              stampMillis,
+              rounds.left(),
+              rounds.unwrittenAnswers(LastPage.MOST_ANSWERS)));
     }
   }
 
@@ -80,7 +86,9 @@ final class SilentSeats {
     long whole = before == null ? NEVER : before.wholeMillis();
     if (!lacks(peer, last.stampMillis())) {
       whole = Math.max(whole, asked);
-      rounds.heard(peer, last.roundsLeft(), self.nowMillis() - (self.uptimeMillis() - asked));
+      long meshMillis = self.nowMillis() - (self.uptimeMillis() - asked);
+      rounds.heard(peer, last.roundsLeft(), meshMillis);
+      rounds.heardAnswers(peer, last.answered(), meshMillis);
     }
     answers.put(peer, new Answer(asked, last.stampMillis(), whole));
   }

@@ -5,8 +5,11 @@ import static repmesh.core.log.News.TELLING_ROUNDS;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import repmesh.core.host.Self;
+import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Draws;
 import repmesh.core.roster.Reporter;
 
@@ -29,7 +32,14 @@ import repmesh.core.roster.Reporter;
 public final class TellingRounds {
   private static final long NOT_YET = Long.MAX_VALUE;
 
+  /** Hears that a seat has answered a contest for the logs that it holds. */
+  public interface AnswerListener {
+    void answered(int seat, Prefix prefix, long millis);
+  }
+
   private final Self self;
+  private IntFunction<List<Prefix>> unwrittenAnswers = _ -> List.of();
+  private AnswerListener answerListener = (_, _, _) -> {};
 
   // By seat, the latest mesh time at which it was through the first round, and through both.
   private final Int2LongMap throughFirstMillis = new Int2LongOpenHashMap();
@@ -43,6 +53,20 @@ public final class TellingRounds {
 
   public TellingRounds(Self self) {
     this.self = self;
+  }
+
+  /** A seat that cannot write gives its answers where it says how many rounds it has left. */
+  public void relayAnswers(IntFunction<List<Prefix>> own, AnswerListener listener) {
+    unwrittenAnswers = own;
+    answerListener = listener;
+  }
+
+  List<Prefix> unwrittenAnswers(int most) {
+    return unwrittenAnswers.apply(most);
+  }
+
+  void heardAnswers(int seat, List<Prefix> prefixes, long millis) {
+    prefixes.forEach(prefix -> answerListener.answered(seat, prefix, millis));
   }
 
   /** How many this node has yet to finish. */

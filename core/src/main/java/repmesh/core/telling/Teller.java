@@ -120,6 +120,25 @@ public final class Teller implements Telling {
     }
   }
 
+  /** Has the next page tell every accusation of the prefix. False until all of them are known. */
+  public boolean wantAllOf(Prefix prefix, long uptimeMillis) {
+    if (!heldBack.of(prefix).isEmpty()) {
+      want(prefix, uptimeMillis);
+    }
+    return hasRecalled();
+  }
+
+  /** Whether no accusation of the prefix is left untold by the page that is being drafted. */
+  public boolean tellsAllOf(Prefix prefix) {
+    Unsealed page = unsealed;
+    return page != null
+        && hasRecalled()
+        && !isQuiet(prefix, page.stampMillis())
+        && !(page.kept().contains(Fingerprint.of(prefix)) && isCold(prefix))
+        && (heldBack.of(prefix).isEmpty()
+            || (wanted.contains(prefix) && page.released().size() == wanted.size()));
+  }
+
   /** Whether an accusation with that fingerprint is untold, logged or not. */
   boolean holds(int fingerprint) {
     return kept.contains(fingerprint)

@@ -92,10 +92,18 @@ final class ExcerptQueue {
 
   /** Whether anything that was queued by that time is left, and the bucket does not hold it up. */
   boolean owesFrom(long queuedMillis, Allowance allowance, long nowMillis) {
-    return (!hasBacklog() || canPassOn(allowance, nowMillis))
-        && Stream.concat(ready.stream(), waiting.stream())
-            .anyMatch(
-                turn -> turn.sinceMillis <= queuedMillis && !isItsOwnToTell(turn.owed, nowMillis));
+    return owesSinceMillis(allowance, nowMillis) <= queuedMillis;
+  }
+
+  /** When the oldest of that was queued, or no limit. */
+  long owesSinceMillis(Allowance allowance, long nowMillis) {
+    return hasBacklog() && !canPassOn(allowance, nowMillis)
+        ? Long.MAX_VALUE
+        : Stream.concat(ready.stream(), waiting.stream())
+            .filter(turn -> !isItsOwnToTell(turn.owed, nowMillis))
+            .mapToLong(Turn::sinceMillis)
+            .min()
+            .orElse(Long.MAX_VALUE);
   }
 
   private boolean isItsOwnToTell(Owed owed, long nowMillis) {

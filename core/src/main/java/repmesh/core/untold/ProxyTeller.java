@@ -50,9 +50,12 @@ final class ProxyTeller {
   private final ArrayDeque<Prefix> wanted = new ArrayDeque<>();
   private final Every survey = new Every(SURVEY_MILLIS);
 
-  // For each log that has seemed silent, the number and the stamp of the last page held then.
+  // For each log, the number and the stamp of the last page held when it was last looked at.
   private final Int2LongMap opened = new Int2LongOpenHashMap();
   private final Int2LongMap openedMillis = new Int2LongOpenHashMap();
+
+  /** By log, when its scan last took in all the pages that are held. */
+  private final Int2LongMap readUpToMillis = new Int2LongOpenHashMap();
 
   private boolean hasExcerpts;
   private long surveyedMillis;
@@ -121,7 +124,7 @@ final class ProxyTeller {
   boolean hasWritingStopped(Header own) {
     return isOverdue(own)
         && self.nowMillis()
-            >= self.roster().reachedByMost(seat -> silent.silentFromMillis(seat.number()));
+            >= self.roster().reachedByMost(seat -> silent.stoppedFromMillis(seat.number()));
   }
 
   boolean isOverdue(Header page) {
@@ -143,6 +146,39 @@ final class ProxyTeller {
     return queuedMillis > dueMillis
         && held.values().stream()
             .noneMatch(log -> log.queue.owesFrom(queuedMillis, allowance(), now));
+  }
+
+  /** The other seats of which this node may hold a page that still matters. */
+  IntList heldLogs() {
+    return IntArrayList.toList(
+        self.roster().seats().stream()
+            .mapToInt(Reporter::number)
+            .filter(log -> log != self.number() && counts.test(log) && holdsARecentPage(log)));
+  }
+
+  /** These held logs are silent from those times on, whatever they write. */
+  void setUnanswered(Int2LongMap sinceMillis) {
+    silent.setUnanswered(sinceMillis);
+  }
+
+  /** Whether the log is silent, and all that it owed at that time has been found and queued. */
+  boolean hasQueued(int log, long dueMillis) {
+    if (!counts.test(log) || !self.directory().get(log).isSeated() || !holdsARecentPage(log)) {
+      return true;
+    }
+    HeldLog silentLog = held.get(log);
+    return needs.isCurrent()
+        && readUpToMillis.get(log) > dueMillis
+        && wanted.isEmpty()
+        && (silentLog == null || !silentLog.scan.hasUnread());
+  }
+
+  /** When the oldest that this node can and has yet to tell for the log was queued, or no limit. */
+  long owesSinceMillis(int log) {
+    HeldLog silentLog = held.get(log);
+    return silentLog == null
+        ? Long.MAX_VALUE
+        : silentLog.queue.owesSinceMillis(allowance(), self.nowMillis());
   }
 
   boolean hasExcerpts() {
@@ -172,6 +208,10 @@ final class ProxyTeller {
     return taken;
   }
 
+  Salt salt() {
+    return salt;
+  }
+
   Pace pace() {
     return Pace.of(self.profile().loadOf(self.roster().seatCount()));
   }
@@ -188,10 +228,10 @@ final class ProxyTeller {
     for (Reporter seat : self.roster().seats()) {
       int log = seat.number();
       if (log != self.number() && now >= silent.silentFromMillis(log) && counts.test(log)) {
-        long highest = vault.highest(log);
-        if (isWorthReading(log, highest)) {
+        if (holdsARecentPage(log) && now >= silent.silentFromMillis(log)) {
           HeldLog silentLog = held.computeIfAbsent(log, _ -> hold(log));
-          silentLog.scan.extendTo(highest);
+          silentLog.scan.extendTo(vault.highest(log));
+          readUpToMillis.put(log, now);
           if (!silentLog.queue.hasBacklog()) {
             silentLog.scan.rereadInTime(self.random(), SURVEY_MILLIS, now);
           }
@@ -200,7 +240,8 @@ final class ProxyTeller {
     }
   }
 
-  private boolean isWorthReading(int log, long number) {
+  private boolean holdsARecentPage(int log) {
+    long number = vault.highest(log);
     if (number != opened.get(log)) {
       opened.put(log, number);
       Page page = vault.get(log, number);
@@ -210,8 +251,7 @@ final class ProxyTeller {
         silent.heard(page.header(), News.decode(page.news()));
       }
     }
-    return openedMillis.get(log) >= horizonMillis()
-        && self.nowMillis() >= silent.silentFromMillis(log);
+    return openedMillis.get(log) >= horizonMillis();
   }
 
   private HeldLog hold(int log) {

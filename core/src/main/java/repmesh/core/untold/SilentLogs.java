@@ -2,6 +2,7 @@ package repmesh.core.untold;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
@@ -10,7 +11,7 @@ import repmesh.core.log.News;
 
 /**
  * Which reporters no longer speak for themselves, and whose turn it is to speak for them. To be
- * dead, cut off, unable to write or behind with telling is all the same here.
+ * dead, cut off, unable to write, behind with telling or deaf to clears is all the same here.
  */
 final class SilentLogs {
   static final long WAVE_MILLIS = 1_000;
@@ -20,6 +21,9 @@ final class SilentLogs {
 
   /** By log, the stamp of the last page that left nothing of its cell's bound to others. */
   private final Int2LongMap checkedMillis = new Int2LongOpenHashMap();
+
+  /** By held log, since when it has left a contest unanswered. */
+  private Int2LongMap unansweredMillis = Int2LongMaps.EMPTY_MAP;
 
   private final IntPredicate isLinked;
   private long patienceMillis;
@@ -54,6 +58,10 @@ final class SilentLogs {
     latenessMillis = millis;
   }
 
+  void setUnanswered(Int2LongMap sinceMillis) {
+    unansweredMillis = sinceMillis;
+  }
+
   /** Time for a holder to seal a page, and for the others to hear it. */
   long waveMillis() {
     return WAVE_MILLIS + latenessMillis;
@@ -61,12 +69,17 @@ final class SilentLogs {
 
   /** When the log fell silent, or will if nothing more comes. */
   long silentFromMillis(int log) {
+    return toldMillis(log, true) + patienceMillisWith(log);
+  }
+
+  /** The same by its pages alone, and so as at the nodes that do not hold it. */
+  long stoppedFromMillis(int log) {
     return spokeMillis.get(log) + patienceMillisWith(log);
   }
 
   /** From when it is left to others. A reporter that is only behind the news keeps its bound. */
   long leftFromMillis(int log, Owed owed) {
-    return (owed.wanted() ? spokeMillis : checkedMillis).get(log) + patienceMillisWith(log);
+    return toldMillis(log, owed.wanted()) + patienceMillisWith(log);
   }
 
   /**
@@ -75,7 +88,7 @@ final class SilentLogs {
    * @param holdersMillis up to when enough holders have told for the logs that are silent
    */
   long answeredMillis(int log, long holdersMillis) {
-    return holdersMillis >= silentFromMillis(log) + waveMillis()
+    return holdersMillis >= stoppedFromMillis(log) + waveMillis()
         ? holdersMillis - latenessMillis
         : spokeMillis.get(log);
   }
@@ -91,8 +104,7 @@ final class SilentLogs {
 
   /** Whether the reporter has itself told whatever of that was due. */
   boolean hasSettled(int log, Owed owed) {
-    return (owed.wanted() ? spokeMillis : checkedMillis).get(log)
-        > owed.dueMillis() + News.SETTLE_MILLIS;
+    return toldMillis(log, owed.wanted()) > owed.dueMillis() + News.SETTLE_MILLIS;
   }
 
   /**
@@ -107,6 +119,13 @@ final class SilentLogs {
       place += draw(other, part) < own && nowMillis < silentFromMillis(other) ? 1 : 0;
     }
     return place;
+  }
+
+  /** Up to when the reporter has itself told what is wanted, or else what its cell's bound asks. */
+  private long toldMillis(int log, boolean wanted) {
+    return wanted
+        ? Math.min(spokeMillis.get(log), unansweredMillis.getOrDefault(log, Long.MAX_VALUE))
+        : checkedMillis.get(log);
   }
 
   private long patienceMillisWith(int log) {

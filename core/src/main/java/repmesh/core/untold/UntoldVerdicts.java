@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 import repmesh.core.custody.Telling;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
+import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.Excerpt;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
@@ -14,6 +16,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.shelf.Vault;
 import repmesh.core.sync.TellingRounds;
 import repmesh.core.telling.Pace;
+import repmesh.core.telling.Teller;
 
 /** Counts the excerpts that others carry, and chooses those that this node's pages do. */
 public final class UntoldVerdicts {
@@ -36,6 +39,8 @@ public final class UntoldVerdicts {
   private final RecentExcerpts recent;
   private final ProxyTeller proxy;
   private final ExcerptFlood flood;
+  private final Contests contests;
+  private final Every reviewContests = new Every(100);
   private final Every measure = new Every(250);
   private Header ownHead;
   private boolean floods;
@@ -49,7 +54,9 @@ public final class UntoldVerdicts {
       long memoryMillis,
       IntPredicate counts,
       Needs needs,
-      TellingRounds rounds) {
+      TellingRounds rounds,
+      DecisionEngine decisions,
+      Teller teller) {
     this.self = self;
     this.needs = needs;
     this.rounds = rounds;
@@ -58,6 +65,9 @@ public final class UntoldVerdicts {
     this.recent = new RecentExcerpts(self.random());
     this.proxy = new ProxyTeller(self, vault, needs, counts, memoryMillis);
     this.flood = new ExcerptFlood(self, counter, needs);
+    this.contests = new Contests(self, decisions, teller, proxy, proxy.salt());
+    decisions.onContested(contests::contested);
+    rounds.relayAnswers(contests::unwritten, decisions::answeredDirectly);
   }
 
   /** A page of any log has been followed. */
@@ -83,7 +93,7 @@ public final class UntoldVerdicts {
 
   public void tick() {
     recent.forget(self.uptimeMillis());
-    proxy.tick(rounds.left() > 0);
+    proxy.tick(rounds.left() > 0 || contests.waitsForExcerpts());
     floods = self.knowsTheTime() && self.reporter().isSeated() && proxy.hasWritingStopped(ownHead);
     if (floods && flood.hasRoom()) {
       for (Excerpt excerpt : proxy.take(ExcerptFlood.BATCH_ITEMS * 2)) {
@@ -92,6 +102,9 @@ public final class UntoldVerdicts {
       }
     }
     flood.tick();
+    if (reviewContests.isDue(self.uptimeMillis())) {
+      contests.tick();
+    }
     if (measure.isDue(self.uptimeMillis())) {
       long toldMillis = rounds.toldMillis();
       needs.setAnsweredUntil(
@@ -125,9 +138,9 @@ public final class UntoldVerdicts {
     return new CarryingTeller(own, this);
   }
 
-  /** The uptime at which a page is due for the sake of excerpts. They hurry within the budget. */
+  /** The uptime at which a page is due for excerpts or answers. They hurry within the budget. */
   long dueMillis() {
-    if (!proxy.hasExcerpts() && !recent.hasDue(self.uptimeMillis())) {
+    if (!proxy.hasExcerpts() && !contests.hasAnswers() && !recent.hasDue(self.uptimeMillis())) {
       return Long.MAX_VALUE;
     }
     Pace pace = proxy.pace();
@@ -148,6 +161,8 @@ public final class UntoldVerdicts {
     var excerpts = new ArrayList<>(recent.take(share, pageAtMillis));
     excerpts.addAll(proxy.take(share - News.NONE.carrying(excerpts).size()));
     self.count("excerpts_carried", excerpts.size());
-    return news.carrying(excerpts);
+    List<ContestAnswer> answers = contests.take(share - News.NONE.carrying(excerpts).size());
+    self.count("contests_answered", answers.size());
+    return news.carrying(excerpts).answering(answers);
   }
 }

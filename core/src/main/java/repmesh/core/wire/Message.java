@@ -157,7 +157,15 @@ public sealed interface Message {
    * Answers an {@link AskLastPage} with the stamp of the sender's last page, or 0, and with what a
    * page would now say of its rounds of telling.
    */
-  record LastPage(long askedMillis, long stampMillis, int roundsLeft) implements Message {}
+  record LastPage(long askedMillis, long stampMillis, int roundsLeft, List<Prefix> answered)
+      implements Message {
+    /** Of the contests that the sender has answered for its held logs, but in no page. */
+    public static final int MOST_ANSWERS = 256;
+
+    public LastPage(long askedMillis, long stampMillis, int roundsLeft) {
+      this(askedMillis, stampMillis, roundsLeft, List.of());
+    }
+  }
 
   /** Asks for a summary of what a node holds. It first sends its papers, if they differ. */
   record AskSummary(long request, Subject subject, long papersDigest) implements Message {

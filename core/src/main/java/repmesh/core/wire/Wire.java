@@ -65,7 +65,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/13";
+  public static final String PROTOCOL = "repmesh/14";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -259,11 +259,17 @@ public final class Wire {
               (m, out) -> out.number(m.askedMillis())),
           new Form<>(
               LastPage.class,
-              in -> new LastPage(in.number(), in.number(), in.upTo(News.TELLING_ROUNDS)),
+              in ->
+                  new LastPage(
+                      in.number(),
+                      in.number(),
+                      in.upTo(News.TELLING_ROUNDS),
+                      in.list(LastPage.MOST_ANSWERS, Prefix::read)),
               (m, out) -> {
                 out.number(m.askedMillis());
                 out.number(m.stampMillis());
                 out.number(m.roundsLeft());
+                out.list(m.answered(), Prefix::write);
               }),
           new Form<>(
               DraftCopy.class,

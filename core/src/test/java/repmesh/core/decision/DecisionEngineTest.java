@@ -25,7 +25,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Category;
+import repmesh.core.log.ContestAnswer;
+import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Entry;
+import repmesh.core.log.News;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
@@ -362,6 +365,7 @@ class DecisionEngineTest {
     long[] answeredMillis = new long[400];
     Arrays.fill(answeredMillis, unanswered, 400, Long.MAX_VALUE);
     large.engine.setAnsweredUntil(answeredMillis);
+    answer(large, Scope.OWN_LOG, unanswered, 400);
 
     large.tell(CLEAR, 200, 150 + clears);
     large.pass(100);
@@ -369,6 +373,49 @@ class DecisionEngineTest {
     large.pass(9_000);
 
     assertThat(large.heard() != BLOCK).isEqualTo(lifts);
+  }
+
+  /** Every seat writes on time. A quorum is 84 seats of 400, and 79 can be liars. */
+  @ParameterizedTest
+  @CsvSource({"0, 0, false", "320, 0, false", "321, 0, true", "320, 158, false", "0, 159, true"})
+  void aPageIsAnAnswerToClearsOnlyIfItNamesTheirPrefix(int own, int holders, boolean lifts) {
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
+    large.pass(1_000);
+    long[] answeredMillis = new long[400];
+    Arrays.fill(answeredMillis, Long.MAX_VALUE);
+    large.engine.setAnsweredUntil(answeredMillis);
+
+    large.tell(CLEAR, 200, 284);
+    answer(large, Scope.OWN_LOG, 0, own);
+    answer(large, Scope.HELD_LOGS, 0, holders);
+    large.pass(60_000);
+
+    assertThat(large.heard() != BLOCK).isEqualTo(lifts);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"600, true", "1300, false"})
+  void anAnswerHoldsForAWhileEvenIfItComesBeforeAllTheEvidence(int seconds, boolean lifts) {
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    long[] answeredMillis = new long[400];
+    Arrays.fill(answeredMillis, Long.MAX_VALUE);
+    large.engine.setAnsweredUntil(answeredMillis);
+    answer(large, Scope.OWN_LOG, 0, 400);
+    large.tell(ATTACK, 0, 84);
+    large.pass(seconds * 1_000L);
+
+    large.tell(CLEAR, 200, 284);
+    large.pass(9_000);
+
+    assertThat(large.heard() != BLOCK).isEqualTo(lifts);
+  }
+
+  private static void answer(TestNode node, Scope scope, int fromSeat, int toSeat) {
+    News news = News.NONE.answering(List.of(new ContestAnswer(PREFIX, scope)));
+    for (int seat = fromSeat; seat < toSeat; seat++) {
+      node.engine.count(seat, node.nowMillis, news, node.nowMillis);
+    }
   }
 
   @Test

@@ -194,6 +194,11 @@ public final class Rig implements AutoCloseable {
       shifts.forEach(shift -> shift.wanted(prefix));
     }
 
+    @Override
+    public void contested(Prefix prefix) {
+      shifts.forEach(shift -> shift.contested(prefix));
+    }
+
     /** All honest seats have the same view, so what one has to say, they all have. */
     @Override
     public void noticed(List<Notice> notices) {

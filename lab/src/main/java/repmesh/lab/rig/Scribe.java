@@ -11,6 +11,7 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.decision.Demand;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
+import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.Entry;
 import repmesh.core.log.EntryTree;
 import repmesh.core.log.Excerpt;
@@ -51,6 +52,7 @@ final class Scribe implements Demand {
   private final List<Body.Request> requests = new ArrayList<>();
   private final BitSet refused = new BitSet();
   private final ArrayDeque<Excerpt> excerpts = new ArrayDeque<>();
+  private final ArrayDeque<ContestAnswer> answers = new ArrayDeque<>();
   private final Pace pace;
   private @Nullable Carriers carriers;
   private long carriedAtMillis;
@@ -104,6 +106,15 @@ final class Scribe implements Demand {
     excerpts.add(excerpt);
   }
 
+  /** No simulated seat holds a page, so it answers for the held logs at once. */
+  void contested(Prefix prefix) {
+    if (cast.isAlive(seat)) {
+      for (ContestAnswer.Scope scope : ContestAnswer.Scope.values()) {
+        answers.add(new ContestAnswer(prefix, scope));
+      }
+    }
+  }
+
   void notice(Notice notice) {
     notices.add(notice);
   }
@@ -123,7 +134,9 @@ final class Scribe implements Demand {
       haveWitnessesSpeak(uptimeMillis, stampMillis);
       return null;
     }
-    boolean carries = !excerpts.isEmpty() && uptimeMillis >= carriedAtMillis + pace.hurryMillis();
+    boolean carries =
+        !(excerpts.isEmpty() && answers.isEmpty())
+            && uptimeMillis >= carriedAtMillis + pace.hurryMillis();
     if (uptimeMillis < freeAtMillis
         || (!carries && uptimeMillis < teller.dueMillis(uptimeMillis, !entries.isEmpty()))) {
       return null;
@@ -215,8 +228,13 @@ final class Scribe implements Demand {
       left -= excerpts.getFirst().size();
       taken.add(excerpts.removeFirst());
     }
-    carriedAtMillis = taken.isEmpty() && excerpts.isEmpty() ? carriedAtMillis : uptimeMillis;
-    return own.carrying(taken);
+    carriedAtMillis =
+        taken.isEmpty() && excerpts.isEmpty() && answers.isEmpty() ? carriedAtMillis : uptimeMillis;
+    var given = new ArrayList<ContestAnswer>();
+    while (!answers.isEmpty() && given.size() < left) {
+      given.add(answers.removeFirst());
+    }
+    return own.carrying(taken).answering(given);
   }
 
   /** Leaves half the allowance for the colluder's part in the trace. */

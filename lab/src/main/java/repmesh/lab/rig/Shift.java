@@ -92,6 +92,13 @@ final class Shift implements AutoCloseable {
     tasks.add(() -> scribes.get(seat).carry(excerpt));
   }
 
+  void contested(Prefix prefix) {
+    tasks.add(() ->
+        scribes.values().stream()
+            .filter(scribe -> cast.isHonest(scribe.seat))
+            .forEach(scribe -> scribe.contested(prefix)));
+  }
+
   void noticed(List<Notice> notices) {
     tasks.add(() ->
         scribes.values().stream()

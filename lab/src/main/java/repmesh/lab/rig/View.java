@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
@@ -51,6 +53,8 @@ final class View implements AutoCloseable {
   interface Listener {
     void wanted(Prefix prefix);
 
+    void contested(Prefix prefix);
+
     void noticed(List<Notice> notices);
   }
 
@@ -79,6 +83,11 @@ final class View implements AutoCloseable {
 
   private final List<Prefix> wanted = new ArrayList<>();
 
+  private final List<Prefix> contested = new ArrayList<>();
+
+  /** When the seats were last told to answer each contest. */
+  private final Map<Prefix, Long> answeredMillis = new HashMap<>();
+
   /** Of the last page of each log that has been counted. */
   private final long[] stampsMillis;
 
@@ -105,6 +114,7 @@ final class View implements AutoCloseable {
     judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
     pool = judgement.decisions();
     pool.onWanted(wanted::add);
+    pool.onContested(this::contested);
     sample = new OwnSample(pool.lane(), self.roster());
     startMillis = self.nowMillis();
     fullHeadroom = pool.headroom(Flood.draw(new SplittableRandom(0)).prefix());
@@ -238,15 +248,26 @@ final class View implements AutoCloseable {
     List<Prefix> nowWanted = List.copyOf(wanted);
     wanted.clear();
     publish(nowWanted);
+    List<Prefix> nowContested = List.copyOf(contested);
+    contested.clear();
     List<Notice> notices = pool.takeNotices(MOST_NOTICES);
     clerk.after(
         0,
         () -> {
           nowWanted.forEach(listener::wanted);
+          nowContested.forEach(listener::contested);
           if (!notices.isEmpty()) {
             listener.noticed(notices);
           }
         });
+  }
+
+  private void contested(Prefix prefix) {
+    long now = self.nowMillis();
+    if (now - answeredMillis.getOrDefault(prefix, 0L) >= Rules.DEFAULT.tellableMillis() / 2) {
+      answeredMillis.put(prefix, now);
+      contested.add(prefix);
+    }
   }
 
   private void publish(List<Prefix> prefixes) {

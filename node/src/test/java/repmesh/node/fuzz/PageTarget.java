@@ -74,7 +74,8 @@ final class PageTarget implements Target {
                         news.notices(),
                         news.excerpts(),
                         news.owes(),
-                        news.roundsLeft())
+                        news.roundsLeft(),
+                        news.answers())
                     ::write))
         .isEqualTo(input);
     assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
@@ -88,7 +89,8 @@ final class PageTarget implements Target {
         news.notices(),
         news.excerpts(),
         news.owes(),
-        news.roundsLeft());
+        news.roundsLeft(),
+        news.answers());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */

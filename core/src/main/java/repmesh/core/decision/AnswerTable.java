@@ -1,0 +1,111 @@
+package repmesh.core.decision;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.BitSet;
+import repmesh.core.log.ContestAnswer;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+
+/**
+ * Which seats have answered the clears that contest a block.
+ *
+ * <p>An answer holds for the rest of the <i>term</i> in which it was given, and for all of the
+ * next. A seat answers again in each term for as long as the contest lasts, so a node that replays
+ * the news finds every answer that it needs. Each prefix has its terms begin at times of its own.
+ */
+public final class AnswerTable {
+  /** Keys are salted already. */
+  private static final class Term {
+    /** A bit for each seat, which only a prefix with much evidence is worth. */
+    final Long2ObjectMap<BitSet> ofWarmPrefixes = new Long2ObjectOpenHashMap<>();
+
+    /** Those that came before the evidence, or have none. The seat's quota bounds them. */
+    final Int2ObjectMap<LongSet> bySeat = new Int2ObjectOpenHashMap<>();
+  }
+
+  private final long termMillis;
+  private final Salt salt;
+  private final Long2ObjectMap<Term> terms = new Long2ObjectOpenHashMap<>();
+
+  AnswerTable(long termMillis, Salt salt) {
+    this.termMillis = termMillis;
+    this.salt = salt;
+  }
+
+  void add(int seat, ContestAnswer answer, long stampMillis, boolean isWarm) {
+    Term term = terms.computeIfAbsent(termOf(answer.prefix(), stampMillis), _ -> new Term());
+    if (isWarm) {
+      term.ofWarmPrefixes.computeIfAbsent(keyOf(answer), _ -> new BitSet()).set(seat);
+    } else {
+      term.bySeat.computeIfAbsent(seat, _ -> new LongOpenHashSet(2)).add(keyOf(answer));
+    }
+  }
+
+  /** Whether the seat has given the answer, and it still holds. */
+  public boolean holds(int seat, ContestAnswer answer, long nowMillis) {
+    long term = termOf(answer.prefix(), nowMillis);
+    return has(term, seat, answer) || has(term - 1, seat, answer);
+  }
+
+  /** Whether it has given the answer in the present term. */
+  public boolean isRenewed(int seat, ContestAnswer answer, long nowMillis) {
+    return has(termOf(answer.prefix(), nowMillis), seat, answer);
+  }
+
+  /** The seats of which the answer {@link #holds}. */
+  BitSet seatsThatGave(ContestAnswer answer, long nowMillis) {
+    var seats = new BitSet();
+    long key = keyOf(answer);
+    long present = termOf(answer.prefix(), nowMillis);
+    for (long number = present - 1; number <= present; number++) {
+      Term term = terms.get(number);
+      if (term != null) {
+        seats.or(term.ofWarmPrefixes.getOrDefault(key, seats));
+        for (var ofSeat : term.bySeat.int2ObjectEntrySet()) {
+          if (!seats.get(ofSeat.getIntKey()) && ofSeat.getValue().contains(key)) {
+            seats.set(ofSeat.getIntKey());
+          }
+        }
+      }
+    }
+    return seats;
+  }
+
+  long nextTermMillis(Prefix prefix, long nowMillis) {
+    return (termOf(prefix, nowMillis) + 1) * termMillis - offsetMillis(prefix);
+  }
+
+  void forgetWhatHasEnded(long nowMillis) {
+    terms.keySet().removeIf((long term) -> term < nowMillis / termMillis - 1);
+  }
+
+  private boolean has(long number, int seat, ContestAnswer answer) {
+    Term term = terms.get(number);
+    if (term == null) {
+      return false;
+    }
+    long key = keyOf(answer);
+    BitSet seats = term.ofWarmPrefixes.get(key);
+    return (seats != null && seats.get(seat))
+        || term.bySeat.getOrDefault(seat, LongSet.of()).contains(key);
+  }
+
+  private long termOf(Prefix prefix, long millis) {
+    return (millis + offsetMillis(prefix)) / termMillis;
+  }
+
+  private long offsetMillis(Prefix prefix) {
+    return Math.floorMod(prefix.hashCode(), termMillis);
+  }
+
+  private long keyOf(ContestAnswer answer) {
+    Prefix prefix = answer.prefix();
+    return salt.mix(
+        salt.mix(prefix.hash(salt)), 2L * answer.scope().ordinal() + (prefix.v6() ? 1 : 0));
+  }
+}

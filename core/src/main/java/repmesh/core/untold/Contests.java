@@ -1,0 +1,191 @@
+package repmesh.core.untold;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.host.Self;
+import repmesh.core.log.ContestAnswer;
+import repmesh.core.log.ContestAnswer.Scope;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.telling.Teller;
+
+/**
+ * Gives this seat's two answers to clears that contest a block.
+ *
+ * <pre>
+ * for its    once
+ * own log    all its accusations of the prefix are told
+ * held logs  each has answered or has been told for, and no newer quorum outdoes the clears here
+ * </pre>
+ *
+ * <p>A held log that does not answer is silent, whatever else it writes. An answer is owed until
+ * this node has heard it in its own log, so neither a withdrawn draft nor a restart loses it.
+ */
+final class Contests {
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  private static final class Contest {
+    final ContestAnswer forOwnLog;
+    final ContestAnswer forHeldLogs;
+    final long sinceMillis;
+
+    /** The held logs that have not answered. */
+    @Nullable IntList unanswered;
+
+    /** When all that they owe had been found, and queued. */
+    long queuedMillis = NOT_YET;
+
+    boolean areHeldLogsTold;
+    boolean owesForOwnLog;
+    boolean owesForHeldLogs;
+
+    Contest(Prefix prefix, long sinceMillis) {
+      this.forOwnLog = new ContestAnswer(prefix, Scope.OWN_LOG);
+      this.forHeldLogs = new ContestAnswer(prefix, Scope.HELD_LOGS);
+      this.sinceMillis = sinceMillis;
+    }
+
+    Prefix prefix() {
+      return forOwnLog.prefix();
+    }
+  }
+
+  private final Self self;
+  private final DecisionEngine decisions;
+  private final Teller teller;
+  private final ProxyTeller proxy;
+  private final SaltedMap<Prefix, Contest> open;
+  private boolean hasAnswers;
+  private boolean waitsForExcerpts;
+
+  Contests(Self self, DecisionEngine decisions, Teller teller, ProxyTeller proxy, Salt salt) {
+    this.self = self;
+    this.decisions = decisions;
+    this.teller = teller;
+    this.proxy = proxy;
+    this.open = new SaltedMap<>(salt);
+  }
+
+  /** Calls nothing back. */
+  void contested(Prefix prefix) {
+    if (self.reporter().isSeated() && !open.containsKey(prefix)) {
+      open.put(prefix, new Contest(prefix, self.nowMillis()));
+    }
+  }
+
+  void tick() {
+    hasAnswers = false;
+    waitsForExcerpts = false;
+    var unansweredSinceMillis = new Int2LongOpenHashMap();
+    IntList held =
+        open.values().stream().anyMatch(contest -> contest.unanswered == null)
+            ? proxy.heldLogs()
+            : IntList.of();
+    open.values().removeIf(contest -> !reviewOwnLog(contest, held, unansweredSinceMillis));
+    proxy.setUnanswered(unansweredSinceMillis);
+    var owesSinceMillis = new Int2LongOpenHashMap();
+    open.values().forEach(contest -> reviewHeldLogs(contest, owesSinceMillis));
+  }
+
+  boolean hasAnswers() {
+    return hasAnswers;
+  }
+
+  /** Whether an answer waits for this node's turn to tell for a log. */
+  boolean waitsForExcerpts() {
+    return waitsForExcerpts;
+  }
+
+  /** At most so many, for the page whose own news have just been chosen. */
+  List<ContestAnswer> take(int room) {
+    var taken = new ArrayList<ContestAnswer>();
+    for (Contest contest : hasAnswers ? open.values() : List.<Contest>of()) {
+      if (taken.size() < room && contest.owesForOwnLog && teller.tellsAllOf(contest.prefix())) {
+        taken.add(contest.forOwnLog);
+      }
+      if (taken.size() < room && mayAnswerForHeldLogs(contest)) {
+        taken.add(contest.forHeldLogs);
+      }
+    }
+    hasAnswers = false;
+    return taken;
+  }
+
+  /** The prefixes whose answer for the held logs is in no page yet. They take turns. */
+  List<Prefix> unwritten(int most) {
+    List<Prefix> some =
+        open.values().stream()
+            .filter(this::mayAnswerForHeldLogs)
+            .limit(most)
+            .map(Contest::prefix)
+            .toList();
+    some.forEach(open::getAndMoveToLast);
+    return some;
+  }
+
+  private boolean mayAnswerForHeldLogs(Contest contest) {
+    return contest.owesForHeldLogs
+        && contest.areHeldLogsTold
+        && !decisions.outdoesItsClears(contest.prefix());
+  }
+
+  /** Also notes the held logs that have not answered. False once nothing is left to do. */
+  private boolean reviewOwnLog(Contest contest, IntList held, Int2LongMap unansweredSinceMillis) {
+    long now = self.nowMillis();
+    Prefix prefix = contest.prefix();
+    boolean lasts = decisions.isContestedBlock(prefix);
+    // The clears have gone, and with them the need to answer.
+    if (!lasts && (decisions.outdoesItsClears(prefix) || !decisions.mayBeContested(prefix))) {
+      return false;
+    }
+    contest.owesForOwnLog = owes(contest.forOwnLog, lasts);
+    contest.owesForHeldLogs = owes(contest.forHeldLogs, lasts);
+    if (!lasts && !contest.owesForOwnLog && !contest.owesForHeldLogs) {
+      return false;
+    }
+    hasAnswers |= contest.owesForOwnLog && teller.wantAllOf(prefix, self.uptimeMillis());
+    IntList unanswered = contest.unanswered == null ? new IntArrayList(held) : contest.unanswered;
+    contest.unanswered = unanswered;
+    unanswered.removeIf((int log) -> decisions.answers().holds(log, contest.forOwnLog, now));
+    for (int i = 0; i < unanswered.size(); i++) {
+      unansweredSinceMillis.mergeLong(unanswered.getInt(i), contest.sinceMillis, Math::min);
+    }
+    // A review opens it again if the clears come to outdo the block, and in the next term.
+    return contest.owesForOwnLog
+        || !unanswered.isEmpty()
+        || (contest.owesForHeldLogs && !decisions.outdoesItsClears(prefix));
+  }
+
+  private void reviewHeldLogs(Contest contest, Int2LongMap owesSinceMillis) {
+    IntList unanswered = contest.unanswered;
+    if (unanswered == null || !contest.owesForHeldLogs) {
+      return;
+    }
+    if (contest.queuedMillis == NOT_YET
+        && unanswered.intStream().allMatch(log -> proxy.hasQueued(log, contest.sinceMillis))) {
+      contest.queuedMillis = self.nowMillis();
+    }
+    if (contest.queuedMillis != NOT_YET && !contest.areHeldLogsTold) {
+      contest.areHeldLogsTold =
+          unanswered
+              .intStream()
+              .mapToLong(log -> owesSinceMillis.computeIfAbsent(log, proxy::owesSinceMillis))
+              .allMatch(millis -> millis > contest.queuedMillis);
+      waitsForExcerpts |= !contest.areHeldLogsTold;
+    }
+    hasAnswers |= mayAnswerForHeldLogs(contest);
+  }
+
+  private boolean owes(ContestAnswer answer, boolean lasts) {
+    return lasts
+        ? !decisions.answers().isRenewed(self.number(), answer, self.nowMillis())
+        : !decisions.answers().holds(self.number(), answer, self.nowMillis());
+  }
+}
