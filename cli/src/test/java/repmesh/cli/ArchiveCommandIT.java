@@ -35,7 +35,7 @@ import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.store.FileDisk;
 
-/** A real log takes an hour to fill a volume, so the node is given one, of a row that it lacks. */
+/** A real log takes an hour to fill a volume, so the node is given two, of a row that it lacks. */
 class ArchiveCommandIT {
   @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(3, 3));
 
@@ -53,7 +53,7 @@ class ArchiveCommandIT {
     MESH.faults().kill(List.of(name));
     plantLog(data, RosterFile.read(roster).roster().meshId());
     MESH.restart(List.of(MESH.node(0)));
-    within(Duration.ofSeconds(60)).until(() -> hasSecondVolume(data));
+    within(Duration.ofSeconds(60)).until(() -> hasThirdVolume(data));
 
     Path archive = folder.resolve("archive");
     Path config = MESH.cluster().folder().config(name);
@@ -63,28 +63,28 @@ class ArchiveCommandIT {
             repmesh("archive", "move", archive, "--config", config, "--older-than-days=0", "--json")
                 .succeeds()
                 .out())
-        .contains("\"pages\":4095");
+        .contains("\"pages\":4096");
 
     Run read =
-        repmesh("archive", "read", archive, "n3", "--roster", roster, "--from=10", "--limit=2")
+        repmesh("archive", "read", archive, "n3", "--roster", roster, "--from=4096", "--limit=2")
             .succeeds();
-    assertThat(read.out().lines()).containsExactly(line(10), line(12));
-    assertThat(read.err()).contains("entries 11 to 11 are not in this archive");
+    assertThat(read.out().lines()).containsExactly(line(4097), line(4098));
+    assertThat(read.err()).contains("entries 4096 to 4096 are not in this archive");
     repmesh("archive", "read", archive, "n3", "--roster", writeRoster("another"))
         .failsWith(1, "did not seal it");
   }
 
   private static String line(int seq) {
     return """
-    {"seq":%d,"kind":"verdict","prefix":"10.0.0.%d/32","stance":"attack","category":"scan",\
+    {"seq":%d,"kind":"verdict","prefix":"10.0.%d.%d/32","stance":"attack","category":"scan",\
     "confidence":0.8}\
     """
-        .formatted(seq, seq);
+        .formatted(seq, seq >> 8, seq & 255);
   }
 
-  private static boolean hasSecondVolume(Path data) throws IOException {
+  private static boolean hasThirdVolume(Path data) throws IOException {
     try (var stores = Files.newDirectoryStream(data, "store-*")) {
-      return Files.exists(stores.iterator().next().resolve("vault/" + AUTHOR + "/2.part"));
+      return Files.exists(stores.iterator().next().resolve("vault/" + AUTHOR + "/3.part"));
     }
   }
 
@@ -100,17 +100,19 @@ class ArchiveCommandIT {
     return file;
   }
 
-  /** Page n holds entry n. */
+  /** Page n holds entry n. The first volume has a gap, so it stays on the node. */
   private void plantLog(Path data, Hash mesh) throws IOException {
     try (var disk = FileDisk.open(data, Runnable::run)) {
       byte[] news = ByteWriter.encode(News.NONE::write);
-      for (int n = 1; n <= 4100; n++) {
+      Hash previous = Hash.NONE;
+      for (int n = 1; n <= 8200; n++) {
         var entry = new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + n, 32), Category.SCAN, 80);
         byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
         var header =
             new Header(
-                AUTHOR, n, 0, 0, 0, 0, n, 1, Hash.NONE, EntryTree.hashOf(body), Hash.of(news));
+                AUTHOR, n, 0, 0, 0, 0, n, 1, previous, EntryTree.hashOf(body), Hash.of(news));
         byte[] seal = SealedHeader.sign(header, mesh, keys.get(AUTHOR)).seal();
+        previous = header.hash();
         if (n != LOST_PAGE) {
           new Vault(disk).put(new Page(header, news, body, seal));
         }

@@ -7,6 +7,7 @@ import static repmesh.cli.Mesh.nowAt;
 import static repmesh.cli.Mesh.prefixes;
 import static repmesh.cli.Mesh.soonBlockedAt;
 import static repmesh.cli.Mesh.within;
+import static repmesh.cli.Run.repmesh;
 
 import java.time.Duration;
 import java.util.List;
@@ -45,6 +46,8 @@ class OutOfReachIT {
         .isEqualTo(503);
     assertThat(starter.state(SEEN_ALONE.getFirst())).isEqualTo("local");
     assertThat(starter.blocks()).isEmpty();
+    repmesh("log", "--all", "--config", MESH.cluster().folder().config(starter.name()))
+        .failsWith(1, "cannot be fetched");
     assertThat(veteran.blocks()).containsAll(BLOCKED);
     for (Api node : minority) {
       assertThat(node.prefix(BLOCKED.getFirst()).required("stale").asBoolean()).isTrue();

@@ -12,7 +12,6 @@ import repmesh.core.custody.Author;
 import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.LogRead;
 import repmesh.core.custody.Outcome;
-import repmesh.core.custody.ReadChecks;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.Recovery;
 import repmesh.core.custody.Repair;
@@ -94,7 +93,7 @@ public final class MeshNode implements Inbox {
   private final Probes probes;
   private final Freshness freshness;
   private final Fetcher fetcher;
-  private final ReadChecks readChecks;
+  private final LogRead.Sources readSources;
   private final Witness witness;
   private final Cellmates cellmates;
   private final Teller teller;
@@ -143,7 +142,14 @@ public final class MeshNode implements Inbox {
             listener::conditionChanged);
     var summaries = new SummaryServer(self, registry, gossip, judgement, freshness);
     this.fetcher = new Fetcher(self, vault, gossip.forkCheck());
-    this.readChecks = new ReadChecks(self, vault, fetcher, gossip.forkCheck());
+    this.readSources =
+        new LogRead.Sources(
+            self,
+            vault,
+            fetcher,
+            gossip.forkCheck(),
+            gossip.logs()::counts,
+            () -> condition() == Condition.FRESH);
     this.witness =
         new Witness(
             self,
@@ -301,7 +307,7 @@ public final class MeshNode implements Inbox {
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
   public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
     var query = new LogRead.Query(Math.min(fromSeq, ByteReader.MAX_NUMBER), limit, local);
-    new LogRead(self, fetcher, readChecks, gossip.logs().head(reporter), query, done).start();
+    new LogRead(readSources, gossip.logs().head(reporter), query, done).start();
   }
 
   /** The number of the last entry of a log that this node has heard of, or 0. */

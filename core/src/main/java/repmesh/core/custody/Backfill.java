@@ -220,7 +220,7 @@ final class Backfill {
     transfer.isAnswered = true;
     mayStartMore = true;
     long restedMillis = transfer.startMillis + bytes / SOURCE_BYTES_PER_MILLI;
-    if (store(range, pages)) {
+    if (store(range, transfer.peer, pages)) {
       self.disk().syncSoon(() -> transfer.endMillis = restedMillis);
       return;
     }
@@ -240,11 +240,17 @@ final class Backfill {
   }
 
   /** Returns whether any page was new. */
-  private boolean store(MissingRange range, List<Page> pages) {
+  private boolean store(MissingRange range, int peer, List<Page> pages) {
     boolean gained = false;
     for (Page page : pages) {
-      if (vault.has(range.log(), page.header().number())) {
+      long number = page.header().number();
+      if (vault.has(range.log(), number) || vault.isArchived(range.log(), number)) {
         continue;
+      }
+      if (!vault.hasPlaceFor(page.header())) {
+        // The fork is proved. Only a BranchCheck may prefer the source's branch to this disk's.
+        range.dropSources(source -> source == peer);
+        break;
       }
       if (!admits(range.limit(), page)) {
         range.restUntil(self.uptimeMillis() + INTAKE_REST_MILLIS);

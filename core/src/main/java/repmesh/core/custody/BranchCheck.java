@@ -3,7 +3,6 @@ package repmesh.core.custody;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +10,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Self;
 import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
 import repmesh.core.shelf.Vault;
 
 /**
@@ -20,9 +20,11 @@ import repmesh.core.shelf.Vault;
  * <p>A live log needs no check, since its pages lead up to the news. If an inventory of a silent
  * one names another page, the holders are asked for the last, and so prove the fork. A forked one
  * is gone through run by run: the holders vote on the last page of each, whose hashes cover the
- * rest, and a run that loses is fetched again.
+ * rest, and a run that loses is fetched again. So are pages that the other branch has kept out.
  *
- * <p>Liars can be most of the holders, so pages that this disk had before are never replaced.
+ * <p>Liars can be most of the holders. So where holders differ, only a branch that the witnesses
+ * {@linkplain LogWitnesses#prove prove} counts, and pages that this disk had before are never
+ * replaced. With no such branch the node warns, and stops vouching for what it has fetched.
  */
 final class BranchCheck {
   /** Then it warns, until the next inventory. */
@@ -42,6 +44,10 @@ final class BranchCheck {
   private long next;
   private boolean isForked;
   private boolean isDone;
+
+  /** Whether the pages have passed before. A later fork then casts no doubt on them. */
+  private boolean hasPassed;
+
   private boolean isInDoubt;
   private boolean isBusy;
   private int source;
@@ -92,6 +98,9 @@ final class BranchCheck {
     if (isDone || failures >= MOST_FAILURES) {
       return;
     }
+    if (isForked && latest != null && vault.firstMissing(log, next) <= latest.vouchedUpTo()) {
+      to = Math.max(to, latest.vouchedUpTo());
+    }
     if (next > to
         || log == self.number()
         || (!isForked && (latest == null || !latest.contradict(vault)))) {
@@ -114,16 +123,37 @@ final class BranchCheck {
 
   private void finish() {
     isDone = true;
+    hasPassed = true;
     isInDoubt = false;
-    self.disk().save(name(), new byte[0]);
+    // What lies beyond the checked pages and does not go on from them is of the other branch.
+    SealedHeader beyond = isForked ? vault.after(log, next - 1) : null;
+    long stray =
+        beyond == null || vault.fitsAfterEarlierPages(beyond.header())
+            ? 0
+            : beyond.header().number();
+    vault.doubtFrom(log, stray);
+    self.disk()
+        .save(name(), stray == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(stray)));
   }
 
   private void checkNextRun(LogCopies found) {
     long end = Math.min(to, found.vouchedUpTo());
     long first = vault.ceiling(log, isForked ? next : Math.max(next, end));
+    long missing = vault.firstMissing(log, next);
+    if (isForked && missing <= end && (first == 0 || missing < first)) {
+      first = missing;
+    }
     if (first == 0 || first > end) {
       finish();
-      return;
+    } else {
+      checkRun(first, end, found);
+    }
+  }
+
+  private void checkRun(long first, long end, LogCopies found) {
+    int[] holders = found.holdersUpTo(first).filter(hasForked.negate()).toArray();
+    if (source == self.number() && !vault.has(log, first) && holders.length > 0) {
+      source = holders[self.random().nextInt(holders.length)];
     }
     // The holders may differ from some page after the capture on, so a run that fails is cut short.
     int limit = (int) Math.min(end - first + 1, Math.max(1, Vault.MAX_RUN_PAGES >> (2 * failures)));
@@ -161,7 +191,6 @@ final class BranchCheck {
       this.run = run;
       this.found = found;
       this.voters = voters;
-      // It comes first, and so wins a tie.
       versions.add(new Version(run.getLast(), new IntArrayList()));
     }
 
@@ -180,31 +209,44 @@ final class BranchCheck {
 
     void count() {
       counted++;
-      Version best =
-          versions.stream().max(Comparator.comparingInt(it -> it.holders().size())).orElseThrow();
-      IntList holders = best.holders();
-      boolean isSure = found.outnumberLiars(holders::contains);
-      boolean isVouchedFor = isSure || found.areMostWitnesses(holders::contains);
-      if (isOver || (counted < voters && !(isVouchedFor && 2 * holders.size() > voters))) {
+      var witnesses = new LogWitnesses(self.directory(), log, isForked);
+      Version proved =
+          versions.stream()
+              .filter(it -> witnesses.prove(it.holders()::contains))
+              .findFirst()
+              .orElse(null);
+      if (isOver || (counted < voters && proved == null)) {
         return;
       }
       isOver = true;
-      boolean isUnopposed = answered == voters && versions.size() == 1 && source == self.number();
-      if (!best.equals(versions.getFirst())) {
-        fail(isVouchedFor ? holders.getInt(self.random().nextInt(holders.size())) : self.number());
-      } else if (isVouchedFor || isUnopposed) {
-        keep(run, isSure);
+      Version ours = versions.getFirst();
+      if (ours.equals(proved)) {
+        keep(run, true);
+      } else if (proved != null) {
+        fail(proved.holders().getInt(self.random().nextInt(proved.holders().size())));
+      } else if (versions.size() > 1) {
+        fail(self.number());
+        if (isInDoubt && !hasPassed) {
+          vault.doubtFrom(log, next);
+        }
+      } else if (found.areMostWitnesses(ours.holders()::contains)
+          || (answered == voters && source == self.number())) {
+        keep(run, false);
       } else {
         fail(self.number());
       }
     }
   }
 
-  private void keep(List<Page> run, boolean isSure) {
+  private void keep(List<Page> run, boolean isProved) {
     for (Page page : run) {
       Page held = vault.get(log, page.header().number());
-      if (held == null || !held.header().equals(page.header())) {
-        if (!(isSure ? page.isWellFormed() : intake.admits(page))) {
+      if (held == null
+          ? !vault.isArchived(log, page.header().number())
+          : !held.header().equals(page.header())) {
+        if (!(isProved
+            ? vault.fitsAfterEarlierPages(page.header()) && page.isWellFormed()
+            : vault.hasPlaceFor(page.header()) && intake.admits(page))) {
           fail(self.number());
           return;
         }

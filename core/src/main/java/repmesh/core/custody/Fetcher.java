@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import repmesh.core.gossip.ForkCheck;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
@@ -30,7 +31,12 @@ public final class Fetcher {
   private final Long2ObjectMap<Asked> asked = new Long2ObjectLinkedOpenHashMap<>();
 
   private record Asked(
-      int peer, Fetch fetch, long deadlineMillis, Consumer<List<Page>> done, Runnable silence) {}
+      int peer,
+      Fetch fetch,
+      long deadlineMillis,
+      Predicate<Page> isChecked,
+      Consumer<Fetched> done,
+      Runnable silence) {}
 
   public Fetcher(Self self, Vault vault, ForkCheck forkCheck) {
     this.self = self;
@@ -44,12 +50,18 @@ public final class Fetcher {
     }
     List<Page> pages =
         fetch.bySeq()
-            ? vault.pagesWithEntries(fetch.reporter(), fetch.from(), fetch.limit())
+            ? vault.pagesFromEntry(fetch.reporter(), fetch.from(), fetch.limit())
             : vault.pagesFrom(fetch.reporter(), fetch.from(), fetch.limit());
     self.rations()
         .charge(
             peer, pages.stream().mapToLong(page -> page.weight() + Rations.SIGNATURE_BYTES).sum());
-    self.send(peer, new Fetched(fetch.request(), pages));
+    boolean followsArchived =
+        fetch.bySeq()
+            && !pages.isEmpty()
+            && vault.isArchived(fetch.reporter(), pages.getFirst().header().number() - 1);
+    self.send(
+        peer,
+        new Fetched(fetch.request(), pages, followsArchived, vault.doubtedFrom(fetch.reporter())));
   }
 
   /**
@@ -62,16 +74,18 @@ public final class Fetcher {
     }
     asked.remove(answer.request());
     if (peer == self.number()) {
-      ask.done().accept(answer.pages());
+      ask.done().accept(answer);
       return;
     }
     List<Page> genuine =
         fitting(ask.fetch(), answer.pages()).stream()
-            .takeWhile(page -> self.isGenuine(page.sealed(), peer))
+            .takeWhile(page -> ask.isChecked().test(page) || self.isGenuine(page.sealed(), peer))
             .toList();
     List<Page> lacking = genuine.stream().filter(page -> !isStored(page)).toList();
-    forkCheck.check(genuine);
-    ask.done().accept(genuine);
+    forkCheck.check(genuine.stream().filter(ask.isChecked().negate()).toList());
+    ask.done()
+        .accept(
+            new Fetched(answer.request(), genuine, answer.followsArchived(), answer.doubtedFrom()));
     List<Page> wanted =
         ask.fetch().bySeq() ? genuine : lacking.stream().filter(this::isStored).toList();
     wanted.forEach(page -> self.rations().refund(peer, page.weight()));
@@ -96,16 +110,29 @@ public final class Fetcher {
   /** The same, but a timeout goes to {@code silence}. */
   void pages(
       int peer, int reporter, long from, int limit, Consumer<List<Page>> done, Runnable silence) {
-    ask(peer, new Fetch(self.random().nextLong(), reporter, false, from, limit), done, silence);
+    ask(
+        peer,
+        new Fetch(self.random().nextLong(), reporter, false, from, limit),
+        _ -> false,
+        answer -> done.accept(answer.pages()),
+        silence);
   }
 
-  /** The same, for the pages that hold these entries. */
-  void entries(int peer, int reporter, long fromSeq, int limit, Consumer<List<Page>> done) {
+  /** The same, for the pages that hold these entries. Many give the same, and one check will do. */
+  void entries(
+      int peer,
+      int reporter,
+      long fromSeq,
+      int limit,
+      Predicate<Page> isChecked,
+      Consumer<Fetched> done,
+      Runnable silence) {
     ask(
         peer,
         new Fetch(self.random().nextLong(), reporter, true, fromSeq, limit),
+        isChecked,
         done,
-        () -> done.accept(List.of()));
+        silence);
   }
 
   /** Whom to ask for a log: its author, its witnesses from the nearest on, then the other seats. */
@@ -128,11 +155,6 @@ public final class Fetcher {
         other < members.indexOf(cells.witness(cell, reporter)) ? other : other + 1);
   }
 
-  /** Whether a log has been silent for so long that its end may never have reached this node. */
-  boolean mayGoOn(Header head) {
-    return head.stampMillis() < self.nowMillis() - SILENCE_MILLIS;
-  }
-
   int likelySources() {
     return 1 + self.directory().witnessGroups().count();
   }
@@ -141,10 +163,12 @@ public final class Fetcher {
     return 1 + self.roster().seatCount();
   }
 
-  private void ask(int peer, Fetch fetch, Consumer<List<Page>> done, Runnable silence) {
+  private void ask(
+      int peer, Fetch fetch, Predicate<Page> isChecked, Consumer<Fetched> done, Runnable silence) {
     long timeout = self.isLinked(peer) ? TIMEOUT_MILLIS : UNLINKED_TIMEOUT_MILLIS;
     asked.put(
-        fetch.request(), new Asked(peer, fetch, self.uptimeMillis() + timeout, done, silence));
+        fetch.request(),
+        new Asked(peer, fetch, self.uptimeMillis() + timeout, isChecked, done, silence));
     self.send(peer, fetch);
   }
 
@@ -156,23 +180,26 @@ public final class Fetcher {
   private static List<Page> fitting(Fetch fetch, List<Page> pages) {
     int count = 0;
     long last = 0;
+    long seq = fetch.from();
     long bytes = 0;
     for (Page page : pages) {
       if (Vault.isFull(count, bytes)
           || page.header().number() <= last
-          || !answers(fetch, page.header())) {
+          || !answers(fetch, page.header(), seq)) {
         break;
       }
       count++;
       last = page.header().number();
+      seq = page.header().nextSeq();
       bytes += page.weight();
     }
     return pages.subList(0, count);
   }
 
-  private static boolean answers(Fetch fetch, Header header) {
+  private static boolean answers(Fetch fetch, Header header, long seq) {
     return header.reporter() == fetch.reporter()
         && (fetch.bySeq()
-            || (header.number() >= fetch.from() && header.number() < fetch.from() + fetch.limit()));
+            ? header.nextSeq() > seq
+            : header.number() >= fetch.from() && header.number() < fetch.from() + fetch.limit());
   }
 }

@@ -80,7 +80,7 @@ final class Inventories {
     for (int log : logs) {
       long last = vault.highest(log);
       if (last > 0) {
-        long gapFree = vault.firstMissing(log, 1) - 1;
+        long gapFree = vault.gapFreeUpTo(log);
         holdings.add(
             new Holding(log, vault.ceiling(log, 1), gapFree, last, vault.hash(log, gapFree)));
       }

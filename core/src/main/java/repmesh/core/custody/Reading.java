@@ -8,6 +8,6 @@ public sealed interface Reading {
   /** Entries with no gap, numbered from {@code firstSeq}. */
   record Entries(long firstSeq, List<Entry> entries) implements Reading {}
 
-  /** The entries exist, but nobody within reach has them. */
+  /** The entries may exist, but the nodes within reach do not bear them out. */
   record Unavailable(String reason) implements Reading {}
 }

@@ -45,6 +45,9 @@ public final class Witness {
   /** An author that has sent nothing for this long has gone back to its own witness. */
   private static final long PAUSE_MILLIS = 10_000;
 
+  /** Pages can overtake each other for this long. */
+  private static final long NEW_PAGE_MILLIS = 60_000;
+
   /** Every reporter can leave a draft here, so a larger one is kept on the disk alone. */
   private static final int LARGEST_DRAFT_IN_MEMORY_BYTES = 8 << 10;
 
@@ -315,7 +318,11 @@ public final class Witness {
       forkCheck.check(List.of(page));
     }
     boolean mustWait = !knowsOfForks && header.reporter() != self.number() && header.number() > 1;
-    if (held == null && (mustWait || isBarred(header.reporter()) || !intake.admits(page))) {
+    if (held == null
+        && (mustWait
+            || isBarred(header.reporter())
+            || !mayFillItsPlace(header)
+            || !intake.admits(page))) {
       return;
     }
     if (held == null) {
@@ -326,6 +333,19 @@ public final class Witness {
     if (held == null || held.header().equals(header)) {
       self.disk().syncSoon(() -> giveReceipt(header));
     }
+  }
+
+  /**
+   * A captured key can seal its past again. So a log's witness leaves an old gap to repair, unless
+   * the page after the gap names this one.
+   */
+  private boolean mayFillItsPlace(Header page) {
+    int log = page.reporter();
+    return vault.hasPlaceFor(page)
+        && (page.stampMillis() > self.nowMillis() - NEW_PAGE_MILLIS
+            || page.number() > vault.highest(log)
+            || vault.has(log, page.number() + 1)
+            || self.directory().witnessGroups().witness(self.witnessGroup(), log) != self.number());
   }
 
   private void giveReceipt(Header page) {

@@ -51,11 +51,12 @@ public final class ForkCheck {
         compare(pages.get(i - 1).sealed(), page);
       }
       // A stored page has been compared with the news of its number, and so with its successor.
-      if (!header.previous().equals(logs.hash(log, number - 1))) {
-        compareWithStored(page, number - 1);
+      if (!header.previous().equals(logs.hash(log, number - 1))
+          || !vault.fitsAfterEarlierPages(header)) {
+        compareWith(vault.before(log, number), page);
       }
       if (number < storedUpTo(log)) {
-        compareWithStored(page, number + 1);
+        compareWith(vault.after(log, number), page);
       } else {
         storedUpTo.put(log, number);
       }
@@ -109,6 +110,12 @@ public final class ForkCheck {
     Page stored = stored(page.header().reporter(), number);
     if (stored != null) {
       compare(stored.sealed(), page);
+    }
+  }
+
+  private void compareWith(@Nullable SealedHeader stored, SealedHeader page) {
+    if (stored != null) {
+      compare(stored, page);
     }
   }
 

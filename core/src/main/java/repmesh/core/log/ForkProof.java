@@ -43,14 +43,15 @@ public record ForkProof(SealedHeader first, List<Header> lead, SealedHeader last
 
   /**
    * Two pages at one position, a page that does not follow the one before it, or a later page that
-   * says all before it are older than {@code first} is.
+   * says all before it are older than {@code first} is, or hold fewer entries.
    */
   public static boolean conflict(Header first, Header second) {
     if (first.reporter() != second.reporter()) {
       return false;
     }
     if (second.number() > first.number() + 1) {
-      return second.previousStampMillis() < first.stampMillis();
+      return second.previousStampMillis() < first.stampMillis()
+          || second.firstSeq() < first.nextSeq();
     }
     return first.number() == second.number()
         ? !first.equals(second)

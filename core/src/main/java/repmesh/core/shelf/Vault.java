@@ -2,16 +2,22 @@ package repmesh.core.shelf;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Header;
 import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
 
 /** The whole, sealed pages that this node keeps for good. */
 public final class Vault {
@@ -20,6 +26,11 @@ public final class Vault {
 
   private final Shelf shelf;
   private final Int2LongMap firstMissingAtStart = new Int2LongOpenHashMap();
+  private final Int2LongMap doubtedFrom = new Int2LongOpenHashMap();
+
+  /** By log. The next page is most often compared with this one, which then need not be read. */
+  private final Int2ObjectMap<SealedHeader> lastPut = new Int2ObjectOpenHashMap<>();
+
   private long bytesRead;
 
   public Vault(Disk disk) {
@@ -33,6 +44,98 @@ public final class Vault {
   public void put(Page page) {
     firstMissingAtStart(page.header().reporter());
     shelf.put(page.header().reporter(), page.header().number(), ByteWriter.encode(page::write));
+    lastPut.put(page.header().reporter(), page.sealed());
+  }
+
+  /**
+   * Whether the page fills a gap, and contradicts neither of the pages around it. Only such a page
+   * may be stored on another's word: every search here relies on the order that this keeps.
+   */
+  public boolean hasPlaceFor(Header page) {
+    if (has(page.reporter(), page.number()) || isArchived(page.reporter(), page.number())) {
+      return false;
+    }
+    SealedHeader after = after(page.reporter(), page.number());
+    return fitsAfterEarlierPages(page)
+        && (after == null || !ForkProof.conflict(page, after.header()));
+  }
+
+  public boolean fitsAfterEarlierPages(Header page) {
+    SealedHeader before = before(page.reporter(), page.number());
+    return before == null || !ForkProof.conflict(before.header(), page);
+  }
+
+  /** The nearest page held below that number. */
+  public @Nullable SealedHeader before(int reporter, long number) {
+    return nearest(reporter, () -> floor(reporter, number - 1));
+  }
+
+  /** The nearest page held above that number. */
+  public @Nullable SealedHeader after(int reporter, long number) {
+    return nearest(reporter, () -> ceiling(reporter, number + 1));
+  }
+
+  /** A page that turns out to be damaged is missing from then on, so the search is made again. */
+  private @Nullable SealedHeader nearest(int reporter, LongSupplier search) {
+    SealedHeader last = lastPut.get(reporter);
+    for (long tried = 0, number;
+        (number = search.getAsLong()) != 0 && number != tried;
+        tried = number) {
+      if (last != null && last.header().number() == number) {
+        return last;
+      }
+      Page page = get(reporter, number);
+      if (page != null) {
+        return page.sealed();
+      }
+    }
+    return null;
+  }
+
+  /** The highest number held up to {@code to}, or 0. Old volumes are slow, so it starts near. */
+  private long floor(int reporter, long to) {
+    if (to < 1 || has(reporter, to)) {
+      return to;
+    }
+    long high = highest(reporter);
+    if (high <= to) {
+      return high;
+    }
+    long low = 0;
+    high = to;
+    for (long step = 1; low < high; step = Math.min(2 * step, to)) {
+      long middle = Math.max(high - step, (low + high + 1) / 2);
+      long held = ceiling(reporter, middle);
+      if (held == 0 || held > high) {
+        high = middle - 1;
+      } else {
+        low = held;
+      }
+    }
+    return low;
+  }
+
+  public boolean isArchived(int reporter, long number) {
+    return number >= 1 && !has(reporter, number) && firstMissing(reporter, number) != number;
+  }
+
+  /** The pages from this one on may be of a forker's other branch. 0 ends the doubt. */
+  public void doubtFrom(int reporter, long number) {
+    doubtedFrom.put(reporter, number);
+  }
+
+  /** 0 if no page is in doubt. */
+  public long doubtedFrom(int reporter) {
+    return doubtedFrom.get(reporter);
+  }
+
+  /** Every page up to this one is held or archived, and none of them is in doubt. */
+  public long gapFreeUpTo(int reporter) {
+    return beforeDoubt(reporter, firstMissing(reporter, 1) - 1);
+  }
+
+  private long beforeDoubt(int reporter, long number) {
+    return doubtedFrom(reporter) == 0 ? number : Math.min(number, doubtedFrom(reporter) - 1);
   }
 
   public @Nullable Page get(int reporter, long number) {
@@ -112,12 +215,27 @@ public final class Vault {
 
   /** The first pages of those that hold {@code limit} entries from {@code fromSeq}, with no gap. */
   public List<Page> pagesWithEntries(int reporter, long fromSeq, int limit) {
+    return byEntries(reporter, fromSeq, limit, false);
+  }
+
+  /** The same, but for an entry that is not held it gives the next page that is, and goes on. */
+  public List<Page> pagesFromEntry(int reporter, long fromSeq, int limit) {
+    return byEntries(reporter, fromSeq, limit, true);
+  }
+
+  private List<Page> byEntries(int reporter, long fromSeq, int limit, boolean passesGaps) {
     var run = new ArrayList<Page>();
     int bytes = 0;
     long after = 0;
+    // The first run is one chain. It is searched first, so that nothing beyond can lead past it.
+    long chainEnd =
+        beforeDoubt(reporter, firstMissing(reporter, Math.max(1, ceiling(reporter, 1))) - 1);
     for (long seq = fromSeq; seq < fromSeq + limit && !isFull(run.size(), bytes); ) {
-      Page page = withEntry(reporter, seq, after);
+      Page page = firstBeyond(reporter, seq, after + 1, chainEnd);
       if (page == null) {
+        page = firstBeyond(reporter, seq, Math.max(after, chainEnd) + 1, highest(reporter));
+      }
+      if (page == null || (!passesGaps && page.header().firstSeq() > seq)) {
         break;
       }
       run.add(page);
@@ -128,18 +246,18 @@ public final class Vault {
     return run;
   }
 
-  private @Nullable Page withEntry(int reporter, long seq, long afterNumber) {
-    long number =
+  /** The first page between two numbers by whose end the log has that entry. */
+  private @Nullable Page firstBeyond(int reporter, long seq, long low, long high) {
+    return get(
+        reporter,
         Bisection.first(
-            afterNumber + 1,
-            highest(reporter),
+            low,
+            high,
             from -> ceiling(reporter, from),
             held -> {
               Page page = get(reporter, held);
               return page != null && page.header().nextSeq() > seq;
-            });
-    Page page = get(reporter, number);
-    return page != null && page.header().firstSeq() <= seq ? page : null;
+            }));
   }
 
   /** Whether an answer has no room for more than these pages. */

@@ -63,8 +63,23 @@ public sealed interface Message {
   record Fetch(long request, int reporter, boolean bySeq, long from, int limit)
       implements Message {}
 
-  /** Answers a {@link Fetch} with as much as is held and fits. */
-  record Fetched(long request, List<Page> pages) implements Message {}
+  /**
+   * Answers a {@link Fetch} with as much as is held and fits. Where an entry that was asked for is
+   * not held, the next page that is shows that the log goes on.
+   *
+   * @param followsArchived whether the sender has archived the page before the first of these
+   * @param doubtedFrom from this page on, the sender's copy is contested; or 0
+   */
+  record Fetched(long request, List<Page> pages, boolean followsArchived, long doubtedFrom)
+      implements Message {
+    public Fetched(long request, List<Page> pages) {
+      this(request, pages, false, 0);
+    }
+
+    public boolean doubts(Page page) {
+      return doubtedFrom != 0 && page.header().number() >= doubtedFrom;
+    }
+  }
 
   /** Asks how much of each of these logs is held. */
   record AskInventory(long request, List<Integer> reporters) implements Message {}

@@ -135,10 +135,13 @@ public final class Wire {
               }),
           new Form<>(
               Fetched.class,
-              in -> new Fetched(in.fixed64(), in.list(MAX_PAGES, Page::read)),
+              in ->
+                  new Fetched(in.fixed64(), in.list(MAX_PAGES, Page::read), in.flag(), in.number()),
               (m, out) -> {
                 out.fixed64(m.request());
                 out.list(m.pages(), Page::write);
+                out.flag(m.followsArchived());
+                out.number(m.doubtedFrom());
               }),
           new Form<>(
               Follow.class,

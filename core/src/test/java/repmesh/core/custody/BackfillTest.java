@@ -55,6 +55,8 @@ class BackfillTest {
   private final Set<Integer> ignoringFetches = new HashSet<>();
   private final List<Fetch> fetches = new ArrayList<>();
   private final Map<Integer, Integer> fetchesByPeer = new HashMap<>();
+  private final EndlessLog madeUp =
+      new EndlessLog(node.self.roster(), LIAR, 1_000 * Pages.LONG_ITEM_BYTES);
   private boolean liarMakesUpPages;
   private long mostFetchesAtOnce;
 
@@ -275,9 +277,6 @@ class BackfillTest {
     if (peer != LIAR || !liarMakesUpPages) {
       return vault(peer).pagesFrom(fetch.reporter(), fetch.from(), fetch.limit());
     }
-    var before =
-        new Header(LIAR, fetch.from() - 1, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
-    return Pages.after(
-        node.self.roster(), before, 4, Follower.START_MILLIS, 1_000 * Pages.LONG_ITEM_BYTES);
+    return madeUp.pagesFrom(fetch.from(), 4);
   }
 }

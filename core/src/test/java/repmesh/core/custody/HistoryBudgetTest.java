@@ -42,6 +42,8 @@ class HistoryBudgetTest {
           .boxed()
           .toList();
   private final Fetcher fetcher = new Fetcher(node.self, node.vault, node.gossip.forkCheck());
+  private final EndlessLog history =
+      new EndlessLog(node.self.roster(), log, 1_001 * Pages.LONG_ITEM_BYTES);
   private Repair repair = start();
   private long claimed = ENDLESS;
   private boolean servesPages = true;
@@ -125,15 +127,7 @@ class HistoryBudgetTest {
       long firstStamp = holds && claimed == ENDLESS ? 1 : Follower.START_MILLIS - AGE_MILLIS;
       repair.inventory(peer, new Inventory(ask.request(), holdings, firstStamp));
     } else if (message instanceof Fetch fetch && servesPages) {
-      var before =
-          new Header(log, fetch.from() - 1, 0, 0, 0, 0, 1, 0, Hash.NONE, Hash.NONE, Hash.NONE);
-      List<Page> pages =
-          Pages.after(
-              node.self.roster(),
-              before,
-              Math.min(fetch.limit(), 16),
-              Follower.START_MILLIS,
-              1_001 * Pages.LONG_ITEM_BYTES);
+      List<Page> pages = history.pagesFrom(fetch.from(), Math.min(fetch.limit(), 16));
       fetcher.fetched(peer, new Fetched(fetch.request(), pages));
     }
   }

@@ -3,8 +3,12 @@ package repmesh.node.store;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.log.Page;
 import repmesh.node.store.Volumes.Volume;
 
 /** Reads an operator's folder of old pages. Any number of nodes may have archived into it. */
@@ -44,21 +48,38 @@ public final class Archive {
         .orElse(0);
   }
 
+  /** Throws {@link MalformedException} if two nodes have archived different pages. */
   byte @Nullable [] get(int reporter, long number) {
+    byte[] found = null;
     for (Volumes source : sources) {
       byte[] page = source.get(reporter, number);
-      if (page != null) {
-        return page;
-      }
+      ByteReader.require(
+          found == null || page == null || isSamePage(found, page),
+          "two nodes have archived different pages under that number");
+      found = found == null ? page : found;
     }
-    return null;
+    return found;
   }
 
-  /** Copies the undamaged pages of a volume, durably. */
+  /** Whoever has the key can seal one page twice. */
+  private static boolean isSamePage(byte[] one, byte[] other) {
+    return Arrays.equals(one, other)
+        || ByteReader.decode(one, Page::read)
+            .header()
+            .equals(ByteReader.decode(other, Page::read).header());
+  }
+
+  /**
+   * Copies the undamaged pages of a volume, durably. What the archive has stays as it is. Counts
+   * the pages that it now has just as the volume does.
+   */
   static Moved copy(Volume volume, Volumes from, Volumes to) throws IOException {
     var copy = new Copy(volume, to);
-    try (RecordFile file = from.open(volume)) {
-      file.scan((page, _) -> copy.add(page));
+    for (long number = from.firstPageOf(volume); number <= from.lastPageOf(volume); number++) {
+      byte[] page = from.get(volume.reporter(), number);
+      if (page != null) {
+        copy.add(new Item(Label.page(volume.reporter(), number), page));
+      }
     }
     return copy.finish();
   }
@@ -76,6 +97,13 @@ public final class Archive {
     }
 
     void add(Item page) throws IOException {
+      byte[] archived = to.get(volume.reporter(), page.label().number());
+      if (archived != null) {
+        if (Arrays.equals(archived, page.content())) {
+          moved = moved.plus(new Moved(1, archived.length));
+        }
+        return;
+      }
       step.add(page);
       stepBytes += page.content().length;
       if (stepBytes > STEP_BYTES) {

@@ -4,27 +4,45 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Entry;
+import repmesh.core.log.ForkProof;
+import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
 
-/** One reporter's entries in an archive. It has been out of our hands, so seals are checked. */
+/**
+ * One reporter's entries in an archive. It has been out of our hands, so seals and the chain are
+ * checked.
+ */
 public record ArchivedLog(Archive archive, int reporter, Directory directory, Verifier verifier) {
   /** Gives up to {@code limit} entries with their numbers, and a sentence for each gap. */
   public void read(long fromSeq, long limit, ObjLongConsumer<Entry> entries, Consumer<String> gaps)
       throws IOException {
     long seq = fromSeq;
     long left = limit;
+    Header before = null;
     for (long number = 0; left > 0 && (number = archive.ceiling(reporter, number + 1)) != 0; ) {
       try {
-        Page page = pageWithEntriesFrom(number, seq);
-        if (page == null) {
+        byte[] bytes = archive.get(reporter, number);
+        if (bytes == null) {
           continue;
         }
+        Page page = ByteReader.decode(bytes, Page::read);
+        ByteReader.require(
+            page.header().number() == number
+                && (before == null || !ForkProof.conflict(before, page.header())),
+            "it does not follow the pages before it");
+        before = page.header();
+        if (page.header().entryCount() == 0 || page.header().nextSeq() <= seq) {
+          continue;
+        }
+        ByteReader.require(
+            page.header().reporter() == reporter && page.sealed().isGenuine(directory, verifier),
+            "that reporter of this roster did not seal it");
+        requireNamedByNext(page.header());
         long first = page.header().firstSeq();
         if (first > seq) {
           gaps.accept("entries %d to %d are not in this archive".formatted(seq, first - 1));
@@ -42,15 +60,11 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
     }
   }
 
-  private @Nullable Page pageWithEntriesFrom(long number, long seq) {
-    byte[] bytes = archive.get(reporter, number);
-    Page page = bytes == null ? null : ByteReader.decode(bytes, Page::read);
-    if (page == null || page.header().entryCount() == 0 || page.header().nextSeq() <= seq) {
-      return null;
-    }
+  /** Before any of its entries is given out. */
+  private void requireNamedByNext(Header page) {
+    byte[] next = archive.get(reporter, archive.ceiling(reporter, page.number() + 1));
     ByteReader.require(
-        page.header().reporter() == reporter && page.sealed().isGenuine(directory, verifier),
-        "that reporter of this roster did not seal it");
-    return page;
+        next == null || !ForkProof.conflict(page, ByteReader.decode(next, Page::read).header()),
+        "the page after it does not follow it");
   }
 }

@@ -61,7 +61,10 @@ final class Upkeep {
     }
   }
 
-  /** The last volume of a log stays: a restarting author must be told where its log ends. */
+  /**
+   * The last volume of a log stays: a restarting author must be told where its log ends. So does
+   * one with a gap, since all the pages of an archived volume count as held.
+   */
   Moved archive(Path folder, Instant before, int volumePages) throws IOException {
     var archive = new Volumes(Store.make(folder, store.mark(), store.drive()), volumePages);
     var moved = Moved.NOTHING;
@@ -72,9 +75,13 @@ final class Upkeep {
         Path path = volumes.pathOf(volume);
         if (volume.number() < volumes.volumeOf(reporter, volumes.highest(reporter)).number()
             && Files.exists(path)
-            && Files.getLastModifiedTime(path).toInstant().isBefore(before)) {
-          moved = moved.plus(Archive.copy(volume, volumes, archive));
-          volumes.retire(volume);
+            && Files.getLastModifiedTime(path).toInstant().isBefore(before)
+            && volumes.isWhole(volume)) {
+          Moved copied = Archive.copy(volume, volumes, archive);
+          if (copied.pages() == volumePages || volumes.isArchived(volume)) {
+            volumes.retire(volume);
+            moved = moved.plus(copied);
+          }
         }
       } finally {
         turn.unlock();

@@ -56,6 +56,23 @@ final class Volumes {
     return new Volume(reporter, Math.ceilDiv(pageNumber, volumePages));
   }
 
+  long firstPageOf(Volume volume) {
+    return lastPageOf(volume) - volumePages + 1;
+  }
+
+  long lastPageOf(Volume volume) {
+    return volume.number * volumePages;
+  }
+
+  /** Whether each of its pages is here, or has been archived. */
+  boolean isWhole(Volume volume) {
+    return firstMissing(volume.reporter, firstPageOf(volume)) > lastPageOf(volume);
+  }
+
+  synchronized boolean isArchived(Volume volume) {
+    return logOf(volume.reporter).archived.contains(volume.number);
+  }
+
   synchronized byte @Nullable [] get(int reporter, long number) {
     Volume volume = volumeOf(reporter, number);
     Places places = placesIn(volume);

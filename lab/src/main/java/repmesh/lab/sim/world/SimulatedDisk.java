@@ -113,6 +113,16 @@ public final class SimulatedDisk implements Disk {
     cache.vault.set(reporter, number, null);
   }
 
+  /** Moves a log's pages up to that one off the disk, as far as it has them without a gap. */
+  public void archive(int reporter, long upTo) {
+    medium.vault.log(reporter).archive(upTo);
+    cache.vault.log(reporter).archive(archivedUpTo(reporter));
+  }
+
+  public long archivedUpTo(int reporter) {
+    return medium.vault.log(reporter).archivedUpTo();
+  }
+
   /** Copies the disk, and returns what puts that copy back while the node is down. */
   public Runnable backUp() {
     Layer copy = blankLayer();

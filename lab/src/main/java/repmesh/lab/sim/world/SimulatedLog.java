@@ -12,6 +12,9 @@ final class SimulatedLog {
   private final LongArrayList numbers = new LongArrayList();
   private final List<byte[]> pages = new ArrayList<>();
 
+  /** Every page up to this one has been moved off the disk. */
+  private long archivedUpTo;
+
   byte @Nullable [] get(long number) {
     int index = indexOf(number);
     return isAt(index, number) ? pages.get(index) : null;
@@ -27,8 +30,8 @@ final class SimulatedLog {
   }
 
   long firstMissing(long from) {
-    long missing = from;
-    for (int index = indexOf(from); isAt(index, missing); index++) {
+    long missing = Math.max(from, archivedUpTo + 1);
+    for (int index = indexOf(missing); isAt(index, missing); index++) {
       missing++;
     }
     return missing;
@@ -45,7 +48,22 @@ final class SimulatedLog {
     }
   }
 
+  /** As on a real disk, the last page stays, and so does all from the first gap on. */
+  void archive(long upTo) {
+    archivedUpTo = Math.max(archivedUpTo, Math.min(upTo, Math.min(highest(), firstMissing(1)) - 1));
+    while (!numbers.isEmpty() && numbers.getLong(0) <= archivedUpTo) {
+      remove(0);
+    }
+  }
+
+  long archivedUpTo() {
+    return archivedUpTo;
+  }
+
   void lose(BooleanSupplier isLost) {
+    if (archivedUpTo > 0 && isLost.getAsBoolean()) {
+      archivedUpTo = 0;
+    }
     for (int index = 0; index < numbers.size(); ) {
       if (isLost.getAsBoolean()) {
         remove(index);
@@ -57,6 +75,7 @@ final class SimulatedLog {
 
   SimulatedLog copy() {
     var copy = new SimulatedLog();
+    copy.archivedUpTo = archivedUpTo;
     copy.numbers.addAll(numbers);
     copy.pages.addAll(pages);
     return copy;

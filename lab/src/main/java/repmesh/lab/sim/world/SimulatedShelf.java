@@ -60,7 +60,7 @@ final class SimulatedShelf implements Shelf {
     other.logs.forEach((reporter, log) -> logs.put(reporter, log.copy()));
   }
 
-  private SimulatedLog log(int reporter) {
+  SimulatedLog log(int reporter) {
     return logs.computeIfAbsent(reporter, _ -> new SimulatedLog());
   }
 }

@@ -1,0 +1,49 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+
+/**
+ * The seats whose word settles which page a log has. Other seats can only object: they take any
+ * page that its author asks them to keep, so a thief of the key can make them as many as it likes.
+ */
+final class LogWitnesses {
+  private final IntList seats;
+  private final int liars;
+
+  /** An author that has forked is no witness of its own log. */
+  LogWitnesses(Directory directory, int log, boolean hasForked) {
+    Cells cells = directory.witnessGroups();
+    this.seats =
+        IntArrayList.toList(
+            IntStream.range(0, cells.count())
+                .map(cell -> cells.witness(cell, log))
+                .filter(seat -> seat != log || !hasForked));
+    this.liars = directory.roster().liarsAtMost();
+  }
+
+  IntList seats() {
+    return seats;
+  }
+
+  boolean areMost(IntPredicate among) {
+    return 2 * count(among) > seats.size();
+  }
+
+  boolean outnumberLiars(IntPredicate among) {
+    return count(among) > liars;
+  }
+
+  /** Whether their word stands against any other. Above 80 seats they are too few for that. */
+  boolean prove(IntPredicate among) {
+    return areMost(among) && outnumberLiars(among);
+  }
+
+  private long count(IntPredicate among) {
+    return seats.intStream().filter(among).count();
+  }
+}

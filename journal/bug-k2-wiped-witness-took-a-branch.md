@@ -1,0 +1,14 @@
+# K2 (L4): liars handed a wiped witness a forker's other branch
+
+**How it showed.** With 12 liars among 64 seats, all witnesses of one log, a wiped witness stored the other branch and said `repaired`, with no warning.
+
+**Cause.** `BranchCheck` kept the branch that most holders had.
+
+**Fix.** Where holders differ, a branch is kept or fetched only if most witnesses show it, and more than can be liars. Otherwise the log is named in `short_of_copies`, and the pages that the node has fetched are in doubt.
+It then answers a local read of them with 503, does not count as a copy, and is no vote for them.
+
+**Test.** `RewrittenHistoryTest.liarsWhoAreMostOfTheHoldersCannotHandAWipedWitnessAnotherBranch`.
+
+**Cost.** Above 80 seats a contested log is not repaired. Its pages stay on the honest disks that had them, so heed the warning before replacing more.
+
+**What is left.** Between fetching a page and checking it, a local read shows what was fetched. A node whose check passed before anyone showed another branch warns later, but does not withdraw its vote.
