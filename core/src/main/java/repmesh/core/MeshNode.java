@@ -240,6 +240,10 @@ public final class MeshNode implements Inbox {
 
   /** Does what is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
+    return self.onTheMachine(doWhatIsDue());
+  }
+
+  private long doWhatIsDue() {
     freshness.lapse();
     if (self.hasMailForItself()) {
       self.takeMailForItself().forEach(message -> dispatcher.dispatch(self.number(), message));
@@ -349,7 +353,12 @@ public final class MeshNode implements Inbox {
         self.reporter(),
         condition(),
         freshness.status(),
-        author.isWritable() && !author.hasAnotherLog() && !self.reporter().retired(),
+        author.isWritable()
+            && !author.hasAnotherLog()
+            && !self.reporter().retired()
+            && author.aheadMillis() == 0,
+        self.nowMillis(),
+        author.aheadMillis(),
         self.clockErrorMillis(),
         registry.forked(),
         self.disk().failure(),

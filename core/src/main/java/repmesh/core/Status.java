@@ -12,6 +12,7 @@ import repmesh.core.sync.SyncStatus;
  * A node at a glance.
  *
  * @param writable whether it can log entries: its own tail is settled, and its key may write
+ * @param logAheadMillis for how long it cannot write because its last stamp is in the future
  * @param clockErrorMillis how far its machine's clock is from the mesh's
  * @param forked the numbers of the reporters that are proven to have forked
  * @param counts named totals since the start, such as {@code pages_sealed}
@@ -21,6 +22,8 @@ public record Status(
     Condition condition,
     SyncStatus sync,
     boolean writable,
+    long meshMillis,
+    long logAheadMillis,
     long clockErrorMillis,
     List<Integer> forked,
     @Nullable String diskFailure,

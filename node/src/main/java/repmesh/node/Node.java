@@ -10,6 +10,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
@@ -200,6 +201,11 @@ public final class Node implements AutoCloseable {
     @Override
     public long wallMillis() {
       return System.currentTimeMillis();
+    }
+
+    @Override
+    public OptionalLong suspendedMillis() {
+      return Suspension.totalMillis();
     }
   }
 }

@@ -255,8 +255,12 @@ public final class RosterCommand {
       throws IOException, InterruptedException {
     SignedRoster signed = RosterFile.read(target.file);
     signed.check(Ed25519.verifier());
-    if (!again && node.getJson("/v1/status").required("state").asString().equals("fresh")) {
-      checkNotOverdue(signed.roster(), RosterFile.parse(node.get("/v1/roster")).roster());
+    JsonNode status = node.getJson("/v1/status");
+    if (!again && status.required("state").asString().equals("fresh")) {
+      checkNotOverdue(
+          signed.roster(),
+          RosterFile.parse(node.get("/v1/roster")).roster(),
+          Instant.parse(status.required("mesh_time").asString()));
     }
     node.post("/v1/roster", RosterFile.format(signed));
     long version = signed.roster().version();
@@ -279,12 +283,13 @@ public final class RosterCommand {
   }
 
   /** Readers hold authors to a smaller allowance soon after seats join, known to them or not. */
-  private static void checkNotOverdue(Roster next, Roster current) {
-    long nowMillis = System.currentTimeMillis();
-    long overdueMillis = nowMillis - Allowance.MOST_BACKDATED_MILLIS;
+  private static void checkNotOverdue(Roster next, Roster current, Instant meshTime) {
+    long overdueMillis = meshTime.toEpochMilli() - Allowance.MOST_BACKDATED_MILLIS;
     if (next.seatsMadeBy(overdueMillis) > current.seatsMadeBy(overdueMillis)) {
       throw new ConfigException(
-          "its new seats were to count from a time that is well past; give them another with `repmesh roster schedule`, or use --again if the mesh has this roster already");
+          "its new seats were to count from a time that is well past; give them another with `repmesh roster schedule`, or use --again if the mesh has this roster already (the mesh's time is "
+              + meshTime.truncatedTo(ChronoUnit.SECONDS)
+              + ")");
     }
   }
 

@@ -44,6 +44,9 @@ import repmesh.core.wire.Message.Tail;
  */
 public final class Author {
 
+  /** Followers take a page that is stamped so far ahead, and two nodes' times differ by less. */
+  private static final long MOST_AHEAD_MILLIS = 1_000;
+
   private final Self self;
   private final Vault vault;
   private final Fetcher fetcher;
@@ -101,6 +104,11 @@ public final class Author {
         && self.directory().hasAnotherLog(self.number(), log -> vault.highest(log) > 0);
   }
 
+  /** How long until a page after the last could be followed, since stamps never go back. */
+  public long aheadMillis() {
+    return Math.max(0, last.stampMillis() - MOST_AHEAD_MILLIS - self.nowMillis());
+  }
+
   /** The search for the end of this node's log, while it goes on. */
   public Optional<Recovery> recovery() {
     return Optional.ofNullable(recovery);
@@ -126,6 +134,9 @@ public final class Author {
       post.answer(new Outcome.NotDurable("this node's key has another log, so it needs a new key"));
     } else if (keys.answerAsRetry(post, acknowledgements)) {
       return false;
+    } else if (aheadMillis() > MOST_AHEAD_MILLIS) {
+      post.answer(
+          new Outcome.NotDurable("this node's last page is stamped ahead of the mesh's time"));
     } else if (waitMillis > 0) {
       refuse(post, new Outcome.OverAllowance(waitMillis));
       return false;
@@ -139,6 +150,10 @@ public final class Author {
   public long poll() {
     // An island can have a member in most cells, but a recovery need not hear from any of it.
     if (drafting != null || !isWritable() || hasAnotherLog() || probes.isOnAnIsland()) {
+      return Long.MAX_VALUE;
+    }
+    // No later page could take back a stamp that is ahead, and one that is behind may never count.
+    if (!self.isSureOfTheTime() || aheadMillis() > 0) {
       return Long.MAX_VALUE;
     }
     boolean hasEntries = outbox.entries() > 0;

@@ -1,5 +1,7 @@
 package repmesh.core.host;
 
+import java.util.OptionalLong;
+
 /** The machine's two clocks. */
 public interface Clock {
   /** Never goes back, and runs on while the process is paused. It starts at 0 or more. */
@@ -7,4 +9,9 @@ public interface Clock {
 
   /** Since 1970. May be wrong, and may jump. */
   long wallMillis();
+
+  /** Grows by each suspension, which the uptime leaves out. Empty if the machine cannot tell. */
+  default OptionalLong suspendedMillis() {
+    return OptionalLong.empty();
+  }
 }

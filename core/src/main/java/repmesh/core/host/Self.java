@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -23,6 +24,9 @@ public final class Self {
   /** The least time for which news is remembered beyond its life. */
   private static final long ROUGH_MILLIS = 60_000;
 
+  /** Longer than every timeout, so a longer suspension need move no timer further. */
+  private static final long LONGEST_PAUSE_MILLIS = 3_600_000;
+
   private final Host host;
   private final int number;
   private final Consumer<String> warnings;
@@ -36,7 +40,14 @@ public final class Self {
   private @Nullable Roster sampled;
   private long meshTimeAtStart;
   private boolean knowsTheTime;
+  private boolean doubtsTheTime;
   private boolean diskVouchesForClock;
+  private long lastStampMillis;
+
+  /** What the machine's uptime has missed, and how much of that the machine itself has told. */
+  private long missedMillis;
+
+  private OptionalLong suspendedMillis;
 
   public Self(Host host, int number, Directory directory, Consumer<String> warnings) {
     this.host = host;
@@ -44,6 +55,7 @@ public final class Self {
     this.directory = directory;
     this.warnings = warnings;
     this.rations = new Rations(host.clock());
+    this.suspendedMillis = host.clock().suspendedMillis();
     this.meshTimeAtStart = wallTimeAtStart();
   }
 
@@ -122,9 +134,35 @@ public final class Self {
     return spareTime;
   }
 
-  /** For timeouts. */
+  /** For timeouts. A suspension counts as a pause, from when it is known. */
   public long uptimeMillis() {
-    return host.clock().uptimeMillis();
+    return host.clock().uptimeMillis() + missedMillis;
+  }
+
+  /** The same moment by the machine's uptime. */
+  public long onTheMachine(long uptimeMillis) {
+    return uptimeMillis - missedMillis;
+  }
+
+  /** Makes up for as much of a suspension as the machine can tell. */
+  public void countSuspension() {
+    OptionalLong total = host.clock().suspendedMillis();
+    if (total.isPresent() && suspendedMillis.isPresent()) {
+      makeUpFor(Math.max(0, total.getAsLong() - suspendedMillis.getAsLong()));
+    }
+    suspendedMillis = total;
+  }
+
+  /** So much time has passed unnoticed. */
+  public void makeUpFor(long millis) {
+    long pauseMillis = Math.min(millis, LONGEST_PAUSE_MILLIS);
+    missedMillis += pauseMillis;
+    meshTimeAtStart += millis - pauseMillis;
+  }
+
+  /** Mesh time at uptime 0. */
+  public long timeAtStart() {
+    return meshTimeAtStart;
   }
 
   /** Mesh time, for stamps. It is only the machine's guess until {@link #knowsTheTime}. */
@@ -145,6 +183,20 @@ public final class Self {
     return knowsTheTime;
   }
 
+  /** Whether most of the sample has borne the time out, since it was last in doubt. */
+  public boolean isSureOfTheTime() {
+    return knowsTheTime && !doubtsTheTime;
+  }
+
+  public void setDoubtsTheTime(boolean doubts) {
+    doubtsTheTime = doubts;
+  }
+
+  /** Of the last page of its own that this node had as it started, or 0. */
+  public long lastStampMillis() {
+    return lastStampMillis;
+  }
+
   /** Whether the time is near enough to tell which news is still alive. */
   public boolean knowsTheTimeRoughly() {
     return knowsTheTime || diskVouchesForClock;
@@ -155,14 +207,12 @@ public final class Self {
    * be far ahead, and a clock that is behind loses no news.
    */
   public void lastRanAt(long meshMillis) {
+    lastStampMillis = meshMillis;
     diskVouchesForClock = nowMillis() >= meshMillis && nowMillis() - meshMillis <= ROUGH_MILLIS;
   }
 
   public void setTimeAtStart(long meshMillis) {
-    // Two clocks read one after the other differ by rounding, which must not shake the time.
-    if (Math.abs(meshMillis - meshTimeAtStart) > 2) {
-      meshTimeAtStart = meshMillis;
-    }
+    meshTimeAtStart = meshMillis;
     knowsTheTime = true;
   }
 

@@ -56,6 +56,10 @@ public final class Freshness {
   private final Consumer<Condition> onChange;
   private final long startedMillis;
   private Condition condition = Condition.SYNCING;
+
+  /** The condition, but never fresh while the time is in doubt, since the lag is then unknown. */
+  private Condition shown = Condition.SYNCING;
+
   private @Nullable Roster roster;
 
   /** The uptime up to which this node has held all that there was to decide. */
@@ -98,7 +102,7 @@ public final class Freshness {
 
   public Condition condition() {
     lapse();
-    return condition;
+    return shown;
   }
 
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
@@ -121,11 +125,13 @@ public final class Freshness {
    * Whether the node is in touch, and yet neither it nor its peers have been current for a while.
    */
   public boolean isOverloaded() {
-    return condition() == Condition.STALE && self.uptimeMillis() - steadyMillis >= PROMISED_MILLIS;
+    lapse();
+    return condition == Condition.STALE && self.uptimeMillis() - steadyMillis >= PROMISED_MILLIS;
   }
 
   /** Turns stale if it is time to. After a long pause this must come before anything is decided. */
   public void lapse() {
+    probes.watchTheClock();
     evidence.lapse();
     long now = self.uptimeMillis();
     if (condition == Condition.FRESH
@@ -133,6 +139,7 @@ public final class Freshness {
         : now - progressedMillis >= AWAY_MILLIS) {
       become(Condition.STALE);
     }
+    show();
   }
 
   /** Whether the seat has a heartbeat, or has answered in place of one. */
@@ -181,7 +188,8 @@ public final class Freshness {
 
   public void changes(int peer, Changes answer) {
     // The sample of an old roster may hold too many liars.
-    if (roster != null && self.roster().hasTheSeatsOf(roster)) {
+    // By a time that is behind, new rows would be passed over for good.
+    if (self.isSureOfTheTime() && roster != null && self.roster().hasTheSeatsOf(roster)) {
       unlessMalformed(() -> lane.take(peer, answer, self.uptimeMillis(), self.nowMillis()));
     }
   }
@@ -196,7 +204,8 @@ public final class Freshness {
     lapse();
     long now = self.uptimeMillis();
     long answeredMillis = probes.majorityAnsweredMillis();
-    boolean isInTouch = probes.mayReachAMajority() && gossip.isFollowing() && self.knowsTheTime();
+    boolean isInTouch =
+        probes.mayReachAMajority() && gossip.isFollowing() && self.isSureOfTheTime();
     if (roster == null || !self.roster().hasTheSeatsOf(roster)) {
       laneSample.restart(probes.sample());
     }
@@ -223,7 +232,7 @@ public final class Freshness {
     } else {
       laneSample.rest();
       // Echoes are late at a node that is short of CPU, which is when it needs the lane most.
-      if (!isAway && self.knowsTheTime()) {
+      if (!isAway && self.isSureOfTheTime()) {
         lane.ask(self::send, true, now, self.nowMillis());
       }
     }
@@ -314,6 +323,15 @@ public final class Freshness {
     }
     condition = next;
     tallier.setFresh(next == Condition.FRESH);
-    onChange.accept(next);
+    show();
+  }
+
+  private void show() {
+    Condition next =
+        condition == Condition.FRESH && !self.isSureOfTheTime() ? Condition.STALE : condition;
+    if (shown != next) {
+      shown = next;
+      onChange.accept(next);
+    }
   }
 }

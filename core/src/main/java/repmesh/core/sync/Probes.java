@@ -5,10 +5,8 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.OptionalLong;
+import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -18,6 +16,7 @@ import repmesh.core.quorum.Draws;
 import repmesh.core.quorum.Majority;
 import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Roster;
+import repmesh.core.sync.ClockReadings.Reading;
 import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Probe;
 
@@ -28,15 +27,7 @@ import repmesh.core.wire.Message.Probe;
 public final class Probes {
   private static final long RETRY_MILLIS = 500;
 
-  /** An answer that took longer than this says little about the time. */
-  private static final long SLOW_MILLIS = 1_000;
-
   private static final long READING_LIFE_MILLIS = 10_000;
-
-  /** The machine's clock is the more precise, so it is used when it is this near the median. */
-  private static final long TRUSTED_ERROR_MILLIS = 250;
-
-  private static final long AGREEMENT_MILLIS = 1_000;
 
   /** Under half, so that a sample's bad luck does not stop a node that reaches 60% of the seats. */
   private static final double ISLAND_SHARE = 0.45;
@@ -67,17 +58,13 @@ public final class Probes {
   private final Every redrawSoon = new Every(2 * RETRY_MILLIS);
   private final Every readTheTime = new Every(250);
   private final Census census;
+  private final MeshTime time;
   private Sample sample = Sample.NOBODY;
   private Sample listedSample = Sample.NOBODY;
   private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
   private @Nullable Roster sampled;
   private long inReachMillis;
   private long newcomerMillis;
-  private boolean warnedOfClock;
-  private @Nullable Step step;
-
-  /** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
-  private record Step(long timeAtStart, long sinceMillis) {}
 
   private static final class Contact {
     /** An answer counts as of when it was asked for, so the last few questions are remembered. */
@@ -87,9 +74,7 @@ public final class Probes {
     long answeredMillis = Long.MIN_VALUE / 2;
     long tripMillis;
     long linkedMillis;
-    long readAtMillis = Long.MIN_VALUE / 2;
-    long timeAtStart;
-    OptionalLong meshTimeAtStart = OptionalLong.empty();
+    @Nullable Reading reading;
   }
 
   public Probes(Self self) {
@@ -97,6 +82,7 @@ public final class Probes {
     this.startedMillis = self.uptimeMillis();
     this.newcomerMillis = startedMillis;
     this.census = new Census(self);
+    this.time = new MeshTime(self, this::askAgain);
   }
 
   public void probe(int peer, Probe probe) {
@@ -105,7 +91,8 @@ public final class Probes {
         new Echo(
             probe.nonce(),
             Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER),
-            self.knowsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0));
+            self.knowsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0,
+            self.lastStampMillis()));
   }
 
   public void echo(int peer, Echo echo) {
@@ -121,14 +108,18 @@ public final class Probes {
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
     // A probe that waited for a dial says nothing of load.
     contact.tripMillis = asked >= contact.linkedMillis ? now - asked : 0;
-    if (now - asked <= SLOW_MILLIS) {
-      contact.timeAtStart = echo.wallMillis() - (asked + now) / 2;
-      contact.meshTimeAtStart =
-          echo.meshMillis() == 0
-              ? OptionalLong.empty()
-              : OptionalLong.of(echo.meshMillis() - (asked + now) / 2);
-      contact.readAtMillis = asked;
+    contact.reading = new Reading(echo, asked, now);
+    // In a mesh that starts, a peer that has yet to learn the time is about to.
+    if (self.knowsTheTime() && !self.isSureOfTheTime() && !contact.reading.keepsTheTime()) {
+      contact.dueMillis =
+          Math.min(contact.dueMillis, now + self.queueing().stretchForAnswer(RETRY_MILLIS / 2));
     }
+    contact.dueMillis = asked < time.sinceMillis() ? time.sinceMillis() : contact.dueMillis;
+  }
+
+  /** See {@link MeshTime#watchTheClock}. It must come before anything is decided or answered. */
+  void watchTheClock() {
+    time.watchTheClock();
   }
 
   public void linkUp(int peer) {
@@ -144,7 +135,7 @@ public final class Probes {
   public void linkDown(int peer) {
     Contact contact = allContacts.get(peer);
     if (contact != null) {
-      contact.readAtMillis = Long.MIN_VALUE / 2;
+      contact.reading = null;
       contact.tripMillis = 0;
     }
   }
@@ -179,8 +170,12 @@ public final class Probes {
         || areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
       inReachMillis = now;
     }
-    if (readTheTime.isDue(now) || !self.knowsTheTime() || step != null) {
-      setTheTime(now);
+    if (readTheTime.isDue(now) || time.awaitsReadings()) {
+      ClockReadings seats = readings(contacts, sample);
+      time.read(
+          listedContacts.isEmpty()
+              ? List.of(seats)
+              : List.of(readings(listedContacts, listedSample), seats));
       measureQueueing();
     }
   }
@@ -296,91 +291,19 @@ public final class Probes {
     self.send(peer, new Probe(nonce));
   }
 
-  private void setTheTime(long now) {
-    long own = self.wallTimeAtStart();
-    OptionalLong reading =
-        listedContacts.isEmpty()
-            ? OptionalLong.empty()
-            : median(listedContacts, listedSample, own, now);
-    reading = reading.isPresent() ? reading : median(contacts, sample, own, now);
-    reading = reading.isPresent() || self.knowsTheTime() ? reading : timeKeptByPeers(now);
-    if (reading.isEmpty() || !isBorneOut(reading.getAsLong(), now)) {
-      return;
-    }
-    long median = reading.getAsLong();
-    step = null;
-    self.setTimeAtStart(Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median);
-    boolean wrong = Math.abs(own - median) > 2 * AGREEMENT_MILLIS;
-    if (wrong && !warnedOfClock) {
-      self.warn(
-          "this machine's clock is %d ms from the mesh's; using the mesh's"
-              .formatted(own - median));
-    }
-    warnedOfClock = wrong;
+  private ClockReadings readings(Int2ObjectMap<Contact> asked, Sample drawn) {
+    long oldestMillis = Math.max(self.uptimeMillis() - READING_LIFE_MILLIS, time.sinceMillis());
+    return new ClockReadings(
+        asked.values().stream()
+            .flatMap(contact -> Stream.ofNullable(contact.reading))
+            .filter(reading -> reading.askedMillis() >= oldestMillis)
+            .toList(),
+        asked.size(),
+        drawn.liarsAtMost());
   }
 
-  /** Of this node's clock and a sample's, if most of the sample have been read. */
-  private OptionalLong median(Int2ObjectMap<Contact> asked, Sample drawn, long own, long now) {
-    long oldest = oldestReadingMillis(now);
-    long[] readings =
-        LongStream.concat(
-                LongStream.of(own),
-                asked.values().stream()
-                    .filter(contact -> contact.readAtMillis >= oldest)
-                    .mapToLong(contact -> contact.timeAtStart))
-            .sorted()
-            .toArray();
-    long median = readings[(readings.length - 1) / 2];
-    boolean evenlySplit = readings[readings.length / 2] - median > AGREEMENT_MILLIS;
-    return readings.length * 2 <= asked.size() + 1
-            || !isAmongHonestClocks(median, own, readings, drawn.liarsAtMost())
-            || (evenlySplit && readings.length <= asked.size())
-        ? OptionalLong.empty()
-        : OptionalLong.of(median);
-  }
-
-  /**
-   * Liars can be most of half a sample. So on each side there must be a clock that is not theirs.
-   */
-  private static boolean isAmongHonestClocks(long median, long own, long[] readings, int liars) {
-    LongPredicate isNoEarlier = reading -> reading >= median - AGREEMENT_MILLIS;
-    LongPredicate isNoLater = reading -> reading <= median + AGREEMENT_MILLIS;
-    return Stream.of(isNoEarlier, isNoLater)
-        .allMatch(side -> side.test(own) || LongStream.of(readings).filter(side).count() > liars);
-  }
-
-  /**
-   * In an outage the clocks that are left can be evenly split. A node that starts then takes the
-   * time from those that have kept it since before, if with it they are a majority.
-   */
-  private OptionalLong timeKeptByPeers(long now) {
-    long[] kept =
-        contacts.values().stream()
-            .filter(contact -> contact.readAtMillis >= oldestReadingMillis(now))
-            .flatMapToLong(contact -> contact.meshTimeAtStart.stream())
-            .sorted()
-            .toArray();
-    return 2 * kept.length > contacts.size() - 1 && kept.length > 2 * sample.liarsAtMost()
-        ? OptionalLong.of(kept[kept.length / 2])
-        : OptionalLong.empty();
-  }
-
-  private long oldestReadingMillis(long now) {
-    return Math.max(now - READING_LIFE_MILLIS, step == null ? Long.MIN_VALUE : step.sinceMillis());
-  }
-
-  /**
-   * Clocks that were wrong one after the other look like a majority until they are read again. So
-   * the time jumps only when two rounds of readings say the same.
-   */
-  private boolean isBorneOut(long timeAtStart, long now) {
-    if (Math.abs(timeAtStart - (self.nowMillis() - now)) <= AGREEMENT_MILLIS
-        || (step != null && Math.abs(timeAtStart - step.timeAtStart()) <= AGREEMENT_MILLIS)) {
-      return true;
-    }
-    step = new Step(timeAtStart, now);
-    allContacts.values().forEach(contact -> contact.dueMillis = 0);
-    return false;
+  private void askAgain() {
+    allContacts.values().forEach(contact -> contact.dueMillis = time.sinceMillis());
   }
 
   private void measureQueueing() {

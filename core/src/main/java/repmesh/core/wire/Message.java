@@ -162,8 +162,17 @@ public sealed interface Message {
   /** Asks for a sign of life. */
   record Probe(long nonce) implements Message {}
 
-  /** Answers a {@link Probe}, with what the machine's own clock says. */
-  record Echo(long nonce, long wallMillis, long meshMillis) implements Message {}
+  /**
+   * Answers a {@link Probe}, with what the machine's own clock says.
+   *
+   * @param meshMillis 0 unless the node knows the mesh's time
+   * @param stampMillis of the last page of its own that the node had as it started, or 0
+   */
+  record Echo(long nonce, long wallMillis, long meshMillis, long stampMillis) implements Message {
+    public Echo(long nonce, long wallMillis, long meshMillis) {
+      this(nonce, wallMillis, meshMillis, 0);
+    }
+  }
 
   /** Asks a seat that has no heartbeat where its log ends. The time is the asker's own uptime. */
   record AskLastPage(long askedMillis) implements Message {}

@@ -30,6 +30,15 @@ class ProbesTest {
   }
 
   @Test
+  void clocksThatStepOnlySlewTheTimeOfARunningNode() {
+    for (int second = 0; second < 60; second++) {
+      answerForASecond(1 + second % 2, WRONG_MILLIS, 0);
+    }
+
+    assertThat(node.self.clockErrorMillis()).isBetween(-60L, -50L);
+  }
+
+  @Test
   void aMajorityThatKeepsSayingSoMovesTheTime() {
     for (int peer : List.of(1, 2, 1, 2)) {
       answerForASecond(peer, WRONG_MILLIS);
@@ -53,7 +62,7 @@ class ProbesTest {
         int place = sampling.sampledSeats().indexOf(peer);
         if (place >= 0 && place < 66 && large.sent.get(i) instanceof Probe probe) {
           long wallMillis = large.wallMillis() + (place < 34 ? WRONG_MILLIS : 0);
-          sampling.echo(peer, new Echo(probe.nonce(), wallMillis, 0));
+          sampling.echo(peer, new Echo(probe.nonce(), wallMillis, wallMillis));
         }
       }
       large.sent.clear();
@@ -163,12 +172,21 @@ class ProbesTest {
 
   /** The peer answers every probe, and only its own count. */
   private void answerForASecond(int peer, long errorMillis) {
+    answerForASecond(peer, errorMillis, errorMillis);
+  }
+
+  private void answerForASecond(int peer, long errorMillis, long keptErrorMillis) {
     for (int tick = 0; tick < 20; tick++) {
       node.uptimeMillis += 50;
       node.sent.clear();
       probes.tick();
       for (Probe probe : node.sent(Probe.class)) {
-        probes.echo(peer, new Echo(probe.nonce(), node.wallMillis() + errorMillis, 0));
+        probes.echo(
+            peer,
+            new Echo(
+                probe.nonce(),
+                node.wallMillis() + errorMillis,
+                node.wallMillis() + keptErrorMillis));
       }
     }
   }

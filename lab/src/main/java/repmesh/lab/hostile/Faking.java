@@ -24,7 +24,10 @@ final class Faking {
             peer,
             message instanceof Echo echo
                 ? new Echo(
-                    echo.nonce(), echo.wallMillis() + errorMillis, echo.wallMillis() + errorMillis)
+                    echo.nonce(),
+                    echo.wallMillis() + errorMillis,
+                    echo.wallMillis() + errorMillis,
+                    echo.wallMillis() + errorMillis)
                 : message);
       }
     };

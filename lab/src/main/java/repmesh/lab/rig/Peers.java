@@ -119,7 +119,8 @@ final class Peers implements Line.Listener, AutoCloseable {
       case Pull pull -> serve(line, pull);
       case Message.Heads heads -> partners.heads(line, heads);
       case Message.Probe probe ->
-          line.send(new Message.Echo(probe.nonce(), cast.clock.wallMillis(), 0));
+          line.send(
+              new Message.Echo(probe.nonce(), cast.clock.wallMillis(), cast.clock.wallMillis()));
       case Message.AskSummary ask -> showSummary(line, ask);
       case Message.AskChanges ask -> showChanges(line, ask);
       case Message.Changes changes -> callers.changes(line, changes);

@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -98,6 +99,7 @@ final class StatusRoutes {
         .forEach(log -> out.writeString(directory.get(log).key().toString()));
     out.writeEndArray();
     out.writeStringProperty("disk_failure", status.diskFailure());
+    out.writeStringProperty("mesh_time", Instant.ofEpochMilli(status.meshMillis()).toString());
     out.writeNumberProperty("clock_error_ms", status.clockErrorMillis());
     out.writeArrayPropertyStart("forked");
     status.forked().forEach(number -> out.writeString(directory.get(number).key().toString()));
@@ -169,6 +171,11 @@ final class StatusRoutes {
     }
     if (Math.abs(status.clockErrorMillis()) > NOTABLE_CLOCK_ERROR_MILLIS) {
       warnings.add("This machine's clock disagrees with the mesh. Check its time service.");
+    }
+    if (status.logAheadMillis() > NOTABLE_CLOCK_ERROR_MILLIS) {
+      warnings.add(
+          "This node's last page is stamped %d s ahead of the mesh's time. It takes no verdicts until then, unless its seat gets a new key."
+              .formatted(status.logAheadMillis() / 1_000));
     }
     if (status.forked().contains(status.self().number())) {
       warnings.add("This node's log has forked, so it weighs nothing. Give its seat a new key.");

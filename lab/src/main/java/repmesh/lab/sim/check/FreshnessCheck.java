@@ -25,6 +25,9 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
   /** As long as a healed mesh has. */
   private static final int FRESH_MILLIS = 20_000;
 
+  /** A clock that jumps ahead looks like a suspension, until the sample has been asked the time. */
+  private static final int DOUBT_MILLIS = 3_000;
+
   private final Reach reach;
   private final Set<Header> sealedWhileNotFresh = new HashSet<>();
   private final Map<Machine, Long> lastSealed = new HashMap<>();
@@ -40,6 +43,7 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
               .formatted(machine, machine.node().condition(), reach.cutOffMillis(machine)));
     }
     if (reach.connectedMillis(machine) >= FRESH_MILLIS
+        && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
         && machine.node().condition() != Condition.FRESH) {
       throw A_CONNECTED_NODE_IS_FRESH.broken(
           "%s is %s after %d ms connected"

@@ -1,0 +1,135 @@
+package repmesh.core.sync;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import repmesh.core.wire.Message.Echo;
+
+/**
+ * What a sample has lately said of the time. Each result is a time at uptime 0, so that readings
+ * from different moments compare.
+ *
+ * @param asked how many seats the sample has
+ * @param liars the most of them that can be liars
+ */
+record ClockReadings(List<Reading> readings, int asked, int liars) {
+  /** Clocks that are this close say the same. */
+  static final long AGREEMENT_MILLIS = 1_000;
+
+  /** The middle of a longer round trip says little about when the answer was made. */
+  private static final long SLOW_MILLIS = 1_000;
+
+  /** An answer, which was made at some moment between these two uptimes. */
+  record Reading(Echo echo, long askedMillis, long answeredMillis) {
+    /** A slow answer contradicts this node's own clock no further than it must. */
+    long wallTimeAtStart(long own) {
+      return answeredMillis - askedMillis <= SLOW_MILLIS
+          ? echo.wallMillis() - (askedMillis + answeredMillis) / 2
+          : Math.clamp(own, echo.wallMillis() - answeredMillis, echo.wallMillis() - askedMillis);
+    }
+
+    boolean keepsTheTime() {
+      return echo.meshMillis() != 0;
+    }
+
+    long earliest() {
+      return echo.meshMillis() - answeredMillis;
+    }
+
+    long latest() {
+      return echo.meshMillis() - askedMillis;
+    }
+  }
+
+  /** The median of the machines' clocks and {@code own}, if most of the sample have been read. */
+  OptionalLong medianClock(long own) {
+    long[] clocks = sorted(own, readings.stream().mapToLong(it -> it.wallTimeAtStart(own)));
+    long median = clocks[(clocks.length - 1) / 2];
+    boolean evenlySplit = clocks[clocks.length / 2] - median > AGREEMENT_MILLIS;
+    return !areMostWithThisNode(readings.size())
+            || !isAmongHonestClocks(median, own, clocks)
+            || (evenlySplit && clocks.length <= asked)
+        ? OptionalLong.empty()
+        : OptionalLong.of(median);
+  }
+
+  /** Whether those who know the mesh's time are, with this node, most of the sample. */
+  private boolean doMostKeepTheTime() {
+    return areMostWithThisNode(keepers().count());
+  }
+
+  /** Whether a node that starts can have the time from them alone, with no word from any clock. */
+  boolean doKeepersSuffice() {
+    return areMostWithThisNode(readings.size()) && keepers().count() > 2L * liars;
+  }
+
+  /**
+   * The time nearest to this running node's own that the others who keep it allow. A tie goes
+   * forward. But while some have yet to answer, a node with no reason to doubt waits for them.
+   */
+  OptionalLong nearestKeptTo(long own, boolean doubts) {
+    long[] earliest = sorted(own, keepers().mapToLong(Reading::earliest));
+    long[] latest = sorted(own, keepers().mapToLong(Reading::latest));
+    long kept = within(own, earliest, latest);
+    boolean isATie = kept - Math.max(own, earliest[(earliest.length - 1) / 2]) > AGREEMENT_MILLIS;
+    return !doMostKeepTheTime() || (isATie && !doubts && earliest.length <= asked)
+        ? OptionalLong.empty()
+        : OptionalLong.of(kept);
+  }
+
+  /**
+   * The time nearest to {@code guess} for a node that starts. Running nodes outrank all clocks.
+   * When few are running, the time goes on from the newest stamps, since no log can go back.
+   */
+  long nearestAtStart(long guess, long ownStampAtStart) {
+    long kept =
+        within(
+            guess,
+            keepers().mapToLong(Reading::earliest).sorted().toArray(),
+            keepers().mapToLong(Reading::latest).sorted().toArray());
+    long[] reached =
+        sorted(
+            ownStampAtStart,
+            readings.stream().mapToLong(it -> it.echo().stampMillis() - it.answeredMillis()));
+    return reached.length <= liars || (doMostKeepTheTime() && doKeepersSuffice())
+        ? kept
+        : Math.max(kept, reached[reached.length - 1 - liars]);
+  }
+
+  /**
+   * A time moves only as far as most keepers are surely beyond it, and more than can be liars. So
+   * neither liars nor delay can walk it out of the range of the honest.
+   */
+  private long within(long time, long[] earliest, long[] latest) {
+    int count = earliest.length;
+    int ahead = Math.max(liars + 1, (count + 1) / 2);
+    int behind = Math.max(liars + 1, count / 2 + 1);
+    long atMost = behind > count ? time : Math.min(time, latest[behind - 1]);
+    return ahead > count ? atMost : Math.max(atMost, earliest[count - ahead]);
+  }
+
+  /**
+   * Liars can be most of half a sample. So on each side there must be a clock that is not theirs.
+   */
+  private boolean isAmongHonestClocks(long median, long own, long[] clocks) {
+    LongPredicate isNoEarlier = clock -> clock >= median - AGREEMENT_MILLIS;
+    LongPredicate isNoLater = clock -> clock <= median + AGREEMENT_MILLIS;
+    return Stream.of(isNoEarlier, isNoLater)
+        .allMatch(side -> side.test(own) || Arrays.stream(clocks).filter(side).count() > liars);
+  }
+
+  private boolean areMostWithThisNode(long others) {
+    return 2 * (others + 1) > asked + 1;
+  }
+
+  private Stream<Reading> keepers() {
+    return readings.stream().filter(Reading::keepsTheTime);
+  }
+
+  private static long[] sorted(long own, LongStream others) {
+    return LongStream.concat(LongStream.of(own), others).sorted().toArray();
+  }
+}

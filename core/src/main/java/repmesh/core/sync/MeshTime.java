@@ -1,0 +1,189 @@
+package repmesh.core.sync;
+
+import static repmesh.core.sync.ClockReadings.AGREEMENT_MILLIS;
+
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Self;
+
+/**
+ * Sets this node's time. Running nodes keep the mesh's time by their uptimes, and pass it on to
+ * those that start. The machines' clocks set it only when all start together, and otherwise only
+ * slew it, since a fleet's time service can make them all wrong at once.
+ *
+ * <pre>
+ * unknown   most of the sample have been read             in doubt
+ * in doubt  most keep the same time, in newer readings    sure
+ * sure      the machine's clock jumps ahead               in doubt: it may have been suspended
+ * known     most keep another time, in two rounds         it takes theirs
+ * </pre>
+ */
+final class MeshTime {
+  /** A clock or a time that is this near to the others' is left alone, being the more precise. */
+  private static final long TRUSTED_ERROR_MILLIS = 250;
+
+  /** More than two clocks differ by rounding, when they are read one after the other. */
+  private static final long SLEW_MILLIS = 2;
+
+  /** That makes a thousandth, and no oscillator drifts so fast. */
+  private static final long SLEW_PERIOD_MILLIS = 2_000;
+
+  private final Self self;
+  private final Runnable askAgain;
+  private long sinceMillis = Lag.LONG_AGO;
+  private long slewedMillis;
+  private long clockAtStart;
+  private boolean warnedOfClock;
+
+  /** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
+  private @Nullable Long step;
+
+  MeshTime(Self self, Runnable askAgain) {
+    this.self = self;
+    this.askAgain = askAgain;
+    this.clockAtStart = self.wallTimeAtStart();
+  }
+
+  /** What was asked before this uptime no longer tells the time. */
+  long sinceMillis() {
+    return sinceMillis;
+  }
+
+  boolean awaitsReadings() {
+    return !self.isSureOfTheTime() || step != null;
+  }
+
+  /** An uptime stands still while its machine is suspended. Only the clock shows that. */
+  void watchTheClock() {
+    long before = self.uptimeMillis();
+    long clock = self.wallTimeAtStart();
+    // A pause between reading the one and the other would look like a jump.
+    if (self.uptimeMillis() - before > TRUSTED_ERROR_MILLIS) {
+      return;
+    }
+    if (clock - clockAtStart > AGREEMENT_MILLIS && self.knowsTheTime()) {
+      self.countSuspension();
+      doubt();
+      clock = self.wallTimeAtStart();
+    }
+    clockAtStart = clock;
+  }
+
+  /** Goes by the first of these samples that has been read well enough. */
+  void read(List<ClockReadings> samples) {
+    if (!self.knowsTheTime()) {
+      samples.stream()
+          .flatMapToLong(sample -> firstTime(sample).stream())
+          .findFirst()
+          .ifPresent(this::start);
+      return;
+    }
+    samples.stream()
+        .flatMapToLong(sample -> timeByClocks(sample).stream())
+        .findFirst()
+        .ifPresent(this::slewTowards);
+    samples.stream()
+        .flatMapToLong(
+            sample -> sample.nearestKeptTo(self.timeAtStart(), !self.isSureOfTheTime()).stream())
+        .findFirst()
+        .ifPresent(this::follow);
+    warnOfClock();
+  }
+
+  private OptionalLong firstTime(ClockReadings sample) {
+    OptionalLong byClocks = timeByClocks(sample);
+    if (byClocks.isEmpty() && !sample.doKeepersSuffice()) {
+      return OptionalLong.empty();
+    }
+    long guess = byClocks.orElse(self.wallTimeAtStart());
+    long allowed = sample.nearestAtStart(guess, self.lastStampMillis() - self.uptimeMillis());
+    return OptionalLong.of(Math.abs(allowed - guess) <= TRUSTED_ERROR_MILLIS ? guess : allowed);
+  }
+
+  private OptionalLong timeByClocks(ClockReadings sample) {
+    long own = self.wallTimeAtStart();
+    return sample.medianClock(own).stream()
+        .map(median -> Math.abs(own - median) <= TRUSTED_ERROR_MILLIS ? own : median)
+        .findFirst();
+  }
+
+  /** Nodes that start together may have read the clocks on either side of a jump. */
+  private void start(long timeAtStart) {
+    // The newest stamps stand still while they are read again.
+    boolean stoodStill =
+        step != null
+            && timeAtStart <= step
+            && step - timeAtStart <= self.uptimeMillis() - sinceMillis;
+    if (stoodStill || isBorneOut(timeAtStart)) {
+      step = null;
+      self.setTimeAtStart(timeAtStart);
+      self.setDoubtsTheTime(true);
+      slewedMillis = self.uptimeMillis();
+    }
+  }
+
+  private void follow(long kept) {
+    long behindMillis = kept - self.timeAtStart();
+    if (!isBorneOut(kept)) {
+      return;
+    }
+    if (behindMillis > AGREEMENT_MILLIS) {
+      self.makeUpFor(behindMillis);
+      clockAtStart = self.wallTimeAtStart();
+      doubt();
+      return;
+    }
+    if (Math.abs(behindMillis) > TRUSTED_ERROR_MILLIS) {
+      self.setTimeAtStart(kept);
+    }
+    self.setDoubtsTheTime(false);
+  }
+
+  private void slewTowards(long timeAtStart) {
+    long now = self.uptimeMillis();
+    long errorMillis = timeAtStart - self.timeAtStart();
+    if (Math.abs(errorMillis) <= SLEW_MILLIS) {
+      slewedMillis = now;
+    } else if (now - slewedMillis >= SLEW_PERIOD_MILLIS) {
+      slewedMillis = now;
+      self.setTimeAtStart(self.timeAtStart() + Long.signum(errorMillis) * SLEW_MILLIS);
+    }
+  }
+
+  /**
+   * Clocks that were wrong one after the other look like a majority until they are read again. So
+   * the time jumps only when two rounds of readings say the same.
+   */
+  private boolean isBorneOut(long timeAtStart) {
+    if (Math.abs(timeAtStart - self.timeAtStart()) <= AGREEMENT_MILLIS
+        || (step != null && Math.abs(timeAtStart - step) <= AGREEMENT_MILLIS)) {
+      step = null;
+      return true;
+    }
+    step = timeAtStart;
+    readAgain();
+    return false;
+  }
+
+  private void doubt() {
+    self.setDoubtsTheTime(true);
+    step = null;
+    readAgain();
+  }
+
+  private void readAgain() {
+    sinceMillis = self.uptimeMillis() + 1;
+    askAgain.run();
+  }
+
+  private void warnOfClock() {
+    boolean wrong = Math.abs(self.clockErrorMillis()) > 2 * AGREEMENT_MILLIS;
+    if (wrong && !warnedOfClock) {
+      self.warn(
+          "this machine's clock is %d ms from the mesh's; using the mesh's"
+              .formatted(self.clockErrorMillis()));
+    }
+    warnedOfClock = wrong;
+  }
+}

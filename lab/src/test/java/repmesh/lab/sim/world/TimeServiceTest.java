@@ -1,0 +1,169 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
+import static repmesh.lab.sim.world.DirectedMesh.blocking;
+import static repmesh.lab.sim.world.DirectedMesh.freshWithout;
+import static repmesh.lab.sim.world.DirectedMesh.post;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.testing.KnownBug;
+
+/** Clocks that are wrong together, while nodes start, stop and sleep. No seat lies. */
+class TimeServiceTest {
+  private static final Prefix EARLIER = Prefix.parse("192.0.2.0/24");
+  private static final Prefix LATER = Prefix.parse("198.51.100.0/24");
+  private static final long YEAR_MILLIS = 365 * 86_400_000L;
+
+  private final DirectedMesh mesh = DirectedMesh.started(16);
+  private final List<Machine> all = mesh.seats(0, 16);
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MILLIS, 5_000, -5_000, -YEAR_MILLIS})
+  void aRollingRestartOnWrongClocksKeepsTheTimeAndTheBlocks(long errorMillis) {
+    assertWritesAndBlocks(EARLIER);
+    setClocks(errorMillis);
+    for (int first = 0; first < 16; first += 4) {
+      restart(mesh.seats(first, first + 4));
+    }
+
+    assertThat(blocking(all, EARLIER)).isEqualTo(all);
+    assertWritesAndBlocks(LATER);
+    all.forEach(it ->
+        assertThat(it.node().status().meshMillis() - mesh.meshMillis()).isBetween(-600L, 600L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 700})
+  void aMeshThatStartedOnClocksThatWereAheadGoesOnOnceTheyAreRight(int slowerMillis) {
+    mesh.world().network().setSlower(slowerMillis);
+    setClocks(YEAR_MILLIS);
+    restart(all);
+    mesh.pass(40_000);
+    setClocks(0);
+    assertWritesAndBlocks(EARLIER);
+    restart(all);
+    mesh.pass(40_000);
+
+    assertThat(blocking(all, EARLIER)).isEqualTo(all);
+    assertWritesAndBlocks(LATER);
+  }
+
+  @Test
+  void aMeshThatStartsOnClocksThatAreBehindGoesOnFromItsStamps() {
+    assertWritesAndBlocks(EARLIER);
+    setClocks(-YEAR_MILLIS);
+    restart(all);
+
+    assertThat(blocking(all, EARLIER)).isEqualTo(all);
+    assertWritesAndBlocks(LATER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 200, 300, 400, 500, 700, 1_000})
+  void clocksThatArePutRightWhileAllStartLeaveNoLogAhead(int afterMillis) {
+    setClocks(YEAR_MILLIS);
+    all.forEach(Machine::kill);
+    all.forEach(Machine::start);
+    mesh.pass(afterMillis);
+    setClocks(0);
+    mesh.pass(20_000);
+
+    assertWritesAndBlocks(LATER);
+  }
+
+  @Test
+  void blocksAreMadeInTimeWhileAllClocksJump() {
+    setClocks(YEAR_MILLIS);
+
+    assertWritesAndBlocks(LATER);
+  }
+
+  @Test
+  void aMachineThatWasSuspendedCatchesUpAndStampsNothingInThePast() {
+    Machine sleeper = all.getFirst();
+    sleeper.pause();
+    mesh.pass(30_000);
+    post(mesh.seats(1, 16), Kind.ATTACK, EARLIER, 100);
+    mesh.pass(900_000);
+
+    sleeper.wakeAfter(930_000);
+    List<Outcome> onWaking = post(List.of(sleeper), Kind.ATTACK, LATER, 100);
+    for (int step = 0; step < 400; step++) {
+      assertThat(freshWithout(List.of(sleeper), EARLIER)).isEmpty();
+      mesh.pass(50);
+    }
+
+    assertThat(DirectedMesh.isFresh(sleeper)).isTrue();
+    assertThat(onWaking).singleElement().isInstanceOf(Outcome.NotDurable.class);
+    assertWritesAndBlocks(LATER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 600_000})
+  void aNodeThatStartsWhileRoundTripsTakeOverASecondComesUp(long errorMillis) {
+    assertWritesAndBlocks(EARLIER);
+    mesh.world().network().setSlower(600);
+    all.getFirst().setClockError(errorMillis);
+    restart(mesh.seats(0, 1));
+    mesh.pass(40_000);
+
+    assertThat(DirectedMesh.isFresh(all.getFirst())).isTrue();
+    assertThat(blocking(all, EARLIER)).isEqualTo(all);
+    assertWritesAndBlocks(LATER);
+  }
+
+  @Test
+  void aSeatWhoseStampsTheMeshHasNotReachedSaysThatItCannotWrite() {
+    Machine ahead = returnWithStampsThatFewHave();
+
+    assertThat(ahead.node().status().writable()).isFalse();
+    assertThat(post(List.of(ahead), Kind.ATTACK, LATER, 100))
+        .singleElement()
+        .isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  @KnownBug("S3b")
+  void aSeatWhoseStampsTheMeshHasNotReachedWritesAgain() {
+    Machine ahead = returnWithStampsThatFewHave();
+
+    assertThat(ahead.node().status().writable()).isTrue();
+  }
+
+  /** Twelve run on clocks that are ahead. Nine of them lose their disks, and start first. */
+  private Machine returnWithStampsThatFewHave() {
+    all.forEach(Machine::kill);
+    setClocks(YEAR_MILLIS);
+    restart(mesh.seats(0, 12));
+    all.forEach(Machine::kill);
+    setClocks(0);
+    mesh.seats(3, 12).forEach(it -> it.disk().damage(1));
+    restart(mesh.seats(3, 16));
+    restart(mesh.seats(0, 3));
+    return all.getFirst();
+  }
+
+  private void assertWritesAndBlocks(Prefix prefix) {
+    List<Outcome> outcomes = post(all, Kind.ATTACK, prefix, 100);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(outcomes).hasSize(16).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(blocking(all, prefix)).isEqualTo(all);
+  }
+
+  private void setClocks(long errorMillis) {
+    all.forEach(it -> it.setClockError(errorMillis));
+  }
+
+  private void restart(List<Machine> machines) {
+    machines.forEach(Machine::kill);
+    machines.forEach(Machine::start);
+    mesh.pass(20_000);
+  }
+}
