@@ -343,6 +343,11 @@ public final class MeshNode implements Inbox {
     return freshness.hasWholeEvidence();
   }
 
+  /** Whether its tallies may be too low. */
+  public boolean isPartial() {
+    return freshness.isPartial();
+  }
+
   /** Whether the node has so little CPU that it does little but follow its peers' decisions. */
   public boolean isStarved() {
     return self.spareTime().isStarved();

@@ -111,6 +111,11 @@ public final class Freshness {
     return evidence.tallies();
   }
 
+  /** Whether its tallies may be too low. A node that is not fresh may still tally what it has. */
+  public boolean isPartial() {
+    return condition() != Condition.FRESH || !hasWholeEvidence();
+  }
+
   /** Whether its sample has answered since the start, and so has sent the papers that it lacked. */
   public boolean hasComparedPapers() {
     return evidence.headsPolledMillis() >= startedMillis;
@@ -118,7 +123,7 @@ public final class Freshness {
 
   public SyncStatus status() {
     long lagMillis = self.uptimeMillis() - Math.max(currentMillis, startedMillis);
-    return new SyncStatus(!hasWholeEvidence(), lagMillis, lane.members().size());
+    return new SyncStatus(isPartial(), lagMillis, lane.members().size());
   }
 
   /**

@@ -66,7 +66,7 @@ final class DecisionRoutes {
 
   private CompletableFuture<Answer> prefix(Request request) {
     Prefix prefix = Fields.parse("prefix", request.subject(), Prefix::parse);
-    return decided(node -> new Tallied(node.decide(prefix), !node.hasWholeEvidence()))
+    return decided(node -> new Tallied(node.decide(prefix), node.isPartial()))
         .thenApply(tallied -> Answer.object(out -> write(tallied.value, tallied.stale, out)));
   }
 
