@@ -187,8 +187,7 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).
 - **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
-- **Several liars among a log's witnesses can still make an author fork** that has lost its disk, above 32 seats ([why, and what would close it](lying-witnesses.md#what-would-close-it)).
-- **So can 15 to 19% of liars on an island that seals on stand-ins,** above 129 seats. A seal takes 45% of a sample, and a start gets past 30% of the seats and the liars. From arithmetic; no test plays it.
+- **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
 - **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.
   The node can then block alone, though only with honest votes. From reading. Withdrawing whatever most peers go on denying would close it, but then more than expiry and clears would lift a block.
 - **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.

@@ -76,4 +76,4 @@ Letting a post with a key pass over a page that every seat denies was rejected: 
 
 ## What is left
 
-Above 16 seats, several [liars among an island's witnesses](lying-witnesses.md).
+Since the [last seal is kept beside the key](bug-k1-second-entry-one.md), all this guards only a machine that is put back whole. For that, above 16 seats, several [liars among an island's witnesses](lying-witnesses.md).

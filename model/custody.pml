@@ -61,7 +61,22 @@
 #define OWN_NEWS false
 #endif
 
+/* Whether the record beside the key can be lost, and whether it can be put back to an old value. */
+#ifndef RECORD_IS_LOST
+#define RECORD_IS_LOST false
+#endif
+#ifndef RECORD_IS_OLD
+#define RECORD_IS_OLD false
+#endif
+
 /* The rules. scripts/model breaks each in turn, and expects a counterexample. */
+/* LastSeal. Without it the other rules stand alone, as on a machine that is put back whole. */
+#ifndef RECORDS
+#define RECORDS 0
+#endif
+#ifndef AWAITS_RECORD
+#define AWAITS_RECORD true
+#endif
 #ifndef ANSWERS
 #define ANSWERS (SEATS - MAJORITY + LIARS_AT_MOST + 1)
 #endif
@@ -112,6 +127,8 @@ byte acknowledged;            /* the highest position that may have been */
 byte holder_wipes;
 byte copied;                  /* the set of drafts that were sent as copies */
 byte own_news;                /* the highest position that gossip has put on the author's disk */
+#define MISSING 255
+byte record;                  /* the position of the seal that is kept beside the key */
 bool disk_is_lost;            /* since the last seal; only an operator knows */
 
 typedef Holder { byte claim; byte draft; byte vault /* a set of positions */ }
@@ -193,6 +210,7 @@ inline seal() {
      /* An honest author never seals two pages at one position. */
      assert(sealed[last] == 0 || sealed[last] == drafts[drafting].page);
      sealed[last] = drafts[drafting].page;
+     record = (RECORDS -> last : 0);
      drafting = 0; may_withdraw = false
   :: else
   fi
@@ -221,6 +239,26 @@ inline look_for_reasons_to_wait() {
   h = ARE_MOST_WITNESSES(count) && AWAITS_WITNESSES;
   COUNT(0, ANSWERS_NOW(i) && drafts[holders[i].draft].position > found + 1);
   h = h || (count > LIARS && AWAITS_PAGE_BEFORE)
+#else
+  skip
+#endif
+}
+
+/*
+ * Recovery.compareWithTheRecord, missesASealedPage and lacksItsRecord. The recorded seal may never
+ * have left the author, so the draft of its page is enough. An operator who vouches truly for a
+ * disk makes its record again, which is as if that had not been lost.
+ */
+inline compare_with_the_record() {
+#if RECORDS
+  WHEN(record < found, record = MISSING);
+  if
+  :: record == MISSING -> h = h || AWAITS_RECORD
+  :: else ->
+     COUNT(0, ANSWERS_NOW(i) && drafts[holders[i].draft].page == sealed[record]);
+     WHEN(record > found && count > LIARS, found = record);
+     h = h || record > found
+  fi
 #else
   skip
 #endif
@@ -258,7 +296,7 @@ inline recover() {
      ANY(best, 0, signed_drafts);
      d_step {
        drafting = 0; may_withdraw = false;
-       take_answers(); look_for_reasons_to_wait();
+       take_answers(); look_for_reasons_to_wait(); compare_with_the_record();
        if
        :: h -> incarnation = 0; last = 0
        :: else -> settle()
@@ -300,6 +338,8 @@ active proctype mesh() {
        :: incarnation == 0 && AUTHOR_WIPES -> wipe(0); own_news = 0; disk_is_lost = ATTESTS
        :: incarnation == 0 && OWN_NEWS && own_news < POSITIONS && sealed[own_news + 1] != 0 ->
           own_news++
+       :: incarnation == 0 && RECORD_IS_LOST -> record = MISSING
+       :: incarnation == 0 && RECORD_IS_OLD -> record = 0
        :: holder_wipes < HOLDER_WIPES -> ANY(h, 1, (HOLDERS - 1)); wipe(h); holder_wipes++
        /* After a start, or when shown a later life. */
        :: signed_claims != BIT(INCARNATIONS + 1) - 2 -> recover()

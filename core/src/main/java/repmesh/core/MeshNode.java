@@ -366,7 +366,7 @@ public final class MeshNode implements Inbox {
         author.aheadMillis(),
         self.clockErrorMillis(),
         registry.forked(),
-        self.disk().failure(),
+        self.storageFailure(),
         repair.status(),
         self.counts());
   }

@@ -27,6 +27,7 @@ import repmesh.core.roster.Verifier;
 import repmesh.node.api.Api;
 import repmesh.node.api.Events;
 import repmesh.node.config.Config;
+import repmesh.node.config.SealFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
@@ -57,6 +58,8 @@ public final class Node implements AutoCloseable {
       var own = Credentials.read(config, verifier);
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
+      var sealStore = new FileSealStore(new SealFile(config.keyFile(), own.key().key()), thread);
+      stops.push(sealStore::close);
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.
@@ -66,7 +69,13 @@ public final class Node implements AutoCloseable {
       stops.push(() -> runOnCore(network::close));
       var host =
           new Host(
-              new MachineClock(thread), network, disk, own.key(), verifier, new SecureRandom());
+              new MachineClock(thread),
+              network,
+              disk,
+              sealStore,
+              own.key(),
+              verifier,
+              new SecureRandom());
       var events = new Events();
       var enforcement = new Enforcement(config, thread);
       stops.push(enforcement::close);

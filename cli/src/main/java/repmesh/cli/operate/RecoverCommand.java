@@ -14,8 +14,10 @@ import tools.jackson.databind.node.JsonNodeFactory;
 @Command(
     name = "recover",
     description = {
-      "Let a node write again although too few seats have answered it since its start.",
-      "If its data folder was in fact emptied, or put back from a copy or a snapshot, it may fork"
+      "Let a node write again although too few seats have answered it since its start, or"
+          + " although its key came without the folder last-seal.",
+      "If its data folder was in fact emptied or put back from a copy, and that folder is lost or"
+          + " old too, it may fork"
           + " its log: acknowledged verdicts are then lost, and the seat weighs nothing until it"
           + " gets a new key. Otherwise there is no risk. It lasts until the node's next start."
     },
@@ -25,7 +27,8 @@ public final class RecoverCommand implements Callable<Integer> {
   @Option(
       names = "--disk-is-current",
       required = true,
-      description = "You know that the data folder is as the node left it when it last wrote.")
+      description =
+          "You know that the data folder is as the node left it when it last wrote, or that the key has never been used.")
   @SuppressWarnings("unused")
   private boolean diskIsCurrent;
 

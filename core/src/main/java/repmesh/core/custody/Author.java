@@ -34,9 +34,10 @@ import repmesh.core.wire.Message.Tail;
  * recovering  enough answers, no draft found      idle
  * recovering  enough answers, a draft found       drafting, with that page
  * idle        entries, news or a heartbeat due    drafting
- * drafting    a majority holds the draft          idle, and the page is sealed
+ * drafting    a majority holds the draft          sealing
+ * sealing     the seal is in its {@link LastSeal}   idle, and the seal goes out
  * drafting    it confirms, and we are not fresh   drafting, with an empty page in its place
- * any other   shown a later page or claim of ours   recovering
+ * idle, drafting   shown a later page or claim of ours   recovering
  * </pre>
  *
  * <p>A recovered draft cannot be replaced, since an earlier life may have sealed it. If it
@@ -61,6 +62,10 @@ public final class Author {
 
   private @Nullable Recovery recovery;
   private @Nullable Drafting drafting;
+
+  /** The draft's seal is on its way into the record, so nothing may take the draft's place. */
+  private boolean isSealing;
+
   private RequestKeys keys;
   private Header last;
   private long incarnation;
@@ -95,7 +100,7 @@ public final class Author {
   }
 
   public boolean isWritable() {
-    return recovery == null && self.disk().failure() == null;
+    return recovery == null && self.storageFailure() == null;
   }
 
   /** Whether this key has a log under another number. A second would reuse its entries' names. */
@@ -122,7 +127,7 @@ public final class Author {
   public boolean post(
       List<Entry> entries, @Nullable String key, Consumer<Outcome> done, LongConsumer ifLogged) {
     var post = new Post(entries, key, self.uptimeMillis(), done, ifLogged);
-    String failure = self.disk().failure();
+    String failure = self.storageFailure();
     Header newest = drafting == null ? last : drafting.draft().header();
     long waitMillis =
         allowance().waitMillis(newest, self.nowMillis(), outbox.entries() + entries.size());
@@ -205,7 +210,7 @@ public final class Author {
   }
 
   public void tail(int peer, Tail tail) {
-    if (recovery == null && showsALaterLife(peer, tail)) {
+    if (recovery == null && !isSealing && showsALaterLife(peer, tail)) {
       self.count("recoveries_repeated");
       abandonDraft("this node is checking the end of its log again");
       recovery = new Recovery(self, incarnation);
@@ -257,6 +262,7 @@ public final class Author {
 
   private void settle(Recovery found) {
     recovery = null;
+    found.recordTheEnd();
     holders.noteRecovery();
     incarnation = found.incarnation();
     // What this life has sealed is certain, whatever the answers left out.
@@ -334,7 +340,7 @@ public final class Author {
       return;
     }
     outbox.removeIf(this::refuseUnlessFresh);
-    if (drafting != null && drafting.confirms() && !drafting.posts().isEmpty()) {
+    if (drafting != null && !isSealing && drafting.confirms() && !drafting.posts().isEmpty()) {
       abandonDraft("this node lost touch with the mesh");
       draftNext(new Outbox());
     }
@@ -354,7 +360,7 @@ public final class Author {
   /** A recovery need not hear from any stand-in, so with those most of the mesh gets a copy. */
   private void sealIfHeld(Drafting current) {
     Round round = current.round();
-    if (!round.hasMajority() || round.awaitsThirdCopy() || round.awaitsMostSeats()) {
+    if (isSealing || !round.hasMajority() || round.awaitsThirdCopy() || round.awaitsMostSeats()) {
       return;
     }
     if (round.restsOnStandIns()
@@ -369,13 +375,17 @@ public final class Author {
   }
 
   private void seal(Drafting held) {
+    isSealing = true;
+    var seal = SealedHeader.sign(held.draft().header(), self.roster().meshId(), self.signer());
+    new LastSeal(seal).save(self, () -> publish(held, seal));
+  }
+
+  private void publish(Drafting held, SealedHeader seal) {
+    isSealing = false;
     drafting = null;
     self.queueing().observe(self.uptimeMillis() - held.sinceMillis());
     last = held.draft().header();
-    Page page =
-        held.draft()
-            .page()
-            .withSignature(SealedHeader.sign(last, self.roster().meshId(), self.signer()).seal());
+    Page page = held.draft().page().withSignature(seal.seal());
     vault.put(page);
     holders.noteSeal();
     keys.sealed(page);

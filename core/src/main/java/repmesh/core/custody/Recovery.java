@@ -26,9 +26,12 @@ import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Tail;
 
 /**
- * Finds the end of this node's own log. A node cannot tell a restart from a rollback, so it asks
- * the mesh after every start, until a {@link RecoveryQuorum} has answered. Only an operator can say
- * that the disk is no old copy, and then it needs no more than a majority.
+ * Finds the end of this node's own log: the page of its {@link LastSeal}. Without that record no
+ * number of answers proves where the log ends, so the node waits for an operator.
+ *
+ * <p>A whole machine can be put back, record and all. So the node also asks the mesh after every
+ * start, until a {@link RecoveryQuorum} has answered. Only an operator can say that it is no old
+ * copy, and then it needs no more than a majority.
  *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
  *
@@ -60,6 +63,10 @@ public final class Recovery {
   /** Every seal waits for its draft to be on this disk, and gossip never puts one there. */
   private final long lastDraftOnDisk;
 
+  /** The one start without a record that needs no operator: the first after an upgrade. */
+  private final boolean isUpgrade;
+
+  private @Nullable LastSeal lastSeal;
   private Claim claim;
   private @Nullable SealedHeader sealed;
   private @Nullable SealingRoster sealingRoster;
@@ -76,6 +83,11 @@ public final class Recovery {
     this.claim = claimAbove(known);
     this.sealingRoster = SealingRoster.load(self.disk());
     this.lastDraftOnDisk = Witness.lastDraftOn(self.disk(), self.number());
+    this.lastSeal = LastSeal.load(self);
+    this.isUpgrade = self.sealStore().load() == null && LastSeal.predatesTheRecord(self);
+    if (!isUpgrade) {
+      LastSeal.markDisk(self);
+    }
   }
 
   /** The highest incarnation of this node that the answer proves, and at least {@code known}. */
@@ -102,6 +114,7 @@ public final class Recovery {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
     restoreLostSeals();
+    compareWithTheRecord();
     if (sealingRoster != null && lastDraftOnDisk < last().number()) {
       // The next start may not hear from whoever showed this page.
       sealingRoster = null;
@@ -145,6 +158,18 @@ public final class Recovery {
     enoughAtMillis = Math.min(enoughAtMillis, now);
     return asked.intStream().allMatch(this::hasAnswered)
         || now - enoughAtMillis >= (diskIsBehind() ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
+  }
+
+  /** Once the end is known, makes the record that was missing. */
+  void recordTheEnd() {
+    if (lastSeal == null) {
+      new LastSeal(sealed).save(self, () -> LastSeal.markDisk(self));
+    }
+  }
+
+  /** Whether no answer can end this recovery without an operator. */
+  public boolean lacksItsRecord() {
+    return lastSeal == null && (diskIsBehind() || !(isUpgrade || diskIsAttested));
   }
 
   /** Whom this recovery waits for, in words for an operator, or null if for nobody. */
@@ -233,15 +258,34 @@ public final class Recovery {
   }
 
   private boolean hasEnoughAnswers() {
+    // An operator's word stands in for the record or for answers, but never for both.
+    boolean goesByItsDisk = diskIsAttested && !diskIsBehind() && (lastSeal != null || isUpgrade);
     return (mostHaveAnswered() || isSpokenFor())
         && !missesASealedPage()
-        && ((diskIsAttested && !diskIsBehind()) || shortfall() == null);
+        && !lacksItsRecord()
+        && (goesByItsDisk || shortfall() == null);
   }
 
   /** A draft proves that the page before it was sealed, though a copy's holder may lack that. */
   private boolean missesASealedPage() {
-    return drafts.values().stream()
-        .anyMatch(draft -> draft.header().number() > last().number() + 1);
+    return (lastSeal != null && lastSeal.number() > last().number())
+        || drafts.values().stream()
+            .anyMatch(draft -> draft.header().number() > last().number() + 1);
+  }
+
+  /** The recorded seal may never have left this node, so the draft of its page is enough. */
+  private void compareWithTheRecord() {
+    if (lastSeal == null) {
+      return;
+    }
+    SealedHeader recorded = lastSeal.seal();
+    if (last().number() > lastSeal.number()) {
+      // It is an old copy, and the next start may not hear from whoever showed that.
+      lastSeal = null;
+      LastSeal.erase(self);
+    } else if (recorded != null && drafts.containsKey(recorded.header().hash())) {
+      takeSealed(self.number(), recorded);
+    }
   }
 
   private RecoveryQuorum.@Nullable Shortfall shortfall() {

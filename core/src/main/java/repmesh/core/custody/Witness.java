@@ -247,6 +247,10 @@ public final class Witness {
     return bytes == null ? 0 : ByteReader.decode(bytes, Draft::read).header().number();
   }
 
+  static boolean hasClaimOn(Disk disk, int author) {
+    return disk.load(claimName(author)) != null;
+  }
+
   /** For how long the author has been leaving its drafts here without a pause. */
   long servedMillis(int author) {
     Service service = services.get(author);

@@ -9,6 +9,7 @@ public record Host(
     Clock clock,
     Links links,
     Disk disk,
+    SealStore sealStore,
     Signer signer,
     Verifier verifier,
     RandomGenerator random) {}

@@ -110,6 +110,16 @@ public final class Self {
     return host.disk();
   }
 
+  public SealStore sealStore() {
+    return host.sealStore();
+  }
+
+  /** What keeps this node from writing to its disk or beside its key, or null. */
+  public @Nullable String storageFailure() {
+    String failure = disk().failure();
+    return failure == null ? sealStore().failure() : failure;
+  }
+
   public Signer signer() {
     return host.signer();
   }

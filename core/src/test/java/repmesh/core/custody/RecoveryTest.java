@@ -66,13 +66,13 @@ class RecoveryTest {
   void silentWitnessesHoldUpANodeWhateverItsDiskAndItsLinksLookLike(
       boolean isWiped, boolean areLinked) {
     var node = new Follower(Seats.roster(100));
-    var recovery = new Recovery(node.self, 0);
+    SealedHeader last =
+        Pages.of(node.self.roster(), 0, 1, Follower.START_MILLIS, 0).getFirst().sealed();
+    var recovery = recoveryAfter(last, node);
     Cells cells = node.self.directory().cells();
     List<Integer> witnesses =
         IntStream.range(0, cells.count()).mapToObj(cell -> cells.witness(cell, 0)).toList();
     node.unlinked.addAll(areLinked ? List.of() : witnesses);
-    SealedHeader last =
-        Pages.of(node.self.roster(), 0, 1, Follower.START_MILLIS, 0).getFirst().sealed();
 
     IntStream.range(0, 100)
         .filter(peer -> !witnesses.contains(peer))
@@ -103,7 +103,7 @@ class RecoveryTest {
             .map(cell -> cells.witness(cell, 0))
             .toList();
     var node = new Follower(roster);
-    var recovery = new Recovery(node.self, 0);
+    var recovery = recoveryAfter(last, node);
 
     IntStream.range(0, seats)
         .filter(peer -> !heaviest.contains(peer))
@@ -116,8 +116,8 @@ class RecoveryTest {
   @Test
   void aCopyOfADraftMakesANodeWaitForThePageBeforeIt() {
     var node = new Follower(Seats.roster(6));
-    var recovery = new Recovery(node.self, 0);
     List<Page> pages = Pages.of(node.self.roster(), 0, 2, Follower.START_MILLIS, 0);
+    var recovery = recoveryAfter(pages.getFirst().sealed(), node);
     Draft copy = Draft.sign(pages.getLast(), 1, 1, node.self.roster().meshId(), Seats.signer(0));
     long asked = recovery.incarnation();
 
@@ -133,8 +133,8 @@ class RecoveryTest {
   @Test
   void aPageWhoseSealIsLostIsFoundByTheDraftAfterIt() {
     var node = new Follower(Seats.roster(3));
-    var recovery = new Recovery(node.self, 0);
     List<Page> pages = Pages.of(node.self.roster(), 0, 2, Follower.START_MILLIS, 0);
+    var recovery = recoveryAfter(pages.getFirst().sealed(), node);
     List<Draft> drafts =
         pages.stream()
             .map(page -> Draft.sign(page, 1, 1, node.self.roster().meshId(), Seats.signer(0)))
@@ -284,6 +284,11 @@ class RecoveryTest {
                       sample, roster, SealingRoster.of(roster), holds.negate()))
           .isFalse();
     }
+  }
+
+  private static Recovery recoveryAfter(SealedHeader last, Follower node) {
+    new LastSeal(last).save(node.self, () -> {});
+    return new Recovery(node.self, 0);
   }
 
   private static boolean witnesses(Follower node, int seat) {

@@ -9,6 +9,7 @@ import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.host.MemoryDisk;
+import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.roster.Directory;
@@ -57,7 +58,15 @@ public final class Follower implements Clock, Links, Registry.Listener {
 
   public Follower(Roster roster, Profile profile, MemoryDisk disk) {
     this.disk = disk;
-    var host = new Host(this, this, disk, Seats.signer(0), this::verify, new SplittableRandom(1));
+    var host =
+        new Host(
+            this,
+            this,
+            disk,
+            new MemorySealStore(),
+            Seats.signer(0),
+            this::verify,
+            new SplittableRandom(1));
     self = new Self(host, 0, new Directory(roster, profile), _ -> {});
     self.setTimeAtStart(START_MILLIS);
     vault = new Vault(disk);

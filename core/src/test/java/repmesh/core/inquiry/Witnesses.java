@@ -17,6 +17,7 @@ import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.host.MemoryDisk;
+import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Category;
@@ -167,6 +168,7 @@ final class Witnesses implements Clock {
             this,
             new Lines(seat),
             new MemoryDisk(),
+            new MemorySealStore(),
             Seats.signer(seat),
             Seats.VERIFIER,
             new SplittableRandom(seat));

@@ -12,6 +12,7 @@ import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.host.MemoryDisk;
+import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
@@ -68,7 +69,13 @@ final class TestCell implements Clock {
       var random = new SplittableRandom(seat);
       var host =
           new Host(
-              TestCell.this, this, new MemoryDisk(), Seats.signer(seat), Seats.VERIFIER, random);
+              TestCell.this,
+              this,
+              new MemoryDisk(),
+              new MemorySealStore(),
+              Seats.signer(seat),
+              Seats.VERIFIER,
+              random);
       var self = new Self(host, seat, directory, _ -> {});
       var cellmates = new Cellmates(self, rules, TestCell.this::lastPageMillis);
       teller =

@@ -43,7 +43,13 @@ public final class HostilePeer {
   /** The host to build the honest node on. */
   public Host host() {
     return new Host(
-        real.clock(), new Tapped(), real.disk(), real.signer(), real.verifier(), real.random());
+        real.clock(),
+        new Tapped(),
+        real.disk(),
+        real.sealStore(),
+        real.signer(),
+        real.verifier(),
+        real.random());
   }
 
   /** Comes before the first {@link #receive} or {@link #tick}. */

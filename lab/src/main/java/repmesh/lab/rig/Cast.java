@@ -14,6 +14,7 @@ import repmesh.core.gossip.Followers;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
+import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -118,7 +119,7 @@ final class Cast {
 
   /** What the core's classes need, to act for a seat. */
   Self self(int seat, Links links, Disk disk, RandomGenerator dice) {
-    var host = new Host(clock, links, disk, key(seat), verifier, dice);
+    var host = new Host(clock, links, disk, new MemorySealStore(), key(seat), verifier, dice);
     var self = new Self(host, seat, directory, _ -> {});
     self.setTimeAtStart(self.wallTimeAtStart());
     return self;

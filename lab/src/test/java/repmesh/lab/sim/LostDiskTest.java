@@ -22,6 +22,7 @@ import repmesh.core.log.Header;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Roster;
+import repmesh.core.shelf.Vault;
 import repmesh.lab.hostile.Pact;
 import repmesh.lab.hostile.Trick;
 import repmesh.lab.sim.world.Machine;
@@ -116,7 +117,11 @@ class LostDiskTest {
     world.timeline().runFor(15_000);
 
     assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(2, 2));
-    assertThat(pages.get(1)).isEqualTo(pages.getFirst());
+    assertThat(pages)
+        .filteredOn(page -> page.number() == pages.getFirst().number())
+        .containsOnly(pages.getFirst());
+    assertThat(new Vault(author.disk()).hash(author.number(), pages.getFirst().number()))
+        .isEqualTo(pages.getFirst().hash());
   }
 
   @ParameterizedTest

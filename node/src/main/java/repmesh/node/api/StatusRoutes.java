@@ -45,6 +45,7 @@ final class StatusRoutes {
       List<Roll.Seat> listed,
       Optional<String> waitsFor,
       boolean hasAnotherLog,
+      boolean lacksLastSeal,
       double sharedErrors) {
     Glance(MeshNode node) {
       this(
@@ -53,6 +54,7 @@ final class StatusRoutes {
           Roll.listed(node),
           node.recovery().map(Recovery::waitsFor),
           node.hasAnotherLog(),
+          node.recovery().filter(Recovery::lacksItsRecord).isPresent(),
           node.sharedErrors());
     }
   }
@@ -112,6 +114,9 @@ final class StatusRoutes {
       out.writeString(
           "This node takes no verdicts, since its key already has a log as a guest. Give it a new"
               + " key: for a seat, with `repmesh roster rotate`.");
+    } else if (at.lacksLastSeal) {
+      out.writeString(
+          "This node takes no verdicts, since the record of its last seal (the folder last-seal beside its key) is missing or an old copy. Give the seat a new key, or see `repmesh recover --help`.");
     }
     at.waitsFor
         .map(

@@ -252,7 +252,14 @@ final class SmallMesh implements AutoCloseable {
           (Disk)
               Proxy.newProxyInstance(
                   Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, failing);
-      return new Host(clock, real.links(), disk, real.signer(), real.verifier(), real.random());
+      return new Host(
+          clock,
+          real.links(),
+          disk,
+          real.sealStore(),
+          real.signer(),
+          real.verifier(),
+          real.random());
     }
   }
 

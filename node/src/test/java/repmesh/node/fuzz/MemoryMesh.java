@@ -11,6 +11,7 @@ import repmesh.core.decision.State;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
+import repmesh.core.host.MemorySealStore;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
@@ -49,7 +50,15 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
       var disk = new MemoryDisk(tasks::add);
       disks.add(disk);
       var random = new SplittableRandom(seat);
-      var host = new Host(this, new Wires(seat), disk, keys.signer(Cast.key(seat)), keys, random);
+      var host =
+          new Host(
+              this,
+              new Wires(seat),
+              disk,
+              new MemorySealStore(),
+              keys.signer(Cast.key(seat)),
+              keys,
+              random);
       nodes.add(new MeshNode(host, Rules.DEFAULT, Cast.SIGNED, null, this));
     }
     for (int seat = 0; seat < nodes.size(); seat++) {

@@ -123,6 +123,12 @@ public final class SimulatedDisk implements Disk {
     return medium.vault.log(reporter).archivedUpTo();
   }
 
+  /** Loses one named value, while the node is down. */
+  public void lose(String name) {
+    medium.values.remove(name);
+    cache.values.remove(name);
+  }
+
   /** Copies the disk, and returns what puts that copy back while the node is down. */
   public Runnable backUp() {
     Layer copy = blankLayer();

@@ -1,0 +1,63 @@
+package repmesh.core.custody;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.Self;
+import repmesh.core.log.SealedHeader;
+
+/**
+ * The record of the last seal that this key has made. No seal leaves the node before it is in the
+ * record, so a node that has lost its data still knows where its log ends, whoever lies.
+ *
+ * @param seal null if the key has made none
+ */
+record LastSeal(@Nullable SealedHeader seal) {
+  /** On every disk that has been used by a version which keeps the record. */
+  private static final String MARK = "expects-last-seal";
+
+  /** Neither a seal, nor empty like the record of a new key. */
+  private static final byte[] ERASED = {0};
+
+  /** Null if there is none of this log. */
+  static @Nullable LastSeal load(Self self) {
+    byte[] bytes = self.sealStore().load();
+    if (bytes == null || bytes.length == 0) {
+      return bytes == null ? null : new LastSeal(null);
+    }
+    try {
+      SealedHeader seal = ByteReader.decode(bytes, SealedHeader::read);
+      return seal.header().reporter() == self.number()
+              && seal.isGenuine(self.directory(), self.verifier())
+          ? new LastSeal(seal)
+          : null;
+    } catch (MalformedException _) {
+      return null;
+    }
+  }
+
+  /** For a record that has turned out to be an old copy. */
+  static void erase(Self self) {
+    self.sealStore().save(ERASED, () -> {});
+  }
+
+  /** Whether the key has run on this disk, but only under a version that kept no record. */
+  static boolean predatesTheRecord(Self self) {
+    return self.disk().load(MARK) == null && Witness.hasClaimOn(self.disk(), self.number());
+  }
+
+  static void markDisk(Self self) {
+    if (self.disk().load(MARK) == null) {
+      self.disk().save(MARK, new byte[] {1});
+    }
+  }
+
+  long number() {
+    return seal == null ? 0 : seal.header().number();
+  }
+
+  void save(Self self, Runnable whenDurable) {
+    self.sealStore().save(seal == null ? new byte[0] : ByteWriter.encode(seal::write), whenDurable);
+  }
+}

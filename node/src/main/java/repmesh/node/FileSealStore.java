@@ -1,0 +1,93 @@
+package repmesh.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.SealStore;
+import repmesh.node.config.SealFile;
+
+/** Writes a {@link SealFile} on a thread of its own. A write that fails is tried until it works. */
+final class FileSealStore implements SealStore, AutoCloseable {
+  private static final long HUNG_SECONDS = 10;
+
+  private final SealFile file;
+  private final FileChannel channel;
+  private final Executor coreThread;
+  private final CountDownLatch closed = new CountDownLatch(1);
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("last-seal").daemon().factory());
+
+  private byte @Nullable [] value;
+  private volatile @Nullable String error;
+  private volatile @Nullable Long writingSinceNanos;
+
+  FileSealStore(SealFile file, Executor coreThread) {
+    this.file = file;
+    this.coreThread = coreThread;
+    this.value = file.read();
+    this.channel = file.open();
+  }
+
+  @Override
+  public byte @Nullable [] load() {
+    return value;
+  }
+
+  @Override
+  public void save(byte[] next, Runnable whenDurable) {
+    value = next;
+    writer.execute(() -> {
+      try {
+        while (!tryWrite(next)) {
+          if (closed.await(1, SECONDS)) {
+            return;
+          }
+        }
+        coreThread.execute(whenDurable);
+      } catch (InterruptedException | RejectedExecutionException _) {
+        // The node has stopped, so nobody waits.
+      }
+    });
+  }
+
+  @Override
+  public @Nullable String failure() {
+    Long since = writingSinceNanos;
+    return since != null && System.nanoTime() - since > SECONDS.toNanos(HUNG_SECONDS)
+        ? "a write to " + file + " does not end"
+        : error;
+  }
+
+  @Override
+  public void close() {
+    closed.countDown();
+    writer.shutdown();
+    try (channel) {
+      var _ = writer.awaitTermination(1, SECONDS);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean tryWrite(byte[] next) {
+    writingSinceNanos = System.nanoTime();
+    try {
+      SealFile.write(channel, next);
+      error = null;
+    } catch (IOException e) {
+      error = "cannot write " + file + ": " + e.getMessage();
+    }
+    writingSinceNanos = null;
+    return error == null;
+  }
+}

@@ -1,0 +1,74 @@
+package repmesh.node;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import repmesh.node.config.KeyFile;
+import repmesh.node.config.SealFile;
+import repmesh.node.crypto.Ed25519;
+
+class FileSealStoreTest {
+  private final Ed25519 key = Ed25519.generate();
+  @TempDir private Path folder;
+
+  @Test
+  void aNewKeyHasAnEmptyRecordUnderAnyNameAndKeepsWhatIsSaved() {
+    KeyFile.write(folder.resolve("next.key"), key);
+    assertThat(load()).isEmpty();
+
+    save(new byte[] {1, 2, 3});
+    assertThat(load()).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void aKeyThatCameAloneHasNoRecordHoweverOftenItStarts() {
+    assertThat(load()).isNull();
+    assertThat(load()).isNull();
+
+    save(new byte[] {1});
+    assertThat(load()).containsExactly(1);
+  }
+
+  @Test
+  void anyDamageReadsAsNoRecordAndNeverAsAnEarlierOne() throws IOException {
+    KeyFile.write(folder.resolve("node.key"), key);
+    save(new byte[] {1, 2, 3});
+    Path file = folder.resolve("last-seal").resolve(key.key().toString());
+    byte[] sound = Files.readAllBytes(file);
+
+    for (int at = 0; at < sound.length; at++) {
+      byte[] flipped = sound.clone();
+      flipped[at] ^= 1;
+      for (byte[] damaged : new byte[][] {flipped, Arrays.copyOf(sound, at), new byte[at + 1]}) {
+        Files.write(file, damaged);
+        assertThat(sealFile().read()).isNull();
+      }
+    }
+  }
+
+  private void save(byte[] value) {
+    try (var store = new FileSealStore(sealFile(), Runnable::run)) {
+      var durable = new CompletableFuture<Boolean>();
+      store.save(value, () -> durable.complete(true));
+      durable.orTimeout(60, SECONDS).join();
+    }
+  }
+
+  private byte @Nullable [] load() {
+    try (var store = new FileSealStore(sealFile(), Runnable::run)) {
+      return store.load();
+    }
+  }
+
+  private SealFile sealFile() {
+    return new SealFile(folder.resolve("node.key"), key.key());
+  }
+}
