@@ -35,6 +35,7 @@ import repmesh.core.log.Bulletin;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
+import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
@@ -157,7 +158,7 @@ public final class MeshNode implements Inbox {
             recent,
             fetcher,
             gossip.forkCheck(),
-            gossip::witnessed,
+            this::witnessed,
             gossip.logs()::counts);
     witness.setKnowsOfForks(savedPapers != null);
     this.cellmates = new Cellmates(self, rules, gossip.logs()::stampMillis);
@@ -493,6 +494,11 @@ public final class MeshNode implements Inbox {
   private void heard(Header page, News news) {
     judgement.count(page, news);
     untold.heard(page, news);
+  }
+
+  private void witnessed(Page page) {
+    repair.witnessed(page.header());
+    gossip.witnessed(page);
   }
 
   private void wanted(Prefix prefix) {

@@ -18,6 +18,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import repmesh.core.MeshNode;
+import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.roster.Directory;
@@ -27,7 +28,7 @@ import repmesh.core.roster.Verifier;
 import repmesh.node.api.Api;
 import repmesh.node.api.Events;
 import repmesh.node.config.Config;
-import repmesh.node.config.SealFile;
+import repmesh.node.config.SideFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
@@ -58,8 +59,10 @@ public final class Node implements AutoCloseable {
       var own = Credentials.read(config, verifier);
       FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
       stops.push(disk::close);
-      var sealStore = new FileSealStore(new SealFile(config.keyFile(), own.key().key()), thread);
-      stops.push(sealStore::close);
+      var besideKey =
+          new BesideKey(
+              open(SideFile.ofLastSeal(config.keyFile(), own.key().key())),
+              open(SideFile.ofKeptPages(config.keyFile(), own.key().key())));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.
@@ -72,7 +75,7 @@ public final class Node implements AutoCloseable {
               new MachineClock(thread),
               network,
               disk,
-              sealStore,
+              besideKey,
               own.key(),
               verifier,
               new SecureRandom());
@@ -153,6 +156,12 @@ public final class Node implements AutoCloseable {
     } catch (RefusedException e) {
       throw Credentials.explain(e);
     }
+  }
+
+  private FileSideRecord open(SideFile file) {
+    var record = new FileSideRecord(file, thread);
+    stops.push(record::close);
+    return record;
   }
 
   private Map<String, Long> gauges(Config config) {

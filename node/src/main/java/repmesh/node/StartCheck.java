@@ -14,7 +14,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
 import repmesh.node.config.Config;
 import repmesh.node.config.ConfigException;
-import repmesh.node.config.SealFile;
+import repmesh.node.config.SideFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.LiveAllowlist;
 import repmesh.node.store.DataFolder;
@@ -31,8 +31,9 @@ public final class StartCheck {
     Verifier verifier = Ed25519.verifier();
     var own = Credentials.read(config, verifier);
     DataFolder.requireWritable(config.dataDir());
-    var lastSeal = new SealFile(config.keyFile(), own.key().key());
+    var lastSeal = SideFile.ofLastSeal(config.keyFile(), own.key().key());
     lastSeal.requireWritable();
+    SideFile.ofKeptPages(config.keyFile(), own.key().key()).requireWritable();
     var _ = lastSeal.read();
     byte[] saved = DataFolder.readValue(config.dataDir(), Registry.NAME);
     try {

@@ -22,7 +22,7 @@ record LastSeal(@Nullable SealedHeader seal) {
 
   /** Null if there is none of this log. */
   static @Nullable LastSeal load(Self self) {
-    byte[] bytes = self.sealStore().load();
+    byte[] bytes = self.besideKey().lastSeal().load();
     if (bytes == null || bytes.length == 0) {
       return bytes == null ? null : new LastSeal(null);
     }
@@ -39,7 +39,7 @@ record LastSeal(@Nullable SealedHeader seal) {
 
   /** For a record that has turned out to be an old copy. */
   static void erase(Self self) {
-    self.sealStore().save(ERASED, () -> {});
+    self.besideKey().lastSeal().save(ERASED, () -> {});
   }
 
   /** Whether the key has run on this disk, but only under a version that kept no record. */
@@ -58,6 +58,8 @@ record LastSeal(@Nullable SealedHeader seal) {
   }
 
   void save(Self self, Runnable whenDurable) {
-    self.sealStore().save(seal == null ? new byte[0] : ByteWriter.encode(seal::write), whenDurable);
+    self.besideKey()
+        .lastSeal()
+        .save(seal == null ? new byte[0] : ByteWriter.encode(seal::write), whenDurable);
   }
 }

@@ -7,6 +7,7 @@ import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.custody.MissingRange.Limit;
+import repmesh.core.custody.MissingRange.Span;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
@@ -31,6 +32,7 @@ import repmesh.core.wire.Message.Holding;
  */
 final class LogRepair {
   static final long REVIEW_MILLIS = 2_000;
+  static final Span ALL = new Span(1, Long.MAX_VALUE);
 
   /**
    * The longest that pages which too few vouch for keep a log unverified while they keep coming,
@@ -63,6 +65,9 @@ final class LogRepair {
   private final List<MissingRange> ranges = new ArrayList<>();
   private @Nullable MissingRange atAuthor;
   private @Nullable LogCopies copies;
+
+  /** The pages that this node should hold. Only a keeper's are not all. */
+  private Span kept = ALL;
 
   private boolean isRepaired;
   private int unfinishedSyncs;
@@ -126,6 +131,14 @@ final class LogRepair {
     this.patientUntilMillis = polledMillis + PATIENCE_MILLIS;
   }
 
+  /** Call it before each review. */
+  void keep(Span pages) {
+    if (pages.from() < kept.from()) {
+      unverify();
+    }
+    kept = pages;
+  }
+
   /** Only once a power loss would no longer take the pages away again. */
   boolean isRepaired() {
     return isRepaired && unfinishedSyncs == 0;
@@ -136,6 +149,10 @@ final class LogRepair {
         || refusesPages
         || pollsShortOfCopies == POLLS_TO_WARN
         || (!believesWitnesses() && ranges.stream().anyMatch(this::isOnlyWitnessed));
+  }
+
+  boolean hasGap() {
+    return lacksUpTo(end());
   }
 
   /** Null unless the log is silent, and enough nodes have since said what they hold of it. */
@@ -171,9 +188,11 @@ final class LogRepair {
       isRetired = true;
       unverify();
     }
-    isSilent = silent || isRetired || isBarred.test(log);
-    due = heard < 0 ? head.number() : heard;
-    heard = head.number();
+    // Where a log ends does not matter once it has gone past the pages that are kept.
+    long last = Math.min(head.number(), kept.to());
+    isSilent = (silent || isRetired || isBarred.test(log)) && last < kept.to();
+    due = heard < 0 ? last : heard;
+    heard = last;
     heardStampMillis = head.stampMillis();
     isEndDoubted &= isSilent;
     noteNewGap();
@@ -221,7 +240,7 @@ final class LogRepair {
   }
 
   private void noteNewGap() {
-    long from = vault.firstMissing(log, overdue + 1);
+    long from = firstMissing(overdue + 1);
     long end = end();
     if (from > end) {
       askAuthorFor(null);
@@ -292,7 +311,8 @@ final class LogRepair {
     boolean isFull = found.enoughAnswered() && found.allWereAsked() && endCheckedAt == heardThen;
     fullPolls = isFull && !isRepaired ? fullPolls + 1 : 0;
     pollsShortOfCopies = areTooFew(found) ? Math.min(POLLS_TO_WARN, pollsShortOfCopies + 1) : 0;
-    for (MissingRange range : found.ranges(upTo)) {
+    for (MissingRange range : found.ranges(Math.min(upTo, kept.to()))) {
+      range.startAt(kept.from());
       range.trim(vault);
       // Liars may be most of the witnesses. A disk that has lost nothing has no history to fetch.
       if (!found.isSurelyHeldUpTo(range.to())) {
@@ -336,7 +356,7 @@ final class LogRepair {
   private boolean areTooFew(LogCopies found) {
     long end = isSilent ? end() : due;
     return found.heldUpTo(Round.COPIES, vault) < end
-        || (isRepaired && vault.firstMissing(log, found.vouchedUpTo() + 1) <= end);
+        || (isRepaired && firstMissing(found.vouchedUpTo() + 1) <= end);
   }
 
   private boolean isWorthWaitingFor(MissingRange range) {
@@ -376,7 +396,7 @@ final class LogRepair {
     return copies != null
         && copies.enoughAnswered()
         && copies.allWereAsked()
-        && (polledUpTo >= end() || vault.firstMissing(log, polledUpTo + 1) > end());
+        && (polledUpTo >= end() || firstMissing(polledUpTo + 1) > end());
   }
 
   /**
@@ -392,11 +412,15 @@ final class LogRepair {
   }
 
   private boolean lacksUpTo(long number) {
-    return vault.firstMissing(log, 1) <= number;
+    return firstMissing(1) <= number;
+  }
+
+  private long firstMissing(long from) {
+    return vault.firstMissing(log, Math.max(from, kept.from()));
   }
 
   /** The highest page that is known to exist, and that should be here by now. */
   private long end() {
-    return Math.max(due, vault.highest(log));
+    return Math.min(kept.to(), Math.max(due, vault.highest(log)));
   }
 }

@@ -73,6 +73,11 @@ final class MissingRange {
     return vouchedFor ? limit : Limit.INTAKE;
   }
 
+  /** Leaves out the pages before this one, from the next {@link #trim} on. */
+  void startAt(long first) {
+    from = Math.max(from, first);
+  }
+
   void limitTo(Limit stricter) {
     limit = stricter;
   }

@@ -84,7 +84,7 @@ public final class Recovery {
     this.sealingRoster = SealingRoster.load(self.disk());
     this.lastDraftOnDisk = Witness.lastDraftOn(self.disk(), self.number());
     this.lastSeal = LastSeal.load(self);
-    this.isUpgrade = self.sealStore().load() == null && LastSeal.predatesTheRecord(self);
+    this.isUpgrade = self.besideKey().lastSeal().load() == null && LastSeal.predatesTheRecord(self);
     if (!isUpgrade) {
       LastSeal.markDisk(self);
     }

@@ -4,12 +4,13 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.List;
+import java.util.ArrayList;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.custody.MissingRange.Span;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
@@ -22,8 +23,9 @@ import repmesh.core.wire.Message.Inventory;
 
 /**
  * Fills the gaps in the logs that this node keeps whole: its own, those it witnesses, and those for
- * which it has stood in for a while. So a lost disk or a lost node costs no copy for long. It also
- * tells when that is done, since only then may the next disk be replaced.
+ * which it has stood in for a while. It does the same within its {@link KeptPages}. So a lost disk
+ * or a lost node costs no copy for long. It also tells when that is done, since only then may the
+ * next disk be replaced.
  */
 public final class Repair {
   /** How long a witness is away before the next in line takes over its history. */
@@ -53,6 +55,11 @@ public final class Repair {
   /** The logs that it is first in line for. Any author can make it a stand-in, so not those. */
   private final IntSet owed = new IntLinkedOpenHashSet();
 
+  private final KeptPages kept;
+
+  /** The logs of which it had kept pages when it started, until it has all those again. */
+  private final IntSet toRestore;
+
   /** The directory from which {@link #owed} follows, or null if this node has been out of touch. */
   private @Nullable Directory reviewed;
 
@@ -78,6 +85,13 @@ public final class Repair {
     this.inventories = new Inventories(self, vault, age);
     this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
+    this.kept = new KeptPages(self, vault);
+    this.toRestore = new IntLinkedOpenHashSet(kept.logs());
+  }
+
+  /** Hears of each page that an author leaves with this node. */
+  public void witnessed(Header page) {
+    kept.add(page);
   }
 
   public void askInventory(int peer, AskInventory ask) {
@@ -115,6 +129,7 @@ public final class Repair {
     backfill.tick();
     if (verify.isDue(self.uptimeMillis())) {
       owed.forEach(this::verify);
+      toRestore.removeIf(this::isRestored);
     }
   }
 
@@ -132,14 +147,20 @@ public final class Repair {
             owed.intStream()
                 .filter(log -> !isRepaired(log) || (!isRecovered && log == self.number()))
                 .count();
-    List<Integer> shortOfCopies =
-        owed.intStream()
-            .filter(log ->
-                repairOf(log).isShortOfCopies()
-                    || branchCheckOf(log).isInDoubt()
-                    || (lacksOnlyItsEnd && log == self.number()))
-            .boxed()
-            .toList();
+    var shortOfCopies = new ArrayList<Integer>();
+    owed.intStream()
+        .filter(log ->
+            repairOf(log).isShortOfCopies()
+                || branchCheckOf(log).isInDoubt()
+                || (lacksOnlyItsEnd && log == self.number()))
+        .forEach(shortOfCopies::add);
+    for (int log : toRestore) {
+      LogRepair repair = owed.contains(log) ? null : repairs.get(log);
+      logsLeft += repair == null || repair.isRepaired() ? 0 : 1;
+      if (repair != null && repair.isShortOfCopies()) {
+        shortOfCopies.add(log);
+      }
+    }
     return new RepairStatus(isChecked && isRecovered && logsLeft == 0, logsLeft, shortOfCopies);
   }
 
@@ -149,6 +170,15 @@ public final class Repair {
     if (repair.isRepaired()) {
       branchCheckOf(log).advance(repair.copiesAtEnd());
     }
+  }
+
+  private boolean isRestored(int log) {
+    LogRepair repair = repairs.get(log);
+    if (repair == null) {
+      return false;
+    }
+    repair.verify();
+    return hadAllHeads && repair.isRepaired() && !repair.hasGap() && !repair.isShortOfCopies();
   }
 
   private boolean isRepaired(int log) {
@@ -190,7 +220,9 @@ public final class Repair {
               || cells.firstInLine(
                       cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
                   == self.number();
-      if (isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS) {
+      Span pages =
+          isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS ? LogRepair.ALL : kept.of(log);
+      if (pages != null) {
         if (isOwed) {
           owed.add(log);
           branchCheckOf(log);
@@ -200,6 +232,7 @@ public final class Repair {
         if (head.number() > vault.highest(log)) {
           witness.sealFromNews(log);
         }
+        repairOf(log).keep(pages);
         repairOf(log).review(head, isSilent(head));
       } else if (repairs.containsKey(log)) {
         repairs.remove(log).stop();

@@ -9,7 +9,7 @@ public record Host(
     Clock clock,
     Links links,
     Disk disk,
-    SealStore sealStore,
+    BesideKey besideKey,
     Signer signer,
     Verifier verifier,
     RandomGenerator random) {}

@@ -110,14 +110,14 @@ public final class Self {
     return host.disk();
   }
 
-  public SealStore sealStore() {
-    return host.sealStore();
+  public BesideKey besideKey() {
+    return host.besideKey();
   }
 
   /** What keeps this node from writing to its disk or beside its key, or null. */
   public @Nullable String storageFailure() {
     String failure = disk().failure();
-    return failure == null ? sealStore().failure() : failure;
+    return failure == null ? besideKey().lastSeal().failure() : failure;
   }
 
   public Signer signer() {

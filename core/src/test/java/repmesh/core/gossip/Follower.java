@@ -5,11 +5,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.host.MemoryDisk;
-import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.log.Bulletin;
 import repmesh.core.roster.Directory;
@@ -63,7 +63,7 @@ public final class Follower implements Clock, Links, Registry.Listener {
             this,
             this,
             disk,
-            new MemorySealStore(),
+            BesideKey.inMemory(),
             Seats.signer(0),
             this::verify,
             new SplittableRandom(1));

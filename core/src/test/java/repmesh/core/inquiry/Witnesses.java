@@ -13,11 +13,11 @@ import java.util.SplittableRandom;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.DecisionEngine;
+import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.host.MemoryDisk;
-import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.inquiry.Inquiries.Question;
 import repmesh.core.log.Category;
@@ -168,7 +168,7 @@ final class Witnesses implements Clock {
             this,
             new Lines(seat),
             new MemoryDisk(),
-            new MemorySealStore(),
+            BesideKey.inMemory(),
             Seats.signer(seat),
             Seats.VERIFIER,
             new SplittableRandom(seat));

@@ -8,11 +8,11 @@ import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
 import repmesh.core.host.MemoryDisk;
-import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
@@ -72,7 +72,7 @@ final class TestCell implements Clock {
               TestCell.this,
               this,
               new MemoryDisk(),
-              new MemorySealStore(),
+              BesideKey.inMemory(),
               Seats.signer(seat),
               Seats.VERIFIER,
               random);

@@ -46,7 +46,7 @@ public final class HostilePeer {
         real.clock(),
         new Tapped(),
         real.disk(),
-        real.sealStore(),
+        real.besideKey(),
         real.signer(),
         real.verifier(),
         real.random());

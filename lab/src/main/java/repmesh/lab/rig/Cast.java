@@ -11,10 +11,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.bytes.Hash;
 import repmesh.core.gossip.Followers;
+import repmesh.core.host.BesideKey;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
-import repmesh.core.host.MemorySealStore;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -119,7 +119,7 @@ final class Cast {
 
   /** What the core's classes need, to act for a seat. */
   Self self(int seat, Links links, Disk disk, RandomGenerator dice) {
-    var host = new Host(clock, links, disk, new MemorySealStore(), key(seat), verifier, dice);
+    var host = new Host(clock, links, disk, BesideKey.inMemory(), key(seat), verifier, dice);
     var self = new Self(host, seat, directory, _ -> {});
     self.setTimeAtStart(self.wallTimeAtStart());
     return self;

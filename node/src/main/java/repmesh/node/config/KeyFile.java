@@ -25,11 +25,11 @@ public final class KeyFile {
     return TextFile.readSecret("key file", file, KeyFile::parse);
   }
 
-  /** For a key that was just made, which gets its {@link SealFile} too. Never overwrites a file. */
+  /** For a key that was just made, which gets an empty last seal too. Never overwrites a file. */
   public static void write(Path file, Ed25519 key) {
     String base64 = Base64.getEncoder().encodeToString(Der.ofSeed(key.seed()));
     TextFile.createSecret("key file", file, BEGIN + "\n" + base64 + "\n" + END + "\n");
-    new SealFile(file, key.key()).createForNewKey();
+    SideFile.ofLastSeal(file, key.key()).createForNewKey();
   }
 
   private static Ed25519 parse(String text) {

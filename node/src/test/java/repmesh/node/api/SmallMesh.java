@@ -256,7 +256,7 @@ final class SmallMesh implements AutoCloseable {
           clock,
           real.links(),
           disk,
-          real.sealStore(),
+          real.besideKey(),
           real.signer(),
           real.verifier(),
           real.random());

@@ -8,10 +8,10 @@ import java.util.SplittableRandom;
 import repmesh.core.MeshNode;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.State;
+import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
-import repmesh.core.host.MemorySealStore;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Directory;
@@ -55,7 +55,7 @@ final class MemoryMesh implements Clock, MeshNode.Listener {
               this,
               new Wires(seat),
               disk,
-              new MemorySealStore(),
+              BesideKey.inMemory(),
               keys.signer(Cast.key(seat)),
               keys,
               random);

@@ -21,7 +21,7 @@ class LastSealTest {
   void aKeyThatIsRestoredAloneWritesNothingInAnyLife() {
     hideEntryOne();
     author.disk().damage(1);
-    author.sealStore().lose();
+    author.lastSeal().lose();
 
     waitsInEveryLife();
     assertThatThrownBy(recovery()::attestDisk).isInstanceOf(RefusedException.class);
@@ -32,14 +32,14 @@ class LastSealTest {
     Runnable restore = author.disk().backUp();
     hideEntryOne();
     restore.run();
-    author.sealStore().lose();
+    author.lastSeal().lose();
 
     waitsInEveryLife();
   }
 
   @Test
   void norDoesOneWhoseRecordTurnsOutToBeAnOldCopy() {
-    Runnable restore = author.sealStore().backUp();
+    Runnable restore = author.lastSeal().backUp();
     mesh.runFor(10_000);
     hideEntryOne();
     author.disk().damage(1);
@@ -64,7 +64,7 @@ class LastSealTest {
   void anOperatorsWordMakesTheRecordAgainFromADiskThatIsCurrent() {
     mesh.acknowledges(author, 1);
     author.kill();
-    author.sealStore().lose();
+    author.lastSeal().lose();
     waitsInEveryLife();
 
     recovery().attestDisk();
@@ -78,14 +78,14 @@ class LastSealTest {
   void aNodeOfAVersionThatKeptNoRecordMakesItsOwnButOnlyOnce() {
     mesh.acknowledges(author, 1);
     author.losePower();
-    author.sealStore().lose();
+    author.lastSeal().lose();
     author.disk().lose("expects-last-seal");
     author.start();
     mesh.runFor(10_000);
     assertThat(mesh.post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(2, 2));
 
     author.kill();
-    author.sealStore().lose();
+    author.lastSeal().lose();
     waitsInEveryLife();
   }
 

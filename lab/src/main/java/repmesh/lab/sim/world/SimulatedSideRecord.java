@@ -4,10 +4,10 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.host.SealStore;
+import repmesh.core.host.SideRecord;
 
 /** What a machine keeps beside its key. The faults of its disk leave this alone. */
-public final class SimulatedSealStore implements SealStore {
+public final class SimulatedSideRecord implements SideRecord {
   private record Write(byte[] value, Runnable whenDurable) {}
 
   private final World world;
@@ -16,7 +16,7 @@ public final class SimulatedSealStore implements SealStore {
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private byte @Nullable [] durable = new byte[0];
 
-  SimulatedSealStore(World world, Machine machine, RandomGenerator random) {
+  SimulatedSideRecord(World world, Machine machine, RandomGenerator random) {
     this.world = world;
     this.machine = machine;
     this.random = random;

@@ -11,25 +11,27 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.host.SealStore;
-import repmesh.node.config.SealFile;
+import repmesh.core.host.SideRecord;
+import repmesh.node.config.SideFile;
+import repmesh.node.logbook.Logbook;
 
-/** Writes a {@link SealFile} on a thread of its own. A write that fails is tried until it works. */
-final class FileSealStore implements SealStore, AutoCloseable {
+/** Writes a {@link SideFile} on a thread of its own. A write that fails is tried until it works. */
+final class FileSideRecord implements SideRecord, AutoCloseable {
+  private static final Logbook LOG = Logbook.of(FileSideRecord.class);
   private static final long HUNG_SECONDS = 10;
 
-  private final SealFile file;
+  private final SideFile file;
   private final FileChannel channel;
   private final Executor coreThread;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("last-seal").daemon().factory());
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("side-record").daemon().factory());
 
   private byte @Nullable [] value;
   private volatile @Nullable String error;
   private volatile @Nullable Long writingSinceNanos;
 
-  FileSealStore(SealFile file, Executor coreThread) {
+  FileSideRecord(SideFile file, Executor coreThread) {
     this.file = file;
     this.coreThread = coreThread;
     this.value = file.read();
@@ -82,10 +84,11 @@ final class FileSealStore implements SealStore, AutoCloseable {
   private boolean tryWrite(byte[] next) {
     writingSinceNanos = System.nanoTime();
     try {
-      SealFile.write(channel, next);
+      SideFile.write(channel, next);
       error = null;
     } catch (IOException e) {
       error = "cannot write " + file + ": " + e.getMessage();
+      LOG.warn("cannot write {}: {}", file, e.getMessage());
     }
     writingSinceNanos = null;
     return error == null;

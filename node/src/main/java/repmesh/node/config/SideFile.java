@@ -17,19 +17,29 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 
 /**
- * The file beside a key that holds its last seal. It is one sector, overwritten in place. It never
+ * A file beside a key. It is overwritten in place, which for a last seal is one sector. It never
  * holds an earlier value to fall back on, since damage must read as no record at all.
  */
-public final class SealFile {
-  private static final int BYTES = 512;
+public final class SideFile {
+  private static final int SECTOR_BYTES = 512;
   private static final int LENGTH_AT = Integer.BYTES;
   private static final int VALUE_AT = 2 * Integer.BYTES;
 
+  private final Path folder;
   private final Path file;
 
   /** In a folder of its own, so that the node need not be able to replace its key or its config. */
-  public SealFile(Path keyFile, Key id) {
-    this.file = keyFile.toAbsolutePath().resolveSibling("last-seal").resolve(id.toString());
+  private SideFile(Path keyFile, String name) {
+    this.folder = keyFile.toAbsolutePath().resolveSibling("last-seal");
+    this.file = folder.resolve(name);
+  }
+
+  public static SideFile ofLastSeal(Path keyFile, Key id) {
+    return new SideFile(keyFile, id.toString());
+  }
+
+  public static SideFile ofKeptPages(Path keyFile, Key id) {
+    return new SideFile(keyFile, id + ".kept");
   }
 
   /** Null if it is missing or damaged. */
@@ -37,23 +47,24 @@ public final class SealFile {
     if (Files.notExists(file)) {
       return null;
     }
-    try (var in = Files.newInputStream(file)) {
-      ByteBuffer sector = ByteBuffer.wrap(in.readNBytes(BYTES));
-      if (sector.limit() < BYTES || sector.getInt(0) != checksum(sector)) {
-        return null;
-      }
-      int length = Math.clamp(sector.getInt(LENGTH_AT), 0, BYTES - VALUE_AT);
-      return Arrays.copyOfRange(sector.array(), VALUE_AT, VALUE_AT + length);
+    try {
+      ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(file));
+      int length = bytes.limit() < SECTOR_BYTES ? -1 : bytes.getInt(LENGTH_AT);
+      return length < 0
+              || length > bytes.limit()
+              || sizeFor(length) > bytes.limit()
+              || bytes.getInt(0) != checksum(bytes, sizeFor(length))
+          ? null
+          : Arrays.copyOfRange(bytes.array(), VALUE_AT, VALUE_AT + length);
     } catch (IOException e) {
-      throw TextFile.failure("read the last seal", file, e);
+      throw TextFile.failure("read", file, e);
     }
   }
 
   /** Throws unless this user could write it. Changes nothing. */
   public void requireWritable() {
-    Path folder = file.getParent();
     if (!Files.isWritable(file)
-        && !Files.isWritable(Files.exists(folder) ? folder : folder.getParent())) {
+        && !Files.isWritable(Files.exists(folder) ? folder : folder.resolveSibling("."))) {
       throw new ConfigException(
           "cannot keep the last seal beside the key; run: install -d -o %s %s"
               .formatted(System.getProperty("user.name"), folder));
@@ -71,16 +82,16 @@ public final class SealFile {
       channel.force(true);
       return channel;
     } catch (IOException e) {
-      throw TextFile.failure("write the last seal", file, e);
+      throw TextFile.failure("write", file, e);
     }
   }
 
   /** Returns once the value would outlive a power loss. */
   public static void write(FileChannel channel, byte[] value) throws IOException {
-    ByteBuffer sector = ByteBuffer.allocate(BYTES).putInt(LENGTH_AT, value.length);
-    sector.put(VALUE_AT, value).putInt(0, checksum(sector));
-    while (sector.hasRemaining()) {
-      channel.write(sector, sector.position());
+    ByteBuffer bytes = ByteBuffer.allocate(sizeFor(value.length)).putInt(LENGTH_AT, value.length);
+    bytes.put(VALUE_AT, value).putInt(0, checksum(bytes, bytes.limit()));
+    while (bytes.hasRemaining()) {
+      channel.write(bytes, bytes.position());
     }
     channel.force(false);
   }
@@ -92,7 +103,7 @@ public final class SealFile {
         replace(new byte[0]);
       }
     } catch (IOException e) {
-      throw TextFile.failure("write the last seal", file, e);
+      throw TextFile.failure("write", file, e);
     }
   }
 
@@ -102,7 +113,7 @@ public final class SealFile {
   }
 
   private void replace(byte @Nullable [] value) throws IOException {
-    Path folder = Files.createDirectories(file.getParent());
+    Files.createDirectories(folder);
     Path next = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(next);
     try (var channel = FileChannel.open(next, CREATE_NEW, WRITE)) {
@@ -114,7 +125,7 @@ public final class SealFile {
     Files.setPosixFilePermissions(next, PosixFilePermissions.fromString("rw-r--r--"));
     Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     syncFolder(folder);
-    syncFolder(folder.getParent());
+    syncFolder(folder.resolveSibling("."));
   }
 
   private static void syncFolder(Path folder) throws IOException {
@@ -125,9 +136,13 @@ public final class SealFile {
     }
   }
 
-  private static int checksum(ByteBuffer sector) {
+  private static int sizeFor(int length) {
+    return Math.ceilDiv(VALUE_AT + length, SECTOR_BYTES) * SECTOR_BYTES;
+  }
+
+  private static int checksum(ByteBuffer bytes, int size) {
     var crc = new CRC32C();
-    crc.update(sector.array(), LENGTH_AT, BYTES - LENGTH_AT);
+    crc.update(bytes.slice(LENGTH_AT, size - LENGTH_AT));
     return (int) crc.getValue();
   }
 }

@@ -4,9 +4,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One small value that is kept beside the key, and so outlives a wipe or a roll-back of the {@link
- * Disk}. It is made with the key, empty. No method throws.
+ * Disk}. No method throws.
  */
-public interface SealStore {
+public interface SideRecord {
   /** The value last saved, or null if the key came without one, or it is damaged. */
   byte @Nullable [] load();
 

@@ -12,10 +12,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import repmesh.node.config.KeyFile;
-import repmesh.node.config.SealFile;
+import repmesh.node.config.SideFile;
 import repmesh.node.crypto.Ed25519;
 
-class FileSealStoreTest {
+class FileSideRecordTest {
   private final Ed25519 key = Ed25519.generate();
   @TempDir private Path folder;
 
@@ -26,6 +26,10 @@ class FileSealStoreTest {
 
     save(new byte[] {1, 2, 3});
     assertThat(load()).containsExactly(1, 2, 3);
+    save(new byte[2_000]);
+    assertThat(load()).hasSize(2_000);
+    save(new byte[] {4});
+    assertThat(load()).containsExactly(4);
   }
 
   @Test
@@ -55,7 +59,7 @@ class FileSealStoreTest {
   }
 
   private void save(byte[] value) {
-    try (var store = new FileSealStore(sealFile(), Runnable::run)) {
+    try (var store = new FileSideRecord(sealFile(), Runnable::run)) {
       var durable = new CompletableFuture<Boolean>();
       store.save(value, () -> durable.complete(true));
       durable.orTimeout(60, SECONDS).join();
@@ -63,12 +67,12 @@ class FileSealStoreTest {
   }
 
   private byte @Nullable [] load() {
-    try (var store = new FileSealStore(sealFile(), Runnable::run)) {
+    try (var store = new FileSideRecord(sealFile(), Runnable::run)) {
       return store.load();
     }
   }
 
-  private SealFile sealFile() {
-    return new SealFile(folder.resolve("node.key"), key.key());
+  private SideFile sealFile() {
+    return SideFile.ofLastSeal(folder.resolve("node.key"), key.key());
   }
 }

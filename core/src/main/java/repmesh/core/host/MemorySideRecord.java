@@ -2,8 +2,8 @@ package repmesh.core.host;
 
 import org.jspecify.annotations.Nullable;
 
-/** For a new key that ends with its process. */
-public final class MemorySealStore implements SealStore {
+/** A record that is empty at first, and ends with its process. */
+final class MemorySideRecord implements SideRecord {
   private byte[] value = new byte[0];
 
   @Override

@@ -1,0 +1,14 @@
+package repmesh.core.host;
+
+/**
+ * What a node must not forget when its {@link Disk} is wiped or rolled back.
+ *
+ * @param lastSeal is made with the key, empty
+ * @param keptPages for which pages of other logs the node has given receipts
+ */
+public record BesideKey(SideRecord lastSeal, SideRecord keptPages) {
+  /** For a new key that ends with its process. */
+  public static BesideKey inMemory() {
+    return new BesideKey(new MemorySideRecord(), new MemorySideRecord());
+  }
+}
