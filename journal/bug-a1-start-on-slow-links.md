@@ -8,4 +8,6 @@
 
 **Test.** `TimeServiceTest#aNodeThatStartsWhileRoundTripsTakeOverASecondComesUp`, with a right and with a wrong clock.
 
+On 7 real nodes, `slow-start` of `lab/promises` now keeps every promise (one run, seed 1).
+
 **Cost.** A node whose own clock is wrong can be off by the delay of one way, until the links are quicker.

@@ -20,6 +20,8 @@ Letting stamps go back would bring the time back too. But fork proofs, the allow
 **Tests.** `MeshTimeTest`, `WrongClockTest`, `StuckOrTwiceTest#logsGoOn*`, `TimeServiceTest`, `ProbesTest#clocksThatStep*`.
 `ProbesTest#aMajorityThatKeepsSayingSoMovesTheTime` pinned the bug. Its peers now keep the time that they report, and the case of clocks alone has the opposite test.
 
+On 5 real nodes the first case now keeps its block and takes verdicts throughout (one run).
+
 **Cost.** `Echo` has one more number (protocol 14). A start takes one more round of probes before it writes. A mesh that has once run ahead stays ahead, but for
 3.6 s an hour: the times that it shows are then off, and `roster publish` goes by the new `mesh_time` of the status.
 
