@@ -14,9 +14,6 @@ import repmesh.core.untold.Needs;
 /** A holder tells for a silent reporter by the rules that it follows for itself. */
 record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller teller)
     implements Needs {
-  /** The stamp of a verdict that is told late is rounded to a second. */
-  private static final long ROUNDING_MILLIS = 1_000;
-
   @Override
   public boolean isCurrent() {
     return decisions.scales().isCurrent();
@@ -57,7 +54,7 @@ record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller tell
                 reporter == seat
                     && attack
                     && heldConfidence >= confidence
-                    && heldMillis > stampMillis - ROUNDING_MILLIS);
+                    && heldMillis >= stampMillis);
     return !known[0];
   }
 

@@ -75,9 +75,15 @@ public final class MeshNode implements Inbox {
 
   private static final long TICK_MILLIS = 50;
 
+  /** Until it has caught up enforcers lift nothing, so a log that cannot be read is given up. */
+  private static final long READ_BACK_MILLIS = 10_000;
+
   /** Hears what the node decides, on the node's thread. */
   public interface Listener extends DecisionEngine.Listener {
     void conditionChanged(Condition condition);
+
+    /** Once, when {@link #hasCaughtUp} turns true. */
+    default void caughtUp() {}
 
     /** The node has taken a newer roster, from which it should start even if it loses its disk. */
     void enrolled(SignedRoster roster);
@@ -109,6 +115,9 @@ public final class MeshNode implements Inbox {
   private final Every tick = new Every(TICK_MILLIS);
   private final Every savePapers = new Every(500);
   private final Chores chores;
+  private final Listener listener;
+  private long firstFreshMillis = Long.MAX_VALUE;
+  private boolean hasCaughtUp;
 
   /**
    * Reads the disk and starts out syncing. Throws {@link RefusedException} if the roster is not
@@ -120,6 +129,7 @@ public final class MeshNode implements Inbox {
       SignedRoster roster,
       @Nullable Invitation invitation,
       Listener listener) {
+    this.listener = listener;
     byte[] savedPapers = host.disk().load(Registry.NAME);
     Papers papers = Registry.atStart(savedPapers, host.verifier(), roster, invitation);
     Directory directory = Registry.directoryOf(papers, rules.profile(), host.clock().wallMillis());
@@ -233,6 +243,9 @@ public final class MeshNode implements Inbox {
                 this::savePapersIfDue));
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
+    if (rules.profile().holdsBack(self.roster().seatCount())) {
+      ownVerdicts.restore(vault, self.number(), rules.lifeMillis(), self.nowMillis());
+    }
     Bulletin ownLast = recent.last(self.number());
     long lastRanMillis = ownLast == null ? 0 : ownLast.header().stampMillis();
     self.lastRanAt(lastRanMillis);
@@ -337,6 +350,11 @@ public final class MeshNode implements Inbox {
 
   public Condition condition() {
     return freshness.condition();
+  }
+
+  /** Whether it has been fresh, and has its local decisions back too, which are in its log. */
+  public boolean hasCaughtUp() {
+    return hasCaughtUp;
   }
 
   /** A node can be fresh by its sample's word, and still lack evidence. */
@@ -512,8 +530,24 @@ public final class MeshNode implements Inbox {
     probes.tick();
     registry.tick();
     freshness.tick();
+    noteCatchingUp();
     if (freshness.hasComparedPapers()) {
       witness.setKnowsOfForks(true);
+    }
+  }
+
+  private void noteCatchingUp() {
+    if (hasCaughtUp) {
+      return;
+    }
+    long now = self.uptimeMillis();
+    if (condition() == Condition.FRESH) {
+      firstFreshMillis = Math.min(firstFreshMillis, now);
+    }
+    if (now >= firstFreshMillis
+        && (teller.hasRecalled() || now - firstFreshMillis >= READ_BACK_MILLIS)) {
+      hasCaughtUp = true;
+      listener.caughtUp();
     }
   }
 

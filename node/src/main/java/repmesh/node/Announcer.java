@@ -25,7 +25,6 @@ record Announcer(Events events, Enforcement enforcement, RosterCopy rosterCopy)
 
   @Override
   public void conditionChanged(Condition condition) {
-    enforcement.conditionChanged(condition);
     events.conditionChanged(condition);
     switch (condition) {
       case SYNCING -> LOG.info("the node is syncing");
@@ -35,6 +34,11 @@ record Announcer(Events events, Enforcement enforcement, RosterCopy rosterCopy)
               "the node is stale: it is cut off or far behind. It marks"
                   + " its answers, and refuses confirmations until it has caught up");
     }
+  }
+
+  @Override
+  public void caughtUp() {
+    enforcement.caughtUp();
   }
 
   @Override

@@ -15,6 +15,7 @@ import repmesh.core.host.Disk;
 import repmesh.core.host.Every;
 import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.ContestAnswer.Scope;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -383,6 +384,11 @@ public final class DecisionEngine implements Evidence, Demand {
     return held.attackMillis() == NEVER
         ? headroom
         : Math.min(headroom, times.rules().profile().warmHeadroom(scales.seats().count()));
+  }
+
+  @Override
+  public void recalledUntold(Entry entry, long stampMillis) {
+    local.logged(News.Item.of(entry), stampMillis, lastMillis);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package repmesh.core.decision;
 
 import java.util.List;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 
@@ -26,6 +27,9 @@ public interface Demand {
 
   /** How much more support would block the prefix, at the least, in hundredths of a seat. */
   int headroom(Prefix prefix);
+
+  /** This node's own log has an entry that was in no news. It still counts here. */
+  default void recalledUntold(Entry entry, long stampMillis) {}
 
   boolean hasNotices();
 

@@ -42,8 +42,8 @@ public final class LocalDecisions {
     return blocks;
   }
 
-  /** An item of the news of this node's own log. */
-  void logged(News.Item item, long stampMillis, long nowMillis) {
+  /** A verdict of this node's own log, told or not. */
+  public void logged(News.Item item, long stampMillis, long nowMillis) {
     if (item.kind() == Kind.ATTACK && stampMillis + lifeMillis > nowMillis) {
       states.logged(item.prefix(), item.confidence(), stampMillis, stampMillis + lifeMillis);
     }

@@ -2,7 +2,7 @@ package repmesh.core.decision;
 
 import static repmesh.core.evidence.Stance.NEVER;
 
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
@@ -10,22 +10,31 @@ import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * The prefixes that this node's own sensor has accused with some confidence, oldest first. An
- * accusation stands until it expires, or until there is a newer quorum of clears.
+ * The prefixes that this node's own sensor has accused with some confidence. An accusation stands
+ * until it expires, or until there is a newer quorum of clears.
  */
 final class OwnAccusations {
   /** Verdicts count here even if they cannot be logged, so the allowance does not bound them. */
   private static final int CAPACITY = 1_000_000;
 
   private final int leastConfidence;
-  private final SequencedMap<Prefix, Accusation> accusations;
+  private final Map<Prefix, Accusation> accusations;
+
+  /** Verdicts that are told late, or read back, come in any order. */
+  private final TimerQueue<Accusation> byEnd = new TimerQueue<>();
+
   private boolean usesLog;
 
-  private static final class Accusation {
+  private static final class Accusation extends TimerQueue.Timer {
+    final Prefix prefix;
     long postedMillis = NEVER;
     long loggedMillis = NEVER;
     long clearedMillis = NEVER;
     long diesMillis;
+
+    Accusation(Prefix prefix) {
+      this.prefix = prefix;
+    }
   }
 
   OwnAccusations(int leastConfidence, Salt salt) {
@@ -95,14 +104,15 @@ final class OwnAccusations {
 
   /** The oldest sighting, if it is time for it to go. */
   @Nullable Prefix overdue(long nowMillis) {
-    var oldest = accusations.firstEntry();
-    return oldest != null && isOver(oldest.getValue(), nowMillis) ? oldest.getKey() : null;
+    Accusation oldest = accusations.isEmpty() ? null : byEnd.due(TimerQueue.NOT_DUE);
+    return oldest != null && isOver(oldest, nowMillis) ? oldest.prefix : null;
   }
 
   void expire(Prefix prefix, long nowMillis) {
     Accusation held = accusations.get(prefix);
     if (held != null && isOver(held, nowMillis)) {
       accusations.remove(prefix);
+      byEnd.schedule(held, TimerQueue.NOT_DUE);
     }
   }
 
@@ -112,10 +122,10 @@ final class OwnAccusations {
   }
 
   private Accusation keep(Prefix prefix, long diesMillis) {
-    Accusation held = accusations.computeIfAbsent(prefix, _ -> new Accusation());
+    Accusation held = accusations.computeIfAbsent(prefix, _ -> new Accusation(prefix));
     if (diesMillis > held.diesMillis) {
       held.diesMillis = diesMillis;
-      accusations.putLast(prefix, held);
+      byEnd.schedule(held, diesMillis);
     }
     return held;
   }

@@ -49,9 +49,6 @@ public final class Teller implements Telling {
   /** The next sweep goes through everything at once. */
   private static final long NONE_SWEPT = Long.MIN_VALUE;
 
-  /** Whole seconds pack better, and only recent verdicts can decide which quorum is newer. */
-  private static final long EXACT_AGE_MILLIS = 10_000;
-
   /** Hears of one accusation that is not told. */
   interface Visitor {
     void untold(int fingerprint, long ageMillis);
@@ -277,6 +274,9 @@ public final class Teller implements Telling {
           && releasedMillis.getOrDefault(prefix, 0L) <= stampMillis) {
         hold(entry, stampMillis, !wasChecked, uptimeMillis);
       }
+      if (!told.contains(News.Item.of(entry))) {
+        demand.recalledUntold(entry, stampMillis);
+      }
     }
     for (News.Item item : told) {
       if (item.ageMillis() > 0) {
@@ -296,7 +296,7 @@ public final class Teller implements Telling {
   }
 
   /** Whether it knows all that earlier lives of this node have left untold. */
-  boolean hasRecalled() {
+  public boolean hasRecalled() {
     return releasedMillis == null;
   }
 
@@ -383,8 +383,7 @@ public final class Teller implements Telling {
       for (Accusation held : all) {
         long age = Math.max(0, page.stampMillis() - held.stampMillis());
         if (age < tellableMillis) {
-          int told = (int) (age < EXACT_AGE_MILLIS ? age : age / 1_000 * 1_000);
-          items.add(new News.Item(Kind.ATTACK, prefix, held.confidence(), told));
+          items.add(new News.Item(Kind.ATTACK, prefix, held.confidence(), (int) age));
         }
       }
     }

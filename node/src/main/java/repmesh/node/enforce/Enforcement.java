@@ -11,7 +11,6 @@ import repmesh.core.MeshNode;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
-import repmesh.core.sync.Condition;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.Bird;
@@ -56,10 +55,8 @@ public final class Enforcement implements AutoCloseable {
   }
 
   /** On the core's thread. */
-  public void conditionChanged(Condition condition) {
-    if (condition == Condition.FRESH) {
-      enforcers.forEach(Enforcer::caughtUp);
-    }
+  public void caughtUp() {
+    enforcers.forEach(Enforcer::caughtUp);
   }
 
   public LiveAllowlist allowlist() {
