@@ -44,7 +44,7 @@ class HashTablesTest {
       Map.of(
           "its keys are salted numbers",
           """
-          core.custody.RequestKeys core.trust.Docket
+          core.custody.RequestKeys core.decision.AnswerTable core.trust.Docket
           core.trust.Finds core.untold.LogScan
           """,
           "its keys are this process's own: names in the code, objects, positions and nonces",
