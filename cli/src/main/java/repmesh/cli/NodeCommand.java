@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,6 +23,7 @@ import repmesh.node.logbook.Logbook;
 @Command(name = "node", description = "Run one node, until SIGTERM or Ctrl-C.")
 final class NodeCommand implements Callable<Integer> {
   private static final Logbook LOG = Logbook.of(NodeCommand.class);
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(15);
 
   @Option(
       names = "--config",
@@ -63,7 +65,7 @@ final class NodeCommand implements Callable<Integer> {
     var stop =
         new Thread(
             () -> {
-              node.close();
+              closeInTime(node);
               Runtime.getRuntime().halt(0);
             },
             "stop");
@@ -76,5 +78,16 @@ final class NodeCommand implements Callable<Integer> {
       throw failure;
     }
     return 0;
+  }
+
+  /** Any thread of the node may be stuck on a disk that hangs. */
+  private static void closeInTime(Node node) {
+    try {
+      if (!Thread.ofPlatform().name("close").start(node::close).join(LONGEST_STOP)) {
+        LOG.warn("the stop hangs, and is cut short. That loses nothing that was acknowledged");
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
   }
 }

@@ -22,12 +22,15 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
+import repmesh.node.logbook.Logbook;
 import repmesh.node.net.Lobby;
 
 /** The API's thread, its listening sockets and its connections. */
 @SuppressWarnings("FutureReturnValueIgnored")
 public // Timers and channels end with the thread.
 final class Server implements Executor, AutoCloseable {
+  private static final Logbook LOG = Logbook.of(Server.class);
+
   private final EventLoopGroup group =
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
@@ -93,7 +96,16 @@ final class Server implements Executor, AutoCloseable {
 
   public void everyTicks(int ticks, Runnable task) {
     long millis = ticks * limits.tickMillis();
-    loop.scheduleWithFixedDelay(task, millis, millis, TimeUnit.MILLISECONDS);
+    Runnable survivor =
+        () -> {
+          // A task that throws would never be run again, and nothing would say so.
+          try {
+            task.run();
+          } catch (RuntimeException | Error e) {
+            LOG.error("a bug: a timer of the API failed", e);
+          }
+        };
+    loop.scheduleWithFixedDelay(survivor, millis, millis, TimeUnit.MILLISECONDS);
   }
 
   public int connectionCount() {

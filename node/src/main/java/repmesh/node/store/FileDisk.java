@@ -128,11 +128,25 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  /** Writes what waits, and lets go of the folder. */
+  /**
+   * Writes what waits, and lets go of the folder. If a commit hangs, the folder stays locked until
+   * the process ends, since that write may yet happen.
+   */
   @Override
   public void close() {
     journal.stop();
-    threads.close();
+    threads.shutdown();
+    try {
+      while (!threads.awaitTermination(50, MILLISECONDS)) {
+        if (journal.isOverdue()) {
+          LOG.warn("stopping without the last write to {}, which hangs", dataDir);
+          return;
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      threads.close();
+    }
     files.close();
     attempt(lock::close);
   }
@@ -199,7 +213,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private void attempt(Chore chore) {
     try {
       chore.run();
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | Error e) {
       LOG.warn("cannot tidy {}: {}", dataDir, e.toString());
     }
   }

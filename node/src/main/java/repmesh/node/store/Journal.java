@@ -24,6 +24,9 @@ final class Journal {
   /** What nobody syncs is still written within this time. */
   private static final long UNASKED_MILLIS = 1000;
 
+  /** How often a caller that waits for a commit looks whether it is overdue. */
+  private static final long LOOK_NANOS = MILLISECONDS.toNanos(50);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private record Place(RecordFile file, long offset, int size) {}
@@ -44,10 +47,11 @@ final class Journal {
   private long lastTicket;
   private long takenTicket;
   private long dueNanos = NEVER;
-  private boolean overflowed;
+  private boolean gaveUp;
   private boolean stopped;
   private volatile long durableTicket;
   private volatile @Nullable String failure;
+  private volatile long committingSinceNanos = NEVER;
 
   Journal(Path root, JournalFiles files, Sizes sizes) throws IOException {
     this.root = root;
@@ -59,15 +63,15 @@ final class Journal {
   }
 
   synchronized void put(Item item) {
-    // A disk that is merely slow holds the caller up. One that has failed cannot.
-    while (backlogBytes > sizes.backlogBytes() && failure == null && !stopped) {
+    // A disk that is merely slow holds the caller up. One that has failed or hangs cannot.
+    while (backlogBytes > sizes.backlogBytes() && failure() == null && !stopped) {
       commitWithin(0);
-      await(NEVER);
+      await(nowNanos() + LOOK_NANOS);
     }
     if (backlogBytes > sizes.backlogBytes() || item.size() > Item.MAX_BYTES) {
       overflow();
     }
-    if (!overflowed) {
+    if (!gaveUp) {
       note(item);
     }
   }
@@ -115,11 +119,22 @@ final class Journal {
   }
 
   boolean isDurable(long ticket) {
-    return ticket <= durableTicket && failure == null;
+    return ticket <= durableTicket && failure() == null;
   }
 
   @Nullable String failure() {
-    return failure;
+    String known = failure;
+    return known != null || !isOverdue()
+        ? known
+        : "a write to %s has hung for over %d s. Mend the disk; the node goes on once it answers"
+            .formatted(root, MILLISECONDS.toSeconds(sizes.overdueMillis()));
+  }
+
+  /** A disk that hangs throws nothing, so only the time tells. */
+  boolean isOverdue() {
+    long sinceNanos = committingSinceNanos;
+    return sinceNanos != NEVER
+        && NANOSECONDS.toMillis(nowNanos() - sinceNanos) > sizes.overdueMillis();
   }
 
   /** Returns once all that was put so far is durable. */
@@ -164,6 +179,10 @@ final class Journal {
         files.closeAt(sizes.journalBytes() + 2 * liveBytes);
       } catch (IOException e) {
         fail(e);
+      } catch (RuntimeException | Error e) {
+        committingSinceNanos = NEVER;
+        LOG.error("a bug: a commit failed", e);
+        giveUp("a commit to %s failed with %s. Restart the node.".formatted(root, e));
       }
     }
   }
@@ -175,12 +194,13 @@ final class Journal {
   }
 
   private synchronized @Nullable Batch nextBatch() {
-    while (!stopped && (overflowed || nowNanos() < dueNanos)) {
-      await(overflowed ? NEVER : dueNanos);
+    while (!stopped && (gaveUp || nowNanos() < dueNanos)) {
+      await(gaveUp ? NEVER : dueNanos);
     }
     if (stopped && (failure != null || backlog.isEmpty())) {
       return null;
     }
+    committingSinceNanos = nowNanos();
     dueNanos = NEVER;
     takenTicket = lastTicket;
     return new Batch(List.copyOf(backlog.values()), lastTicket);
@@ -196,7 +216,8 @@ final class Journal {
       }
     }
     durableTicket = batch.ticket;
-    if (failure != null && !overflowed) {
+    committingSinceNanos = NEVER;
+    if (failure != null && !gaveUp) {
       LOG.warn("{} can be written again", root);
       failure = null;
       commitWithin(0);
@@ -212,17 +233,23 @@ final class Journal {
               .formatted(root, cause.getMessage());
       LOG.error("{}", failure);
     }
+    committingSinceNanos = NEVER;
     dueNanos = nowNanos() + MILLISECONDS.toNanos(sizes.retryMillis());
     notifyAll();
   }
 
   /** Once an item is dropped, no later sync could be true to its word. */
   private void overflow() {
-    if (!overflowed) {
-      overflowed = true;
-      failure =
-          "more waits to be written to %s than fits in memory. Mend the disk, and restart the node."
-              .formatted(root);
+    giveUp(
+        "more waits to be written to %s than fits in memory. Mend the disk, and restart the node."
+            .formatted(root));
+  }
+
+  /** Takes nothing more, and has that failure until a restart. */
+  private synchronized void giveUp(String reason) {
+    if (!gaveUp) {
+      gaveUp = true;
+      failure = reason;
       LOG.error("{}", failure);
       notifyAll();
     }

@@ -7,7 +7,9 @@ package repmesh.node.store;
  * @param volumePages how many page numbers one volume covers; part of the format
  * @param backlogBytes the most that waits in memory for the disk
  * @param retryMillis the pause before another try after a failure
+ * @param overdueMillis a commit that takes longer counts as a failure until it ends
  */
-record Sizes(long journalBytes, int volumePages, long backlogBytes, long retryMillis) {
-  static final Sizes REAL = new Sizes(16 << 20, 4096, 64 << 20, 1000);
+record Sizes(
+    long journalBytes, int volumePages, long backlogBytes, long retryMillis, long overdueMillis) {
+  static final Sizes REAL = new Sizes(16 << 20, 4096, 64 << 20, 1000, 5_000);
 }

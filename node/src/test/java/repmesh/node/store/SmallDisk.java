@@ -14,7 +14,7 @@ import java.util.function.BooleanSupplier;
 
 /** A disk with tiny files. The test's thread is its core thread. */
 final class SmallDisk implements AutoCloseable {
-  static final Sizes SIZES = new Sizes(4 << 10, 8, 256 << 10, 2);
+  static final Sizes SIZES = new Sizes(4 << 10, 8, 256 << 10, 2, Long.MAX_VALUE);
 
   final Path folder;
   final Drive drive;
