@@ -59,6 +59,9 @@ final class NodeCommand implements Callable<Integer> {
     }
     if (Files.getPosixFilePermissions(config).contains(PosixFilePermission.OTHERS_READ)) {
       LOG.warn("every user can read the tokens in the config; run: chmod o-r {}", config);
+    } else if (Files.getPosixFilePermissions(config).contains(PosixFilePermission.GROUP_READ)) {
+      LOG.warn(
+          "a group can read the tokens in {}; give it to the node's user, with mode 600", config);
     }
     HeapTrim.start();
     // Without the halt, the JVM would report a clean stop as death by a signal.
