@@ -105,9 +105,15 @@ public final class VerifyCommand implements Callable<Integer> {
     return shown;
   }
 
-  /** The maker may be a liar, who must not get to write to a terminal. */
-  private static String makersWord(JsonNode why) {
+  /**
+   * The maker may be a liar, who must not get to write to a terminal. So its own sentence is left
+   * out, and what it says of other prefixes, for which the proof holds nothing.
+   */
+  static String makersWord(JsonNode proof) {
     try {
+      ObjectNode why = (ObjectNode) proof.deepCopy();
+      why.remove("summary");
+      why.putArray("others");
       why.path("verdicts").forEach(row -> ((ObjectNode) row).put("signed", row.has("page")));
       return new WhyReport(why).text(false).replaceAll("[\\p{Cc}&&[^\\n]]", "?");
     } catch (JacksonException | DateTimeException _) {

@@ -33,7 +33,10 @@ final class WhyReport {
     if (why.required("stale").asBoolean()) {
       parts.add(Show.STALE);
     }
-    parts.add(why.required("summary").asString()).add(facts().toString());
+    if (why.has("summary")) {
+      parts.add(why.required("summary").asString());
+    }
+    parts.add(facts().toString());
     if (verdicts.size() > MOST_LINES && !everyVerdict) {
       parts
           .add(bySite().toString())

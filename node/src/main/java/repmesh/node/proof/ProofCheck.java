@@ -5,15 +5,19 @@ import static repmesh.core.roster.RefusedException.unless;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.State;
 import repmesh.core.inquiry.Exhibit;
 import repmesh.core.inquiry.Statement;
+import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
@@ -93,6 +97,7 @@ public final class ProofCheck {
 
   private Shown tally(JsonNode proof, Reporter maker) {
     Prefix prefix = Prefix.parse(proof.required("prefix").asString());
+    State state = oneOf(State.values(), proof.required("state"));
     var accusations = new ArrayList<Exhibit>();
     var accusers = new HashSet<Integer>();
     int uncounted = 0;
@@ -102,6 +107,11 @@ public final class ProofCheck {
           verdict.required("name").asString().equals(reporter.name())
               && verdict.required("site").asString().equals(reporter.site()),
           "it gives %s another name or site than the roster does".formatted(reporter.name()));
+      // A verdict without its page is shown too, so it may hold no free text.
+      oneOf(new Kind[] {Kind.ATTACK, Kind.CLEAR}, verdict.required("stance"));
+      if (verdict.hasNonNull("category")) {
+        oneOf(Category.values(), verdict.required("category"));
+      }
       Statement said = verdict.has("page") ? sealed(verdict, reporter, prefix) : null;
       // A retired key may have been stolen, and a thief can give a page any stamp.
       if (said == null || !reporter.isSeated()) {
@@ -111,6 +121,10 @@ public final class ProofCheck {
         accusations.add(new Exhibit(reporter, 1, said, true, null));
       }
     }
+    Prefix asked = Prefix.parse(proof.required("asked").asString());
+    unless(
+        prefix.contains(asked),
+        "it says that %s holds %s, which is false".formatted(prefix, asked));
     List<Exhibit> together = Exhibit.aliveTogether(accusations, lifeMillis);
     double support = Exhibit.support(together, true, roster.seatCount());
     double threshold =
@@ -123,7 +137,14 @@ public final class ProofCheck {
         support,
         uncounted,
         new Rules(threshold, lifeMillis, 0).isQuorum(support),
-        !proof.required("until").isNull() || proof.required("state").asString().equals("block"));
+        !proof.required("until").isNull() || state == State.BLOCK);
+  }
+
+  private static <E extends Enum<E>> E oneOf(E[] known, JsonNode word) {
+    return Arrays.stream(known)
+        .filter(each -> each.name().toLowerCase(Locale.ROOT).equals(word.asString()))
+        .findFirst()
+        .orElseThrow(() -> new RefusedException("its maker wrote a word that repmesh never does"));
   }
 
   /** The statement of the verdict's page that the verdict's other fields describe. */

@@ -116,6 +116,16 @@ final class WhyTest {
   }
 
   @Test
+  void aLyingMakerCannotMakeUpAStateOrWhatWasAsked() {
+    assertRefused(signedAgain(why -> why.put("asked", "192.0.2.1/32")), "which is false");
+    assertRefused(
+        signedAgain(why -> why.put("state", "BLOCK").putNull("until").putArray("verdicts")),
+        "never does");
+    assertRefused(
+        signedAgain(why -> verdict(why).put("category", "\nBlocked").remove("page")), "never does");
+  }
+
+  @Test
   void aLyingMakerCannotMakeAQuorumOfLess() {
     assertThat(check(signedAgain(why -> verdict(why).remove("page"))))
         .matches(shown -> !shown.quorum() && shown.uncounted() == 1);
