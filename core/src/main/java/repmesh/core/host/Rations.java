@@ -11,6 +11,9 @@ import repmesh.core.roster.Reporter;
  *
  * <p>Rations refill from one budget. A modest peer gets back all that it has used, and the greedy
  * ones share the rest.
+ *
+ * <p>The guests of a seat share a ration, but each is sure of its own part of it, and only a guest
+ * that forges is cut off for that.
  */
 public final class Rations {
   /** What checking one signature is worth. */
@@ -40,6 +43,9 @@ public final class Rations {
   /** What each had used when it was last offered more. The ration may have shrunk since. */
   private final Int2LongOpenHashMap offeredAtBytes = new Int2LongOpenHashMap();
 
+  /** What each guest has used by itself, counted as if all of its sponsor's guests did the same. */
+  private final Int2LongOpenHashMap guestsBytes = new Int2LongOpenHashMap();
+
   private final Int2LongMap forfeitUntilMillis = new Int2LongOpenHashMap();
   private long rationBytes = MOST_RATION_BYTES;
   private long refilledMillis;
@@ -51,6 +57,9 @@ public final class Rations {
   public void charge(int peer, long bytes) {
     refill();
     usedBytes.addTo(payer(peer), bytes);
+    if (Reporter.isGuest(peer)) {
+      guestsBytes.addTo(peer, bytes * Reporter.GUESTS_PER_SEAT);
+    }
   }
 
   /**
@@ -61,31 +70,43 @@ public final class Rations {
     if (usedBytes.addTo(payer(peer), -bytes) <= bytes) {
       usedBytes.remove(payer(peer));
     }
+    long ownBytes = bytes * Reporter.GUESTS_PER_SEAT;
+    if (Reporter.isGuest(peer) && guestsBytes.addTo(peer, -ownBytes) <= ownBytes) {
+      guestsBytes.remove(peer);
+    }
   }
 
   public boolean hasAny(int peer) {
     long used = used(peer);
-    return used < rationBytes || used - offeredAtBytes.get(payer(peer)) < rationBytes / 2;
+    return used < rationBytes
+        || used - offeredAtBytes.get(payer(peer)) < rationBytes / 2
+        || isModestGuest(peer, rationBytes);
   }
 
   boolean hasPlenty(int peer) {
     long used = used(peer);
     if (used >= rationBytes / 2) {
-      return false;
+      return isModestGuest(peer, rationBytes / 2);
     }
     offeredAtBytes.put(payer(peer), used);
     return true;
   }
 
   void forfeit(int peer) {
-    forfeitUntilMillis.put(payer(peer), clock.uptimeMillis() + FORFEIT_MILLIS);
+    forfeitUntilMillis.put(peer, clock.uptimeMillis() + FORFEIT_MILLIS);
   }
 
   private long used(int peer) {
     refill();
-    return refilledMillis < forfeitUntilMillis.get(payer(peer))
-        ? Long.MAX_VALUE
-        : usedBytes.get(payer(peer));
+    return hasForfeited(peer) ? Long.MAX_VALUE : usedBytes.get(payer(peer));
+  }
+
+  private boolean hasForfeited(int peer) {
+    return refilledMillis < forfeitUntilMillis.get(peer);
+  }
+
+  private boolean isModestGuest(int peer, long limitBytes) {
+    return Reporter.isGuest(peer) && !hasForfeited(peer) && guestsBytes.get(peer) < limitBytes;
   }
 
   private void refill() {
@@ -101,6 +122,8 @@ public final class Rations {
             MOST_BYTES_PER_MILLI * millis);
     usedBytes.int2LongEntrySet().forEach(used -> used.setValue(used.getLongValue() - share));
     usedBytes.values().removeIf((long used) -> used <= 0);
+    guestsBytes.int2LongEntrySet().forEach(used -> used.setValue(used.getLongValue() - share));
+    guestsBytes.values().removeIf((long used) -> used <= 0);
     offeredAtBytes
         .int2LongEntrySet()
         .forEach(at -> at.setValue(Math.min(at.getLongValue(), usedBytes.get(at.getIntKey()))));

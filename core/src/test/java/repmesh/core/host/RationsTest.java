@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
+import repmesh.core.roster.Reporter;
 
 class RationsTest {
   private static final int HONEST = 0;
@@ -46,6 +47,39 @@ class RationsTest {
     assertThat(rations.hasAny(1)).isFalse();
     clock.uptimeMillis += 200;
     assertThat(rations.hasAny(1)).isTrue();
+  }
+
+  @Test
+  void aGuestThatForgesOrFloodsDoesNotCutOffTheOthersOfItsSeat() {
+    int liar = Reporter.FIRST_GUEST;
+    int honest = liar + 1;
+    rations.forfeit(liar);
+    assertThat(rations.hasAny(liar)).isFalse();
+    assertThat(rations.hasPlenty(honest)).isTrue();
+
+    for (int step = 0; step < 600; step++) {
+      clock.uptimeMillis += 100;
+      while (rations.hasAny(liar)) {
+        rations.charge(liar, 10_000);
+      }
+      assertThat(rations.hasAny(honest) && rations.hasPlenty(honest)).isTrue();
+      rations.charge(honest, 6_000);
+    }
+  }
+
+  @Test
+  void theGuestsOfASeatTogetherGetNoMoreThanItDoes() {
+    long bytes = 0;
+    for (int step = 0; step < 1_000; step++) {
+      clock.uptimeMillis += 100;
+      for (int place = 0; place < Reporter.GUESTS_PER_SEAT; place++) {
+        for (; rations.hasAny(Reporter.FIRST_GUEST + place); bytes += 10_000) {
+          rations.charge(Reporter.FIRST_GUEST + place, 10_000);
+        }
+      }
+    }
+
+    assertThat(bytes).isLessThanOrEqualTo(100 * 8_000_000L + (64 << 20));
   }
 
   /** Returns the bytes of work that the flooders got done. */
