@@ -47,6 +47,7 @@ public final class Registry {
 
   private final Self self;
   private final Listener listener;
+  private final PapersSender sender;
   private final Map<Integer, ForkProof> forks = new TreeMap<>();
 
   /**
@@ -64,6 +65,7 @@ public final class Registry {
   public Registry(Self self, Papers papers, Listener listener) {
     this.self = self;
     this.listener = listener;
+    this.sender = new PapersSender(self);
     this.roster = Objects.requireNonNull(papers.roster());
     Map<Integer, Invitation> twins = twinsAmong(papers.invitations());
     for (ForkProof proof : papers.forks()) {
@@ -170,11 +172,13 @@ public final class Registry {
 
   public void sendAll(int peer) {
     if (self.mayServe(peer)) {
-      Papers all = all();
-      self.rations()
-          .charge(peer, 200L * (self.directory().reporters().size() + all.forks().size()));
-      self.send(peer, all);
+      sender.sendNext(peer, parts());
     }
+  }
+
+  /** The peer has all that this node has. */
+  void agreesWith(int peer) {
+    sender.startOver(peer);
   }
 
   public void sendRoster(int peer) {
@@ -301,6 +305,19 @@ public final class Registry {
       proofs.add(fork.proof());
     }
     return new Papers(roster, invitations, proofs);
+  }
+
+  /** The same as {@link #all}, in the least parts that a peer can take by themselves. */
+  private List<Papers> parts() {
+    var parts = new ArrayList<>(List.of(new Papers(roster, List.of(), List.of())));
+    self.directory()
+        .invitations()
+        .forEach(it -> parts.add(new Papers(null, List.of(it), List.of())));
+    forks.values().forEach(proof -> parts.add(new Papers(null, List.of(), List.of(proof))));
+    for (TwinFork fork : twinForks.values()) {
+      parts.add(new Papers(null, List.of(fork.twin()), List.of(fork.proof())));
+    }
+    return parts;
   }
 
   /** Of numbers only: a liar can sign two invitations for one place, or fork in many ways. */

@@ -90,6 +90,7 @@ public final class Swaps {
     }
     if (heads.papersDigest() == registry.digest()) {
       partner.papersAgreedAtMillis = now;
+      registry.agreesWith(peer);
     } else if (now - partner.papersAgreedAtMillis >= PAPERS_GRACE_MILLIS) {
       partner.papersAgreedAtMillis = now;
       registry.sendAll(peer);

@@ -35,6 +35,12 @@ public final class Seats {
     return new HashSigner(key(number));
   }
 
+  /** For the guest with that number, and that key. */
+  public static Invitation invitation(Roster roster, int number, String name) {
+    int sponsor = (number - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT;
+    return Invitation.issue(roster.meshId(), signer(sponsor), number, key(number), name);
+  }
+
   public static Applicant applicant(int number, String site) {
     return new Applicant(key(number), "s" + number, site, "host:" + number);
   }
