@@ -129,7 +129,10 @@ final class DecisionRoutes {
     String lastId = request.header("Last-Event-ID");
     return wholePool
         .pass(1, () -> decided(node -> start(node, states, lastId)))
-        .thenApply(start -> streams.open(states, start.value));
+        .thenApply(start ->
+            request.mayReport()
+                ? streams.openForSensor(states, start.value)
+                : streams.open(states, start.value));
   }
 
   /** On the core's thread, so that the state and the position are of one moment. */

@@ -15,6 +15,7 @@ import repmesh.core.decision.State;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
 import repmesh.node.http.Json;
+import repmesh.node.http.Limits;
 import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Source;
@@ -29,7 +30,11 @@ final class EventStreams {
 
   private final Events events;
   private final Executor apiThread;
-  private final Budget answers;
+  private final Room readers;
+
+  /** A sensor follows events, so slow holders of a read token must not be able to shut it out. */
+  private final Room sensors = new Room(new Budget(Limits.DEFAULT.answerBytes()));
+
   private final Set<Stream> streams = new LinkedHashSet<>();
 
   /**
@@ -42,19 +47,29 @@ final class EventStreams {
   EventStreams(Events events, Executor apiThread, Budget answers) {
     this.events = events;
     this.apiThread = apiThread;
-    this.answers = answers;
+    this.readers = new Room(answers);
   }
 
   Answer open(Set<State> states, Start start) {
-    if (streams.size() >= MAX_STREAMS) {
+    return open(states, start, readers);
+  }
+
+  /** For a token that may report. */
+  Answer openForSensor(Set<State> states, Start start) {
+    return open(states, start, sensors);
+  }
+
+  private Answer open(Set<State> states, Start start, Room room) {
+    if (room.streams >= MAX_STREAMS) {
       throw Problem.unavailable("The node already serves " + MAX_STREAMS + " event streams.");
     }
     List<Change> resend = start.resend();
     Map<String, String> headers = new LinkedHashMap<>();
     headers.put("Cache-Control", "no-store");
     headers.put("Last-Event-ID", resend == null ? events.idOf(start.position()) : RESEND_ID);
-    var stream = new Stream(states, start.position(), resend == null ? List.of() : resend);
+    var stream = new Stream(room, states, start.position(), resend == null ? List.of() : resend);
     streams.add(stream);
+    room.streams++;
     wakeAll();
     return new Answer.Streamed("text/event-stream", headers, stream);
   }
@@ -81,7 +96,18 @@ final class EventStreams {
     }
   }
 
+  /** What the streams of one kind of token share. */
+  private static final class Room {
+    final Budget answers;
+    int streams;
+
+    Room(Budget answers) {
+      this.answers = answers;
+    }
+  }
+
   private final class Stream implements Source {
+    private final Room room;
     private final Set<State> states;
     private ArrayDeque<Change> resend;
     private long takenBytes;
@@ -90,10 +116,11 @@ final class EventStreams {
     private boolean commentDue;
     private boolean overtaken;
 
-    Stream(Set<State> states, long position, List<Change> resend) {
+    Stream(Room room, Set<State> states, long position, List<Change> resend) {
+      this.room = room;
       this.takenBytes = (long) resend.size() * Listing.ITEM_BYTES;
       if (takenBytes > 0) {
-        answers.take(takenBytes);
+        room.answers.take(takenBytes);
       }
       this.states = states;
       this.position = position;
@@ -133,6 +160,7 @@ final class EventStreams {
     @Override
     public void close() {
       streams.remove(this);
+      room.streams--;
       dropResend();
     }
 
@@ -165,7 +193,7 @@ final class EventStreams {
 
     private void dropResend() {
       resend = new ArrayDeque<>(0);
-      answers.giveBack(takenBytes);
+      room.answers.giveBack(takenBytes);
       takenBytes = 0;
     }
   }

@@ -345,11 +345,13 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     if (streaming == null) {
       streaming = source;
       var response = new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
-      if (exchange.head().protocolVersion().equals(HttpVersion.HTTP_1_0)) {
+      boolean isChunked = !exchange.head().protocolVersion().equals(HttpVersion.HTTP_1_0);
+      HttpUtil.setTransferEncodingChunked(response, isChunked);
+      // Nothing behind an endless answer would get its own, and draining shows when the client
+      // left.
+      if (!isChunked || source.isEndless()) {
         exchange.makeLast();
         takesRequests = false;
-      } else {
-        HttpUtil.setTransferEncodingChunked(response, true);
       }
       writeHead(exchange, response, streamed.contentType(), streamed.headers());
       source.open(this::sendSoon);

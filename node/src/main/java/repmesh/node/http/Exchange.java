@@ -49,6 +49,7 @@ final class Exchange {
   private Router.@Nullable Match match;
   private @Nullable Answer answer;
   private boolean isLengthy;
+  private boolean mayReport;
   private @Nullable Budget budget;
   private long takenBytes;
   private boolean isWithRoute;
@@ -71,6 +72,7 @@ final class Exchange {
   void route(Router router, Access access) {
     match = router.match(head);
     isLengthy = match.route().lengthy();
+    mayReport = access != Access.READ;
     access.checkAllows(match.route());
     checkSize(HttpUtil.getContentLength(head, 0L));
     int bytes = head.uri().length();
@@ -105,7 +107,8 @@ final class Exchange {
     }
     step = Step.RUNNING;
     isWithRoute = true;
-    var request = new Request(match.subject(), match.query(), head.headers(), body.toByteArray());
+    var request =
+        new Request(match.subject(), match.query(), head.headers(), body.toByteArray(), mayReport);
     body = new ByteArrayOutputStream(0);
     CompletableFuture<Answer> outcome;
     try {

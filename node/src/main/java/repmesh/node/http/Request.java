@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * A request that was read in full.
  *
  * @param subject the rest of the path after its route's, decoded: a prefix or a reporter's id
+ * @param mayReport whether its token is a sensor's or a full one
  */
 public record Request(
-    String subject, Map<String, List<String>> query, HttpHeaders headers, byte[] body) {
+    String subject,
+    Map<String, List<String>> query,
+    HttpHeaders headers,
+    byte[] body,
+    boolean mayReport) {
   public @Nullable String header(String name) {
     return atMostOne(name, headers.getAll(name));
   }

@@ -147,6 +147,41 @@ final class EventStreamsTest {
     }
   }
 
+  @Test
+  void readersWhoTakeEveryStreamAndAllTheirMemoryLeaveTheSensorItsOwn() throws IOException {
+    var server = new Server(Limits.DEFAULT);
+    var answers = new Budget(0);
+    answers.take(1);
+    var streams = new EventStreams(new Events(), server, answers);
+    var resend = new Start(0, List.of(new Change(prefix(1), NONE, BLOCK, false)));
+    Route.Handler follow =
+        request ->
+            completedFuture(
+                request.mayReport()
+                    ? streams.openForSensor(Set.of(BLOCK), resend)
+                    : streams.open(Set.of(BLOCK), new Start(0, null)));
+    try (var served = new Served(server, List.of(Route.get("/", follow)))) {
+      String asReader = head("GET", "/").replace(RawClient.TOKEN, "read-token");
+      for (int i = 0; i <= 256; i++) {
+        assertThat(served.connect().send(asReader).replyHead().status())
+            .isEqualTo(i < 256 ? 200 : 503);
+      }
+
+      RawClient sensor = served.connect().send(asReader.replace("read-token", "sensor-token"));
+      assertThat(sensor.replyHead().status()).isEqualTo(200);
+      assertThat(sensor.event().summary()).isEqualTo(prefix(1) + " block");
+    }
+  }
+
+  @Test
+  void aStreamIsForgottenWhenItsClientLeavesEvenIfItAskedForMore() throws IOException {
+    try (var feed = new Feed(new Events())) {
+      RawClient client = feed.subscribe(new Start(0, null));
+      client.send(head("GET", "/").repeat(10)).close();
+      await("it is forgotten", () -> feed.served.onApiThread(feed.streams::count) == 0);
+    }
+  }
+
   private static void ask(RawClient client, String path) {
     try {
       client.send(head("GET", path));

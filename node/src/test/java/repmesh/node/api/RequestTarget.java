@@ -55,7 +55,7 @@ public final class RequestTarget implements Target {
     if (url.chars().allMatch(c -> c > ' ' && c != 0x7f)) {
       var head = new DefaultHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.GET, url);
       Router.Match match = router.match(head);
-      var request = new Request(match.subject(), match.query(), head.headers(), new byte[0]);
+      var request = new Request(match.subject(), match.query(), head.headers(), new byte[0], true);
       mayRefuse(() -> request.positiveNumber("from", 1));
       mayRefuse(() -> request.flag("local"));
       Fields.parse("prefix", match.subject(), Prefix::parse);
