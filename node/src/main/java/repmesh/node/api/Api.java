@@ -31,7 +31,7 @@ public final class Api implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Api.class);
   private static final int KEEP_ALIVE_TICKS = 5;
 
-  private final Server server = new Server(Limits.DEFAULT);
+  private final Server server = new Server(Limits.DEFAULT.withinOpenFileLimit());
   private final Metrics metrics = new Metrics();
   private final Budget answers = new Budget(Limits.DEFAULT.answerBytes());
   private final CoreCalls core;

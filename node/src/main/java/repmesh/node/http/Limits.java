@@ -1,5 +1,8 @@
 package repmesh.node.http;
 
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
 /**
  * What clients may take up. Time is counted in ticks of the server's sweep, so that a process that
  * was paused does not blame its clients when it wakes.
@@ -21,6 +24,20 @@ public record Limits(
     int idleTicks) {
   public static final Limits DEFAULT =
       new Limits(8_192, 4_096, 2 << 20, 32 << 20, 96 << 20, 2_000, 15, 1_800);
+
+  /**
+   * These limits, with no more connections than a quarter of the files that the process may open.
+   */
+  public Limits withinOpenFileLimit() {
+    long files =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : -1;
+    // The links and the disk need the rest.
+    int most = files < 0 ? connections : (int) Math.min(connections, files / 4);
+    return new Limits(
+        most, pipelined, bodyBytes, requestBytes, answerBytes, tickMillis, slowTicks, idleTicks);
+  }
 
   /**
    * How many connections may be on loopback without a token, and how many may have only a read
