@@ -85,14 +85,9 @@ final class Round {
     return needsMostSeats() && 2 * seatedHolders().count() <= self.roster().seatCount();
   }
 
-  /**
-   * In a mesh of 3 a majority is two disks, so the third gets its time while it has a link. That
-   * also slows the author down enough for a third that has missed pages to gain on it.
-   */
+  /** In a mesh of 3 a majority is two disks, and a log cannot go on from a page that both lose. */
   boolean awaitsThirdCopy() {
-    return !judged
-        && seatedHolders().count() < COPIES
-        && asks.stream().allMatch(ask -> self.isLinked(ask.line().witness()));
+    return seatedHolders().count() < COPIES;
   }
 
   /** Whether the majority is one only with stand-ins, who can be found on any island. */

@@ -6,15 +6,17 @@ import static repmesh.lab.sim.CustodyTest.started;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Reading;
+import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.lab.sim.world.World;
 
-/** Only in a mesh of 3 can a page be sealed with fewer copies than an acknowledgement takes. */
+/** Only in a mesh of 3 is a majority fewer copies than an acknowledgement takes. */
 class ThreeSeatsTest {
   private final World world = started(3);
   private final Machine author = world.machine(0);
@@ -43,5 +45,19 @@ class ThreeSeatsTest {
     world.timeline().runUntil(() -> !readings.isEmpty(), 30_000);
     assertThat(readings.getFirst())
         .isInstanceOfSatisfying(Reading.Entries.class, it -> assertThat(it.entries()).hasSize(4));
+  }
+
+  @Test
+  void twoOfThreeSealNothingAndKeepTheirBlocks() {
+    assertThat(post(world, author)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    assertThat(post(world, world.machine(1))).isEqualTo(new Outcome.Acknowledged(1, 1));
+    third.kill();
+    world.timeline().runFor(1_000);
+    long seals = author.seals();
+    world.timeline().runFor(60_000);
+
+    assertThat(author.seals()).isEqualTo(seals);
+    assertThat(author.node().blocks()).hasSize(1);
+    assertThat(author.node().condition()).isEqualTo(Condition.FRESH);
   }
 }
