@@ -73,6 +73,7 @@ final class LogRepair {
   private int unfinishedSyncs;
   private boolean wasRepaired;
   private boolean isRetired;
+  private boolean isCheckingBranches;
   private boolean isSilent;
 
   /** The last page heard of, at the last review and at the one before. */
@@ -161,6 +162,11 @@ final class LogRepair {
     return isOfSilence && copies != null && copies.enoughAnswered() ? copies : null;
   }
 
+  /** Whether a {@link BranchCheck} waits for {@link #copiesAtEnd}. */
+  void setCheckingBranches(boolean checking) {
+    isCheckingBranches = checking;
+  }
+
   /** Forgets what was known, since pages may have been sealed that this node did not hear of. */
   void unverify() {
     stop();
@@ -191,7 +197,8 @@ final class LogRepair {
     // Where a log ends does not matter once it has gone past the pages that are kept.
     long last = Math.min(head.number(), kept.to());
     isSilent = (silent || isRetired || isBarred.test(log)) && last < kept.to();
-    due = heard < 0 ? last : heard;
+    // Only a log that was whole gets a review's time for new pages to arrive.
+    due = isRepaired ? heard : last;
     heard = last;
     heardStampMillis = head.stampMillis();
     isEndDoubted &= isSilent;
@@ -267,8 +274,10 @@ final class LogRepair {
     long auditMillis =
         Math.max(LEAST_AUDIT_MILLIS, AUDIT_MILLIS_PER_SEAT * self.roster().seatCount());
     boolean hasGap = lacksUpTo(overdue);
+    boolean lacksAnswers = isCheckingBranches && isSilent && copiesAtEnd() == null;
     boolean hasDoubt =
         hasGap
+            || lacksAnswers
             || !isEndKnown()
             || isEndDoubted
             || pollsShortOfCopies > 0
@@ -289,7 +298,9 @@ final class LogRepair {
     // lies can make a gap at any time, which must not have every seat asked each time.
     boolean everySeat =
         isRepaired
-            ? asksAgain && (hasGap || isEndDoubted) && now - polledAllMillis >= auditMillis
+            ? asksAgain
+                && (hasGap || isEndDoubted || lacksAnswers)
+                && now - polledAllMillis >= auditMillis
             : asksAgain || (!wasRepaired && (heard == 0 || isRetired));
     polledAllMillis = everySeat ? now : polledAllMillis;
     polledMillis = now;

@@ -170,6 +170,7 @@ public final class Repair {
     if (repair.isRepaired()) {
       branchCheckOf(log).advance(repair.copiesAtEnd());
     }
+    repair.setCheckingBranches(!branchCheckOf(log).hasEnded());
   }
 
   private boolean isRestored(int log) {
