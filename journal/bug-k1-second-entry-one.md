@@ -17,7 +17,7 @@ There were eight ways, four of them with no liar: a retirement that moves the wi
 I looked for a mesh in which a key without its record could safely write by itself, and there is none. In `anOldRosterFile` every
 seat that the node knows of answers truly, and it still forks. The file has one slot, since a second would turn rot into an old value.
 
-**Tests.** `ForkAfterLostDiskTest`, `LastSealTest`, `FileSideRecordTest`, and six runs of `scripts/model`. They cover L1 and L2 too: liars among the
+**Tests.** `ForkAfterLostDiskTest`, `LastSealTest`, `FileSideRecordTest`, six runs of `scripts/model`, and `HiddenPageIT` on 34 real nodes. They cover L1 and L2 too: liars among the
 holders, a change of roster, a holder's lost disk, and a wrong `recover`.
 
 **Cost.** One more `fdatasync` of one sector for each page, before its seal goes out: 3 to 5 ms and about 4 kB in a trial on 5 real nodes.

@@ -1,0 +1,106 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static repmesh.cli.Mesh.addresses;
+import static repmesh.cli.Mesh.names;
+import static repmesh.cli.Mesh.nowAt;
+import static repmesh.cli.Mesh.prefixes;
+import static repmesh.cli.Mesh.within;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Profile;
+import repmesh.core.roster.Roster;
+import repmesh.lab.cluster.Api;
+import repmesh.lab.cluster.Cut;
+import repmesh.lab.cluster.Faults;
+import repmesh.lab.cluster.Layout;
+import repmesh.node.config.RosterFile;
+
+/**
+ * Promise 1, in the smallest kind of mesh in which a minority can acknowledge. An island does, and
+ * its author loses its disk and starts on the other side, twice. Half of the entry's holders deny
+ * it, which they play by losing their disks too.
+ */
+class HiddenPageIT {
+  @RegisterExtension static final Mesh MESH = new Mesh(Layout.uneven(34, 4));
+
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+  private static final List<String> BEFORE = addresses(1, 1);
+  private static final List<String> HIDDEN = addresses(2, 1);
+  private static final List<String> LATER = addresses(3, 1);
+
+  @Test
+  void aWipedAuthorGivesNoNumberOutAgainHoweverOftenItRestarts() {
+    assumeTrue(Faults.canCut(), "a cut needs nftables and root; see docs/cluster.md");
+    Api author = MESH.node(0);
+    List<Api> holders = witnessesOfTheLargestCells(8);
+    List<Api> island = Stream.concat(Stream.of(author), holders.stream()).toList();
+    List<Api> wiped = island.subList(0, 5);
+    List<Api> mainland = MESH.nodesBut(island);
+    within(PATIENCE).until(() -> MESH.nodes().stream().allMatch(HiddenPageIT::isWritable));
+    Writer.postUntilAcknowledged(author, BEFORE, "before");
+
+    Cut aroundIsland = MESH.faults().cut(names(island));
+    assertThat(Writer.postUntilAcknowledged(author, HIDDEN, "hidden").firstSeq()).isEqualTo(2);
+    // By then the links have ended, so no dead process's socket still delivers the page.
+    within(PATIENCE).until(() -> island.stream().allMatch(it -> it.condition().equals("stale")));
+    nowAt(mainland, node -> assertThat(prefixes(node.log(author.id(), true))).isSubsetOf(BEFORE));
+    names(wiped).forEach(MESH.faults()::wipe);
+    Cut aroundHolders = MESH.faults().cut(names(island.subList(wiped.size(), island.size())));
+    MESH.faults().heal(aroundIsland);
+    MESH.cluster().start(names(wiped));
+
+    takesNothingOnceFresh(author);
+    MESH.faults().kill(List.of(author.name()));
+    MESH.cluster().start(List.of(author.name()));
+    takesNothingOnceFresh(author);
+
+    MESH.faults().heal(aroundHolders);
+    within(PATIENCE).until(() -> isWritable(author));
+    assertThat(Writer.postUntilAcknowledged(author, LATER, "later").firstSeq()).isEqualTo(3);
+    MESH.cluster().awaitFresh(names(MESH.nodes()));
+    List<String> log = Stream.of(BEFORE, HIDDEN, LATER).flatMap(List::stream).toList();
+    for (Api node : MESH.nodes()) {
+      within(PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> assertThat(prefixes(node.log(author.id(), false))).isEqualTo(log));
+    }
+    nowAt(
+        MESH.nodes(),
+        node -> assertThat(node.get("/v1/status").body().required("forked")).isEmpty());
+  }
+
+  /** Each refusal takes some seconds, in which the node could have settled on too early an end. */
+  private static void takesNothingOnceFresh(Api author) {
+    MESH.cluster().awaitFresh(List.of(author.name()));
+    for (int tries = 0; tries < 3; tries++) {
+      Api.Reply reply = author.post("/v1/verdicts", Api.verdicts(LATER, "attack", 0.1), null);
+      assertThat(reply.status()).as("%s", reply).isEqualTo(503);
+    }
+  }
+
+  private static boolean isWritable(Api node) {
+    return node.get("/v1/status").body().required("writable").asBoolean();
+  }
+
+  /** Of the first seat's log, and not counting its own cell. */
+  private static List<Api> witnessesOfTheLargestCells(int count) {
+    Roster roster = RosterFile.read(MESH.cluster().folder().roster()).roster();
+    var cells = new Cells(roster, Profile.STANDARD);
+    return IntStream.range(0, cells.count())
+        .filter(cell -> !cells.members(cell).contains(0))
+        .boxed()
+        .sorted(Comparator.comparingInt(cell -> -cells.members(cell).size()))
+        .limit(count)
+        .map(cell -> MESH.cluster().api(roster.rows().get(cells.witness(cell, 0)).name()))
+        .toList();
+  }
+}
