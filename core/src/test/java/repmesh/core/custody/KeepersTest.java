@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.quorum.ExactOdds;
+import repmesh.testing.KnownBug;
 
 /** An author among 3,000 seats, of which the first 40 are its witnesses. */
 class KeepersTest {
@@ -43,6 +44,16 @@ class KeepersTest {
       last = size;
     }
     assertThat(3_000 * 450 * odds).isPositive().isLessThan(1e-3 / 3);
+  }
+
+  /** Whoever has seen which seats hold a page can capture those. */
+  @Test
+  @KnownBug("L6")
+  void anAcknowledgedPageHasMoreHoldersThanCanBeCaptured() {
+    Keepers keepers = keepers(0);
+    assertThat(roundsToProof(keepers, _ -> true)).isLessThan(NEVER);
+
+    assertThat(WITNESSES + keepers.seats().size()).isGreaterThanOrEqualTo(LIARS + 2);
   }
 
   @ParameterizedTest
