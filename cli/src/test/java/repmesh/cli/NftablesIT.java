@@ -101,6 +101,71 @@ class NftablesIT {
   }
 
   @Test
+  void aSavedRulesetThatIsLoadedAgainIsPutRight() throws IOException {
+    try (var outside = new Outside(ATTACKER, PARTNER);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.18.7.0/24");
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("198.18.7.0 "));
+      edge.block("203.0.113.0/24");
+      outside.awaitDropped(PARTNER);
+      String saved = ruleset();
+      edge.block("198.51.100.0/24");
+      edge.allow("add", "203.0.113.0/24");
+      outside.awaitPassing(PARTNER);
+
+      for (String flush : List.of("flush ruleset", "flush table inet repmesh")) {
+        Namespace.shell("echo '%s; %s' | nft -f -".formatted(flush, saved));
+        Mesh.within(Mesh.PROMISED)
+            .untilAsserted(() ->
+                assertThat(ruleset())
+                    .contains("198.51.100.0 ")
+                    .doesNotContain("203.0.113.0", "spare"));
+        outside.awaitDropped(ATTACKER);
+      }
+    }
+  }
+
+  @Test
+  void afterALostDiskAnAllowedNetworkIsFreedAtOnceAndNothingElse() throws IOException {
+    try (var outside = new Outside(ATTACKER, ATTACKER_V6, NEIGHBOUR);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.51.100.0/24", "2001:db8:1::/48");
+      outside.awaitDropped(NEIGHBOUR);
+      outside.awaitDropped(ATTACKER_V6);
+      edge.kill();
+      edge.wipe();
+      edge.startAlone(() -> {
+        edge.allow("add", NEIGHBOUR);
+        outside.awaitPassing(NEIGHBOUR);
+        outside.awaitDropped(ATTACKER);
+        outside.awaitDropped(ATTACKER_V6);
+        edge.allow("add", "::/0");
+        outside.awaitPassing(ATTACKER_V6);
+      });
+    }
+  }
+
+  @Test
+  void whatTheKernelHeldOnlyToCountIsNotDroppedByTheNextRun() throws IOException {
+    try (var outside = new Outside(PARTNER);
+        var edge = new Edge("enforce.nftables.mode=shadow")) {
+      edge.block("203.0.113.0/24");
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("203.0.113.0 "));
+      edge.kill();
+      edge.wipe();
+      edge.lift("203.0.113.0/24");
+      edge.configure("enforce.nftables.mode=enforce");
+      edge.startAlone(
+          () -> Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("203.0.113.0")));
+      outside.assertNeverDropped(PARTNER);
+    }
+  }
+
+  private static String ruleset() {
+    return Namespace.shell("nft list table inet repmesh 2>&1 || true");
+  }
+
+  @Test
   void aFlushedFirewallIsRefilledAndADeadNodesBlocksTimeOut() throws IOException {
     try (var outside = new Outside(ATTACKER, PARTNER);
         var edge =

@@ -2,6 +2,7 @@ package repmesh.cli.operate;
 
 import java.io.IOException;
 import java.util.Map;
+import java.util.stream.Collectors;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -70,7 +71,13 @@ public final class AllowCommand {
   }
 
   private static String outcome(JsonNode answer) {
-    return answer.path("prefix").asString() + " is allowed.";
+    return answer.path("prefix").asString()
+        + " is allowed."
+        + answer
+            .path("warnings")
+            .valueStream()
+            .map(warning -> "%nWARNING: %s".formatted(warning.asString()))
+            .collect(Collectors.joining());
   }
 
   private static String stillAllowed(JsonNode answer) {

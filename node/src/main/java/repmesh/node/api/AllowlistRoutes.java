@@ -1,5 +1,6 @@
 package repmesh.node.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -9,6 +10,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.ConfigException;
 import repmesh.node.enforce.Allowed;
+import repmesh.node.enforce.Enforcement;
 import repmesh.node.enforce.LiveAllowlist;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Budget;
@@ -23,12 +25,14 @@ import tools.jackson.core.JsonGenerator;
 final class AllowlistRoutes {
   private static final int LONGEST_NOTE = 200;
 
+  private final Enforcement enforcement;
   private final LiveAllowlist allowlist;
   private final Executor apiThread;
   private final Budget answers;
 
-  AllowlistRoutes(LiveAllowlist allowlist, Executor apiThread, Budget answers) {
-    this.allowlist = allowlist;
+  AllowlistRoutes(Enforcement enforcement, Executor apiThread, Budget answers) {
+    this.enforcement = enforcement;
+    this.allowlist = enforcement.allowlist();
     this.apiThread = apiThread;
     this.answers = answers;
   }
@@ -53,7 +57,17 @@ final class AllowlistRoutes {
     Fields fields = Fields.of(request.body(), List.of("prefix", "note"));
     Prefix network = fields.parsed("prefix", Prefix::parseAnyLengthOrAddress);
     String note = fields.has("note") ? fields.parsed("note", AllowlistRoutes::note) : "";
-    return then(allowlist.add(network, note), _ -> outcome(network));
+    return then(allowlist.add(network, note), saved -> outcome(network, saved, warnings(saved)));
+  }
+
+  private List<String> warnings(boolean saved) {
+    var warnings = new ArrayList<>(enforcement.obstacles());
+    if (!saved) {
+      warnings.addFirst(
+          "It is not saved yet, so a restart would forget it: %s. The node keeps trying."
+              .formatted(allowlist.saveProblem()));
+    }
+    return warnings;
   }
 
   private CompletableFuture<Answer> remove(Request request) {
@@ -62,7 +76,7 @@ final class AllowlistRoutes {
         allowlist.remove(network),
         removed -> {
           if (removed) {
-            return outcome(network);
+            return outcome(network, true, List.of());
           }
           if (allowlist.entries().contains(new Allowed(network, "", true))) {
             throw new Problem(
@@ -73,11 +87,15 @@ final class AllowlistRoutes {
   }
 
   /** A network that was removed may still lie within another. */
-  private Answer outcome(Prefix network) {
+  private Answer outcome(Prefix network, boolean saved, List<String> warnings) {
     boolean allowed = allowlist.entries().stream().anyMatch(on -> on.network().contains(network));
     return Answer.object(out -> {
       out.writeStringProperty("prefix", network.toString());
       out.writeBooleanProperty("allowed", allowed);
+      out.writeBooleanProperty("saved", saved);
+      out.writeArrayPropertyStart("warnings");
+      warnings.forEach(out::writeString);
+      out.writeEndArray();
     });
   }
 

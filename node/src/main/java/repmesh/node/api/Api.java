@@ -119,7 +119,7 @@ public final class Api implements AutoCloseable {
     routes.addAll(new RosterRoutes(core).routes());
     routes.add(new RecoveryRoute(core).route());
     routes.add(enforcers.route());
-    routes.addAll(new AllowlistRoutes(enforcement.allowlist(), server, answers).routes());
+    routes.addAll(new AllowlistRoutes(enforcement, server, answers).routes());
     // Of their own, or a read token that takes its lists slowly would keep bans from the bouncers.
     var bouncersAnswers = new Budget(Limits.DEFAULT.answerBytes());
     routes.addAll(new BouncerRoutes(enforcement.bouncers(), bouncersAnswers).routes());

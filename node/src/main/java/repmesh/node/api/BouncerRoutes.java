@@ -16,12 +16,33 @@ import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.http.Source;
 import tools.jackson.core.JsonGenerator;
 
 /** The part of CrowdSec's local API that bouncers use. They show a key of their own, no token. */
 final class BouncerRoutes {
   private final @Nullable Bouncers bouncers;
   private final Budget answers;
+
+  private record Watched(Source source, Runnable ifCutShort) implements Source {
+    @Override
+    public byte @Nullable [] next() {
+      return source.next();
+    }
+
+    @Override
+    public boolean isFinished() {
+      return source.isFinished();
+    }
+
+    @Override
+    public void close() {
+      if (!source.isFinished()) {
+        ifCutShort.run();
+      }
+      source.close();
+    }
+  }
 
   BouncerRoutes(@Nullable Bouncers bouncers, Budget answers) {
     this.bouncers = bouncers;
@@ -37,6 +58,19 @@ final class BouncerRoutes {
   private Answer poll(Request request) {
     int bouncer = admit(request);
     Bouncers.Poll poll = bouncers().poll(bouncer, request.flag("startup"));
+    Runnable undelivered = () -> bouncers().undelivered(bouncer, poll);
+    try {
+      Answer answer = list(poll);
+      return answer instanceof Answer.Streamed(var type, var headers, Source source)
+          ? new Answer.Streamed(type, headers, new Watched(source, undelivered))
+          : answer;
+    } catch (Problem refusal) {
+      undelivered.run();
+      throw refusal;
+    }
+  }
+
+  private Answer list(Bouncers.Poll poll) {
     return Listing.answer(
         answers,
         _ -> {},

@@ -63,12 +63,18 @@ final class EnforcerRoutes {
     if (problem != null) {
       warnings.add("The allowlist stays as it was: " + problem);
     }
+    String saveProblem = enforcement.allowlist().saveProblem();
+    if (saveProblem != null) {
+      warnings.add("A restart would forget some of the allowlist: " + saveProblem);
+    }
     return warnings;
   }
 
   void putGauges(Exposition out) {
     out.put("allowlist_networks", enforcement.allowlist().entries().size());
-    out.put("allowlist_broken", enforcement.allowlist().problem() != null);
+    out.put(
+        "allowlist_broken",
+        enforcement.allowlist().problem() != null || enforcement.allowlist().saveProblem() != null);
     for (Health health : enforcement.health()) {
       out.put("enforcer_up", "enforcer", health.name(), health.problem() == null ? 1 : 0);
       out.put("enforcer_shadow", "enforcer", health.name(), health.shadow() ? 1 : 0);

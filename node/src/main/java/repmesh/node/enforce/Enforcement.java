@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.MeshNode;
 import repmesh.core.decision.Allowlist;
@@ -26,6 +28,7 @@ public final class Enforcement implements AutoCloseable {
   private final List<Enforcer> enforcers = new ArrayList<>();
   private @Nullable Bouncers bouncers;
   private @Nullable MeshNode core;
+  private @Nullable List<Prefix> allowed;
 
   /** Reads the allowlist and what the last run enforced. Touches no device yet. */
   public Enforcement(Config config, Executor coreThread) {
@@ -72,6 +75,11 @@ public final class Enforcement implements AutoCloseable {
     return enforcers.stream().map(Enforcer::health).toList();
   }
 
+  /** Why an allowed network may still be dropped, in a sentence for each such enforcer. */
+  public List<String> obstacles() {
+    return enforcers.stream().flatMap(enforcer -> Stream.ofNullable(enforcer.obstacle())).toList();
+  }
+
   /** What the device of that name is to hold, or would be but for shadow mode, in order. */
   public Optional<CompletableFuture<List<Prefix>>> prefixesOf(String name) {
     return enforcers.stream()
@@ -100,7 +108,13 @@ public final class Enforcement implements AutoCloseable {
   /** The enforcers first, so that a busy core does not keep a partner out. */
   private void allow(List<Prefix> networks) {
     var next = new Allowlist(networks);
-    enforcers.forEach(enforcer -> enforcer.allow(next));
+    var counts = new TreeMap<Prefix, Integer>();
+    Objects.requireNonNullElse(allowed, networks)
+        .forEach(old -> counts.merge(old, 1, Integer::sum));
+    List<Prefix> added =
+        networks.stream().filter(network -> counts.merge(network, -1, Integer::sum) < 0).toList();
+    allowed = networks;
+    enforcers.forEach(enforcer -> enforcer.allow(next, added));
     CompletableFuture.runAsync(() -> core().allow(networks), coreThread).join();
   }
 

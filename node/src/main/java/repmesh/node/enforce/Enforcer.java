@@ -3,6 +3,7 @@ package repmesh.node.enforce;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.decision.State;
@@ -36,18 +37,21 @@ final class Enforcer {
   Enforcer(
       Enforcing.Plan plan, Device device, Ledger ledger, long leaseMillis, Weigher.Scales scales) {
     long wallMillis = System.currentTimeMillis();
-    Ledger.Legacy legacy = ledger.read(wallMillis);
+    Ledger.Legacy legacy =
+        ledger.read(wallMillis, plan.shadow(), device.canSweep() ? 0 : leaseMillis);
+    List<Prefix> leftovers =
+        Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
     this.sureAtMillis = Uptime.millis() + legacy.vouchedMillis() + leaseMillis - wallMillis;
     this.selection = new Selection(plan.cap(), legacy.held());
     this.supply =
         new Supply(
             plan.name(),
-            plan.shadow() ? device.inShadow(legacy.held()) : device,
+            plan.shadow() ? device.inShadow(leftovers) : device,
             selection,
             ledger,
             leaseMillis,
-            legacy.lifted());
+            legacy);
     this.weigher =
         plan.cap() == Enforcing.NO_CAP ? null : new Weigher(selection, scales, mailbox::send);
     this.health = new Health(plan.name(), plan.shadow(), 0, 0, null, 0);
@@ -78,8 +82,29 @@ final class Enforcer {
     mailbox.send(this::becomeSure);
   }
 
+  /** The allowlist with which the node starts. */
   void allow(Allowlist allowlist) {
-    mailbox.send(() -> selection.allow(allowlist));
+    allow(allowlist, List.of());
+  }
+
+  /** {@code added} are the networks that the operator has just put on it. */
+  void allow(Allowlist allowlist, List<Prefix> added) {
+    mailbox.send(() -> {
+      selection.allow(allowlist);
+      supply.allowed(new Allowlist(List.of()).coversAll(allowlist), added);
+    });
+  }
+
+  /** Why an allowed network may still be dropped, or null. */
+  @Nullable String obstacle() {
+    String problem = health.problem();
+    if (problem != null) {
+      return "The %s enforcer is broken, and may still drop it: %s".formatted(name(), problem);
+    }
+    return supply.isBlind(Uptime.millis())
+        ? "This node's data folder is new. If it replaces one, restart the bouncers: they may hold"
+            + " bans within this network that the node can no longer name."
+        : null;
   }
 
   /** What the device is to hold, in order. */

@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.Set;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
+import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 import repmesh.node.config.TextFile;
 import repmesh.node.enforce.device.Uptime;
@@ -21,33 +22,52 @@ import repmesh.node.logbook.Logbook;
 
 /**
  * What a device has been given, in a file, so that the next run can keep it in force and take it
- * back. A line is {@code +PREFIX;}, {@code -PREFIX;}, or {@code @MILLIS;} for a time at which the
- * node stood behind all of it. Nothing is synced, and a failure stops no enforcing: without a
- * ledger, the next run leaves the device as it is until it can sweep.
+ * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
+ * which the node stood behind all of it. {@code shadow;} says that none of it was enforced. Nothing
+ * is synced, and a failure stops no enforcing: without a ledger, the next run leaves the device as
+ * it is until it can sweep.
  */
 final class Ledger {
   private static final Logbook LOG = Logbook.of(Ledger.class);
   private static final int SPARE_LINES = 10_000;
   private static final long VOUCH_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 10_000;
+  private static final int MOST_LIFTS = 1_000_000;
+  private static final String SHADOW = "shadow;";
 
   private final Path file;
+
+  /** When each was taken back, oldest first. */
+  private final SaltedMap<Prefix, Long> lifts = new SaltedMap<>(SALT);
+
+  private long liftsKeptMillis;
+  private boolean shadow;
   private long vouchedMillis;
   private long lines;
   private boolean appendable;
   private long retryAtMillis;
 
-  /** {@code lifted} was taken back lately, which the device may not have seen. */
-  record Legacy(Set<Prefix> held, Set<Prefix> lifted, long vouchedMillis) {}
+  /**
+   * @param lifted was taken back lately, which the device may not have seen
+   * @param isMissing there was no ledger, so the device may hold anything
+   */
+  record Legacy(Set<Prefix> held, Set<Prefix> lifted, long vouchedMillis, boolean isMissing) {}
 
   Ledger(Path file) {
     this.file = file;
   }
 
-  /** With no ledger, whatever the device holds may be as new as {@code wallMillis}. */
-  Legacy read(long wallMillis) {
+  /**
+   * Begins a run. With no ledger, whatever the device holds may be as new as {@code wallMillis}.
+   *
+   * @param keptMillis for how long the device may not hear of a lift, however many runs that takes
+   */
+  Legacy read(long wallMillis, boolean inShadow, long keptMillis) {
+    shadow = inShadow;
+    liftsKeptMillis = keptMillis;
+    boolean wasInShadow = false;
+    boolean isMissing = true;
     var held = new SaltedSet<Prefix>(SALT);
-    var lifted = new SaltedSet<Prefix>(SALT);
     vouchedMillis = wallMillis;
     try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
@@ -56,18 +76,33 @@ final class Ledger {
           break;
         }
         String value = line.substring(1, line.length() - 1);
-        if (line.startsWith("@")) {
+        isMissing = false;
+        if (line.equals(SHADOW)) {
+          wasInShadow = true;
+        } else if (line.startsWith("@")) {
           vouchedMillis = Math.min(Long.parseLong(value), wallMillis);
-        } else {
+        } else if (line.startsWith("+")) {
           Prefix prefix = Prefix.parse(value);
-          (line.startsWith("+") ? lifted : held).remove(prefix);
-          (line.startsWith("+") ? held : lifted).add(prefix);
+          lifts.remove(prefix);
+          held.add(prefix);
+        } else {
+          // An older version gave no time.
+          String[] parts = value.split("@", 2);
+          Prefix prefix = Prefix.parse(parts[0]);
+          held.remove(prefix);
+          lifts.putAndMoveToLast(
+              prefix,
+              parts.length == 1 ? wallMillis : Math.min(Long.parseLong(parts[1]), wallMillis));
         }
       }
     } catch (IOException | MalformedException | NumberFormatException _) {
       // Missing or damaged. What was read so far was true once.
     }
-    return new Legacy(held, lifted, vouchedMillis);
+    if (wasInShadow && !inShadow) {
+      held.forEach(prefix -> lifts.putAndMoveToLast(prefix, wallMillis));
+      held.clear();
+    }
+    return new Legacy(held, new SaltedSet<>(lifts.keySet(), SALT), vouchedMillis, isMissing);
   }
 
   /** {@code all} is what the device is to hold after the difference. */
@@ -86,16 +121,24 @@ final class Ledger {
   }
 
   private void write(Selection.Difference difference, Collection<Prefix> all) {
+    long wallMillis = System.currentTimeMillis();
+    while (!lifts.isEmpty()
+        && (lifts.size() > MOST_LIFTS
+            || wallMillis - lifts.firstEntry().getValue() >= liftsKeptMillis)) {
+      lifts.pollFirstEntry();
+    }
+    difference.added().forEach(lifts::remove);
+    difference.removed().forEach(prefix -> lifts.putAndMoveToLast(prefix, wallMillis));
     if (Uptime.millis() < retryAtMillis) {
       return;
     }
     try {
-      if (appendable && lines < 2L * all.size() + SPARE_LINES) {
+      if (appendable && lines < 2L * (all.size() + lifts.size()) + SPARE_LINES) {
         try (Writer out = Files.newBufferedWriter(file, ISO_8859_1, APPEND)) {
           print(difference.added(), difference.removed(), out);
         }
       } else {
-        rewrite(all, difference.removed());
+        rewrite(all);
       }
       appendable = true;
     } catch (IOException e) {
@@ -105,11 +148,12 @@ final class Ledger {
     }
   }
 
-  private void rewrite(Collection<Prefix> held, Collection<Prefix> lifted) throws IOException {
+  private void rewrite(Collection<Prefix> held) throws IOException {
     Path next = file.resolveSibling(file.getFileName() + ".new");
     lines = 0;
     try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
-      print(held, lifted, out);
+      out.write(shadow ? SHADOW + "\n" : "");
+      print(held, lifts.keySet(), out);
     }
     Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
   }
@@ -118,7 +162,7 @@ final class Ledger {
       throws IOException {
     out.write("@" + vouchedMillis + ";\n");
     for (Prefix prefix : lifted) {
-      out.write("-" + prefix + ";\n");
+      out.write("-" + prefix + "@" + lifts.get(prefix) + ";\n");
     }
     for (Prefix prefix : held) {
       out.write("+" + prefix + ";\n");

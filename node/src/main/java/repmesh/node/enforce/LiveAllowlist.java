@@ -2,6 +2,8 @@ package repmesh.node.enforce;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -16,6 +18,7 @@ import repmesh.node.logbook.Logbook;
 /**
  * The networks that this node never blocks: those of the config, and those of a file that the API
  * or anyone else may change at any time. While the file cannot be read, the last good list holds.
+ * While it cannot be changed, what is added holds in memory, and is saved as soon as it can be.
  */
 public final class LiveAllowlist {
   private static final Logbook LOG = Logbook.of(LiveAllowlist.class);
@@ -23,6 +26,9 @@ public final class LiveAllowlist {
   /** A user has only 128 inotify instances, too few for a large cluster on one machine. */
   private static final long LOOK_MILLIS = 250;
 
+  private static final int LOOKS_PER_SAVE = 8;
+
+  private final Map<Prefix, Allowed> unsaved = new TreeMap<>();
   private final List<Allowed> fixed;
   private final AllowlistFile file;
   private final ScheduledExecutorService thread =
@@ -31,7 +37,10 @@ public final class LiveAllowlist {
   private Consumer<List<Prefix>> apply = _ -> {};
   private String readVersion;
   private String seenVersion;
+  private List<Allowed> inFile;
+  private long looks;
   private volatile List<Allowed> entries;
+  private volatile @Nullable String saveProblem;
   private volatile @Nullable String problem;
 
   /** Throws {@link ConfigException} if the file is bad, since there is no last good list yet. */
@@ -40,7 +49,8 @@ public final class LiveAllowlist {
     file = new AllowlistFile(path);
     readVersion = file.version();
     seenVersion = readVersion;
-    entries = withFile();
+    inFile = file.read();
+    entries = all();
   }
 
   /** Throws {@link ConfigException} if a node could not start with this file. */
@@ -57,20 +67,51 @@ public final class LiveAllowlist {
     return problem;
   }
 
-  /** Completes once the change is on disk and in the core, or with a {@link ConfigException}. */
-  public CompletableFuture<Void> add(Prefix network, String note) {
-    return CompletableFuture.runAsync(() -> change(network, note), thread);
+  /** Why some networks would not outlive a restart, or null if all would. */
+  public @Nullable String saveProblem() {
+    return saveProblem;
   }
 
-  /** Likewise. Completes with false if the file has no line for exactly that network. */
+  /** Completes once the network is in the core: with true if it is on disk too. */
+  public CompletableFuture<Boolean> add(Prefix network, String note) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          if (unsaved.size() >= AllowlistFile.MOST_LINES) {
+            throw new ConfigException(String.valueOf(saveProblem));
+          }
+          unsaved.put(network, new Allowed(network, note, false));
+          // Before the disk is touched, since that may hang as well as fail.
+          publish();
+          save();
+          LOG.info("{} is on the allowlist", network);
+          if (saveProblem != null) {
+            LOG.warn("the allowlist is in force, but not saved: {}", saveProblem);
+          }
+          return saveProblem == null;
+        },
+        thread);
+  }
+
+  /**
+   * Completes once the change is on disk and in the core, or with a {@link ConfigException}. Gives
+   * false if exactly that network was not listed.
+   */
   public CompletableFuture<Boolean> remove(Prefix network) {
     return CompletableFuture.supplyAsync(
         () -> {
-          boolean listed = file.read().stream().anyMatch(line -> line.network().equals(network));
+          List<Allowed> lines = unsaved.containsKey(network) ? inFile : file.read();
+          boolean listed = lines.stream().anyMatch(line -> line.network().equals(network));
           if (listed) {
-            change(network, null);
+            file.replace(network, null);
+            read();
           }
-          return listed;
+          if (unsaved.remove(network) == null && !listed) {
+            return false;
+          }
+          saveProblem = unsaved.isEmpty() ? null : saveProblem;
+          publish();
+          LOG.info("{} is off the allowlist", network);
+          return true;
         },
         thread);
   }
@@ -87,14 +128,25 @@ public final class LiveAllowlist {
     thread.shutdownNow();
   }
 
-  private void change(Prefix network, @Nullable String note) {
-    file.replace(network, note);
-    reload();
-    LOG.info("{} is {} the allowlist", network, note == null ? "off" : "on");
+  private void save() {
+    try {
+      for (Allowed entry : List.copyOf(unsaved.values())) {
+        file.replace(entry.network(), entry.note());
+        read();
+        unsaved.remove(entry.network());
+      }
+      saveProblem = null;
+    } catch (ConfigException e) {
+      saveProblem = e.getMessage();
+    }
+    publish();
   }
 
   /** Waits for two looks to agree, since a file that is being written is empty for a moment. */
   private void look() {
+    if (!unsaved.isEmpty() && ++looks % LOOKS_PER_SAVE == 0) {
+      save();
+    }
     String version = file.version();
     boolean settled = version.equals(seenVersion);
     seenVersion = version;
@@ -102,7 +154,8 @@ public final class LiveAllowlist {
       return;
     }
     try {
-      reload();
+      read();
+      publish();
       LOG.info("read the allowlist again: it has {} networks", entries.size());
     } catch (ConfigException e) {
       if (!String.valueOf(e.getMessage()).equals(problem)) {
@@ -112,18 +165,23 @@ public final class LiveAllowlist {
     }
   }
 
-  private void reload() {
-    List<Prefix> before = networks();
+  private void read() {
     readVersion = file.version();
-    entries = withFile();
+    inFile = file.read();
     problem = null;
+  }
+
+  private void publish() {
+    List<Prefix> before = networks();
+    entries = all();
     if (!networks().equals(before)) {
       apply.accept(networks());
     }
   }
 
-  private List<Allowed> withFile() {
-    return Stream.concat(fixed.stream(), file.read().stream()).toList();
+  private List<Allowed> all() {
+    Stream<Allowed> saved = inFile.stream().filter(line -> !unsaved.containsKey(line.network()));
+    return Stream.concat(Stream.concat(fixed.stream(), saved), unsaved.values().stream()).toList();
   }
 
   private List<Prefix> networks() {

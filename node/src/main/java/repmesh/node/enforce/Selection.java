@@ -59,6 +59,27 @@ final class Selection {
     rerank(prefix, before);
   }
 
+  /** The device has turned out to hold these too. Call it when there is no difference to take. */
+  void inherit(Collection<Prefix> strays) {
+    List<Prefix> unknown = strays.stream().filter(stray -> !pieces.containsKey(stray)).toList();
+    flipped.addAll(unknown);
+    for (Prefix stray : unknown) {
+      State before = stateOf(stray);
+      inherited.add(stray);
+      rerank(stray, before);
+    }
+  }
+
+  /** Whether the allowlist covers some of the prefix. */
+  boolean allowsAnyOf(Prefix prefix) {
+    return !allowlist.subtractFrom(prefix).equals(List.of(prefix));
+  }
+
+  /** Whether it knows of this very prefix, allowed or not. */
+  boolean knows(Prefix prefix) {
+    return stateOf(prefix) != State.NONE;
+  }
+
   /** From now on only what the node has decided counts. */
   void disinherit() {
     Set<Prefix> former = inherited;

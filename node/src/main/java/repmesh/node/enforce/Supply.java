@@ -6,10 +6,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.node.enforce.device.Device;
+import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -21,12 +24,15 @@ import repmesh.node.logbook.Logbook;
  * any      the device fails                     closed
  * </pre>
  *
- * <p>Loading is a renewal of every lease, a slice at a time, so new blocks go ahead of it.
+ * <p>Loading is a renewal of every lease, a slice at a time, so new blocks go ahead of it. Until
+ * the sweep the device may hold <em>strays</em>, which no ledger names. Those stay, unless they are
+ * allowed.
  */
 final class Supply {
   private static final Logbook LOG = Logbook.of(Supply.class);
   private static final int RENEWALS_PER_STEP = 1_000;
   private static final int RENEWALS_PER_LEASE = 3;
+  private static final int MOST_NEWLY_ALLOWED = 10_000;
   private static final long FIRST_RETRY_MILLIS = 250;
   private static final long LONGEST_RETRY_MILLIS = 5_000;
 
@@ -46,6 +52,12 @@ final class Supply {
   /** Removals that the device may not have made. */
   private Collection<Prefix> doubtful;
 
+  /** Networks that have been allowed, and not yet looked for among the strays. */
+  private final List<Prefix> newlyAllowed = new ArrayList<>();
+
+  private final long blindUntilMillis;
+  private boolean hasAllowlist;
+  private boolean suspectsStrays;
   private Step step = Step.CLOSED;
   private long renewAtMillis;
   private long retryAtMillis;
@@ -59,13 +71,29 @@ final class Supply {
       Selection selection,
       Ledger ledger,
       long leaseMillis,
-      Collection<Prefix> doubtful) {
+      Ledger.Legacy legacy) {
     this.name = name;
     this.device = device;
     this.selection = selection;
     this.ledger = ledger;
     this.leaseMillis = leaseMillis;
-    this.doubtful = doubtful;
+    this.doubtful = legacy.lifted();
+    this.suspectsStrays = legacy.isMissing();
+    this.blindUntilMillis =
+        legacy.isMissing() && !device.canSweep() ? Uptime.millis() + leaseMillis : Long.MIN_VALUE;
+  }
+
+  /** The selection has a new allowlist. At a start, none of its networks counts as added. */
+  void allowed(boolean isEmpty, List<Prefix> added) {
+    hasAllowlist = !isEmpty;
+    added.stream()
+        .limit(Math.max(0, MOST_NEWLY_ALLOWED - newlyAllowed.size()))
+        .forEach(newlyAllowed::add);
+  }
+
+  /** Whether the device may hold strays that cannot be named or swept. For any thread. */
+  boolean isBlind(long nowMillis) {
+    return nowMillis < blindUntilMillis;
   }
 
   /**
@@ -116,6 +144,7 @@ final class Supply {
       device.tend(nowMillis);
       return nowMillis;
     }
+    freeAllowedStrays(sure, nowMillis);
     if (sure && step == Step.LOADING) {
       device.sweep(selection.pieces());
       step = Step.SWEPT;
@@ -130,6 +159,38 @@ final class Supply {
       retryMillis = FIRST_RETRY_MILLIS;
     }
     return dueMillis;
+  }
+
+  private void freeAllowedStrays(boolean sure, long nowMillis) throws IOException {
+    if (isBlind(nowMillis)) {
+      liftWhatMayHoldThem(nowMillis);
+    } else if (!sure && hasAllowlist && (suspectsStrays || !newlyAllowed.isEmpty())) {
+      Optional<List<Prefix>> held = device.read();
+      if (held.isPresent()) {
+        selection.inherit(held.get().stream().filter(selection::allowsAnyOf).toList());
+        sendDifference(nowMillis);
+      } else if (!newlyAllowed.isEmpty()) {
+        // All strays go, since the operator's word counts for more than a block does.
+        device.sweep(selection.pieces());
+      }
+    }
+    suspectsStrays = false;
+    newlyAllowed.clear();
+  }
+
+  /** A stray around a network has one of a few names, unless the node knows which. */
+  private void liftWhatMayHoldThem(long nowMillis) throws IOException {
+    var guesses = new ArrayList<Prefix>();
+    for (Prefix network : newlyAllowed) {
+      List<Prefix> around = Stream.iterate(network, Prefix::isReportable, Prefix::wider).toList();
+      if (around.stream().noneMatch(selection::knows)) {
+        around.stream().filter(guess -> !selection.pieces().contains(guess)).forEach(guesses::add);
+      }
+    }
+    if (!guesses.isEmpty()) {
+      ledger.note(new Selection.Difference(List.of(), guesses), selection.pieces());
+      remove(guesses, nowMillis);
+    }
   }
 
   private void remove(Collection<Prefix> lifted, long nowMillis) throws IOException {
@@ -170,6 +231,7 @@ final class Supply {
       LOG.warn("the {} enforcer is broken, and will be retried: {}", name, reason);
     }
     close();
+    suspectsStrays = true;
     problem = reason;
     failures++;
     retryAtMillis = nowMillis + retryMillis;

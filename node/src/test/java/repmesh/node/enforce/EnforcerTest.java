@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -96,6 +97,72 @@ final class EnforcerTest {
     soonHolds(A, B);
     enforcer.caughtUp();
     soonHolds(B);
+  }
+
+  @Test
+  void withNoLedgerAnAllowedNetworkIsCutOutOfWhatTheDeviceHolds() {
+    device.readable = true;
+    device.held.addAll(List.of(A, B));
+    Enforcer enforcer = start();
+    List<Prefix> half = List.of(Prefix.parse("10.0.1.0/25"));
+    enforcer.allow(new Allowlist(half), half);
+    soonHolds(Prefix.parse("10.0.1.128/25"), B);
+  }
+
+  @Test
+  void withNoLedgerADeviceThatCannotBeReadIsSweptOnceANetworkIsAllowed() {
+    device.held.add(A);
+    Enforcer enforcer = start();
+    enforcer.allow(new Allowlist(List.of(C)));
+    enforcer.changed(B, NONE, LOCAL);
+    soonHolds(A, B);
+    enforcer.allow(new Allowlist(List.of(A, C)), List.of(A));
+    soonHolds(B);
+  }
+
+  @Test
+  void withNoLedgerBouncersAreToldToLiftWhateverMayHoldAnAllowedAddress() {
+    device.sweepable = false;
+    device.held.addAll(List.of(A, B));
+    Enforcer enforcer = start();
+    List<Prefix> address = List.of(Prefix.parse("10.0.1.7/32"));
+    enforcer.allow(new Allowlist(address), address);
+    soonHolds(B);
+    assertThat(enforcer.obstacle()).contains("restart the bouncers");
+  }
+
+  @Test
+  void aBouncerThatSleepsThroughSeveralRestartsStillHearsOfALift() throws InterruptedException {
+    device.sweepable = false;
+    leaveEnforced(A, B);
+    for (Prefix blocked : List.of(B, C)) {
+      Enforcer run = start();
+      run.changed(blocked, NONE, BLOCK);
+      run.caughtUp();
+      run.stop();
+    }
+    device.held.add(A);
+    start();
+    soonHolds(C);
+  }
+
+  @Test
+  void nothingIsInheritedFromShadowMode() throws InterruptedException {
+    Enforcer shadow = start(true, Enforcing.NO_CAP, HOUR_MILLIS);
+    shadow.changed(A, NONE, BLOCK);
+    shadow.stop();
+    Enforcer next = start();
+    next.changed(B, NONE, BLOCK);
+    next.stop();
+    assertThat(device.held).containsOnly(B);
+  }
+
+  @Test
+  void theLedgerOfAnOlderVersionIsRead() throws IOException {
+    device.held.add(B);
+    Files.writeString(folder.resolve("ledger"), "+10.0.2.0/24;\n-10.0.2.0/24;\n+10.0.1.0/24;\n");
+    start();
+    soonHolds(A);
   }
 
   @Test
@@ -206,6 +273,18 @@ final class EnforcerTest {
     final AtomicInteger removals = new AtomicInteger();
     final Semaphore turn = new Semaphore(1);
     volatile boolean broken;
+    volatile boolean readable;
+    volatile boolean sweepable = true;
+
+    @Override
+    public Optional<List<Prefix>> read() {
+      return readable ? Optional.of(List.copyOf(held)) : Optional.empty();
+    }
+
+    @Override
+    public boolean canSweep() {
+      return sweepable;
+    }
 
     @Override
     public void open(long nowMillis) throws IOException {
@@ -225,7 +304,7 @@ final class EnforcerTest {
 
     @Override
     public void sweep(Collection<Prefix> wanted) {
-      drop(held.stream().filter(prefix -> !wanted.contains(prefix)).toList());
+      drop(held.stream().filter(prefix -> sweepable && !wanted.contains(prefix)).toList());
     }
 
     @Override

@@ -61,6 +61,32 @@ final class LiveAllowlistTest {
     assertThat(allowlist.problem()).isNull();
   }
 
+  @Test
+  void whatCannotBeSavedIsInForceAllTheSameAndIsSavedLater() throws IOException {
+    Path obstacle = Files.createDirectory(folder.resolve("allowlist.txt.new"));
+    Prefix all = Prefix.parseAnyLength("0.0.0.0/0");
+    LiveAllowlist allowlist = open();
+    assertThat(allowlist.add(all, "").join()).isFalse();
+    assertThat(allowlist.add(PARTNER, "").join()).isFalse();
+    assertThat(applied.get()).containsExactlyInAnyOrder(OWN, all, PARTNER);
+    assertThat(allowlist.remove(all).join()).isTrue();
+    assertThat(allowlist.saveProblem()).isNotNull();
+
+    Files.delete(obstacle);
+    soon(() -> assertThat(allowlist.saveProblem()).isNull());
+    assertThat(file()).hasContent("198.51.100.7/32");
+    assertThat(applied.get()).containsExactly(OWN, PARTNER);
+  }
+
+  @Test
+  void aBadLineInTheFileDoesNotKeepANetworkFromBeingAllowed() throws IOException {
+    LiveAllowlist allowlist = open();
+    Files.writeString(file(), "rubbish\n");
+    assertThat(allowlist.add(PARTNER, "").join()).isFalse();
+    assertThat(applied.get()).containsExactly(OWN, PARTNER);
+    assertThat(file()).hasContent("rubbish");
+  }
+
   private Path file() {
     return folder.resolve("allowlist.txt");
   }

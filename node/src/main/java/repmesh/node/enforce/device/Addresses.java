@@ -14,6 +14,14 @@ final class Addresses {
     return prefix.v6() ? all : Arrays.copyOf(all, 4);
   }
 
+  /** The prefix around an address of 4 bytes or 16. */
+  static Prefix prefix(ByteBuffer address, int length) {
+    boolean v6 = address.remaining() == 16;
+    ByteBuffer all = ByteBuffer.allocate(16).put(address);
+    return new Prefix(
+        v6, all.getLong(0) & ones(length), all.getLong(8) & ones(length - 64), length);
+  }
+
   /** The first address, as text. */
   static String text(Prefix prefix) {
     String whole = prefix.toString();

@@ -53,7 +53,8 @@ public final class Bouncers implements Device {
     }
   }
 
-  public record Poll(List<Ban> added, List<Ban> deleted) {}
+  /** {@code previousMillis} is where the bouncer stood before it. */
+  public record Poll(List<Ban> added, List<Ban> deleted, long previousMillis) {}
 
   public Bouncers(List<String> keys, long leaseMillis) {
     this.keys = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
@@ -76,6 +77,11 @@ public final class Bouncers implements Device {
     return poll(bouncer, startup, Uptime.millis());
   }
 
+  /** The answer was refused or cut short, so the bouncer has yet to hear all of it. */
+  public synchronized void undelivered(int bouncer, Poll poll) {
+    polledMillis[bouncer] = Math.min(polledMillis[bouncer], poll.previousMillis);
+  }
+
   /** The bans that hold all of {@code inner}, for a bouncer that asks as each client comes. */
   public synchronized List<Ban> covering(Prefix inner) {
     heardMillis = Uptime.millis();
@@ -95,10 +101,11 @@ public final class Bouncers implements Device {
   }
 
   synchronized Poll poll(int bouncer, boolean startup, long nowMillis) {
-    long sinceMillis = startup ? NEVER : polledMillis[bouncer] - REPEAT_MILLIS;
+    long previousMillis = startup ? NEVER : polledMillis[bouncer];
+    long sinceMillis = previousMillis - REPEAT_MILLIS;
     polledMillis[bouncer] = nowMillis;
     heardMillis = nowMillis;
-    return new Poll(since(bans, sinceMillis), since(lifts, sinceMillis));
+    return new Poll(since(bans, sinceMillis), since(lifts, sinceMillis), previousMillis);
   }
 
   @Override
@@ -119,6 +126,11 @@ public final class Bouncers implements Device {
   /** There is no telling what else a bouncer holds. That ends with its lease. */
   @Override
   public void sweep(Collection<Prefix> wanted) {}
+
+  @Override
+  public boolean canSweep() {
+    return false;
+  }
 
   /** A bouncer that has not heard of a lift within a lease has let the ban lapse. */
   @Override

@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import repmesh.core.bytes.MalformedException;
@@ -63,6 +64,11 @@ public final class CidrList implements Device {
   @Override
   public void sweep(Collection<Prefix> wanted) {
     dirty |= listed.retainAll(wanted);
+  }
+
+  @Override
+  public Optional<List<Prefix>> read() {
+    return Optional.of(List.copyOf(listed));
   }
 
   @Override

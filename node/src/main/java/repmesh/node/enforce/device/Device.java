@@ -3,6 +3,7 @@ package repmesh.node.enforce.device;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 
@@ -19,6 +20,16 @@ public interface Device {
 
   /** All of {@code wanted} has been added since it was opened. Anything else is to go. */
   void sweep(Collection<Prefix> wanted) throws IOException;
+
+  /** All that it holds, if it can tell. This may be slow. */
+  default Optional<List<Prefix>> read() throws IOException {
+    return Optional.empty();
+  }
+
+  /** If not, it lets go only of what is named to it, or of what has outlived its lease. */
+  default boolean canSweep() {
+    return true;
+  }
 
   /** Does any upkeep that is due, and returns when to call again at the latest. */
   long tend(long nowMillis) throws IOException;

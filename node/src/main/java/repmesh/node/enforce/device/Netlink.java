@@ -14,6 +14,7 @@ import java.lang.invoke.MethodHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -27,6 +28,7 @@ final class Netlink {
 
   static final int HEADER_BYTES = 16;
 
+  private static final int FAMILY_BYTES = 4;
   private static final int AF_NETLINK = 16;
   private static final int SOCK_RAW_CLOEXEC = 3 | 0x80000;
   private static final int NETLINK_NETFILTER = 12;
@@ -66,26 +68,33 @@ final class Netlink {
     return buffer.clear();
   }
 
-  /** Sends the request, and returns how many objects the answer has. After a refusal, close. */
-  int exchange() throws IOException {
+  /** Sends the request. After a refusal, close. */
+  void exchange() throws IOException {
+    exchange(_ -> {});
+  }
+
+  /** The same, and shows the attributes of each object in the answer, for that moment only. */
+  void exchange(Consumer<ByteBuffer> objects) throws IOException {
     if (call(SEND, socket, memory, (long) buffer.position(), 0) < 0) {
       throw refusal(errno());
     }
-    int objects = 0;
     while (true) {
       long length = call(RECEIVE, socket, memory, (long) BUFFER_BYTES, MSG_DONTWAIT);
       if (length < 0) {
         if (errno() != EAGAIN) {
           throw refusal(errno());
         }
-        return objects;
+        return;
       }
       for (int at = 0; at < length; at += (buffer.getInt(at) + 3) & ~3) {
         int type = buffer.getChar(at + 4);
         if (type == NLMSG_ERROR) {
           throw refusal(-buffer.getInt(at + HEADER_BYTES));
         }
-        objects += type == NLMSG_DONE ? 0 : 1;
+        if (type != NLMSG_DONE) {
+          int skipped = HEADER_BYTES + FAMILY_BYTES;
+          objects.accept(buffer.slice(at + skipped, buffer.getInt(at) - skipped));
+        }
       }
     }
   }

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 
 /**
@@ -18,6 +21,7 @@ final class NftElements {
   private static final int BATCH_BEGIN = 0x10;
   private static final int BATCH_END = 0x11;
   private static final int SUBSYSTEM = 10;
+  private static final int GET_TABLE = SUBSYSTEM << 8 | 1;
   private static final int GET_RULE = SUBSYSTEM << 8 | 7;
   private static final int NEW_ELEMENTS = SUBSYSTEM << 8 | 12;
   private static final int GET_ELEMENTS = SUBSYSTEM << 8 | 13;
@@ -37,6 +41,9 @@ final class NftElements {
   private static final int KEY = NESTED | 1;
   private static final int VALUE = 1;
   private static final int TIMEOUT = 4;
+  private static final int TABLE_HANDLE = 4;
+  private static final int RULE_HANDLE = 3;
+  private static final int TYPE_BITS = 0x3fff;
 
   private final Netlink netlink = new Netlink();
   private final String table;
@@ -83,8 +90,35 @@ final class NftElements {
     netlink.exchange();
   }
 
-  /** The nft command would read every element to answer this. */
-  int countRules(String chain) throws IOException {
+  /** Slow for a large set. */
+  List<Prefix> list(NftSet set) throws IOException {
+    out = netlink.request();
+    message(
+        GET_ELEMENTS,
+        DUMP,
+        () -> {
+          text(TABLE, table);
+          text(SET, set.name());
+        });
+    var found = new ArrayList<Prefix>();
+    netlink.exchange(some ->
+        values(some, ELEMENTS)
+            .flatMap(all -> values(all, ELEMENT))
+            .flatMap(element -> values(element, KEY))
+            .flatMap(key -> values(key, VALUE))
+            .forEach(address -> found.add(Addresses.prefix(address, set.length()))));
+    return found;
+  }
+
+  /** The kernel gives no two tables the same. Empty before Linux 4.16. */
+  List<Long> tableHandle() throws IOException {
+    out = netlink.request();
+    message(GET_TABLE, 0, () -> text(TABLE, table));
+    return handles(TABLE_HANDLE);
+  }
+
+  /** Nor two rules of one table. The nft command would read every element to answer this. */
+  List<Long> ruleHandles(String chain) throws IOException {
     out = netlink.request();
     message(
         GET_RULE,
@@ -93,11 +127,29 @@ final class NftElements {
           text(TABLE, table);
           text(CHAIN, chain);
         });
-    return netlink.exchange();
+    return handles(RULE_HANDLE);
   }
 
   void close() {
     netlink.close();
+  }
+
+  private List<Long> handles(int type) throws IOException {
+    var handles = new ArrayList<Long>();
+    netlink.exchange(object -> values(object, type).forEach(value -> handles.add(value.getLong())));
+    return handles;
+  }
+
+  /** The values of the attributes of that type, in network order. */
+  private static Stream<ByteBuffer> values(ByteBuffer attributes, int type) {
+    ByteBuffer in = attributes.duplicate().order(ByteOrder.nativeOrder());
+    Stream.Builder<ByteBuffer> found = Stream.builder();
+    for (int at = 0; at + 4 <= in.limit(); at += (in.getChar(at) + 3) & ~3) {
+      if ((in.getChar(at + 2) & TYPE_BITS) == (type & TYPE_BITS)) {
+        found.add(in.slice(at + 4, in.getChar(at) - 4));
+      }
+    }
+    return found.build();
   }
 
   private void elements(String set, List<Prefix> prefixes, long timeoutMillis) {

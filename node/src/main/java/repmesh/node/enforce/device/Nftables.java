@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,10 @@ import tools.jackson.databind.json.JsonMapper;
  */
 public final class Nftables implements Device {
   private static final String CHAIN = "sources";
+
+  /** An empty set that says that the others were filled only to count. */
+  private static final String SHADOW_MARK = "shadow";
+
   private static final long CHECK_MILLIS = 1_000;
 
   /** Outlasts a sweep. If the node dies during one, the spare sets empty themselves. */
@@ -44,6 +49,11 @@ public final class Nftables implements Device {
   /** An element of each set, to notice a flush. It is an old one: a new one may have come since. */
   private final Map<NftSet, Prefix> samples = new HashMap<>();
 
+  /** A saved ruleset that is loaded again looks the same, but has other handles. */
+  private List<Long> tableHandle = List.of();
+
+  private List<Long> ruleHandles = List.of();
+  private boolean wasInShadow;
   private long checkAtMillis;
 
   public Nftables(String table, long leaseMillis, boolean drops) {
@@ -62,10 +72,15 @@ public final class Nftables implements Device {
   public void open(long nowMillis) throws IOException {
     sets.clear();
     findSets();
+    List<NftSet> neverEnforced = drops && wasInShadow ? List.copyOf(sets) : List.of();
+    neverEnforced.forEach(sets::remove);
     inherited = !sets.isEmpty();
     samples.clear();
-    layOut(List.of());
+    nft(script(neverEnforced));
+    wasInShadow = !drops;
     elements = new NftElements(table);
+    tableHandle = elements.tableHandle();
+    ruleHandles = elements.ruleHandles(CHAIN);
   }
 
   @Override
@@ -108,12 +123,22 @@ public final class Nftables implements Device {
     replace(true, List.of());
   }
 
+  @Override
+  public Optional<List<Prefix>> read() throws IOException {
+    var held = new ArrayList<Prefix>();
+    for (NftSet set : sets) {
+      held.addAll(elements().list(set));
+    }
+    return Optional.of(held);
+  }
+
   /** Reloading a machine's firewall usually begins with {@code flush ruleset}. */
   @Override
   public long tend(long nowMillis) throws IOException {
     if (nowMillis >= checkAtMillis) {
       checkAtMillis = nowMillis + CHECK_MILLIS;
-      if (elements().countRules(CHAIN) != EXEMPTIONS.size() + sets.size()) {
+      requireSameHandles();
+      if (ruleHandles.size() != EXEMPTIONS.size() + sets.size()) {
         throw new IOException("something else has changed the rules in the node's table");
       }
       for (var sample : samples.entrySet()) {
@@ -135,12 +160,22 @@ public final class Nftables implements Device {
     return Objects.requireNonNull(elements);
   }
 
+  private void requireSameHandles() throws IOException {
+    if (!elements().tableHandle().equals(tableHandle)
+        || !elements().ruleHandles(CHAIN).equals(ruleHandles)) {
+      throw new IOException("something else has changed the rules in the node's table");
+    }
+  }
+
   private void findSets() throws IOException {
+    wasInShadow = false;
     String listing = nft("--json", "--terse", "list sets inet");
     try {
       for (JsonNode item : JsonMapper.shared().readTree(listing).path("nftables")) {
         if (item.path("set").path("table").asString().equals(table)) {
-          NftSet.named(item.path("set").path("name").asString()).ifPresent(sets::add);
+          String name = item.path("set").path("name").asString();
+          NftSet.named(name).ifPresent(sets::add);
+          wasInShadow |= name.equals(SHADOW_MARK);
         }
       }
     } catch (JacksonException e) {
@@ -156,8 +191,14 @@ public final class Nftables implements Device {
     layOut(old);
   }
 
-  /** In one transaction, and with the elements of every set that is not {@code dropped} kept. */
   private void layOut(List<NftSet> dropped) throws IOException {
+    requireSameHandles();
+    nft(script(dropped));
+    ruleHandles = elements().ruleHandles(CHAIN);
+  }
+
+  /** One transaction, which keeps the elements of every set that is not {@code dropped}. */
+  private String script(List<NftSet> dropped) {
     String own = "inet " + table;
     var script = new ArrayList<String>();
     script.add("add table " + own);
@@ -167,13 +208,18 @@ public final class Nftables implements Device {
     script.add("flush chain %s %s".formatted(own, CHAIN));
     EXEMPTIONS.forEach(rule -> script.add("add rule %s %s %s".formatted(own, CHAIN, rule)));
     dropped.forEach(set -> script.add("delete set %s %s".formatted(own, set.name())));
+    if (!drops) {
+      script.add("add set %s %s { type ipv4_addr; }".formatted(own, SHADOW_MARK));
+    } else if (wasInShadow) {
+      script.add("delete set %s %s".formatted(own, SHADOW_MARK));
+    }
     for (NftSet set : sets) {
       script.add("add set %s %s %s".formatted(own, set.name(), set.declaration()));
       script.add(
           "add rule %s %s %s counter name matched %s"
               .formatted(own, CHAIN, set.match(), drops ? "drop" : "accept"));
     }
-    nft(String.join("; ", script));
+    return String.join("; ", script);
   }
 
   private static String nft(String... arguments) throws IOException {

@@ -1,0 +1,20 @@
+# O6: after a lost disk, `allow add` freed nothing
+
+**How it showed.** It said "is allowed", and the kernel and the list held the prefix until the node was fresh.
+
+**Cause.** With no ledger the node did not know what the device held, and it swept only when sure.
+
+**Fix.** When the allowlist grows before the node is sure, it reads nftables or the list, and inherits what overlaps the
+allowlist, which is then cut as any block. It does so too at a start with no ledger, and after a failure. BIRD cannot be
+read, so it is swept. Bouncers are told to lift the network and each prefix around it. The answer names any enforcer
+that may still drop the network.
+
+**Test.** `EnforcerTest.withNoLedger...`, `NftablesIT.afterALostDisk...`.
+
+**Cost.** Reading large sets holds up new blocks; this was not measured. In that state BIRD loses all routes that the
+node has not announced again.
+
+**What is left.** The bouncers' protocol can neither list bans nor lift a range of them, so an old ban strictly inside
+the network stays for its lease. The command says to restart the bouncers, also in the first lease of a new node, which
+looks the same. A network that is put in the config while the disk is lost is freed at BIRD only by `allow add`, or once
+the node is fresh.
