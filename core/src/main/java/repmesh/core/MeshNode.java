@@ -410,6 +410,11 @@ public final class MeshNode implements Inbox {
     return blocksAfter(null, Integer.MAX_VALUE).blocks();
   }
 
+  /** The same, with what this node's allowlist overrides. */
+  public List<Block> blocksAllowedOrNot() {
+    return judgement.decisions().states().blocksAllowedOrNot(self.nowMillis());
+  }
+
   /** What only this node blocks, on the word of its own sensor. */
   public List<Block> localBlocks() {
     return judgement.decisions().local().blocks(self.nowMillis());

@@ -56,6 +56,9 @@ public final class BlocksCommand implements Callable<Integer> {
   @Option(names = "--all", description = "All of them.")
   private boolean all;
 
+  @Option(names = "--allowed", description = "Also pooled blocks that the allowlist overrides.")
+  private boolean allowed;
+
   @Mixin private RunningNode node;
   @Mixin private Result result;
 
@@ -67,12 +70,12 @@ public final class BlocksCommand implements Callable<Integer> {
     int most = limit != null ? limit : all || result.isJson() ? Integer.MAX_VALUE : SCREENFUL;
     Prefix network = network();
     JsonNode answer =
-        most <= MOST_NEWEST
+        most <= MOST_NEWEST && !allowed
             ? node.getJson(
                 "/v1/blocks/newest?local=true&limit="
                     + most
                     + (network == null ? "" : "&within=" + network))
-            : newest(node.getJson("/v1/blocks?local=true"), network, most);
+            : newest(node.getJson("/v1/blocks?local=true&allowed=" + allowed), network, most);
     result.print(result.isJson() ? "" : text(answer), answer);
     return 0;
   }

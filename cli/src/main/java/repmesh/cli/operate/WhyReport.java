@@ -108,9 +108,16 @@ final class WhyReport {
           Show.decimal(verdict.required("credibility")),
           Show.percent(verdict.required("weight")),
           Show.time(verdict.required("at")),
-          verdict.required("signed").asBoolean() ? "" : "(page not found)");
+          remark(verdict));
     }
     return table;
+  }
+
+  private static String remark(JsonNode verdict) {
+    if (!verdict.required("signed").asBoolean()) {
+      return "(page not found)";
+    }
+    return verdict.path("retired").asBoolean(false) ? "(key retired)" : "";
   }
 
   private Table bySite() {

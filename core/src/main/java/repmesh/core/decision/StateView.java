@@ -57,12 +57,20 @@ public final class StateView {
    * inside it comes as the pieces that are left.
    */
   public BlockList blocks(@Nullable Prefix after, int rows, long nowMillis) {
+    return blocks(after, rows, nowMillis, allowlist);
+  }
+
+  /** All pooled blocks, whole, whatever this node allows. */
+  public List<Block> blocksAllowedOrNot(long nowMillis) {
+    return blocks(null, Integer.MAX_VALUE, nowMillis, new Allowlist(List.of())).blocks();
+  }
+
+  private BlockList blocks(@Nullable Prefix after, int rows, long nowMillis, Allowlist cutOut) {
     DecisionTable.Batch batch = table.after(after, rows);
     var blocks = new ArrayList<Block>();
     for (Quorums row : batch.rows()) {
       Block whole = blockOf(row, nowMillis);
-      for (Prefix piece :
-          whole == null ? List.<Prefix>of() : allowlist.subtractFrom(row.prefix())) {
+      for (Prefix piece : whole == null ? List.<Prefix>of() : cutOut.subtractFrom(row.prefix())) {
         blocks.add(new Block(piece, row.sinceMillis(), times.untilMillis(row.attackMillis())));
       }
     }

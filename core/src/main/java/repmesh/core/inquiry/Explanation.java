@@ -32,10 +32,11 @@ public record Explanation(
     return Exhibit.support(exhibits, attack, roster.seatCount());
   }
 
-  /** How many sites have an accuser of some weight. */
+  /** How many sites have an accuser of some weight, or one that is retired since. */
   public long accusingSites() {
     return exhibits.stream()
-        .filter(exhibit -> exhibit.said().attack() && exhibit.weight() > 0)
+        .filter(exhibit -> exhibit.said().attack())
+        .filter(exhibit -> exhibit.weight() > 0 || exhibit.reporter().retired())
         .map(exhibit -> exhibit.reporter().site())
         .distinct()
         .count();

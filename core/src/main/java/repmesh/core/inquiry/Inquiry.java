@@ -1,7 +1,6 @@
 package repmesh.core.inquiry;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import repmesh.core.decision.Block;
@@ -146,11 +145,9 @@ final class Inquiry {
         Math.min(
             lifeMillis,
             lifeMillis * SEATS_FOR_A_WHOLE_LIFE / rules.profile().loadOf(roster.seatCount()));
-    // A key that has been replaced since may have been part of the quorum.
-    var seated = new BitSet();
-    roster.seats().forEach(seat -> seated.set(seat.seat()));
+    // A key that has been replaced or retired since may have been part of the quorum.
     roster.rows().stream()
-        .filter(row -> seated.get(row.seat()))
+        .filter(row -> !row.waiting())
         .forEach(
             log -> leads.add(new Lead(log, true, sinceMillis, untilMillis, false, lookBackMillis)));
   }

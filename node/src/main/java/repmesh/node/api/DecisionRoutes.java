@@ -72,8 +72,12 @@ final class DecisionRoutes {
 
   private CompletableFuture<Answer> blocks(Request request) {
     boolean withLocal = request.flag("local");
+    Function<MeshNode, List<Block>> pooled =
+        request.flag("allowed") ? MeshNode::blocksAllowedOrNot : MeshNode::blocks;
     return wholePool
-        .pass(1, () -> decided(node -> lists(node.blocks(), withLocal ? node.localBlocks() : null)))
+        .pass(
+            1,
+            () -> decided(node -> lists(pooled.apply(node), withLocal ? node.localBlocks() : null)))
         .thenApply(lists ->
             Listing.answer(
                 answers, out -> out.writeBooleanProperty("stale", lists.stale), lists.value));

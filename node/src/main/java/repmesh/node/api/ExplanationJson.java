@@ -72,6 +72,7 @@ record ExplanationJson(Explanation why) {
     out.writeNumberProperty("weight", exhibit.weight() / why.roster().seatCount());
     writeTime("at", said.stampMillis(), out);
     out.writeBooleanProperty("signed", exhibit.signed());
+    out.writeBooleanProperty("retired", exhibit.reporter().retired());
   }
 
   static void writePage(Exhibit exhibit, JsonGenerator out) {

@@ -85,6 +85,13 @@ final class Reasons {
                 count(why.accusingSites(), "site"),
                 percent(why.support(true)),
                 percent(why.rules().threshold()));
+    long retired =
+        why.exhibits().stream().filter(e -> e.said().attack() && e.reporter().retired()).count();
+    if (retired > 0) {
+      return tally
+          + " The verdicts of %s no longer count, but that lifts no block."
+              .formatted(count(retired, "retired key"));
+    }
     if (isAlive || why.subject().partial()) {
       return tally;
     }

@@ -120,7 +120,7 @@ function verdicts(all) {
   const row = (verdict) =>
     el(
       "tr",
-      el("td.name", verdict.name),
+      el("td.name", verdict.retired ? `${verdict.name} (key retired)` : verdict.name),
       el("td.name.soft", verdict.site),
       el(`td.${verdict.stance}`, verdict.stance === "attack" ? verdict.category ?? "attack" : "clear"),
       el("td.num", verdict.confidence.toFixed(2)),
