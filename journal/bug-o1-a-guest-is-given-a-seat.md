@@ -7,7 +7,7 @@ Its next verdict was entry 1 again, and no request reached the first.
 
 **Fix.** A key writes one log. `roster publish` refuses a roster that seats a guest's key. A roster from a peer or a
 file is still taken, since nodes that know different guests would otherwise keep different rosters, and any seat can
-invite any key. So the rule is also kept where pages are made: an author whose disk has a log of its key under another
+invite any key. So the rule is also kept where pages are made: an author whose disk or last seal shows a log of its key under another
 number begins no second one and says why, and a witness that has such a log holds no first page. Only a page that the
 key has signed counts, so a liar's invitation stops nobody. A read by id takes the first of the key's logs that has
 begun, and `/v1/logs` also takes a number.

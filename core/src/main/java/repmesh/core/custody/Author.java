@@ -59,6 +59,7 @@ public final class Author {
   private final Acknowledgements acknowledgements;
   private final SpotChecks spotChecks;
   private final Outbox outbox = new Outbox();
+  private final boolean hasSealedAnotherLog;
 
   private @Nullable Recovery recovery;
   private @Nullable Drafting drafting;
@@ -94,6 +95,7 @@ public final class Author {
     this.holders = new Holders(self);
     this.acknowledgements = new Acknowledgements(self, holders);
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
+    this.hasSealedAnotherLog = LastSeal.isOfAnotherLog(self);
     this.recovery = new Recovery(self, 0);
     this.last = Header.origin(self.number());
     this.keys = new RequestKeys(self, vault, fetcher, telling, last);
@@ -106,7 +108,8 @@ public final class Author {
   /** Whether this key has a log under another number. A second would reuse its entries' names. */
   public boolean hasAnotherLog() {
     return last.number() == 0
-        && self.directory().hasAnotherLog(self.number(), log -> vault.highest(log) > 0);
+        && (hasSealedAnotherLog
+            || self.directory().hasAnotherLog(self.number(), log -> vault.highest(log) > 0));
   }
 
   /** How long until a page after the last could be followed, since stamps never go back. */

@@ -37,6 +37,18 @@ record LastSeal(@Nullable SealedHeader seal) {
     }
   }
 
+  /** Whether the key has sealed a page under another number than it has now. */
+  static boolean isOfAnotherLog(Self self) {
+    byte[] bytes = self.besideKey().lastSeal().load();
+    try {
+      return bytes != null
+          && bytes.length > 0
+          && ByteReader.decode(bytes, SealedHeader::read).header().reporter() != self.number();
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
   /** For a record that has turned out to be an old copy. */
   static void erase(Self self) {
     self.besideKey().lastSeal().save(ERASED, () -> {});

@@ -82,12 +82,23 @@ final class OneKeyOneLogTest {
     mesh.stop(1);
     RosterFile.write(folder.resolve("roster"), withASeatForTheGuest());
     mesh.start(1);
-    KeyFile.write(folder.resolve("key-" + (GUEST + 1)), key);
-    mesh.start(GUEST + 1, folder, null);
+    Path elsewhere = Files.createDirectory(folder.resolve("elsewhere"));
+    KeyFile.write(elsewhere.resolve("key-" + (GUEST + 1)), key);
+    mesh.start(GUEST + 1, elsewhere, null);
     mesh.awaitFresh(GUEST + 1);
 
     assertThat(mesh.client(GUEST + 1).post("/v1/verdicts", SECOND).status()).isEqualTo(503);
     assertThat(prefixes(0, key.key().toString())).containsExactly(FIRST);
+  }
+
+  @Test
+  void theLastSealAloneShowsANodeThatItsKeyHasALog() throws IOException {
+    mesh.close();
+    RosterFile.write(folder.resolve("roster"), withASeatForTheGuest());
+    Files.move(folder.resolve("data-" + GUEST), folder.resolve("lost"));
+    mesh.start(GUEST, folder, null);
+
+    assertThat(mesh.client(GUEST).get("/v1/status").body()).contains("already has a log");
   }
 
   @Test
