@@ -152,6 +152,7 @@ public final class Judgement implements Tallier {
   public void followCredibility(List<byte[]> snapshots, int liarsAtMost) {
     trust.follow(snapshots, liarsAtMost, self.nowMillis());
     reweigh();
+    decisions.caughtUpOnWeights(self.nowMillis());
   }
 
   @Override
@@ -159,6 +160,7 @@ public final class Judgement implements Tallier {
     trust.adopt(snapshots, liarsAtMost, self.nowMillis());
     learns = true;
     reweigh();
+    decisions.caughtUpOnWeights(self.nowMillis());
   }
 
   @Override

@@ -6,7 +6,6 @@ import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -14,13 +13,13 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Draws;
+import repmesh.core.quorum.WeighedTimes;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * The rows in which peers are ahead of this node. When more peers attest a state than can be liars,
- * an honest node holds it, and so may this one.
+ * The rows in which peers are ahead of this node. When more credibility attests a state than liars
+ * can have, an honest node holds it, and so may this one.
  */
 final class Attestations {
   /**
@@ -62,24 +61,25 @@ final class Attestations {
   }
 
   /**
-   * The latest state that more peers attest than can be liars, if there is one.
+   * The latest state that more credibility attests than liars can have, if there is one.
    *
    * <p>A peer attests only the quorum that leads at it. Were the two times merged apart, liars
    * could second the honest peers' overtaken clears, and keep quiet about the newer attack.
    */
-  @Nullable Quorums attested(Prefix prefix, int liarsAtMost) {
+  @Nullable Quorums attested(Prefix prefix, LaneBars bars) {
     List<Attestation> all = byPrefix.get(prefix);
-    if (all == null || all.size() <= liarsAtMost) {
+    if (all == null || all.size() <= bars.members().liarsAtMost()) {
       return null;
     }
-    long attack = highestBut(liarsAtMost, all, row -> row.blocks() ? row.attackMillis() : NEVER);
-    long clear = highestBut(liarsAtMost, all, row -> row.blocks() ? NEVER : row.clearMillis());
+    long attack = latest(bars, all, row -> row.blocks() ? row.attackMillis() : NEVER);
+    long clear = latest(bars, all, row -> row.blocks() ? NEVER : row.clearMillis());
     if (ATTACK.wins(attack, clear)) {
-      long overtaken = Math.min(attack, highestBut(liarsAtMost, all, Quorums::clearMillis));
+      long overtaken = Math.min(attack, latest(bars, all, Quorums::clearMillis));
       // The most that a liar can make of this is that the block began here and now.
-      return new Quorums(prefix, attack, overtaken, highestBut(0, all, Quorums::sinceMillis));
+      long since = all.stream().mapToLong(one -> one.row.sinceMillis()).max().orElse(NEVER);
+      return new Quorums(prefix, attack, overtaken, since);
     }
-    long overtaken = Math.min(clear - 1, highestBut(liarsAtMost, all, Quorums::attackMillis));
+    long overtaken = Math.min(clear - 1, latest(bars, all, Quorums::attackMillis));
     return clear == NEVER ? null : new Quorums(prefix, overtaken, clear, NEVER);
   }
 
@@ -87,11 +87,11 @@ final class Attestations {
     return byPrefix.keySet();
   }
 
-  /** The seats that attest the same stance as leads in this row. */
+  /** The seats that vouch for the same stance as leads in this row. */
   IntSet holdersOf(Quorums held) {
     var holders = new IntOpenHashSet(2);
     for (Attestation one : byPrefix.getOrDefault(held.prefix(), List.of())) {
-      if (one.row.hasTheLeaderOf(held)) {
+      if (one.row.hasTheLeaderOf(held) && !one.row.isInherited()) {
         holders.add(one.feed.seat);
       }
     }
@@ -163,9 +163,17 @@ final class Attestations {
     return condition;
   }
 
-  private static long highestBut(int skipped, List<Attestation> all, ToLongFunction<Quorums> time) {
-    var times = new LongArrayList(all.size());
-    all.forEach(one -> times.add(time.applyAsLong(one.row)));
-    return Draws.highestBut(skipped, times, NEVER);
+  /** An inherited row vouches for nothing, unless more hold it than can have been misled. */
+  private static long latest(LaneBars bars, List<Attestation> all, ToLongFunction<Quorums> time) {
+    var vouched = new WeighedTimes();
+    var held = new WeighedTimes();
+    for (Attestation one : all) {
+      int weight = bars.wordOf(one.feed.seat);
+      vouched.add(time.applyAsLong(one.row), one.row.isInherited() ? 0 : weight);
+      held.add(time.applyAsLong(one.row), weight);
+    }
+    return Math.max(
+        vouched.latestWith(bars.beyondLiars(), NEVER),
+        held.latestWith(bars.beyondTheMisled(), NEVER));
   }
 }

@@ -1,11 +1,13 @@
 package repmesh.core.decision;
 
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Disk;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scales;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
@@ -21,10 +23,18 @@ public final class DecisionCheckpoint {
   private static final long LONGEST_GAP_MILLIS = 5_000;
 
   /** One value. Of two, the one with the higher number was saved later. */
-  private record Saved(long number, List<Quorums> rows) {}
+  private record Saved(long number, Contents contents) {}
+
+  /**
+   * What was saved.
+   *
+   * @param seats the numbers of the keys that counted then; none if an older version saved it
+   */
+  record Contents(Collection<Quorums> rows, long savedMillis, BitSet seats) {}
 
   private final Disk disk;
   private final DecisionTable table;
+  private final Scales scales;
   private final Salt salt;
   private long number;
   private long savedSerial;
@@ -37,23 +47,25 @@ public final class DecisionCheckpoint {
 
   private long dueMillis;
 
-  DecisionCheckpoint(Disk disk, DecisionTable table, Salt salt) {
+  DecisionCheckpoint(Disk disk, DecisionTable table, Scales scales, Salt salt) {
+    this.scales = scales;
     this.disk = disk;
     this.table = table;
     this.salt = salt;
   }
 
   /** The rows as they were last saved. */
-  Collection<Quorums> load() {
+  Contents load() {
     Saved base = load(BASE);
     Saved changes = load(CHANGES);
     number = Math.max(base.number, changes.number);
     var rows = new SaltedMap<Prefix, Quorums>(salt);
-    base.rows.forEach(row -> rows.put(row.prefix(), row));
+    base.contents.rows.forEach(row -> rows.put(row.prefix(), row));
     if (changes.number > base.number) {
-      changes.rows.forEach(row -> rows.put(row.prefix(), row));
+      changes.contents.rows.forEach(row -> rows.put(row.prefix(), row));
     }
-    return rows.values();
+    Contents last = (changes.number > base.number ? changes : base).contents;
+    return new Contents(rows.values(), last.savedMillis, last.seats);
   }
 
   public void saveIfDue(long uptimeMillis, long nowMillis) {
@@ -80,6 +92,8 @@ public final class DecisionCheckpoint {
     var out = new ByteWriter();
     out.number(++number);
     out.bytes(Quorums.encode(rows, nowMillis));
+    out.number(nowMillis);
+    out.bytes(scales.seats().numbers().toByteArray());
     disk.save(isBase ? BASE : CHANGES, out.toBytes());
     disk.syncSoon(() -> baseSerial = isBase ? Math.max(baseSerial, serial) : baseSerial);
     bytesUntilNextBase = isBase ? out.size() : bytesUntilNextBase - out.size();
@@ -89,8 +103,14 @@ public final class DecisionCheckpoint {
   private Saved load(String name) {
     byte[] bytes = disk.load(name);
     return bytes == null
-        ? new Saved(0, List.of())
-        : ByteReader.decode(
-            bytes, in -> new Saved(in.number(), Quorums.decode(in.bytes(), Integer.MAX_VALUE)));
+        ? new Saved(0, new Contents(List.of(), 0, new BitSet()))
+        : ByteReader.decode(bytes, in -> new Saved(in.number(), read(in)));
+  }
+
+  private static Contents read(ByteReader in) {
+    List<Quorums> rows = Quorums.decode(in.bytes(), Integer.MAX_VALUE);
+    return in.remaining() == 0
+        ? new Contents(rows, 0, new BitSet())
+        : new Contents(rows, in.number(), BitSet.valueOf(in.bytes()));
   }
 }

@@ -5,6 +5,7 @@ import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -48,6 +49,9 @@ import repmesh.core.trust.Weights;
 public final class DecisionEngine implements Evidence, Demand {
   /** How long before a change of roster a quorum may have been found, and not yet have spread. */
   private static final long SPREADING_MILLIS = 30_000;
+
+  /** Time for a node that is in touch to hear of a change of seats. */
+  private static final long HEARING_MILLIS = 5_000;
 
   /** Time for a block to reach the disk of every node. */
   private static final long SAVING_MILLIS = 5_000;
@@ -97,7 +101,7 @@ public final class DecisionEngine implements Evidence, Demand {
     answers = new AnswerTable(rules.tellableMillis(), salt);
     ownTally = new OwnTally(rules, ownSeat, scales, answers);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
-    lane = new DecisionLane(times, table, new LaneOwner(), salt, random);
+    lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
     reviews = new ReviewQueue(times, scales, evidence, table, salt, this::review);
     states = new StateView(times, salt, evidence, table, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
@@ -126,7 +130,8 @@ public final class DecisionEngine implements Evidence, Demand {
     for (Notice notice : scales.seats().has(seat) ? news.notices() : List.<Notice>of()) {
       long quorumMillis = notice.quorumMillis();
       if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + HoldTimes.AHEAD_MILLIS) {
-        var topic = new Topic(notice.prefix(), Stance.of(notice.attack()));
+        long under = notice.seats() == Notice.ANY_SEATS ? scales.seats().digest() : notice.seats();
+        var topic = new Topic(notice.prefix(), Stance.of(notice.attack()), under);
         int seats = agreement.heard().add(seat, topic, quorumMillis);
         reviews.noticed(seat, notice.prefix(), seats > scales.seats().liarsAtMost(), nowMillis);
       }
@@ -142,13 +147,14 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** Takes the roster in force, which may be the same as before. */
   public void admit(Roster roster, long nowMillis) {
-    Roster before = scales.seats().roster();
+    Seats seatsBefore = scales.seats();
+    Roster before = seatsBefore.roster();
     scales.admit(roster);
     if (!roster.hasTheSeatsOf(before)) {
       // By a smaller roster, liars alone may have been enough to make this node back a quorum.
-      agreement.own().dropUnsent();
+      agreeAnew(nowMillis);
       reviews.barFell();
-      reviewAgreements(nowMillis);
+      inherit(seatsBefore.numbers(), nowMillis - lane.sinceOldSeatsStoodMillis(), nowMillis);
       // A node that learns late of seats that have joined has been wrong ever since they did.
       long changedMillis = Math.min(nowMillis, roster.firstJoinedAfter(before));
       table.ledSince(changedMillis - SPREADING_MILLIS).forEach(lane::doubt);
@@ -159,6 +165,12 @@ public final class DecisionEngine implements Evidence, Demand {
   public void reweigh(Weights weights, long nowMillis) {
     scales.tick(nowMillis);
     scales.reweigh(weights, nowMillis);
+  }
+
+  /** A node that was away has its peers' weights. Until now, sunk liars may have had their old. */
+  public void caughtUpOnWeights(long nowMillis) {
+    scales.forgetThePast(nowMillis);
+    agreeAnew(nowMillis);
   }
 
   /** A fork was proved, just before the seat's weight drops. No more of its news will come. */
@@ -260,12 +272,18 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** Merges back what was saved on this disk, and returns what keeps it there from now on. */
   public DecisionCheckpoint restore(Disk disk, long nowMillis) {
-    var checkpoint = new DecisionCheckpoint(disk, table, salt);
-    for (Quorums saved : checkpoint.load()) {
+    var checkpoint = new DecisionCheckpoint(disk, table, scales, salt);
+    DecisionCheckpoint.Contents contents = checkpoint.load();
+    for (Quorums saved : contents.rows()) {
       table.merge(saved, Math.min(nowMillis, saved.leadingMillis() + times.rules().lifeMillis()));
-      if (saved.leadingMillis() < nowMillis - times.rules().memoryMillis()) {
+      table.mayHaveRisenAt(saved.prefix(), contents.savedMillis());
+      if (saved.leadingMillis() < nowMillis - times.rules().memoryMillis()
+          && !saved.isInherited()) {
         lane.trust(saved.prefix());
       }
+    }
+    if (!contents.seats().isEmpty() && !contents.seats().equals(scales.seats().numbers())) {
+      inherit(contents.seats(), NEVER, nowMillis);
     }
     return checkpoint;
   }
@@ -452,7 +470,7 @@ public final class DecisionEngine implements Evidence, Demand {
     if (!scales.isCurrent()) {
       return dueMillis;
     }
-    Scale othersMayUse = agreement.scaleOthersMayUse(warm.held, nowMillis);
+    Scale othersMayUse = agreement.scaleOthersMayUse(nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
     return Math.min(
         Math.min(dueMillis, reviewContest(warm, nowMillis)),
@@ -523,6 +541,40 @@ public final class DecisionEngine implements Evidence, Demand {
       onWanted.accept(warm.prefix);
     }
     return dueMillis;
+  }
+
+  /**
+   * What was decided under those seats, once they were no longer in force, may be the work of liars
+   * alone. The roster says when a seat joined. It does not say when a key ceased to count.
+   *
+   * @param stoodMillis until when those seats are known to have been in force
+   */
+  private void inherit(BitSet before, long stoodMillis, long nowMillis) {
+    Seats seats = scales.seats();
+    long changedMillis = before.stream().allMatch(seats::has) ? NOT_DUE : stoodMillis;
+    var known = new BitSet();
+    List<Reporter> rows = seats.roster().rows();
+    before.stream()
+        .filter(key -> key < rows.size())
+        .forEach(key -> known.set(rows.get(key).seat()));
+    for (Reporter key : seats.roster().seats()) {
+      if (!known.get(key.seat())) {
+        changedMillis = Math.min(changedMillis, key.countsFromMillis());
+      }
+    }
+    if (changedMillis != NOT_DUE) {
+      table.inheritSince(changedMillis + HEARING_MILLIS, nowMillis).forEach(lane::doubt);
+    }
+  }
+
+  /** Forgets what this node was about to back, and weighs the notices again. */
+  private void agreeAnew(long nowMillis) {
+    agreement.own().dropUnsent();
+    reviewAgreements(nowMillis);
+    agreement
+        .heard()
+        .widelyBacked()
+        .forEach(prefix -> reviews.noticed(ownSeat, prefix, true, nowMillis));
   }
 
   /** What notices, claims and clears come to depends on who has a seat, and on who has forked. */

@@ -16,6 +16,8 @@ import repmesh.core.host.Every;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Draws;
 import repmesh.core.quorum.Sample;
+import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.WeighedTimes;
 import repmesh.core.table.Salt;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
@@ -73,6 +75,7 @@ public final class DecisionLane {
   private final long epoch;
   private final HoldTimes times;
   private final DecisionTable table;
+  private final Scales scales;
   private final Owner owner;
   private final Attestations attestations;
   private final LoneDecisions lone;
@@ -89,15 +92,21 @@ public final class DecisionLane {
   private long adoptedMillis = PeerFeed.Progress.NONE.readMillis();
 
   DecisionLane(
-      HoldTimes times, DecisionTable table, Owner owner, Salt salt, RandomGenerator random) {
+      HoldTimes times,
+      DecisionTable table,
+      Scales scales,
+      Owner owner,
+      Salt salt,
+      RandomGenerator random) {
     this.epoch = random.nextLong() | 1;
     this.times = times;
     this.table = table;
+    this.scales = scales;
     this.owner = owner;
     this.salt = salt;
     this.random = random;
     this.attestations = new Attestations(times, salt);
-    this.lone = new LoneDecisions(times.rules().memoryMillis(), table, owner, salt);
+    this.lone = new LoneDecisions(times, table, owner, salt);
   }
 
   /** Starts from cursor 0 with a new sample, as after a change of the roster. */
@@ -130,12 +139,13 @@ public final class DecisionLane {
     this.uptimeMillis = uptimeMillis;
     if (sweep.isDue(uptimeMillis)) {
       attestations.sweep(table, nowMillis);
+      // Those who attest a state may have come to weigh enough.
+      allAttested().forEach(attested -> owner.attested(attested, nowMillis));
       adoptedLately -= Math.ceilDiv(adoptedLately, 8);
     }
     if (check.isDue(uptimeMillis)) {
       rewindThoseThatWait();
-      List<Quorums> rows =
-          lone.check(feeds.values(), members.liarsAtMost(), uptimeMillis, nowMillis);
+      List<Quorums> rows = lone.check(feeds.values(), bars(), uptimeMillis, nowMillis);
       shown = rows.isEmpty() ? new byte[0] : Quorums.encode(rows, nowMillis);
     }
     long periodMillis = periodMillis(hurries);
@@ -143,7 +153,9 @@ public final class DecisionLane {
       int room = Math.min(quota() - feed.attested, MOST_ROWS_PER_ANSWER);
       if (!waits(feed) && feed.isDue(periodMillis, TIMEOUT_MILLIS, uptimeMillis)) {
         feed.hasRoom();
-        sender.send(feed.seat, feed.ask(random.nextLong(), room, shown, uptimeMillis));
+        sender.send(
+            feed.seat,
+            feed.ask(random.nextLong(), room, shown, scales.seats().digest(), uptimeMillis));
       }
     }
   }
@@ -198,6 +210,11 @@ public final class DecisionLane {
             Stream.concat(batch.rows().stream(), overruling(ask, nowMillis)).toList(), nowMillis),
         Math.clamp(lagMillis, 0, Integer.MAX_VALUE),
         Math.clamp(informedSinceMillis, 0, ByteReader.MAX_NUMBER));
+  }
+
+  /** What this node has decided under its seats says nothing to one that goes by others. */
+  public boolean isUnderOtherSeats(AskChanges ask) {
+    return ask.seats() != 0 && ask.seats() != scales.seats().digest();
   }
 
   /** The most rows in the answer. If more have changed, the table is scanned for them. */
@@ -266,7 +283,7 @@ public final class DecisionLane {
 
   /** Whether a decision of this node is about to be withdrawn, unless it spreads. */
   public boolean holdsADeniedDecision(long nowMillis) {
-    lone.check(feeds.values(), members.liarsAtMost(), uptimeMillis, nowMillis);
+    lone.check(feeds.values(), bars(), uptimeMillis, nowMillis);
     return lone.anyIsDenied();
   }
 
@@ -277,7 +294,7 @@ public final class DecisionLane {
 
   /** The latest state of the prefix that enough members attest and this node lacks, if any. */
   @Nullable Quorums attested(Prefix prefix) {
-    return attestations.attested(prefix, members.liarsAtMost());
+    return attestations.attested(prefix, bars());
   }
 
   /** The same, of every prefix. */
@@ -287,11 +304,26 @@ public final class DecisionLane {
         .toList();
   }
 
+  /**
+   * Just after a change of seats: how long ago most of the members that stay still answered under
+   * the old ones. An honest seat had those until then.
+   */
+  long sinceOldSeatsStoodMillis() {
+    var read = new LongArrayList();
+    feeds.values().stream()
+        .filter(feed -> scales.seats().has(feed.seat))
+        .forEach(feed -> read.add(feed.progress().readMillis()));
+    int liars = members.isEverySeat() ? scales.seats().liarsAtMost() : members.liarsAtMost();
+    return uptimeMillis
+        - Draws.highestBut(
+            Math.max(liars, read.size() / 2), read, PeerFeed.Progress.NONE.readMillis());
+  }
+
   /** This node's row has changed. */
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {
       IntSet holders = attestations.holdersOf(after);
-      if (after.isEmpty() || holders.size() > members.liarsAtMost()) {
+      if (after.isEmpty() || bars().reach(holders, bars().beyondLiars())) {
         lone.remove(after.prefix());
       } else {
         lone.add(after.prefix(), holders, uptimeMillis);
@@ -312,9 +344,9 @@ public final class DecisionLane {
 
   private void take(PeerFeed feed, Quorums row, long nowMillis) {
     Quorums held = table.get(row.prefix());
-    lone.compare(feed.seat, row, held, members.liarsAtMost());
+    lone.compare(feed.seat, row, held, bars(), nowMillis);
     if (attestations.take(feed, row, held, nowMillis)) {
-      Quorums attested = attestations.attested(row.prefix(), members.liarsAtMost());
+      Quorums attested = attestations.attested(row.prefix(), bars());
       if (attested != null) {
         adoptedMillis = uptimeMillis;
         adoptedLately = Math.min(adoptedLately + 1, MOST_EXTRA_ROWS);
@@ -371,8 +403,12 @@ public final class DecisionLane {
   }
 
   private long byMoreThanTheLiars(ToLongFunction<PeerFeed> time) {
-    var times = new LongArrayList(feeds.size());
-    feeds.values().forEach(feed -> times.add(time.applyAsLong(feed)));
-    return Draws.highestBut(members.liarsAtMost(), times, PeerFeed.Progress.NONE.readMillis());
+    var times = new WeighedTimes();
+    feeds.values().forEach(feed -> times.add(time.applyAsLong(feed), scales.wordOf(feed.seat)));
+    return times.latestWith(bars().beyondLiars(), PeerFeed.Progress.NONE.readMillis());
+  }
+
+  private LaneBars bars() {
+    return new LaneBars(scales, members);
   }
 }

@@ -8,6 +8,7 @@ import static repmesh.core.evidence.Stance.NEVER;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.evidence.Stance;
@@ -40,6 +41,9 @@ final class DecisionTable {
 
     /** When the stance that leads took the lead here. */
     long ledSinceMillis;
+
+    /** When one of its times last rose here. */
+    long raisedMillis;
 
     /** A row that is withdrawn stays until then, so that its readers hear of that. */
     long endMillis;
@@ -77,7 +81,43 @@ final class DecisionTable {
     long clearMillis = Math.max(held.clearMillis(), unlessExpired(found, CLEAR, nowMillis));
     if (attackMillis != held.attackMillis() || clearMillis != held.clearMillis()) {
       long sinceMillis = found.sinceMillis() == NEVER ? nowMillis : found.sinceMillis();
-      replace(held, attackMillis, clearMillis, Math.min(sinceMillis, nowMillis), nowMillis);
+      var after = new Quorums(held.prefix(), attackMillis, clearMillis, NEVER);
+      boolean leadsAsBefore =
+          after.hasTheLeaderOf(held) && after.leadingMillis() == held.leadingMillis();
+      boolean isInherited = (leadsAsBefore ? held : found).isInherited();
+      replace(
+          held,
+          attackMillis,
+          clearMillis,
+          Math.min(sinceMillis, nowMillis),
+          isInherited,
+          nowMillis);
+    }
+  }
+
+  /** Marks the rows that have risen here at that time or later as inherited, and returns them. */
+  List<Prefix> inheritSince(long millis, long nowMillis) {
+    List<Prefix> prefixes =
+        prefixesOf(row -> row.raisedMillis >= millis || row.quorums.isInherited());
+    prefixes.forEach(prefix -> setInherited(prefix, true, nowMillis));
+    return prefixes;
+  }
+
+  /** A row from the disk may have risen at any time until it was saved. */
+  void mayHaveRisenAt(Prefix prefix, long millis) {
+    Row row = byChange.get(prefix);
+    if (row != null) {
+      row.raisedMillis = Math.max(row.raisedMillis, millis);
+    }
+  }
+
+  void setInherited(Prefix prefix, boolean is, long nowMillis) {
+    Row row = byChange.get(prefix);
+    if (row != null && row.quorums.isInherited() != is) {
+      Quorums before = row.quorums;
+      row.quorums = before.inherited(is);
+      publish(row);
+      listener.changed(before, row.quorums, nowMillis);
     }
   }
 
@@ -85,9 +125,15 @@ final class DecisionTable {
   void withdraw(Prefix prefix, long nowMillis) {
     Quorums held = get(prefix);
     if (held.blocks()) {
-      replace(held, NEVER, held.clearMillis(), NEVER, nowMillis);
+      replace(held, NEVER, held.clearMillis(), NEVER, held.isInherited(), nowMillis);
     } else if (!held.isEmpty()) {
-      replace(held, unlessExpired(held, ATTACK, nowMillis), NEVER, nowMillis, nowMillis);
+      replace(
+          held,
+          unlessExpired(held, ATTACK, nowMillis),
+          NEVER,
+          nowMillis,
+          held.isInherited(),
+          nowMillis);
     }
   }
 
@@ -145,8 +191,12 @@ final class DecisionTable {
 
   /** The prefixes whose leading stance took the lead here at that time or later. */
   List<Prefix> ledSince(long millis) {
+    return prefixesOf(row -> row.ledSinceMillis >= millis);
+  }
+
+  private List<Prefix> prefixesOf(Predicate<Row> test) {
     return byPrefix.values().stream()
-        .filter(row -> row.ledSinceMillis >= millis && !row.quorums.isEmpty())
+        .filter(row -> test.test(row) && !row.quorums.isEmpty())
         .map(row -> row.quorums.prefix())
         .toList();
   }
@@ -172,7 +222,12 @@ final class DecisionTable {
   }
 
   private void replace(
-      Quorums before, long attackMillis, long clearMillis, long sinceMillis, long nowMillis) {
+      Quorums before,
+      long attackMillis,
+      long clearMillis,
+      long sinceMillis,
+      boolean isInherited,
+      long nowMillis) {
     Row row = byChange.get(before.prefix());
     if (row == null) {
       row = new Row(before);
@@ -184,8 +239,10 @@ final class DecisionTable {
             before.prefix(),
             attackMillis,
             clearMillis,
-            ATTACK.wins(attackMillis, clearMillis) ? blockedMillis : NEVER);
+            ATTACK.wins(attackMillis, clearMillis) ? blockedMillis : NEVER,
+            isInherited);
     row.quorums = after;
+    row.raisedMillis = nowMillis;
     if (!after.hasTheLeaderOf(before)) {
       row.ledSinceMillis = nowMillis;
     }
@@ -197,6 +254,7 @@ final class DecisionTable {
     boolean isSmallRenewal =
         after.blocks()
             && before.blocks()
+            && isInherited == before.isInherited()
             && clearMillis == before.clearMillis()
             && nowMillis < finalMillis
             && attackMillis - row.publishedMillis < times.renewalMillis() / 2;

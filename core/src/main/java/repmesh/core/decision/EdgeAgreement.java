@@ -20,8 +20,8 @@ import repmesh.core.table.Salt;
  * a node that                                             does this
  * lacks a quorum that a peer claims, and sees the floor   backs it with a notice, after a moment
  * hears a notice, and sees the floor                      backs it, unless it is beyond doubt
- * hears notices from more seats than can be liars         backs it
- * hears notices from twice as many, and one more          holds the quorum
+ * hears notices that weigh more than liars can            backs it
+ * hears notices that weigh twice as much                  holds the quorum
  * </pre>
  *
  * <p>The first two apply only to a time that makes a difference: to which quorum wins, or to when
@@ -43,10 +43,15 @@ final class EdgeAgreement {
 
   /** One stance. {@code plausible} is the latest claimed quorum that reaches the floor here. */
   private record Side(
-      Topic topic, NoticeTable.Count notices, long held, long plausible, long waiting) {
+      Topic topic,
+      NoticeTable.Count notices,
+      long held,
+      long vouchable,
+      long plausible,
+      long waiting) {
     /** The latest quorum that an honest node may be acting on, or is about to. */
     long known() {
-      return Math.max(Math.max(held, plausible), waiting);
+      return Math.max(Math.max(vouchable, plausible), waiting);
     }
 
     Stance stance() {
@@ -75,33 +80,27 @@ final class EdgeAgreement {
   Quorums carried(Prefix prefix) {
     return new Quorums(
         prefix,
-        heard.count(new Topic(prefix, ATTACK)).carried(),
-        heard.count(new Topic(prefix, CLEAR)).carried(),
+        heard.count(heard.topic(prefix, ATTACK)).carried(),
+        heard.count(heard.topic(prefix, CLEAR)).carried(),
         NEVER);
   }
 
-  /**
-   * The most that another node may have weighed each seat. A first quorum is claimed at once, but
-   * one that follows another may have been counted long before it came to matter.
-   */
-  Scale scaleOthersMayUse(Quorums held, long nowMillis) {
-    long earlierMillis = Math.min(held.attackMillis(), held.clearMillis());
-    return scales.highestSince((held.isEmpty() ? nowMillis : earlierMillis) - WEIGHTS_LAG_MILLIS);
+  /** The most that another node may have weighed each seat, for a quorum that it has just found. */
+  Scale scaleOthersMayUse(long nowMillis) {
+    return scales.highestSince(nowMillis - WEIGHTS_LAG_MILLIS);
   }
 
   /** Whether other nodes could come to back the quorum that leads here. */
   boolean couldCarry(Quorums held, PrefixEvidence evidence, long nowMillis) {
     Stance leader = held.leader();
-    // They judge by what they hold, which lacks that quorum.
-    boolean isFirst = held.millisOf(leader.rival()) == NEVER;
-    Scale scale = scaleOthersMayUse(isFirst ? Quorums.none(held.prefix()) : held, nowMillis);
+    Scale scale = scaleOthersMayUse(nowMillis);
     long millis = evidence.quorumMillis(leader, scale, scales.seats().floor(), NEVER);
     return leader.wins(millis, held.millisOf(leader.rival()));
   }
 
   /** Wants the notices that are due, and returns when to look again. */
   long review(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
-    Scale scale = scaleOthersMayUse(warm.held, nowMillis);
+    Scale scale = scaleOthersMayUse(nowMillis);
     long floor = scales.seats().floor();
     boolean isChallenged =
         warm.held.blocks() && evidence.since(CLEAR, scale, warm.held.attackMillis() + 1) >= floor;
@@ -121,16 +120,20 @@ final class EdgeAgreement {
   }
 
   private Side side(WarmPrefix warm, Stance stance, PrefixEvidence evidence, Scale scale) {
-    var topic = new Topic(warm.prefix, stance);
+    Topic topic = heard.topic(warm.prefix, stance);
     NoticeTable.Count notices = heard.count(topic);
     warm.claim(stance, notices.latest());
     long held = warm.held.millisOf(stance);
     long claimed = warm.claimedMillis(stance);
+    // What this node holds from other seats, it backs only as it would a stranger's claim.
+    long vouchable = warm.held.isInherited() ? NEVER : held;
+    long floor = scales.seats().floor();
     long reached =
-        claimed > held ? evidence.quorumMillis(stance, scale, scales.seats().floor(), held) : NEVER;
-    warm.setOverclaimed(stance, claimed > Math.max(held, reached));
+        claimed > vouchable ? evidence.quorumMillis(stance, scale, floor, vouchable) : NEVER;
+    long plausible = Math.min(claimed, Math.max(vouchable, reached));
+    warm.setOverclaimed(stance, claimed > plausible);
     long waiting = stance == CLEAR ? warm.waitingClearMillis : NEVER;
-    return new Side(topic, notices, held, Math.min(claimed, Math.max(held, reached)), waiting);
+    return new Side(topic, notices, held, vouchable, plausible, waiting);
   }
 
   private long back(

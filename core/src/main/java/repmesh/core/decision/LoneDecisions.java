@@ -2,6 +2,7 @@ package repmesh.core.decision;
 
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -11,7 +12,8 @@ import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
 /**
- * This node's recent blocks and lifts, until more of its peers hold them than can be liars.
+ * This node's recent blocks and lifts, and those that it has inherited, until its peers bear them
+ * out.
  *
  * <p>Nearly all spread within a second. One that does not is shown to the peers, who back it if it
  * reaches the floor. If it does not, it can never spread: it was made in the instant of a change of
@@ -32,12 +34,22 @@ final class LoneDecisions {
   private static final int MOST_CHECKED = 16_000;
 
   private static final class Lone {
+    /** The members at which the same stance leads. */
     final IntSet holders;
+
+    /** Those of them that bear the row out. If it is inherited, that takes its time too. */
+    final IntSet bearers;
+
+    /** Those of the bearers whose own rows are not inherited. */
+    final IntSet vouchers;
+
     final long decidedMillis;
     long deniedMillis = NOT_DUE;
 
     Lone(IntSet holders, long decidedMillis) {
       this.holders = holders;
+      this.bearers = new IntOpenHashSet(holders);
+      this.vouchers = new IntOpenHashSet(holders);
       this.decidedMillis = decidedMillis;
     }
   }
@@ -56,14 +68,14 @@ final class LoneDecisions {
     void withdraw(Prefix prefix, long nowMillis);
   }
 
-  private final long memoryMillis;
+  private final HoldTimes times;
   private final DecisionTable table;
   private final Owner owner;
   private final SaltedMap<Prefix, Lone> lone;
   private int denied;
 
-  LoneDecisions(long memoryMillis, DecisionTable table, Owner owner, Salt salt) {
-    this.memoryMillis = memoryMillis;
+  LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Salt salt) {
+    this.times = times;
     this.table = table;
     this.owner = owner;
     this.lone = new SaltedMap<>(salt);
@@ -84,18 +96,22 @@ final class LoneDecisions {
   }
 
   /** A peer has shown its row. */
-  void compare(int seat, Quorums theirs, Quorums held, int liarsAtMost) {
+  void compare(int seat, Quorums theirs, Quorums held, LaneBars bars, long nowMillis) {
     Lone one = lone.isEmpty() ? null : lone.get(held.prefix());
-    if (one != null && !theirs.hasTheLeaderOf(held)) {
-      one.holders.remove(seat);
-    } else if (one != null && one.holders.add(seat) && one.holders.size() > liarsAtMost) {
-      remove(held.prefix());
+    if (one != null) {
+      boolean holds = theirs.hasTheLeaderOf(held);
+      boolean bears = holds && !(held.isInherited() && times.isAhead(held, theirs, nowMillis));
+      set(one.holders, seat, holds);
+      set(one.bearers, seat, bears);
+      set(one.vouchers, seat, bears && !theirs.isInherited());
+      settle(held.prefix(), one, bars, nowMillis);
     }
   }
 
   /** The peers that were counted are no longer the sample. */
   void forgetHolders() {
-    lone.values().forEach(one -> one.holders.clear());
+    lone.values()
+        .forEach(one -> List.of(one.holders, one.bearers, one.vouchers).forEach(IntSet::clear));
   }
 
   /** Whether one is about to be withdrawn, unless it spreads. */
@@ -105,7 +121,8 @@ final class LoneDecisions {
 
   /** Looks at some of them in turn, and returns those to show to peers. */
   List<Quorums> check(
-      Collection<PeerFeed> feeds, int liarsAtMost, long uptimeMillis, long nowMillis) {
+      Collection<PeerFeed> feeds, LaneBars bars, long uptimeMillis, long nowMillis) {
+    int liarsAtMost = bars.members().liarsAtMost();
     var shown = new ArrayList<Quorums>();
     for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
         left > 0;
@@ -113,19 +130,27 @@ final class LoneDecisions {
       Prefix prefix = lone.firstKey();
       Lone one = lone.getAndMoveToLast(prefix);
       Quorums held = table.get(prefix);
-      if (uptimeMillis - one.decidedMillis > memoryMillis) {
+      if (uptimeMillis - one.decidedMillis > times.rules().memoryMillis()) {
         remove(prefix);
         continue;
       }
+      if (settle(prefix, one, bars, nowMillis)) {
+        continue;
+      }
       int deniers = 0;
+      long denying = 0;
       for (PeerFeed feed : feeds) {
-        deniers += denies(feed, one, held) ? 1 : 0;
+        if (denies(feed, one, held)) {
+          deniers++;
+          denying += bars.wordOf(feed.seat);
+        }
       }
       // In an outage most may never answer. They may hold an older block, but one that a power
       // loss overtook must go before the node is fresh, and not when they are back.
       int enough =
           owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, feeds.size() / 2);
-      boolean isDenied = deniers > enough && !owner.couldCarry(held, nowMillis);
+      boolean isDenied =
+          deniers > enough && denying >= bars.beyondLiars() && !owner.couldCarry(held, nowMillis);
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
@@ -137,6 +162,26 @@ final class LoneDecisions {
       }
     }
     return shown;
+  }
+
+  /** Lets go of the decision if it is borne out, and tells whether it is. */
+  private boolean settle(Prefix prefix, Lone one, LaneBars bars, long nowMillis) {
+    boolean isBorneOut =
+        bars.reach(one.vouchers, bars.beyondLiars())
+            || bars.reach(one.bearers, bars.beyondTheMisled());
+    if (isBorneOut) {
+      remove(prefix);
+      table.setInherited(prefix, false, nowMillis);
+    }
+    return isBorneOut;
+  }
+
+  private static void set(IntSet seats, int seat, boolean isIn) {
+    if (isIn) {
+      seats.add(seat);
+    } else {
+      seats.remove(seat);
+    }
   }
 
   /**

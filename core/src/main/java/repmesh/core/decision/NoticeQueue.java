@@ -27,8 +27,9 @@ final class NoticeQueue {
   long want(Topic topic, long quorumMillis, long nowMillis) {
     Wanted last = recent.get(topic);
     if (last == null || quorumMillis > last.notice.quorumMillis() || hasLapsed(last, nowMillis)) {
-      last =
-          new Wanted(new Notice(topic.prefix(), topic.stance() == ATTACK, quorumMillis), nowMillis);
+      var notice =
+          new Notice(topic.prefix(), topic.stance() == ATTACK, quorumMillis, topic.seats());
+      last = new Wanted(notice, nowMillis);
       recent.putAndMoveToLast(topic, last);
       ready.put(topic, last.notice);
     }

@@ -8,14 +8,18 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import java.util.Objects;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Draws;
 import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
+import repmesh.core.quorum.WeighedTimes;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
+import repmesh.core.trust.Weights;
 
 /**
  * The notices that have been heard: each seat's latest on each topic, and only its newest topics.
@@ -30,8 +34,8 @@ final class NoticeTable {
    * What the notices on one topic come to. Each is the time of a quorum.
    *
    * @param latest the latest that anyone has backed
-   * @param vouched the latest that more seats have backed than can be liars
-   * @param carried the latest that more honest seats have backed than there can be liars
+   * @param vouched the latest that more credibility has backed than liars can have
+   * @param carried the latest that honest seats with that much have backed
    * @param own the latest that this node has backed in its log
    */
   record Count(long latest, long vouched, long carried, long own) {
@@ -64,28 +68,48 @@ final class NoticeTable {
   }
 
   boolean hasAny(Prefix prefix) {
-    return byTopic.containsKey(new Topic(prefix, ATTACK))
-        || byTopic.containsKey(new Topic(prefix, CLEAR));
+    return byTopic.containsKey(topic(prefix, ATTACK)) || byTopic.containsKey(topic(prefix, CLEAR));
   }
 
-  /** Only the seats that count now are heard. */
+  /** Notices that were given under other seats are on other topics. */
+  Topic topic(Prefix prefix, Stance stance) {
+    return new Topic(prefix, stance, scales.seats().digest());
+  }
+
+  /** The prefixes on which enough seats have a notice to be believed, if they weigh enough. */
+  List<Prefix> widelyBacked() {
+    return byTopic.keySet().stream()
+        .filter(topic -> timesOf(topic).size() > scales.seats().liarsAtMost())
+        .map(Topic::prefix)
+        .toList();
+  }
+
+  /** Each seat is heard at what it weighs now. */
   Count count(Topic topic) {
     Int2LongMap bySeats = byTopic.get(topic);
     if (bySeats == null) {
       return Count.NONE;
     }
-    var times = new LongArrayList(bySeats.size());
+    Seats seats = scales.seats();
+    var all = new WeighedTimes();
+    var inFullCredit = new WeighedTimes();
+    long latest = NEVER;
     for (Int2LongMap.Entry notice : bySeats.int2LongEntrySet()) {
-      if (scales.seats().has(notice.getIntKey())) {
-        times.add(notice.getLongValue());
+      if (seats.has(notice.getIntKey())) {
+        int weight = scales.wordOf(notice.getIntKey());
+        latest = Math.max(latest, notice.getLongValue());
+        all.add(notice.getLongValue(), weight);
+        inFullCredit.add(notice.getLongValue(), weight == Weights.FULL ? weight : 0);
       }
     }
-    int liars = scales.seats().liarsAtMost();
+    long beyondLiars = seats.beyondLiarsAmong(seats.liarsAtMost());
+    // With lesser weights liars can have all but 20%, and other nodes may see a point less.
+    long carried =
+        Math.max(
+            inFullCredit.latestWith(beyondLiars + (long) seats.liarsAtMost() * Weights.FULL, NEVER),
+            all.latestWith(2 * beyondLiars + seats.onePoint() / Entry.CERTAIN, NEVER));
     return new Count(
-        Draws.highestBut(0, times, NEVER),
-        Draws.highestBut(liars, times, NEVER),
-        Draws.highestBut(2 * liars, times, NEVER),
-        bySeats.getOrDefault(ownSeat, NEVER));
+        latest, all.latestWith(beyondLiars, NEVER), carried, bySeats.getOrDefault(ownSeat, NEVER));
   }
 
   /** Drops each seat's oldest notices, for as long as their quorums are older than this. */

@@ -110,9 +110,9 @@ final class PeerFeed {
   }
 
   /** A question that is still open is put again as it was, so that a slow answer still counts. */
-  AskChanges ask(long request, int limit, byte[] lone, long uptimeMillis) {
+  AskChanges ask(long request, int limit, byte[] lone, long seats, long uptimeMillis) {
     if (open == null) {
-      open = new AskChanges(request, cursor, limit, lone);
+      open = new AskChanges(request, cursor, limit, lone, seats);
       askedMillis = uptimeMillis;
     }
     sentMillis = uptimeMillis;

@@ -14,10 +14,21 @@ import repmesh.core.log.Prefix;
  * alone. A time that is missing is {@link Stance#NEVER}.
  *
  * @param sinceMillis when the block began, if there is one
+ * @param isInherited whether the quorum that leads was taken under seats that were no longer in
+ *     force, and has not been borne out since. Liars alone may have made it
  */
-public record Quorums(Prefix prefix, long attackMillis, long clearMillis, long sinceMillis) {
+public record Quorums(
+    Prefix prefix, long attackMillis, long clearMillis, long sinceMillis, boolean isInherited) {
   /** The longest prefix and three of the longest numbers. */
   static final int MAX_BYTES = 17 + 3 * 8;
+
+  public Quorums(Prefix prefix, long attackMillis, long clearMillis, long sinceMillis) {
+    this(prefix, attackMillis, clearMillis, sinceMillis, false);
+  }
+
+  Quorums inherited(boolean is) {
+    return new Quorums(prefix, attackMillis, clearMillis, sinceMillis, is);
+  }
 
   static Quorums none(Prefix prefix) {
     return new Quorums(prefix, NEVER, NEVER, NEVER);
@@ -64,6 +75,9 @@ public record Quorums(Prefix prefix, long attackMillis, long clearMillis, long s
           to.number(distance(row.clearMillis, nowMillis));
           to.number(distance(row.sinceMillis, nowMillis));
         });
+    if (rows.stream().anyMatch(Quorums::isInherited)) {
+      rows.forEach(row -> out.flag(row.isInherited));
+    }
     return out.toBytes();
   }
 
@@ -73,9 +87,15 @@ public record Quorums(Prefix prefix, long attackMillis, long clearMillis, long s
         bytes,
         in -> {
           long base = in.number();
-          return in.list(
-              mostRows,
-              _ -> new Quorums(Prefix.read(in), time(in, base), time(in, base), time(in, base)));
+          List<Quorums> rows =
+              in.list(
+                  mostRows,
+                  _ ->
+                      new Quorums(Prefix.read(in), time(in, base), time(in, base), time(in, base)));
+          if (in.remaining() > 0) {
+            rows.replaceAll(row -> row.inherited(in.flag()));
+          }
+          return rows;
         });
   }
 

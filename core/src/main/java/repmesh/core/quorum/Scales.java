@@ -25,6 +25,7 @@ public final class Scales {
   private Seats seats;
   private Weights weights = new Weights(new int[0]);
   private int[] newest = {};
+  private int[] believed = {};
   private Scale current = new Scale(new int[0], 0);
   private long rise;
   private boolean isCurrent;
@@ -92,12 +93,14 @@ public final class Scales {
   public void start(boolean wasAway, long nowMillis) {
     isCurrent = true;
     if (wasAway) {
-      periods.clear();
-      startPeriod(nowMillis);
-      // Others may hold a quorum that a forker helped to make while this node was away.
-      int[] highest = periods.getFirst().highest;
-      forkers.stream().filter(seats::has).forEach(seat -> highest[seat] = Weights.FULL);
+      forgetThePast(nowMillis);
     }
+  }
+
+  /** The tables until now were never those of the mesh. */
+  public void forgetThePast(long nowMillis) {
+    periods.clear();
+    startPeriod(nowMillis);
   }
 
   public void stop() {
@@ -148,6 +151,11 @@ public final class Scales {
     return current;
   }
 
+  /** What a seat's word weighs: its notices, and its answers in the lane. */
+  public int wordOf(int seat) {
+    return seat < believed.length ? believed[seat] : 0;
+  }
+
   /** The most that any node may have counted since then, but for the point by which they differ. */
   public Scale highestSince(long sinceMillis) {
     Period found = null;
@@ -194,14 +202,16 @@ public final class Scales {
 
   private void update() {
     newest = new int[seats.limit()];
+    believed = new int[seats.limit()];
     var lasting = new int[seats.limit()];
     for (Reporter key : seats.roster().seats()) {
       int seat = key.number();
       newest[seat] = hasForked(seat) ? 0 : weights.of(key.seat());
-      lasting[seat] = leftOut.get(seat) ? 0 : Math.min(newest[seat], weights.attested(key.seat()));
+      believed[seat] = Math.min(newest[seat], weights.attested(key.seat()));
       for (Replaced table : replaced) {
-        lasting[seat] = Math.min(lasting[seat], table.weights.of(key.seat()));
+        believed[seat] = Math.min(believed[seat], table.weights.of(key.seat()));
       }
+      lasting[seat] = leftOut.get(seat) ? 0 : believed[seat];
       rise += (long) Math.max(0, lasting[seat] - current.of(seat)) * Entry.CERTAIN;
     }
     current = new Scale(lasting, 0);

@@ -1,7 +1,11 @@
 package repmesh.core.quorum;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -18,6 +22,7 @@ public final class Seats {
   private final int[] siteBySeat;
   private final int count;
   private final int liarsAtMost;
+  private final long digest;
   private final long onePoint;
   private final long floor;
   private final long threshold;
@@ -34,6 +39,9 @@ public final class Seats {
     this.roster = roster;
     count = roster.seatCount();
     liarsAtMost = roster.liarsAtMost();
+    byte[] numbers =
+        ByteWriter.encode(out -> roster.seats().forEach(seat -> out.number(seat.number())));
+    digest = (Hash.of(numbers).a() & ByteReader.MAX_NUMBER) | 1;
     long basisPoints = Math.round(rules.threshold() * 10_000);
     onePoint = bar(100);
     floor = bar(basisPoints - 100);
@@ -52,6 +60,26 @@ public final class Seats {
 
   public int liarsAtMost() {
     return liarsAtMost;
+  }
+
+  /** Of the keys that count. */
+  public BitSet numbers() {
+    var numbers = new BitSet();
+    roster.seats().forEach(seat -> numbers.set(seat.number()));
+    return numbers;
+  }
+
+  /** Names the keys that count, so that a word given under others can be told apart. Never 0. */
+  public long digest() {
+    return digest;
+  }
+
+  /**
+   * The credibility that liars cannot muster in a draw that holds at most so many of their seats.
+   * With all of them in it, that is 20% of the seats. In full credit it takes just one seat more.
+   */
+  public long beyondLiarsAmong(int liars) {
+    return Math.ceilDiv((liars + 1L) * count * Weights.FULL, 5L * (liarsAtMost + 1));
   }
 
   /** False for a guest, and for a key that waits or is retired. */

@@ -164,7 +164,7 @@ public final class Roster {
 
   /** Whether the mesh is so small that any one seat can block anything. */
   public boolean isOneSeatAQuorum() {
-    return seatCount() < 5;
+    return liarsAtMost() == 0;
   }
 
   public int seatCount() {

@@ -170,7 +170,7 @@ public final class Freshness {
    * @param isInformed whether this node has ever caught up, before a restart or since
    */
   public void askChanges(int peer, AskChanges ask, boolean isInformed) {
-    if (!self.mayServe(peer)) {
+    if (!self.mayServe(peer) || lane.isUnderOtherSeats(ask)) {
       return;
     }
     long informedSinceMillis =
@@ -194,7 +194,10 @@ public final class Freshness {
   public void changes(int peer, Changes answer) {
     // The sample of an old roster may hold too many liars.
     // By a time that is behind, new rows would be passed over for good.
-    if (self.isSureOfTheTime() && roster != null && self.roster().hasTheSeatsOf(roster)) {
+    if (self.isSureOfTheTime()
+        && roster != null
+        && self.roster().hasTheSeatsOf(roster)
+        && hasTheWeights()) {
       unlessMalformed(() -> lane.take(peer, answer, self.uptimeMillis(), self.nowMillis()));
     }
   }
@@ -232,7 +235,7 @@ public final class Freshness {
     // A key that was captured since must not be believed by last year's roster.
     boolean hasTheRoster = evidence.headsPolledMillis() >= steadyMillis;
     boolean hasTheOldDecisions = !isAway;
-    if (isInTouch && (hasTheRoster || !isAway)) {
+    if (isInTouch && (hasTheRoster || !isAway) && hasTheWeights()) {
       hasTheOldDecisions = runLane(isAway, now);
     } else {
       laneSample.rest();
@@ -276,6 +279,12 @@ public final class Freshness {
     return condition == Condition.FRESH || (counts && !owesALift())
         ? evidence.talliedMillis()
         : LONG_AGO;
+  }
+
+  /** Members may have lost their credibility while the node was away, and are believed by it. */
+  private boolean hasTheWeights() {
+    return self.uptimeMillis() - currentMillis < AWAY_MILLIS
+        || evidence.credibilityPolledMillis() >= steadyMillis;
   }
 
   private boolean isLateWithItsPeers() {

@@ -219,8 +219,15 @@ public sealed interface Message {
    * Asks for up to {@code limit} decisions that have changed since the cursor.
    *
    * @param lone some decisions of the sender that too few of its peers hold, or no bytes
+   * @param seats the digest of the sender's seats, or 0 for any. A node under others does not
+   *     answer
    */
-  record AskChanges(long request, Cursor cursor, int limit, byte[] lone) implements Message {}
+  record AskChanges(long request, Cursor cursor, int limit, byte[] lone, long seats)
+      implements Message {
+    public AskChanges(long request, Cursor cursor, int limit, byte[] lone) {
+      this(request, cursor, limit, lone, 0);
+    }
+  }
 
   /**
    * Answers an {@link AskChanges}.

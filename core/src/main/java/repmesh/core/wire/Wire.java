@@ -250,12 +250,15 @@ public final class Wire {
               }),
           new Form<>(
               AskChanges.class,
-              in -> new AskChanges(in.fixed64(), readCursor(in), in.integer(), in.bytes()),
+              in ->
+                  new AskChanges(
+                      in.fixed64(), readCursor(in), in.integer(), in.bytes(), in.number()),
               (m, out) -> {
                 out.fixed64(m.request());
                 writeCursor(m.cursor(), out);
                 out.number(m.limit());
                 out.bytes(m.lone());
+                out.number(m.seats());
               }),
           new Form<>(
               AskLastPage.class,

@@ -6,6 +6,7 @@ import static repmesh.core.decision.TestNode.START_MILLIS;
 import static repmesh.core.log.Kind.ATTACK;
 import static repmesh.core.log.Kind.CLEAR;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntUnaryOperator;
@@ -102,7 +103,7 @@ class EdgeAgreementTest {
     weighSeat(20, node -> node == 0 ? Weights.FULL : 0);
     mesh.tell(ATTACK, 0, 21);
     mesh.pass(400);
-    mesh.nodes.forEach(node -> node.reweigh(new int[100]));
+    mesh.nodes.forEach(node -> node.reweigh(withTheFirst19Sunk()));
     mesh.pass(7_000);
     assertThat(mesh.blocking()).isEqualTo(HONEST);
   }
@@ -279,7 +280,9 @@ class EdgeAgreementTest {
     node.tell(CLEAR, PREFIX, 30, 60, START_MILLIS + 1_000);
     node.pass(2_500);
     assertThat(node.engine.takeNotices(10))
-        .contains(new Notice(PREFIX, true, renewal.quorumMillis()));
+        .contains(
+            new Notice(
+                PREFIX, true, renewal.quorumMillis(), node.engine.scales().seats().digest()));
   }
 
   @Test
@@ -325,7 +328,7 @@ class EdgeAgreementTest {
 
   @Test
   void aNodeWhoseWeightsHaveDriftedFarFollowsTheOthers() {
-    mesh.nodes.getFirst().reweigh(new int[100]);
+    mesh.nodes.getFirst().reweigh(withTheFirst19Sunk());
     mesh.pass(60_000);
     mesh.tell(ATTACK, 0, 21);
     mesh.pass(7_000);
@@ -372,6 +375,13 @@ class EdgeAgreementTest {
 
     assertThat(mesh.nodes)
         .allMatch(node -> node.history().indexOf(State.BLOCK) == node.history().size() - 1);
+  }
+
+  /** No more seats than can be liars are ever under full credit. */
+  private static int[] withTheFirst19Sunk() {
+    int[] weights = TestNode.fullWeights(100);
+    Arrays.fill(weights, 0, 19, 0);
+    return weights;
   }
 
   private static void say(TestNode to, int seat, boolean isNotice, long quorumMillis) {

@@ -79,7 +79,7 @@ final class TestNode {
         .ask(
             (seat, ask) -> {
               TestNode peer = peers.apply(seat);
-              if (peer != null) {
+              if (peer != null && !peer.engine.lane().isUnderOtherSeats((AskChanges) ask)) {
                 engine.lane().take(seat, peer.answer((AskChanges) ask), uptimeMillis(), nowMillis);
               }
             },

@@ -28,6 +28,12 @@ class NoticeTest {
     assertThat(encode(notices)).hasSizeLessThan(610);
   }
 
+  @Test
+  void theSeatsOfAListComeBack() {
+    List<Notice> notices = List.of(new Notice(Prefix.v4(0, 24), true, 5, ByteReader.MAX_NUMBER));
+    assertThat(ByteReader.decode(encode(notices), Notice::readAll)).isEqualTo(notices);
+  }
+
   private static Notice notice(int number, long quorumMillis) {
     return new Notice(Prefix.v4(number << 8, 24), number % 2 == 0, quorumMillis);
   }

@@ -23,6 +23,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
+import repmesh.core.trust.Weights;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.Changes;
@@ -54,6 +55,8 @@ class LaneSampleTest {
 
   @BeforeEach
   void start() {
+    int[] weights = IntStream.range(0, ROSTER.seatCount()).map(_ -> Weights.FULL).toArray();
+    engine.reweigh(new Weights(weights), node.wallMillis());
     engine.setFresh(true, node.wallMillis());
     laneSample.restart(sample);
     leastSize = lane.members().size();

@@ -121,7 +121,7 @@ final class Samples {
         new Message.Echo(-4, 1_000, 1),
         new Message.AskLastPage(5_000),
         new Message.LastPage(5_000, 1_000, 1),
-        new Message.AskChanges(-5, new Message.Cursor(7, 300, V4), 9, new byte[] {1, 2, 3}),
+        new Message.AskChanges(-5, new Message.Cursor(7, 300, V4), 9, new byte[] {1, 2, 3}, 77),
         new Message.Changes(-5, new Message.Cursor(7, 301, null), new byte[] {1, 2, 3}, 500, 0),
         new Message.AskSummary(-5, Message.AskSummary.Subject.CREDIBILITY, 6),
         new Message.NodeSummary(-5, new byte[] {1, 2, 3}),

@@ -1,0 +1,29 @@
+package repmesh.core.decision;
+
+import it.unimi.dsi.fastutil.ints.IntSet;
+import repmesh.core.quorum.Sample;
+import repmesh.core.quorum.Scales;
+import repmesh.core.trust.Weights;
+
+/** How much credibility it takes for members of the lane to be believed. */
+record LaneBars(Scales scales, Sample members) {
+  int wordOf(int seat) {
+    return scales.wordOf(seat);
+  }
+
+  /** Members that weigh this much are not all liars. */
+  long beyondLiars() {
+    return scales.seats().beyondLiarsAmong(members.liarsAtMost());
+  }
+
+  /** Nor are they all liars, and the few whom those have misled under other seats. */
+  long beyondTheMisled() {
+    int liars = members.liarsAtMost();
+    return beyondLiars() + (long) Weights.FULL * Math.clamp(members.size() / 2 - liars, 0, liars);
+  }
+
+  boolean reach(IntSet seats, long bar) {
+    return (long) Weights.FULL * seats.size() >= bar
+        && seats.intStream().mapToLong(this::wordOf).sum() >= bar;
+  }
+}

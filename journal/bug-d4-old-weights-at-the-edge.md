@@ -1,0 +1,13 @@
+# D4: discredited liars kept their weight at the edge
+
+**How it showed.** Nine minutes after they sank, 3 liars and one weak honest clear lifted a block. After any restart, old forkers had a certain vote on every prefix.
+
+**Cause.** A claim on a prefix that had a row was judged by the highest weights of 11 minutes. `Scales.start` gave every forker its weight back.
+
+**Fix.** Claims are judged by the highest weights of the last 20 to 35 s, always. The grant is gone, and a node that was away forgets its own past weights as soon as it has its peers'.
+
+**Tests.** `DiscreditedSeatsTest`: `liarsWhoWereSunk*` and `aRestartOfOneNode*`.
+
+**Cost.** A quorum that one node found long ago, on weights that have fallen since, can no longer spread.
+
+**Left.** Those 20 to 35 s. Without them a liar could split the mesh by giving one node its vote and then forking. In that time it can do only what it could have done just before.
