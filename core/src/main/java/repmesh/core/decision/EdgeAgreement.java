@@ -10,6 +10,7 @@ import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
+import repmesh.core.quorum.Seats;
 import repmesh.core.table.Salt;
 
 /**
@@ -93,8 +94,12 @@ final class EdgeAgreement {
   /** Whether other nodes could come to back the quorum that leads here. */
   boolean couldCarry(Quorums held, PrefixEvidence evidence, long nowMillis) {
     Stance leader = held.leader();
-    Scale scale = scaleOthersMayUse(nowMillis);
-    long millis = evidence.quorumMillis(leader, scale, scales.seats().floor(), NEVER);
+    Seats seats = scales.seats();
+    // Nobody hears the claim of a node without a seat, so the seats must get there by themselves.
+    long millis =
+        seats.has(ownSeat)
+            ? evidence.quorumMillis(leader, scaleOthersMayUse(nowMillis), seats.floor(), NEVER)
+            : evidence.quorumMillis(leader, scales.current(), seats.beyondDoubt(), NEVER);
     return leader.wins(millis, held.millisOf(leader.rival()));
   }
 
