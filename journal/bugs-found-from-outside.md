@@ -173,9 +173,7 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
 - **In a slow mesh, a lift by a bare quorum can come 13 to 21 s late at nodes that say `fresh`:** 5 of about 20, with 0.4 to 0.9 s of delay each way and nodes paused. It is the price of waiting for unanswered seats, but the node should say `stale`.
 - **Scaled seed 1509 leaves nodes apart on one block for 10 s** after a cut has healed (`4b6b9dfb`). It passed on `194d8df9`. Not traced.
-- **Three of the 10,000 standard seeds fail on `c7c0201e`.**
-  - 886: one node renews a block by a quorum that no other finds, a second before all lose power. The others then lift it on older clears, and that node does not. Only a change of state is ever checked against the peers.
-  - 7438: in a mesh of 4, a guest blocks alone at 20.97%. Not traced.
+- **Three of the 10,000 standard seeds fail on `c7c0201e`.** [886](bug-d11-lone-renewal.md) and [7438](bug-d12-lone-guest.md) are mended.
   - 2823: six of 80 nodes are slow to say `repaired`. Not traced.
 - **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late at fresh nodes:** after 10.5 to 14 s, with 0.8 to 1.1 s of delay each way or a tenth of the CPU.
   Holders wait longer there, and freshness does not allow for it. Found from outside, on 20 real nodes with the scaled profile.

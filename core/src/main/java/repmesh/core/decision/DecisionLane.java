@@ -106,7 +106,7 @@ public final class DecisionLane {
     this.salt = salt;
     this.random = random;
     this.attestations = new Attestations(times, salt);
-    this.lone = new LoneDecisions(times, table, owner, salt);
+    this.lone = new LoneDecisions(times, table, owner, this::take, salt);
   }
 
   /** Starts from cursor 0 with a new sample, as after a change of the roster. */
@@ -322,6 +322,7 @@ public final class DecisionLane {
   /** This node's row has changed. */
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {
+      lone.leaderChanged(after.prefix());
       IntSet holders = attestations.holdersOf(after);
       if (after.isEmpty() || bars().reach(holders, bars().beyondLiars())) {
         lone.remove(after.prefix());
@@ -344,7 +345,7 @@ public final class DecisionLane {
 
   private void take(PeerFeed feed, Quorums row, long nowMillis) {
     Quorums held = table.get(row.prefix());
-    lone.compare(feed.seat, row, held, bars(), nowMillis);
+    lone.compare(feed.seat, row, held, bars(), uptimeMillis, nowMillis);
     if (attestations.take(feed, row, held, nowMillis)) {
       Quorums attested = attestations.attested(row.prefix(), bars());
       if (attested != null) {

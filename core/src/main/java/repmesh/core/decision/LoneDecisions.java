@@ -1,13 +1,16 @@
 package repmesh.core.decision;
 
 import static repmesh.core.decision.TimerQueue.NOT_DUE;
+import static repmesh.core.evidence.Stance.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.WeighedTimes;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
@@ -19,6 +22,10 @@ import repmesh.core.table.SaltedMap;
  * reaches the floor. If it does not, it can never spread: it was made in the instant of a change of
  * roster, or with a liar's vote that a power loss has taken. Once most peers deny it, it is
  * withdrawn.
+ *
+ * <p>A row that was borne out is in doubt again for as long as members that cannot all be liars
+ * hold the other stance. This node then has a later quorum than they, which spreads or goes in the
+ * same way.
  */
 final class LoneDecisions {
   /** How many are shown with one question. */
@@ -46,6 +53,9 @@ final class LoneDecisions {
     final long decidedMillis;
     long deniedMillis = NOT_DUE;
 
+    /** Whether it is here only for being opposed. The members that hold it are then not known. */
+    boolean wasBorneOut;
+
     Lone(IntSet holders, long decidedMillis) {
       this.holders = holders;
       this.bearers = new IntOpenHashSet(holders);
@@ -68,13 +78,22 @@ final class LoneDecisions {
     void withdraw(Prefix prefix, long nowMillis);
   }
 
+  /** Takes a member's row as if it had just come. */
+  interface Reader {
+    void take(PeerFeed feed, Quorums row, long nowMillis);
+  }
+
   private final HoldTimes times;
   private final DecisionTable table;
   private final Owner owner;
   private final SaltedMap<Prefix, Lone> lone;
+  private final OpposingRows opposing;
+  private final Reader reader;
   private int denied;
 
-  LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Salt salt) {
+  LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Reader reader, Salt salt) {
+    this.reader = reader;
+    this.opposing = new OpposingRows(salt);
     this.times = times;
     this.table = table;
     this.owner = owner;
@@ -95,9 +114,28 @@ final class LoneDecisions {
     denied -= gone != null && gone.deniedMillis != NOT_DUE ? 1 : 0;
   }
 
+  /** Another stance leads here now, or none. */
+  void leaderChanged(Prefix prefix) {
+    opposing.removeAll(prefix);
+  }
+
   /** A peer has shown its row. */
-  void compare(int seat, Quorums theirs, Quorums held, LaneBars bars, long nowMillis) {
+  void compare(
+      int seat, Quorums theirs, Quorums held, LaneBars bars, long uptimeMillis, long nowMillis) {
     Lone one = lone.isEmpty() ? null : lone.get(held.prefix());
+    if (held.isEmpty()
+        || theirs.isEmpty()
+        || theirs.hasTheLeaderOf(held)
+        || times.isAhead(theirs, held, nowMillis)) {
+      opposing.remove(seat, held.prefix());
+    } else {
+      opposing.add(seat, theirs);
+      if (one == null && isOpposed(held.prefix(), bars)) {
+        one = new Lone(new IntOpenHashSet(2), uptimeMillis);
+        one.wasBorneOut = !held.isInherited();
+        lone.put(held.prefix(), one);
+      }
+    }
     if (one != null) {
       boolean holds = theirs.hasTheLeaderOf(held);
       boolean bears = holds && !(held.isInherited() && times.isAhead(held, theirs, nowMillis));
@@ -110,6 +148,7 @@ final class LoneDecisions {
 
   /** The peers that were counted are no longer the sample. */
   void forgetHolders() {
+    opposing.clear();
     lone.values()
         .forEach(one -> List.of(one.holders, one.bearers, one.vouchers).forEach(IntSet::clear));
   }
@@ -125,7 +164,7 @@ final class LoneDecisions {
     int liarsAtMost = bars.members().liarsAtMost();
     var shown = new ArrayList<Quorums>();
     for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
-        left > 0;
+        left > 0 && !lone.isEmpty();
         left--) {
       Prefix prefix = lone.firstKey();
       Lone one = lone.getAndMoveToLast(prefix);
@@ -150,12 +189,21 @@ final class LoneDecisions {
       int enough =
           owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, feeds.size() / 2);
       boolean isDenied =
-          deniers > enough && denying >= bars.beyondLiars() && !owner.couldCarry(held, nowMillis);
+          deniers > enough
+              && denying >= bars.beyondLiars()
+              && !owner.couldCarry(withTheirRival(held, bars), nowMillis);
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
+        Int2ObjectMap<Quorums> outdone = opposing.of(prefix);
         owner.withdraw(prefix, nowMillis);
         remove(prefix);
+        // Members do not send again the rows that made no difference until now.
+        for (PeerFeed feed : feeds) {
+          if (outdone.containsKey(feed.seat)) {
+            reader.take(feed, outdone.get(feed.seat), nowMillis);
+          }
+        }
       } else if (uptimeMillis - one.decidedMillis >= SHOW_AFTER_MILLIS
           && shown.size() < MOST_SHOWN) {
         shown.add(held);
@@ -164,16 +212,39 @@ final class LoneDecisions {
     return shown;
   }
 
-  /** Lets go of the decision if it is borne out, and tells whether it is. */
+  /** Lets go of the decision if it is borne out and unopposed, and tells whether it has. */
   private boolean settle(Prefix prefix, Lone one, LaneBars bars, long nowMillis) {
     boolean isBorneOut =
-        bars.reach(one.vouchers, bars.beyondLiars())
+        one.wasBorneOut
+            || bars.reach(one.vouchers, bars.beyondLiars())
             || bars.reach(one.bearers, bars.beyondTheMisled());
-    if (isBorneOut) {
-      remove(prefix);
-      table.setInherited(prefix, false, nowMillis);
+    if (!isBorneOut) {
+      return false;
     }
-    return isBorneOut;
+    one.wasBorneOut = true;
+    table.setInherited(prefix, false, nowMillis);
+    if (!isOpposed(prefix, bars)) {
+      remove(prefix);
+    }
+    return !has(prefix);
+  }
+
+  /** To spread, the quorum must outdo the one that its opponents hold, which this node may lack. */
+  private Quorums withTheirRival(Quorums held, LaneBars bars) {
+    var theirs = new WeighedTimes();
+    opposing
+        .of(held.prefix())
+        .forEach((seat, row) -> theirs.add(row.leadingMillis(), bars.wordOf(seat)));
+    long rivalMillis =
+        Math.max(
+            held.millisOf(held.leader().rival()), theirs.latestWith(bars.beyondLiars(), NEVER));
+    return held.blocks()
+        ? new Quorums(held.prefix(), held.attackMillis(), rivalMillis, held.sinceMillis())
+        : new Quorums(held.prefix(), rivalMillis, held.clearMillis(), NEVER);
+  }
+
+  private boolean isOpposed(Prefix prefix, LaneBars bars) {
+    return bars.reach(opposing.of(prefix).keySet(), bars.beyondLiars());
   }
 
   private static void set(IntSet seats, int seat, boolean isIn) {
@@ -190,6 +261,11 @@ final class LoneDecisions {
    */
   private boolean denies(PeerFeed feed, Lone one, Quorums held) {
     PeerFeed.Progress progress = feed.progress();
+    if (one.wasBorneOut) {
+      return progress.currentMillis() >= one.decidedMillis
+          && feed.informedSinceMillis() <= held.leadingMillis()
+          && opposing.of(held.prefix()).containsKey(feed.seat);
+    }
     return (owner.tallies() ? progress.readMillis() : progress.currentMillis()) >= one.decidedMillis
         && feed.informedSinceMillis() <= held.leadingMillis()
         && !one.holders.contains(feed.seat);
