@@ -472,6 +472,10 @@ public final class DecisionEngine implements Evidence, Demand {
     }
     Scale othersMayUse = agreement.scaleOthersMayUse(nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
+    warm.renewalRise =
+        warm.held.blocks()
+            ? scales.rise() + ownTally.renewalShortfall(warm.held, verdicts)
+            : Long.MAX_VALUE;
     return Math.min(
         Math.min(dueMillis, reviewContest(warm, nowMillis)),
         Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));

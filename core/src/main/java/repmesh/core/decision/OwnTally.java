@@ -151,6 +151,11 @@ final class OwnTally {
     return Math.max(1, shortfall);
   }
 
+  /** How much more it takes, at least, for a newer quorum than the one that blocks. */
+  long renewalShortfall(Quorums held, PrefixEvidence evidence) {
+    return Math.max(1, bar() - evidence.since(ATTACK, scales.current(), held.attackMillis() + 1));
+  }
+
   private static long lookAgainMillis(long askedMillis, long nowMillis) {
     return nowMillis + 1 + (nowMillis - askedMillis) / LOOK_AGAIN_DIVISOR;
   }

@@ -230,7 +230,7 @@ final class ReviewQueue {
         && Math.abs(nowMillis - riseCheckedMillis) >= RISE_CHECK_MILLIS) {
       checkedRise = scales.rise();
       riseCheckedMillis = nowMillis;
-      reviewThose(warm -> checkedRise >= warm.dueRise, nowMillis);
+      warmPrefixes.values().forEach(warm -> noteRise(warm, nowMillis));
     }
   }
 
@@ -261,6 +261,16 @@ final class ReviewQueue {
       timers.schedule(warm, Math.clamp(dueMillis, nowMillis + 1, coldMillis));
     }
     return work;
+  }
+
+  private void noteRise(WarmPrefix warm, long nowMillis) {
+    if (checkedRise >= warm.dueRise) {
+      timers.hasten(warm, nowMillis);
+    } else if (checkedRise >= warm.renewalRise && warm.held.blocks()) {
+      // As for a verdict. Nearly every busy block is that close to a newer quorum.
+      timers.hasten(
+          warm, Math.max(nowMillis, times.recountMillis(warm.held.attackMillis(), nowMillis)));
+    }
   }
 
   /** With what forkers may have told others, they may have begun to contest a block. */

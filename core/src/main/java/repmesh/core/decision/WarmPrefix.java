@@ -19,6 +19,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
   long dueRise;
 
+  /** The rise at which a block could have a newer quorum, with no new verdict. */
+  long renewalRise = Long.MAX_VALUE;
+
   /** Since when clears have overtaken the block at the floor, as they may have at any node. */
   long challengedMillis = NOT_DUE;
 
