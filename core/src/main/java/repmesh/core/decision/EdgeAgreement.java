@@ -66,7 +66,7 @@ final class EdgeAgreement {
     this.scales = scales;
     this.ownTally = ownTally;
     this.heard = new NoticeTable(ownSeat, scales, salt);
-    this.own = new NoticeQueue(salt);
+    this.own = new NoticeQueue(heard::mostForASeat, salt);
   }
 
   NoticeTable heard() {

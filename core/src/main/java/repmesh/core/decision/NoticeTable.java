@@ -28,7 +28,7 @@ final class NoticeTable {
   /** Shared equally by the seats. */
   private static final int MOST_NOTICES = 1 << 19;
 
-  private static final int LEAST_FOR_A_SEAT = 128;
+  private static final int LEAST_FOR_A_SEAT = 2_048;
 
   /**
    * What the notices on one topic come to. Each is the time of a quorum.
@@ -61,10 +61,15 @@ final class NoticeTable {
     times.mergeLong(seat, quorumMillis, Math::max);
     SaltedSet<Topic> topics = bySeat.computeIfAbsent(seat, _ -> new SaltedSet<>(salt));
     topics.addAndMoveToLast(topic);
-    if (topics.size() > Math.max(LEAST_FOR_A_SEAT, MOST_NOTICES / scales.seats().count())) {
+    if (topics.size() > mostForASeat()) {
       forget(seat, topics.removeFirst());
     }
     return times.size();
+  }
+
+  /** How many topics of one seat every node holds. */
+  int mostForASeat() {
+    return Math.max(LEAST_FOR_A_SEAT, MOST_NOTICES / scales.seats().count());
   }
 
   boolean hasAny(Prefix prefix) {
