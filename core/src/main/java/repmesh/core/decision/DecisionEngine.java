@@ -472,6 +472,8 @@ public final class DecisionEngine implements Evidence, Demand {
     }
     Scale othersMayUse = agreement.scaleOthersMayUse(nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
+    warm.quorumRise =
+        scales.rise() + (warm.held.blocks() ? 0 : ownTally.quorumShortfall(warm.held, verdicts));
     warm.renewalRise =
         warm.held.blocks()
             ? scales.rise() + ownTally.renewalShortfall(warm.held, verdicts)

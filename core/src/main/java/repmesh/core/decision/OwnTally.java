@@ -151,6 +151,14 @@ final class OwnTally {
     return Math.max(1, shortfall);
   }
 
+  /** The same for a quorum by this node's own tally, of a stance that does not lead. */
+  long quorumShortfall(Quorums held, PrefixEvidence evidence) {
+    long afterMillis = Math.max(NEVER, held.clearMillis() - 1);
+    long attack = peak(ATTACK, evidence, scales.current(), bar(), afterMillis);
+    long clear = held.leads(CLEAR) ? 0 : peak(CLEAR, evidence, scales.current(), bar(), NEVER);
+    return Math.max(1, bar() - Math.max(attack, clear));
+  }
+
   /** How much more it takes, at least, for a newer quorum than the one that blocks. */
   long renewalShortfall(Quorums held, PrefixEvidence evidence) {
     return Math.max(1, bar() - evidence.since(ATTACK, scales.current(), held.attackMillis() + 1));

@@ -59,6 +59,7 @@ final class ReviewQueue {
   private final SaltedMap<Prefix, WarmPrefix> waitingLifts;
   private final TimerQueue<WarmPrefix> timers = new TimerQueue<>();
   private final Int2LongMap paidUntilMillis = new Int2LongOpenHashMap();
+  private final Int2LongMap votesPaidUntilMillis = new Int2LongOpenHashMap();
   private long dueWorkLeft;
   private long urgentWorkLeft = WORK_PER_TICK;
   private long checkedRise;
@@ -100,19 +101,23 @@ final class ReviewQueue {
       }
       return null;
     }
-    WarmPrefix warm = open(prefix, nowMillis);
     if (!scales.isCurrent()) {
-      return warm;
+      return open(prefix, nowMillis);
+    }
+    boolean isNew = find(prefix) == null;
+    WarmPrefix warm = open(prefix, nowMillis + times.rules().memoryMillis());
+    if (isNew && (warm.held.leads(stance) || warm.held.blocks())) {
+      timers.hasten(warm, nowMillis);
     }
     if (!warm.held.leads(stance)) {
       // The verdicts that brought the bound this far were not taken off the shortfall.
-      boolean wasCold = bound - confidence < scales.leastBound();
+      boolean wasCold = isNew || bound - confidence < scales.leastBound();
       long most = scales.seats().has(seat) ? (long) Weights.FULL * confidence : 0;
       warm.dueRise = wasCold ? 0 : warm.dueRise - most;
-      if (scales.rise() >= warm.dueRise && stance == ATTACK) {
-        mayBlock.putIfAbsent(prefix, warm);
-      } else if (scales.rise() >= warm.dueRise) {
-        reviewSoon(warm, nowMillis);
+      long byBound = scales.rise() + scales.seats().threshold() - (long) Weights.FULL * bound;
+      warm.quorumRise = Math.min(warm.quorumRise - most, wasCold ? byBound : Long.MAX_VALUE);
+      if (scales.rise() >= warm.dueRise) {
+        reviewOrPutOff(warm, stance, seat, isNew, nowMillis);
       }
     } else if (stance == CLEAR || warm.challengedMillis != NOT_DUE) {
       reviewSoon(warm, nowMillis);
@@ -121,6 +126,27 @@ final class ReviewQueue {
       timers.hasten(warm, Math.max(recountMillis, nowMillis + BATCH_MILLIS));
     }
     return warm;
+  }
+
+  /**
+   * Liars can hold any number of prefixes just under the floor, and each repeat looks as if it had
+   * crossed. Short of a quorum, or of a contest, the review is therefore out of that seat's share.
+   * It would only answer a claim, and one that is true is made again.
+   */
+  private void reviewOrPutOff(
+      WarmPrefix warm, Stance stance, int seat, boolean isNew, long nowMillis) {
+    warm.isPutOff =
+        scales.rise() < warm.quorumRise
+            && (stance == ATTACK || warm.held.attackMillis() == NEVER)
+            && !(scales.seats().has(seat) && mayPrompt(votesPaidUntilMillis, seat, nowMillis));
+    if (warm.isPutOff) {
+      return;
+    }
+    if (stance == ATTACK) {
+      mayBlock.putIfAbsent(warm.prefix, warm);
+    } else {
+      timers.hasten(warm, isNew ? nowMillis : nowMillis + BATCH_MILLIS);
+    }
   }
 
   /** A page has been counted. Its verdicts may block, so those reviews are not put off. */
@@ -247,6 +273,7 @@ final class ReviewQueue {
   long review(WarmPrefix warm, long nowMillis) {
     PrefixEvidence verdicts = evidence.read(warm.prefix, nowMillis);
     long work = REVIEW_WORK + verdicts.size();
+    warm.isPutOff = false;
     long dueMillis = reviewer.review(warm, verdicts, nowMillis);
     if (scales.isCurrent() && warm.waitingClearMillis != NEVER) {
       waitingLifts.put(warm.prefix, warm);
@@ -264,7 +291,7 @@ final class ReviewQueue {
   }
 
   private void noteRise(WarmPrefix warm, long nowMillis) {
-    if (checkedRise >= warm.dueRise) {
+    if (checkedRise >= (warm.isPutOff ? warm.quorumRise : warm.dueRise)) {
       timers.hasten(warm, nowMillis);
     } else if (checkedRise >= warm.renewalRise && warm.held.blocks()) {
       // As for a verdict. Nearly every busy block is that close to a newer quorum.
@@ -299,6 +326,10 @@ final class ReviewQueue {
 
   /** The seats share a thousand reviews a second that are made on their word alone. */
   private boolean mayPrompt(int seat, long nowMillis) {
+    return mayPrompt(paidUntilMillis, seat, nowMillis);
+  }
+
+  private boolean mayPrompt(Int2LongMap paidUntilMillis, int seat, long nowMillis) {
     long paidMillis = Math.max(paidUntilMillis.get(seat), nowMillis);
     if (paidMillis > nowMillis + BURST_MILLIS) {
       return false;
@@ -307,12 +338,12 @@ final class ReviewQueue {
     return true;
   }
 
-  private WarmPrefix open(Prefix prefix, long nowMillis) {
+  private WarmPrefix open(Prefix prefix, long firstReviewMillis) {
     WarmPrefix warm = warmPrefixes.get(prefix);
     if (warm == null) {
       warm = new WarmPrefix(table.get(prefix), times.rules().lifeMillis());
       warmPrefixes.put(prefix, warm);
-      timers.schedule(warm, nowMillis);
+      timers.schedule(warm, firstReviewMillis);
     }
     return warm;
   }

@@ -19,6 +19,12 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** The {@link Scales#rise} at which the outcome could change. Each verdict lowers it. */
   long dueRise;
 
+  /** The same for a quorum by this node's own tally, which needs more than the floor. */
+  long quorumRise = Long.MAX_VALUE;
+
+  /** Whether it waits for {@link #quorumRise}, or for a seat that has not used up its reviews. */
+  boolean isPutOff;
+
   /** The rise at which a block could have a newer quorum, with no new verdict. */
   long renewalRise = Long.MAX_VALUE;
 
