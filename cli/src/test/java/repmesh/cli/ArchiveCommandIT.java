@@ -7,7 +7,9 @@ import static repmesh.cli.Run.repmesh;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +61,17 @@ class ArchiveCommandIT {
     Path config = MESH.cluster().folder().config(name);
     assertThat(repmesh("archive", "move", archive, "--config", config).succeeds().out())
         .startsWith("Moved 0 pages");
+    assertThat(
+            repmesh("archive", "move", archive, "--config", config, "--older-than-days=0")
+                .succeeds()
+                .out())
+        .startsWith("Moved 0 pages");
+    try (var files = Files.walk(data)) {
+      for (Path volume :
+          files.filter(it -> it.toString().contains("/vault/" + AUTHOR + "/")).toList()) {
+        Files.setLastModifiedTime(volume, FileTime.from(Instant.now().minusSeconds(7_200)));
+      }
+    }
     assertThat(
             repmesh("archive", "move", archive, "--config", config, "--older-than-days=0", "--json")
                 .succeeds()

@@ -40,7 +40,8 @@ public final class ArchiveCommand {
               names = "--older-than-days",
               defaultValue = "30",
               paramLabel = "DAYS",
-              description = "Leave what was stored more recently. Default: ${DEFAULT-VALUE}.")
+              description =
+                  "Leave what was stored more recently, and always the last hour. Default: ${DEFAULT-VALUE}.")
           int days,
       @Mixin RunningNode node,
       @Mixin Result result)

@@ -184,7 +184,11 @@ public final class Author {
         recovery != null
             ? "too few nodes have answered for this node to find the end of its log"
             : "too few nodes are within reach to store a page";
-    outbox.removeIf(post -> post.expire(now, reason));
+    String keyedReason =
+        recovery != null || keys.isComplete()
+            ? reason
+            : "this node is still reading back its log, to learn which keys it has logged";
+    outbox.removeIf(post -> post.expire(now, post.key() == null ? reason : keyedReason));
     withdrawConfirmations();
     acknowledgements.tick();
     if (recovery != null) {
@@ -386,6 +390,8 @@ public final class Author {
   private void publish(Drafting held, SealedHeader seal) {
     isSealing = false;
     drafting = null;
+    // Attempts order the drafts of one page. Counted over a whole run, they would overflow.
+    attempt = 0;
     self.queueing().observe(self.uptimeMillis() - held.sinceMillis());
     last = held.draft().header();
     Page page = held.draft().page().withSignature(seal.seal());

@@ -1,13 +1,17 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import repmesh.core.host.Self;
 import repmesh.core.log.Body;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
+import repmesh.core.log.SealedHeader;
 import repmesh.core.shelf.Vault;
 import repmesh.core.table.Salt;
 
@@ -18,7 +22,16 @@ import repmesh.core.table.Salt;
  */
 final class RequestKeys {
   private static final int MAX_KEYS = 250_000;
+
+  /** Of the time in which the node wrote. A retry waits for as long as the node is down. */
   private static final long READ_BACK_MILLIS = 3_600_000;
+
+  /** The most that the pause before one page counts for. */
+  private static final long LONGEST_PAUSE_MILLIS = 10_000;
+
+  /** How long seats that do not answer are waited for, if all the others lack a page. */
+  private static final long SILENT_SEATS_MILLIS = 3_600_000;
+
   private static final int PAGES_PER_STEP = 256;
 
   /** A source that takes longer over a step is left for the next, until all have proved slow. */
@@ -44,6 +57,21 @@ final class RequestKeys {
 
   private long unreadStampMillis;
   private long unreadNextSeq;
+  private long readBackMillis;
+
+  /**
+   * The seats that lack the page {@link #wanted}, and have given what they have of those before.
+   */
+  private final IntSet lacking = new IntOpenHashSet();
+
+  private long wanted;
+  private long lackedSinceMillis;
+
+  /**
+   * Pages from this one on that are not here are nowhere, so no retry could be in the log twice.
+   */
+  private long lostFrom = Long.MAX_VALUE;
+
   private int attempt;
   private boolean fetching;
   private long patienceMillis = FIRST_PATIENCE_MILLIS;
@@ -141,9 +169,14 @@ final class RequestKeys {
   private void readSomePages() {
     for (int step = 0; step < PAGES_PER_STEP && unread > 0; step++) {
       Page page = vault.get(self.number(), unread);
-      if (unreadStampMillis < self.nowMillis() - READ_BACK_MILLIS || pageByKey.size() >= MAX_KEYS) {
+      if (readBackMillis >= READ_BACK_MILLIS
+          || pageByKey.size() >= MAX_KEYS
+          || (page == null && vault.isArchived(self.number(), unread))) {
         unread = 0;
       } else if (page == null && witnessesFailed && unreadHasNoEntries()) {
+        unread--;
+      } else if (page == null && unread >= lostFrom) {
+        readBackMillis += LONGEST_PAUSE_MILLIS / 10;
         unread--;
       } else if (page == null) {
         fetchUpTo(unread);
@@ -157,6 +190,8 @@ final class RequestKeys {
         }
         unread = page.header().firstSeq() == 1 ? 0 : unread - 1;
         unreadStampMillis = page.header().previousStampMillis();
+        readBackMillis +=
+            Math.min(LONGEST_PAUSE_MILLIS, page.header().stampMillis() - unreadStampMillis);
         unreadNextSeq = page.header().firstSeq();
       }
     }
@@ -174,15 +209,14 @@ final class RequestKeys {
       return;
     }
     fetching = true;
-    long from =
-        Math.min(
-            number, vault.firstMissing(self.number(), Math.max(1, number - PAGES_PER_STEP + 1)));
+    long gap = vault.firstMissing(self.number(), Math.max(1, number - PAGES_PER_STEP + 1));
+    // Pages after an older gap can fill every answer, so a step that is stuck starts at its own
+    // gap.
+    SealedHeader before = witnessesFailed ? vault.before(self.number(), number) : null;
+    long from = Math.min(number, Math.max(gap, before == null ? 0 : before.header().number() + 1));
     long askedMillis = self.uptimeMillis();
-    fetcher.pages(
-        fetcher.source(self.number(), attempt),
-        self.number(),
-        from,
-        (int) (number - from + 1),
+    int source = fetcher.source(self.number(), attempt);
+    Consumer<List<Page>> take =
         pages -> {
           fetching = false;
           List<Page> gained =
@@ -194,7 +228,37 @@ final class RequestKeys {
           if (!pages.isEmpty()) {
             readBack();
           }
-        });
+        };
+    fetcher.pages(
+        source,
+        self.number(),
+        from,
+        (int) (number - from + 1),
+        pages -> {
+          if (number == unread) {
+            noteAnswer(source, from, pages);
+          }
+          take.accept(pages);
+        },
+        () -> take.accept(List.of()));
+  }
+
+  private void noteAnswer(int source, long from, List<Page> pages) {
+    if (wanted != unread) {
+      wanted = unread;
+      lacking.clear();
+      lackedSinceMillis = self.uptimeMillis();
+    }
+    if (!Vault.isFull(pages) && pages.stream().noneMatch(it -> it.header().number() == unread)) {
+      lacking.add(source);
+    }
+    int seats = self.roster().seatCount();
+    long denials =
+        self.roster().seats().stream().filter(it -> lacking.contains(it.number())).count();
+    boolean hasWaited = self.uptimeMillis() - lackedSinceMillis > SILENT_SEATS_MILLIS;
+    if (denials == seats || (hasWaited && denials > seats / 2 + self.roster().liarsAtMost())) {
+      lostFrom = from;
+    }
   }
 
   /**

@@ -52,6 +52,26 @@ class AuthorTest {
     assertThat(node.vault.has(0, 1)).isTrue();
   }
 
+  @Test
+  void attemptsAreCountedForEachPageSoThatTheyNeverOverflow() {
+    for (; node.uptimeMillis < 60_000; node.uptimeMillis += 500) {
+      probes.tick();
+    }
+    Author author = author();
+    long incarnation = author.recovery().orElseThrow().incarnation();
+    IntStream.range(0, SEATS)
+        .forEach(seat -> author.tail(seat, new Tail(incarnation, 1, null, null, null)));
+    author.tick();
+
+    for (int page = 1; page <= 2; page++, node.uptimeMillis += 1_000) {
+      author.poll();
+      var held = new Held(page, incarnation, 1);
+      IntStream.range(0, SEATS).forEach(seat -> author.held(seat, held));
+
+      assertThat(node.vault.has(0, page)).isTrue();
+    }
+  }
+
   private boolean isWitness(int seat) {
     Cells groups = node.self.directory().witnessGroups();
     return IntStream.range(0, groups.count()).anyMatch(cell -> groups.witness(cell, 0) == seat);

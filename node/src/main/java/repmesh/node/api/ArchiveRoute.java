@@ -21,6 +21,9 @@ final class ArchiveRoute {
   private static final String AGE = "older_than_seconds";
   private static final double MAX_AGE_SECONDS = 1e10;
 
+  /** An author that restarts reads back this much of its log, from its witnesses if need be. */
+  private static final long LEAST_AGE_SECONDS = 3_600;
+
   private final Api.Archiver archiver;
   private final Executor apiThread;
   private boolean running;
@@ -46,7 +49,7 @@ final class ArchiveRoute {
     }
     running = true;
     return CompletableFuture.supplyAsync(
-            () -> archive(folder, Duration.ofSeconds((long) seconds)),
+            () -> archive(folder, Duration.ofSeconds(Math.max(LEAST_AGE_SECONDS, (long) seconds))),
             Thread.ofPlatform().name("archive").daemon()::start)
         .whenCompleteAsync((_, _) -> running = false, apiThread);
   }
