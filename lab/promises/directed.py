@@ -148,6 +148,9 @@ class Directed(Play):
     # ---- archives
 
     async def archive(self, node):
+        long_ago = time.time() - 7200  # a node never archives the last hour
+        for volume in (node.folder / "data").glob("store-*/vault/*/*.full"):
+            os.utime(volume, (long_ago, long_ago))
         moved = await self.repmesh("archive", "move", node.folder / "archive", "--older-than-days=0", "--json", *self.at(node))
         return json.loads(moved.splitlines()[-1])["pages"]
 

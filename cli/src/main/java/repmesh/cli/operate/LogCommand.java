@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -12,6 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import repmesh.cli.client.NodeClient;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Progress;
 import repmesh.cli.print.Result;
@@ -31,6 +34,8 @@ import tools.jackson.databind.JsonNode;
 public final class LogCommand implements Callable<Integer> {
   private static final int BATCH = 10_000;
   private static final String ROW = "%-10s  %-14s  %-10s  %-10s  %s%n";
+
+  private static final Pattern STOPPED_AT = Pattern.compile("entry ([0-9]{1,18})");
 
   @Spec private CommandSpec command;
 
@@ -62,6 +67,9 @@ public final class LogCommand implements Callable<Integer> {
 
   @Mixin private RunningNode node;
   @Mixin private Result result;
+
+  /** Whether the last batch ended before an entry that the node could not give. */
+  private boolean isCutShort;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -113,7 +121,7 @@ public final class LogCommand implements Callable<Integer> {
         }
         out.flush();
         progress.at(shown, Math.clamp(lastSeq - first + 1, shown, most));
-        if (shown == most || (first + shown > lastSeq && lastSeq > 0)) {
+        if (shown == most || (first + shown > lastSeq && lastSeq > 0 && !isCutShort)) {
           break;
         }
         entries = read(id, first + shown, most - shown);
@@ -122,7 +130,24 @@ public final class LogCommand implements Callable<Integer> {
     out.printf(result.isJson() ? "]}%n" : "");
   }
 
+  /** A liar can seal entries that nobody stores. Those before them are still shown. */
   private JsonNode read(String id, long from, long most) throws IOException, InterruptedException {
+    isCutShort = false;
+    try {
+      return fetch(id, from, most);
+    } catch (NodeClient.Refusal refusal) {
+      Matcher entry = STOPPED_AT.matcher(String.valueOf(refusal.getMessage()));
+      long before =
+          refusal.status() == 503 && entry.find() ? Long.parseLong(entry.group(1)) - from : 0;
+      if (before <= 0) {
+        throw refusal;
+      }
+      isCutShort = true;
+      return fetch(id, from, Math.min(most, before));
+    }
+  }
+
+  private JsonNode fetch(String id, long from, long most) throws IOException, InterruptedException {
     return node.getJson(
             "/v1/logs/%s?from=%d&limit=%d&local=%s"
                 .formatted(id, from, Math.min(most, BATCH), local))

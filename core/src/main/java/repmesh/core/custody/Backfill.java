@@ -89,7 +89,7 @@ final class Backfill {
     this.vault = vault;
     this.fetcher = fetcher;
     this.budget = budget;
-    this.intake = Intake.ofRepairs(self);
+    this.intake = Intake.ofRepairs(self, vault);
   }
 
   void add(MissingRange range) {
@@ -270,7 +270,9 @@ final class Backfill {
   private boolean admits(Limit limit, Page page) {
     return switch (limit) {
       case NONE -> page.isWellFormed();
-      case HISTORY -> intake.admits(page) || (budget.admits(page) && page.isWellFormed());
+      case HISTORY ->
+          intake.admits(page)
+              || (!vault.opensAVolume(page.header()) && budget.admits(page) && page.isWellFormed());
       case INTAKE -> intake.admits(page);
     };
   }

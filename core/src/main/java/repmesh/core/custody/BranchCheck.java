@@ -62,7 +62,7 @@ final class BranchCheck {
     this.vault = vault;
     this.fetcher = fetcher;
     this.hasForked = hasForked;
-    this.intake = Intake.ofRepairs(self);
+    this.intake = Intake.ofRepairs(self, vault);
     this.log = log;
     byte[] saved = self.disk().load(name());
     this.from =

@@ -180,7 +180,9 @@ final class EntryPoll {
               && !answer.pages().isEmpty()
               && answer.pages().getFirst().header().firstSeq() > seq;
         };
-    return says.test(self.number()) || witnesses.areMost(says) || witnesses.outnumberLiars(says);
+    return says.test(self.number())
+        || witnesses.areMost(says)
+        || asked.intStream().filter(says).count() > self.roster().liarsAtMost();
   }
 
   private boolean showsBeyond(long seq) {

@@ -70,6 +70,23 @@ final class LogCopies {
     return vouchedUpTo;
   }
 
+  /** The highest page up to which the witnesses prove that they have archived the log, or 0. */
+  long archivedUpTo() {
+    var witnesses = new LogWitnesses(directory, author.number(), false);
+    return witnesses
+        .seats()
+        .intStream()
+        .mapToLong(this::archivedBy)
+        .filter(upTo -> upTo > 0 && witnesses.prove(seat -> archivedBy(seat) >= upTo))
+        .max()
+        .orElse(0);
+  }
+
+  private long archivedBy(int seat) {
+    Holding holding = holdings.get(seat);
+    return holding == null ? 0 : Math.min(holding.first() - 1, holding.gapFreeUpTo());
+  }
+
   /** The highest page up to which that many others have the log without a gap. */
   long heldUpTo(int holders) {
     return holders > gapFree.length ? 0 : gapFree[gapFree.length - holders];

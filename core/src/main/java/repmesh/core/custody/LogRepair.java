@@ -315,6 +315,7 @@ final class LogRepair {
     ranges.clear();
     refusesPages = false;
     copies = found;
+    vault.noteArchived(log, found.archivedUpTo());
     polledUpTo = upTo;
     if (found.enoughAnswered()) {
       checkEnd(found, heardThen);

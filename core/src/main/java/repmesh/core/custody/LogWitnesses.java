@@ -34,13 +34,9 @@ final class LogWitnesses {
     return 2 * count(among) > seats.size();
   }
 
-  boolean outnumberLiars(IntPredicate among) {
-    return count(among) > liars;
-  }
-
   /** Whether their word stands against any other. Above 80 seats they are too few for that. */
   boolean prove(IntPredicate among) {
-    return areMost(among) && outnumberLiars(among);
+    return areMost(among) && count(among) > liars;
   }
 
   private long count(IntPredicate among) {

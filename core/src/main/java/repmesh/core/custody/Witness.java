@@ -106,7 +106,7 @@ public final class Witness {
     this.fetcher = fetcher;
     this.forkCheck = forkCheck;
     this.onSealed = onSealed;
-    this.intake = Intake.ofNewPages(self);
+    this.intake = Intake.ofNewPages(self, vault);
   }
 
   /** A blank disk has lost the proofs of forks. Until they are back, any author may be barred. */

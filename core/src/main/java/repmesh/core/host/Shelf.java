@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Numbers are from 1 and below 2^48. A liar chooses its own, so a jump must cost no space.
  */
 public interface Shelf {
+  /** A real disk keeps each stretch of so many page numbers in one file. */
+  int VOLUME_PAGES = 4_096;
+
   /** Stores a page, in place of any with that number. */
   void put(int reporter, long number, byte[] page);
 

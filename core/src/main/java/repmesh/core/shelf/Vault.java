@@ -25,6 +25,8 @@ public final class Vault {
   private static final int MAX_RUN_BYTES = 256 << 10;
 
   private final Shelf shelf;
+  private final @Nullable Disk disk;
+  private final Int2LongMap archivedElsewhere = new Int2LongOpenHashMap();
   private final Int2LongMap firstMissingAtStart = new Int2LongOpenHashMap();
   private final Int2LongMap doubtedFrom = new Int2LongOpenHashMap();
 
@@ -34,11 +36,13 @@ public final class Vault {
   private long bytesRead;
 
   public Vault(Disk disk) {
-    this(disk.vault());
+    this.shelf = disk.vault();
+    this.disk = disk;
   }
 
   public Vault(Shelf shelf) {
     this.shelf = shelf;
+    this.disk = null;
   }
 
   public void put(Page page) {
@@ -115,6 +119,16 @@ public final class Vault {
     return low;
   }
 
+  /** Whether the page would take a file of its own, being far from all others of its log. */
+  public boolean opensAVolume(Header page) {
+    if (page.number() == 1 || has(page.reporter(), page.number() - 1)) {
+      return false;
+    }
+    long first = (page.number() - 1) / Shelf.VOLUME_PAGES * Shelf.VOLUME_PAGES + 1;
+    long held = ceiling(page.reporter(), first);
+    return held == 0 || held >= first + Shelf.VOLUME_PAGES;
+  }
+
   public boolean isArchived(int reporter, long number) {
     return number >= 1 && !has(reporter, number) && firstMissing(reporter, number) != number;
   }
@@ -173,7 +187,28 @@ public final class Vault {
   }
 
   public long firstMissing(int reporter, long from) {
-    return shelf.firstMissing(reporter, from);
+    return shelf.firstMissing(reporter, Math.max(from, archivedElsewhere(reporter) + 1));
+  }
+
+  /** The log's witnesses have archived it up to that page, so from now on it counts so here too. */
+  public void noteArchived(int reporter, long upTo) {
+    if (disk != null && upTo >= firstMissing(reporter, 1)) {
+      archivedElsewhere.put(reporter, upTo);
+      disk.save(archivedName(reporter), ByteWriter.encode(out -> out.number(upTo)));
+    }
+  }
+
+  private long archivedElsewhere(int reporter) {
+    if (!archivedElsewhere.containsKey(reporter)) {
+      byte[] saved = disk == null ? null : disk.load(archivedName(reporter));
+      archivedElsewhere.put(
+          reporter, saved == null ? 0 : ByteReader.decode(saved, ByteReader::number));
+    }
+    return archivedElsewhere.get(reporter);
+  }
+
+  private static String archivedName(int reporter) {
+    return "archived-" + reporter;
   }
 
   /**

@@ -1,5 +1,7 @@
 package repmesh.node.store;
 
+import repmesh.core.host.Shelf;
+
 /**
  * What tests shrink, so that a few records fill a file.
  *
@@ -11,5 +13,5 @@ package repmesh.node.store;
  */
 record Sizes(
     long journalBytes, int volumePages, long backlogBytes, long retryMillis, long overdueMillis) {
-  static final Sizes REAL = new Sizes(16 << 20, 4096, 64 << 20, 1000, 5_000);
+  static final Sizes REAL = new Sizes(16 << 20, Shelf.VOLUME_PAGES, 64 << 20, 1000, 5_000);
 }

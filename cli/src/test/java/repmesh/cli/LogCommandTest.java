@@ -1,0 +1,56 @@
+package repmesh.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.cli.Run.repmesh;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import org.junit.jupiter.api.Test;
+
+/** Against a stand-in for a node, which can give the first entry of a log but not the second. */
+class LogCommandTest {
+  private static final String ID = "ab".repeat(32);
+
+  @Test
+  void theEntriesBeforeOneThatNobodyHoldsAreShownAndTheCommandFails() throws IOException {
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext("/", LogCommandTest::answer);
+    node.start();
+    try {
+      String api = "http://127.0.0.1:" + node.getAddress().getPort();
+
+      Run run = repmesh("log", "liar", "--all", "--api", api, "--token", "token");
+
+      run.failsWith(1, "holds entry 2");
+      assertThat(run.out()).contains("192.0.2.0/24");
+    } finally {
+      node.stop(0);
+    }
+  }
+
+  private static void answer(HttpExchange call) throws IOException {
+    String target = call.getRequestURI().toString();
+    if (!target.startsWith("/v1/logs/")) {
+      send(
+          call,
+          200,
+          "{'reporters':[{'id':'" + ID + "','name':'liar','guest':false,'last_seq':1}]}");
+    } else if (target.contains("from=1&limit=1&")) {
+      send(call, 200, "{'entries':[{'seq':1,'outcome':'attack','prefix':'192.0.2.0/24'}]}");
+    } else {
+      send(call, 503, "{'detail':'no node within reach holds entry 2'}");
+    }
+  }
+
+  private static void send(HttpExchange call, int status, String json) throws IOException {
+    byte[] body = json.replace('\'', '"').getBytes(UTF_8);
+    call.sendResponseHeaders(status, body.length);
+    call.getResponseBody().write(body);
+    call.close();
+  }
+}

@@ -1,0 +1,103 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
+import static repmesh.lab.sim.world.Logbooks.SAID;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Reading;
+import repmesh.core.custody.RepairStatus;
+import repmesh.core.host.Shelf;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Keep;
+import repmesh.testing.KnownBug;
+
+/** Pages that are archived, far apart, nowhere or contested. */
+class OldPagesTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 20})
+  void aDiskThatIsReplacedAfterArchivingCountsAsACopyAgain(int seats) {
+    replaceADiskAfterArchiving(seats);
+  }
+
+  @Test
+  @KnownBug("C8")
+  void soDoesOneWhereTheWitnessesAreTooFewToOutnumberTheLiars() {
+    replaceADiskAfterArchiving(84);
+  }
+
+  @Test
+  void pagesFarApartMakeNoMoreFilesThanPagesInARowCould() {
+    var mesh = Logbooks.started(6);
+    Machine liar = mesh.world().machine(0);
+    Machine holder = mesh.world().machine(1);
+    liar.kill();
+    long now = mesh.world().wallMillis();
+    List<Long> numbers =
+        IntStream.rangeClosed(1, 200).mapToObj(i -> 2L * i * Shelf.VOLUME_PAGES).toList();
+
+    for (long number : numbers) {
+      var keep = new Keep(mesh.forge(liar, number, now, 1, List.of()));
+      holder.call(node -> node.receive(liar.number(), keep));
+      mesh.runFor(20);
+    }
+
+    assertThat(numbers)
+        .filteredOn(it -> holder.disk().keeps(liar.number(), it))
+        .hasSizeBetween(1, 5);
+  }
+
+  @Test
+  void entriesThatNobodyStoresHideNoneBeforeThem() {
+    var mesh = Logbooks.started(6);
+    Machine author = mesh.world().machine(0);
+    Machine reader = mesh.world().machine(1);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    var keep =
+        new Keep(mesh.forge(author, 1_000, mesh.world().wallMillis(), 50, List.of(NEVER_SAID)));
+    reader.call(node -> node.receive(author.number(), keep));
+
+    assertThat(mesh.read(reader, author, 1, 1_000, false))
+        .isEqualTo(new Reading.Unavailable("no node within reach holds entry 2"));
+    assertThat(mesh.read(reader, author, 1, 1, false))
+        .isEqualTo(new Reading.Entries(1, List.of(SAID)));
+  }
+
+  @Test
+  @KnownBug("C3")
+  void oneLyingWitnessCannotMakeACapturedSeatsEntriesUnreadableInALargeMesh() {
+    var mesh = Logbooks.started(84);
+    Machine author = mesh.world().machine(0);
+    List<Machine> witnesses = mesh.world().witnessesOf(author);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    mesh.otherBranch(author).forEach(new Vault(witnesses.getFirst().disk())::put);
+
+    assertThat(mesh.read(witnesses.getLast(), author, 1, 1, false))
+        .isEqualTo(new Reading.Entries(1, List.of(SAID)));
+  }
+
+  private static void replaceADiskAfterArchiving(int seats) {
+    var mesh = Logbooks.started(seats);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    Machine wiped = world.witnessesOf(author).getLast();
+    mesh.acknowledges(author, 1);
+    long page = Logbooks.pageOfEntry(author, 1).header().number();
+    mesh.runFor(2_000);
+    world.members().forEach(it -> it.disk().archive(author.number(), page));
+
+    Logbooks.wipe(wiped);
+    world.timeline().runUntil(() -> wiped.node().status().repair().repaired(), 30_000);
+    mesh.runFor(seats == 3 ? 60_000 : 0);
+
+    assertThat(new Vault(wiped.disk()).gapFreeUpTo(author.number())).isGreaterThan(page);
+    assertThat(List.of(author, wiped))
+        .allMatch(it -> it.node().status().repair().equals(new RepairStatus(true, 0, List.of())));
+  }
+}
