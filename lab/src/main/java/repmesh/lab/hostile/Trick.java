@@ -24,6 +24,8 @@ public enum Trick {
   FORK,
   /** Forks at a page whose seal it never shows, so that only later seals vouch for it. */
   FORK_UNSEALED,
+  /** Seals its past again, and offers that to its witnesses or to those who read its log. */
+  REWRITE_PAST,
   SHOW_TO_ONE,
   /** Shows votes to the victim just before they are too old to be passed on. */
   LAST_MOMENT,
@@ -84,6 +86,7 @@ public enum Trick {
       case ECLIPSE -> Withholding.eclipse(means);
       case FORK -> Ghostwriting.fork(means);
       case FORK_UNSEALED -> Ghostwriting.forkUnsealed(means);
+      case REWRITE_PAST -> new Rewriting(means);
       case SHOW_TO_ONE -> Ghostwriting.showToOne(means);
       case LAST_MOMENT -> Ghostwriting.lastMoment(means);
       case SKIP_PAGES -> Ghostwriting.skipPages(means);

@@ -53,14 +53,26 @@ final class Liars {
 
   /** The seats must be down. */
   void corrupt(List<Machine> seats, int strikeAfterMillis) {
-    var pact =
-        new Pact(
-            victim.number(),
-            World.EPOCH_MILLIS + world.nowMillis() + strikeAfterMillis,
-            FLOOD_PER_SECOND / Math.ceilDiv(world.seats().size(), FULL_FLOOD_SEATS),
-            FLOOD_MILLIS,
-            world.rules().memoryMillis());
+    Pact pact = pact(strikeAfterMillis);
     seats.forEach(liar -> liar.corrupt(alike ? shared : drawTricks(), pact));
+  }
+
+  private Pact pact(int strikeAfterMillis) {
+    return new Pact(
+        victim.number(),
+        World.EPOCH_MILLIS + world.nowMillis() + strikeAfterMillis,
+        FLOOD_PER_SECOND / Math.ceilDiv(world.seats().size(), FULL_FLOOD_SEATS),
+        FLOOD_MILLIS,
+        world.rules().memoryMillis());
+  }
+
+  /** A seat that has been honest has a past that is worth rewriting. It must be down. */
+  void capture(Machine seat, int strikeAfterMillis) {
+    var tricks = new ArrayList<>(alike ? shared : drawTricks());
+    if (random.nextBoolean() && !tricks.contains(Trick.REWRITE_PAST)) {
+      tricks.add(Trick.REWRITE_PAST);
+    }
+    seat.corrupt(tricks, pact(strikeAfterMillis));
   }
 
   Machine victim() {

@@ -128,8 +128,16 @@ final class RosterChanges {
   }
 
   void capture(Machine seat) {
+    if (random.nextBoolean()) {
+      long half = seat.disk().vault().highest(seat.number()) / 2;
+      world.note("the others archive " + seat + " up to page " + half);
+      world.members().stream()
+          .filter(it -> !it.equals(seat))
+          .forEach(it -> it.disk().archive(seat.number(), half));
+      run.referee().archived(seat, half);
+    }
     disruptions.restart(seat, Machine::kill, random.nextInt(500));
-    liars.corrupt(List.of(seat), random.nextInt(3_000));
+    liars.capture(seat, random.nextInt(3_000));
   }
 
   /** The wiped node starts from the founders' roster, in which the liars are now a quorum. */

@@ -58,6 +58,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   private final Map<Machine, List<Sealed>> logs = new LinkedHashMap<>();
   private final Map<Entry, Request> requestsByMarker = new HashMap<>();
 
+  private final Map<Machine, Long> archivedUpTo = new HashMap<>();
   private final Set<Request> logged = new HashSet<>();
 
   CustodyCheck(World world, Consumer<Page> onFirstCopy) {
@@ -160,7 +161,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
         .filter(isWanted)
         .flatMap(author ->
             log(author).stream()
-                .filter(page -> page.acknowledgedMillis < millis)
+                .filter(page -> page.acknowledgedMillis < millis && !isArchived(author, page))
                 .map(page -> new AcknowledgedPage(author, page.header.number())))
         .toList();
   }
@@ -174,6 +175,22 @@ final class CustodyCheck implements Watcher, Clients.Listener {
   boolean holdsItsTail(Machine author) {
     return author.disk().vault().highest(author.number())
         >= logs.getOrDefault(author, List.of()).size();
+  }
+
+  /** No disk need keep those pages any more. None may ever hold others in their place. */
+  void archived(Machine author, long upTo) {
+    archivedUpTo.put(author, upTo);
+  }
+
+  int archivedEntries(Machine author) {
+    return log(author).stream()
+        .filter(page -> isArchived(author, page))
+        .mapToInt(page -> page.header.entryCount())
+        .sum();
+  }
+
+  private boolean isArchived(Machine author, Sealed page) {
+    return page.header.number() <= archivedUpTo.getOrDefault(author, 0L);
   }
 
   List<Machine> authors() {
@@ -198,7 +215,7 @@ final class CustodyCheck implements Watcher, Clients.Listener {
       long wanted =
           world.witnessesOf(author).stream().filter(Machine::isHonest).limit(KEEPERS).count();
       for (Sealed page : promised(author)) {
-        if (page.entries.isEmpty() || leftWithItsKey(author, page)) {
+        if (page.entries.isEmpty() || isArchived(author, page) || leftWithItsKey(author, page)) {
           continue;
         }
         long number = page.header.number();

@@ -78,6 +78,11 @@ public final class Referee {
     return custody.shortOfCopies().isEmpty();
   }
 
+  /** The operator has archived the log up to that page, wherever it could be. */
+  public void archived(Machine author, long upTo) {
+    custody.archived(author, upTo);
+  }
+
   public void demandSettled(long withinMillis) {
     if (!world.timeline().runUntil(this::isSettled, withinMillis)) {
       throw A_HEALED_MESH_CONVERGES.broken(
@@ -101,9 +106,16 @@ public final class Referee {
     int turn = 0;
     for (Machine author : custody.authors()) {
       List<Entry> truth = custody.entries(author);
+      List<Entry> archived =
+          truth.subList(0, Math.min(truth.size(), custody.archivedEntries(author)));
       for (int i = 0; i < READERS; i++) {
+        Machine reader = readers.get(turn++ % readers.size());
+        if (!archived.isEmpty()) {
+          readsUnderWay++;
+          readArchived(reader, author, archived);
+        }
         readsUnderWay++;
-        read(readers.get(turn++ % readers.size()), author, truth, new ArrayList<>());
+        read(reader, author, truth, new ArrayList<>(archived));
       }
     }
     if (!world.timeline().runUntil(() -> readsUnderWay == 0, READ_MILLIS)) {
@@ -115,6 +127,24 @@ public final class Referee {
     return world.honestMembers().stream()
         .filter(machine -> !machine.node().status().repair().repaired())
         .toList();
+  }
+
+  /** The read may fail, but may give nothing else. */
+  private void readArchived(Machine reader, Machine author, List<Entry> truth) {
+    reader.call(node ->
+        node.read(
+            author.number(),
+            1,
+            truth.size(),
+            false,
+            reading -> {
+              readsUnderWay--;
+              if (reading instanceof Reading.Entries
+                  && !reading.equals(new Reading.Entries(1, truth))) {
+                throw ACKNOWLEDGED_IS_NEVER_LOST_OR_ALTERED.broken(
+                    "%s read other entries than %s had in the archive".formatted(reader, author));
+              }
+            }));
   }
 
   private void read(Machine reader, Machine author, List<Entry> truth, List<Entry> soFar) {
