@@ -20,6 +20,7 @@ VOLUME_PAGES = 4096
 
 class Directed(Play):
     """The first `plan.captives` nodes after node 0 are honest until they are captured. They have no part in the stories."""
+    before_publishing = None
 
     def __init__(self, plan, out, scratch):
         super().__init__(plan, out, scratch)
@@ -44,6 +45,11 @@ class Directed(Play):
         node.takes_orders = node in self.captives
         super().start(node)
 
+    async def repmesh(self, *words):
+        if words[:2] == ("roster", "publish") and self.before_publishing:
+            await self.before_publishing()
+        return await super().repmesh(*words)
+
     def note(self, text):
         self.say(text)
         self.record.write("note", text=text)
@@ -62,7 +68,7 @@ class Directed(Play):
         await gather(*map(one, nodes))
 
     async def audit(self):
-        await self.must_write(self.honest(), 30)
+        await self.must_write(self.honest())
         await super().audit()
 
     # ---- clocks and disks
@@ -277,20 +283,25 @@ async def lost_disk_among_liars(m):
 async def old_roster(m):
     """The mesh grows from 10 to 16 while node 0 is cut off with three founders. Those are then captured, and attest a made-up block."""
     m.mute.add(0)
-    async with m.cut(m.nodes[:4]):
-        await m.grow(6, 45)
+    async with contextlib.AsyncExitStack() as later:
+        async def cut_late():  # a node that has been cut off for long asks its peers nothing
+            await sleep(m.seats_count_from - 12 - m.now())
+            await later.enter_async_context(m.cut(m.nodes[:4]))
+
+        m.before_publishing = cut_late
+        await m.grow(6, 55)
         await m.capture(m.captives)
         m.command_all(m.captives, "hide-papers", *(f"attest attack {prefix}" for prefix in m.prefixes("attested", 2)))
         await sleep(25)
     await sleep(35)
 
 
-@directed(nodes=10, sites=4, liars=0, captives=3, rate=8, story_every=3)
+@directed(nodes=7, sites=4, liars=0, captives=3, rate=8, story_every=3)
 async def old_roster_file(m):
-    """A founder of 10 is rebuilt with its first roster file after the mesh has grown to 16, and at first reaches only three captured founders."""
+    """A founder of 7 is rebuilt with its first roster file after the mesh has grown to 16, and at first reaches only three captured founders."""
     victim = m.nodes[0]
     m.mute.add(0)
-    await m.grow(6, 45)
+    await m.grow(9, 60)
     await m.capture(m.captives)
     m.command_all(m.captives, "hide-papers", *(f"attest attack {prefix}" for prefix in m.prefixes("attested", 2)))
     async with m.fault("rebuilt", [victim]), m.cut([victim], bridge=m.captives):
@@ -349,10 +360,13 @@ async def archiving(m):
             await node.api.post([verdict(m.record.unique(), hundredths=1)])
 
     await gather(*map(write, authors))
+    await lasting(m.down(m.nodes, how=signal.SIGTERM), 0)  # pages leave the journal only when its file is closed
+    await m.must_write(m.nodes)
+    await sleep(5)
     for node in m.nodes:
         m.read_through_archive(node, authors)
     moved = await gather(*map(m.archive, m.nodes))
-    m.note(f"pages archived: {moved}")
+    m.require(all(moved), f"the pages that were archived are {moved}")
     await lasting(m.down(authors[:1]), 0)
     await m.must_write(authors[:1])
     await m.capture(m.captives)
