@@ -188,7 +188,6 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
 - **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.
   The node can then block alone, though only with honest votes. From reading. Withdrawing whatever most peers go on denying would close it, but then more than expiry and clears would lift a block.
-- **Liars can keep both sides of a cut fresh.** To each side that looks like an outage, in which it must go on.
 - **A vote dated a verdict life back can tip a prefix and is never scored.** The accusers of each block would have to outlive the evidence, and be scored in a minute that is not their own. A node that restarts cannot replay
   either, so weights would differ more, which does more harm than a liar at full weight.
 - **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. No rule can mend that: so few may all be liars

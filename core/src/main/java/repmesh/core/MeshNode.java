@@ -201,7 +201,7 @@ public final class MeshNode implements Inbox {
             fetcher,
             witness,
             gossip.logs()::head,
-            () -> condition() == Condition.FRESH,
+            freshness::keepsUp,
             freshness::hasWholeEvidence);
     this.inquiries =
         new Inquiries(
@@ -352,9 +352,14 @@ public final class MeshNode implements Inbox {
     return freshness.condition();
   }
 
-  /** Whether it has been fresh, and has its local decisions back too, which are in its log. */
+  /** Whether it has kept up, and has its local decisions back too, which are in its log. */
   public boolean hasCaughtUp() {
     return hasCaughtUp;
+  }
+
+  /** See {@link Freshness#keepsUp}. */
+  public boolean keepsUp() {
+    return freshness.keepsUp();
   }
 
   /** A node can be fresh by its sample's word, and still lack evidence. */
@@ -546,7 +551,7 @@ public final class MeshNode implements Inbox {
       return;
     }
     long now = self.uptimeMillis();
-    if (condition() == Condition.FRESH) {
+    if (keepsUp()) {
       firstFreshMillis = Math.min(firstFreshMillis, now);
     }
     if (now >= firstFreshMillis

@@ -232,6 +232,19 @@ public final class DecisionLane {
     return byMoreThanTheLiars(feed -> feed.settled().currentMillis());
   }
 
+  /** The same, by the word of the members that are assured of having missed nothing. */
+  public long assuredMillis() {
+    return byMoreThanTheLiars(feed ->
+        (feed.settled().isAssured() ? feed.settled() : PeerFeed.Progress.NONE).currentMillis());
+  }
+
+  /** The uptime up to which it holds all that each of so many members held. */
+  public long settledWithMillis(int count) {
+    var settled = new LongArrayList(feeds.size());
+    feeds.values().forEach(feed -> settled.add(feed.settled().readMillis()));
+    return Draws.highestBut(count - 1, settled, PeerFeed.Progress.NONE.readMillis());
+  }
+
   /** The uptime up to which it holds all that an honest member held, current or not. */
   public long settledMillis() {
     return byMoreThanTheLiars(feed -> feed.settled().readMillis());

@@ -17,9 +17,10 @@ final class PeerFeed {
    *
    * @param readMillis every change that the peer had made by then has been read
    * @param currentMillis the peer said that those were all that there was to decide until then
+   * @param isAssured it said that it knows this of the whole mesh, and of the whole past
    */
-  record Progress(long readMillis, long currentMillis) {
-    static final Progress NONE = new Progress(LONG_AGO, LONG_AGO);
+  record Progress(long readMillis, long currentMillis, boolean isAssured) {
+    static final Progress NONE = new Progress(LONG_AGO, LONG_AGO, false);
   }
 
   final int seat;
@@ -138,7 +139,8 @@ final class PeerFeed {
     // What changes while a long reading goes on may lie before its place, and is left to the next.
     if (cursor.resumeAfter() == null) {
       nextSerial = next.serial();
-      nextProgress = new Progress(askedMillis, askedMillis - answer.lagMillis());
+      nextProgress =
+          new Progress(askedMillis, askedMillis - answer.lagMillis(), answer.isAssured());
     }
     if (next.resumeAfter() == null) {
       progress = nextProgress;

@@ -4,6 +4,7 @@ import static repmesh.core.sync.Lag.LONG_AGO;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.function.Function;
 import repmesh.core.host.Self;
 import repmesh.core.quorum.Majority;
 import repmesh.core.quorum.Sample;
@@ -25,6 +26,7 @@ final class Census {
   private static final long REST_MILLIS = 3_000;
 
   private final Self self;
+  private final Function<Sample, Majority> majorityOf;
   private final IntSet answered = new IntOpenHashSet();
   private Sample sample = Sample.NOBODY;
   private Majority majority = new Majority(Integer.MAX_VALUE, 0);
@@ -33,8 +35,10 @@ final class Census {
   private long sureMillis = LONG_AGO;
   private long doubtlessMillis;
 
-  Census(Self self) {
+  /** {@code majorityOf} says how many answers of a sample show the majority that is sought. */
+  Census(Self self, Function<Sample, Majority> majorityOf) {
     this.self = self;
+    this.majorityOf = majorityOf;
   }
 
   /** The uptime since which most seats have surely answered. */
@@ -65,7 +69,7 @@ final class Census {
     }
     if (!hasBegun || !isClear) {
       sample = usual.resized(2 * (hasBegun ? sample : usual).size());
-      majority = Majority.of(sample, self.roster().seatCount(), self.reporter().isSeated());
+      majority = majorityOf.apply(sample);
     }
     answered.clear();
     nonce = self.random().nextLong();

@@ -31,6 +31,9 @@ import repmesh.core.wire.Message.NodeSummary;
  *
  * <p>Pages can be relayed by anyone, so a node is also stale once most seats have not answered it
  * directly for 30 s. It counts seats, not links: a site that hears only itself is cut off.
+ *
+ * <p>That is how a node runs. It says {@code fresh} only if it also has the {@link Assurance}, and
+ * else {@code stale}.
  */
 public final class Freshness {
 
@@ -41,6 +44,9 @@ public final class Freshness {
    * A node that was cut off brings news of its own, and the mesh must have had time to answer it.
    */
   private static final long REJOINING_MILLIS = 2_000;
+
+  /** How long a node that has caught up stays syncing, so as not to say stale for an instant. */
+  private static final long ASSURING_MILLIS = 3_000;
 
   /** What looking through the table for one answer is worth, at the most. */
   private static final int SCAN_BYTES = 16_384;
@@ -53,11 +59,12 @@ public final class Freshness {
   private final LaneSample laneSample;
   private final SilentSeats silentSeats;
   private final EvidenceLag evidence;
+  private final Assurance assurance;
   private final Consumer<Condition> onChange;
   private final long startedMillis;
   private Condition condition = Condition.SYNCING;
 
-  /** The condition, but never fresh while the time is in doubt, since the lag is then unknown. */
+  /** The condition, but never fresh without the assurance, or while the time is in doubt. */
   private Condition shown = Condition.SYNCING;
 
   private @Nullable Roster roster;
@@ -69,6 +76,7 @@ public final class Freshness {
   private long steadyMillis;
 
   private long progressedMillis;
+  private long firstCaughtUpMillis = Long.MAX_VALUE;
 
   /** In mesh time. */
   private long firstFreshMillis = Long.MAX_VALUE;
@@ -90,6 +98,7 @@ public final class Freshness {
     this.laneSample = new LaneSample(self, lane);
     this.silentSeats = new SilentSeats(self, gossip, probes, rounds);
     this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, rounds, tallier);
+    this.assurance = new Assurance(self, probes, lane);
     this.startedMillis = self.uptimeMillis();
     this.steadyMillis = startedMillis;
     this.progressedMillis = startedMillis;
@@ -103,6 +112,14 @@ public final class Freshness {
   public Condition condition() {
     lapse();
     return shown;
+  }
+
+  /**
+   * Whether it is current with the seats that it reaches, which may be too few for it to say fresh.
+   * Unlike {@link #condition}, this changes nothing.
+   */
+  public boolean keepsUp() {
+    return condition == Condition.FRESH && self.isSureOfTheTime();
   }
 
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
@@ -185,7 +202,7 @@ public final class Freshness {
             || ask.cursor().epoch() != answer.next().epoch()
             || answer.next().serial() - ask.cursor().serial() > DecisionLane.limitOf(ask);
     self.rations().charge(peer, answer.rows().length + (mayHaveScanned ? SCAN_BYTES : 0));
-    self.send(peer, answer);
+    self.send(peer, answer.withAssurance(assurance.holds()));
     if (self.directory().get(peer).isSeated()) {
       lane.hearLone(peer, ask, self.nowMillis());
     }
@@ -253,14 +270,22 @@ public final class Freshness {
       long inTouchUntilMillis = answeredMillis + Lag.CUT_OFF_MILLIS;
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
+    assurance.measure(currentMillis);
+    laneSample.setLacksAssurance(assurance.lacksMembers());
     if (condition != Condition.FRESH
         && hasTheRoster
         && now - currentMillis <= FRESH_LAG_MILLIS
         && (condition == Condition.SYNCING || currentMillis >= steadyMillis + REJOINING_MILLIS)
         && !owesALift()
         && !lane.holdsADeniedDecision(self.nowMillis())) {
-      become(Condition.FRESH);
+      firstCaughtUpMillis = Math.min(firstCaughtUpMillis, now);
+      if (condition == Condition.STALE
+          || assurance.isRecent()
+          || now - firstCaughtUpMillis >= ASSURING_MILLIS) {
+        become(Condition.FRESH);
+      }
     }
+    show();
     // It has caught up itself, and waits only for the others.
     if (condition == Condition.STALE && evidence.tallies()) {
       tallier.open();
@@ -341,8 +366,11 @@ public final class Freshness {
   }
 
   private void show() {
+    boolean isAssured = shown == Condition.FRESH ? assurance.holds() : assurance.isRecent();
     Condition next =
-        condition == Condition.FRESH && !self.isSureOfTheTime() ? Condition.STALE : condition;
+        condition == Condition.FRESH && !(isAssured && self.isSureOfTheTime())
+            ? Condition.STALE
+            : condition;
     if (shown != next) {
       shown = next;
       onChange.accept(next);

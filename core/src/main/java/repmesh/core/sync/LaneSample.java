@@ -43,6 +43,7 @@ public final class LaneSample {
   private int leastSize;
   private long resizedMillis;
   private long lookedMillis;
+  private boolean lacksAssurance;
 
   /** For how long the members have not been enough, and how much of that time had no excuse. */
   private long lackingMillis;
@@ -83,6 +84,11 @@ public final class LaneSample {
       lane.resize(members.resized(Math.min(size, 2 * members.size())));
       rest();
     }
+  }
+
+  /** See {@link Assurance#lacksMembers}. */
+  void setLacksAssurance(boolean lacks) {
+    lacksAssurance = lacks;
   }
 
   /** The lane is not in use, so it cannot be found too narrow. */
@@ -173,6 +179,7 @@ public final class LaneSample {
         && lane.differingSince(askedMillis - PATIENCE_MILLIS)
             <= DIFFERING_SHARE * lane.members().size()
         && !lacksCurrentMembers
+        && !lacksAssurance
         && !(needsAMajority && majorityMillis == Long.MAX_VALUE);
   }
 

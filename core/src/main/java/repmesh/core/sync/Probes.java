@@ -59,9 +59,11 @@ public final class Probes {
   private final Every readTheTime = new Every(250);
   private final Census census;
   private final MeshTime time;
+  private final Census wideCensus;
   private Sample sample = Sample.NOBODY;
   private Sample listedSample = Sample.NOBODY;
   private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
+  private Majority wideMajority = majority;
   private @Nullable Roster sampled;
   private long inReachMillis;
   private long newcomerMillis;
@@ -81,8 +83,15 @@ public final class Probes {
     this.self = self;
     this.startedMillis = self.uptimeMillis();
     this.newcomerMillis = startedMillis;
-    this.census = new Census(self);
     this.time = new MeshTime(self, this::askAgain);
+    this.census =
+        new Census(
+            self,
+            drawn -> Majority.of(drawn, self.roster().seatCount(), self.reporter().isSeated()));
+    this.wideCensus =
+        new Census(
+            self,
+            drawn -> Majority.wide(drawn, self.roster().seatCount(), self.reporter().isSeated()));
   }
 
   public void probe(int peer, Probe probe) {
@@ -97,6 +106,7 @@ public final class Probes {
 
   public void echo(int peer, Echo echo) {
     census.echo(peer, echo);
+    wideCensus.echo(peer, echo);
     Contact contact = allContacts.get(peer);
     if (contact == null || !contact.askedAtByNonce.containsKey(echo.nonce())) {
       return;
@@ -124,6 +134,7 @@ public final class Probes {
 
   public void linkUp(int peer) {
     census.linkUp(peer);
+    wideCensus.linkUp(peer);
     Contact contact = allContacts.get(peer);
     if (contact != null) {
       contact.dueMillis = 0;
@@ -166,6 +177,14 @@ public final class Probes {
     } else {
       census.stop();
     }
+    if (!sample.isEverySeat()
+        && now - answeredByMillis(wideMajority.sure()) > Lag.MOST_LAG_MILLIS
+        && now - answeredByMillis(wideMajority.possible()) <= Lag.MOST_LAG_MILLIS
+        && mayReachAMajority()) {
+      wideCensus.tick(sample);
+    } else {
+      wideCensus.stop();
+    }
     if (census.showsAMajority()
         || areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
       inReachMillis = now;
@@ -203,6 +222,11 @@ public final class Probes {
   /** The uptime since which more than half the seats, with this node, have surely answered. */
   long majorityAnsweredMillis() {
     return Math.max(answeredByMillis(majority.sure()), census.sureMillis());
+  }
+
+  /** The same of a {@link Majority#wide} majority. */
+  long wideMajorityAnsweredMillis() {
+    return Math.max(answeredByMillis(wideMajority.sure()), wideCensus.sureMillis());
   }
 
   /**
@@ -252,10 +276,12 @@ public final class Probes {
   private void draw() {
     if (!self.roster().equals(sampled)) {
       census.stop();
+      wideCensus.stop();
     }
     sample = self.roster().equals(sampled) ? drawFrom(self.roster()) : self.sample();
     sampled = self.roster();
     majority = Majority.of(sample, self.roster().seatCount(), self.reporter().isSeated());
+    wideMajority = Majority.wide(sample, self.roster().seatCount(), self.reporter().isSeated());
     boolean anyWait = self.roster().listed().size() > self.roster().seatCount();
     fill(contacts, sample);
     listedSample = anyWait ? drawFrom(self.roster().at(Long.MAX_VALUE)) : Sample.NOBODY;

@@ -235,9 +235,26 @@ public sealed interface Message {
    * @param next the sender's latest serial, and where to go on if these rows are not all
    * @param lagMillis how long ago the sender last held all that there was to decide
    * @param informedSinceMillis from when it would have learned of any quorum
+   * @param isAssured whether it also knows that nothing was decided out of its reach or in its
+   *     absence
    */
-  record Changes(long request, Cursor next, byte[] rows, long lagMillis, long informedSinceMillis)
-      implements Message {}
+  record Changes(
+      long request,
+      Cursor next,
+      byte[] rows,
+      long lagMillis,
+      long informedSinceMillis,
+      boolean isAssured)
+      implements Message {
+    public Changes(
+        long request, Cursor next, byte[] rows, long lagMillis, long informedSinceMillis) {
+      this(request, next, rows, lagMillis, informedSinceMillis, true);
+    }
+
+    public Changes withAssurance(boolean isAssured) {
+      return new Changes(request, next, rows, lagMillis, informedSinceMillis, isAssured);
+    }
+  }
 
   /** From a seat that writes no page to carry them, while too few others do. */
   record Notices(List<Notice> notices) implements Message {}

@@ -302,13 +302,21 @@ public final class Wire {
           new Form<>(AllAccused.class, AccusedCode::readAll, AccusedCode::writeAll),
           new Form<>(
               Changes.class,
-              in -> new Changes(in.fixed64(), readCursor(in), in.bytes(), in.number(), in.number()),
+              in ->
+                  new Changes(
+                      in.fixed64(),
+                      readCursor(in),
+                      in.bytes(),
+                      in.number(),
+                      in.number(),
+                      in.flag()),
               (m, out) -> {
                 out.fixed64(m.request());
                 writeCursor(m.next(), out);
                 out.bytes(m.rows());
                 out.number(m.lagMillis());
                 out.number(m.informedSinceMillis());
+                out.flag(m.isAssured());
               }),
           new Form<>(
               Excerpts.class,

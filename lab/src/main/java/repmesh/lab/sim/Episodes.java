@@ -121,7 +121,7 @@ final class Episodes {
     var sensors =
         new ArrayList<>(
             world.seats().stream()
-                .filter(it -> it.isHonest() && it.isRunning() && it.saysFresh())
+                .filter(it -> it.isHonest() && it.isRunning() && it.keepsUp())
                 .toList());
     Collections.shuffle(sensors, random);
     int needed = (int) Math.ceil(world.rules().threshold() * world.seats().size());

@@ -28,10 +28,11 @@ class LongCutTest {
     Runnable healFar = network.cut(far, Way.BOTH);
     healIsland.run();
     mesh.runFor(10_000);
-    assertThat(island).allMatch(RunningMesh::isFresh);
+    assertThat(island).allMatch(RunningMesh::keepsUpButSaysStale);
     healFar.run();
     mesh.runFor(10_000);
 
-    assertThat(island).allMatch(node -> RunningMesh.blocks(node, ATTACKER));
+    assertThat(island)
+        .allMatch(node -> RunningMesh.isFresh(node) && RunningMesh.blocks(node, ATTACKER));
   }
 }

@@ -3,9 +3,9 @@ package repmesh.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.RunningMesh.accuse;
 import static repmesh.lab.sim.RunningMesh.blocks;
-import static repmesh.lab.sim.RunningMesh.isFresh;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,7 +33,7 @@ class RestartKeepsBlocksTest {
   void throughARollingRestartAndThenAWholeOne(Fate fate) {
     blockAndLoseAnAccuser(fate);
 
-    mesh.machines(1, 12).forEach(this::restartWithTheBlock);
+    mesh.machines(1, 12).forEach(it -> restartWithTheBlock(it, RunningMesh::isFresh));
     mesh.machines(1, 12).forEach(RunningMesh::restart);
     mesh.runFor(20_000);
 
@@ -52,16 +52,19 @@ class RestartKeepsBlocksTest {
     mesh.machines(3, 8).forEach(Machine::start);
     mesh.machine(0).kill();
 
-    mesh.machines(1, 3).forEach(this::restartWithTheBlock);
+    // Seven seats are left, which is a wide majority of 11 and a bare one of 12.
+    Predicate<Machine> isBack =
+        fate == Fate.RETIRED ? RunningMesh::isFresh : RunningMesh::keepsUpButSaysStale;
+    mesh.machines(1, 3).forEach(it -> restartWithTheBlock(it, isBack));
     mesh.machines(8, 12).forEach(Machine::start);
     mesh.runFor(20_000);
 
     assertThat(mesh.machines(1, 12)).allMatch(it -> blocks(it, PREFIX));
   }
 
-  private void restartWithTheBlock(Machine machine) {
+  private void restartWithTheBlock(Machine machine, Predicate<Machine> isBack) {
     RunningMesh.restart(machine);
-    assertThat(mesh.world().timeline().runUntil(() -> isFresh(machine), 20_000)).isTrue();
+    assertThat(mesh.world().timeline().runUntil(() -> isBack.test(machine), 20_000)).isTrue();
     assertThat(mesh.world().timeline().runUntil(() -> !blocks(machine, PREFIX), 10_000))
         .as("%s lifts the block", machine)
         .isFalse();

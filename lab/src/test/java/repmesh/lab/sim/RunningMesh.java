@@ -70,6 +70,11 @@ record RunningMesh(World world) {
     return machine.node().condition() == Condition.FRESH;
   }
 
+  /** All that can be asked of a node in a bare majority: it decides as ever, and says stale. */
+  static boolean keepsUpButSaysStale(Machine machine) {
+    return machine.node().condition() == Condition.STALE && machine.keepsUp();
+  }
+
   static boolean blocks(Machine machine, Prefix prefix) {
     return machine.node().blocks().stream().anyMatch(block -> block.prefix().equals(prefix));
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.RunningMesh.accuse;
 import static repmesh.lab.sim.RunningMesh.blocks;
 import static repmesh.lab.sim.RunningMesh.isFresh;
+import static repmesh.lab.sim.RunningMesh.keepsUpButSaysStale;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -26,8 +27,14 @@ class SeatsThatCannotWriteTest {
 
   /** Above 129 seats a node probes only a sample. */
   @ParameterizedTest
-  @CsvSource({"7, 2, 2", "20, 9, 1", "20, 6, 8", "140, 66, 8"})
-  void restartsDuringAnOutageStopNoBlock(int seats, int down, int restarted) {
+  @CsvSource({
+    "7, 2, 2, FRESH",
+    "20, 9, 1, STALE",
+    "20, 6, 8, FRESH",
+    "140, 66, 8, STALE",
+    "140, 56, 8, FRESH"
+  })
+  void restartsDuringAnOutageStopNoBlock(int seats, int down, int restarted, Condition said) {
     var mesh = RunningMesh.of(seats);
     List<Machine> up = mesh.machines(down, seats);
     accuse(up, OLD);
@@ -40,7 +47,9 @@ class SeatsThatCannotWriteTest {
     accuse(up, NEW);
     mesh.runFor(10_000);
 
-    assertThat(up).allMatch(it -> isFresh(it) && blocks(it, OLD) && blocks(it, NEW));
+    assertThat(up)
+        .allMatch(it ->
+            it.node().condition() == said && it.keepsUp() && blocks(it, OLD) && blocks(it, NEW));
   }
 
   @Test
@@ -54,7 +63,7 @@ class SeatsThatCannotWriteTest {
     mesh.machines(0, 4).forEach(Machine::start);
     mesh.runFor(10_000);
 
-    assertThat(mesh.machines(0, 4)).allMatch(it -> isFresh(it) && blocks(it, OLD));
+    assertThat(mesh.machines(0, 4)).allMatch(it -> keepsUpButSaysStale(it) && blocks(it, OLD));
   }
 
   @Test

@@ -44,7 +44,9 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
     }
     if (reach.connectedMillis(machine) >= FRESH_MILLIS
         && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
-        && machine.node().condition() != Condition.FRESH) {
+        && machine.node().condition() != Condition.FRESH
+        // With a bare majority it must do all that a fresh node does, except say fresh.
+        && (reach.widelyConnectedMillis(machine) >= FRESH_MILLIS || !machine.keepsUp())) {
       throw A_CONNECTED_NODE_IS_FRESH.broken(
           "%s is %s after %d ms connected"
               .formatted(machine, machine.node().condition(), reach.connectedMillis(machine)));

@@ -31,7 +31,7 @@ final class HoldCheck implements Watcher {
   /** For each block, the nodes that have dropped it, and when. An old disk can bring it back. */
   private final Map<Prefix, Map<Machine, Long>> dropped = new HashMap<>();
 
-  /** When each node last turned fresh. */
+  /** When each node was last seen to have caught up. */
   private final Map<Machine, Long> freshMillis = new HashMap<>();
 
   /** The nodes that have shown a block for long enough to have it on their disks. */
@@ -114,6 +114,9 @@ final class HoldCheck implements Watcher {
   void measure() {
     honestSeats = world.seats().stream().filter(Machine::isHonest).toList();
     for (Machine machine : world.honestMembers()) {
+      if (machine.keepsUp()) {
+        freshMillis.put(machine, world.nowMillis());
+      }
       if (machine.disk().failure() != null) {
         diskFailedMillis.put(machine, world.nowMillis());
       }
@@ -184,7 +187,7 @@ final class HoldCheck implements Watcher {
   }
 
   private boolean isUpToDate(Machine machine) {
-    return machine.saysFresh() && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
+    return machine.keepsUp() && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
   }
 
   private long dueMillis() {

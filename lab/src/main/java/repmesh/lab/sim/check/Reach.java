@@ -26,6 +26,7 @@ final class Reach {
   private final RosterHistory rosters;
   private final CustodyCheck custody;
   private final Map<Machine, Long> connectedSince = new HashMap<>();
+  private final Map<Machine, Long> widelyConnectedSince = new HashMap<>();
   private final Map<Machine, Map<Machine, Silence>> silences = new HashMap<>();
   private final Map<Machine, Long> inTouchMillis = new HashMap<>();
   private final Map<List<Machine>, Long> lastApartMillis = new HashMap<>();
@@ -48,6 +49,11 @@ final class Reach {
   /** For how long the node has run, and reached a majority of the seats, all honest and up. */
   long connectedMillis(Machine machine) {
     return world.nowMillis() - connectedSince.getOrDefault(machine, world.nowMillis());
+  }
+
+  /** The same, of so many seats that liars could not give as many to the other side of a cut. */
+  long widelyConnectedMillis(Machine machine) {
+    return world.nowMillis() - widelyConnectedSince.getOrDefault(machine, world.nowMillis());
   }
 
   /**
@@ -104,6 +110,13 @@ final class Reach {
         connectedSince.putIfAbsent(machine, world.nowMillis());
       } else {
         connectedSince.remove(machine);
+      }
+      if (connectedSince.containsKey(machine)
+          && areWide(reached, newest)
+          && areWide(reached, rosters.at(machine))) {
+        widelyConnectedSince.putIfAbsent(machine, world.nowMillis());
+      } else {
+        widelyConnectedSince.remove(machine);
       }
       measureSteadiness(machine, reached, newest);
       // Each silence is timed from the first look that found it, so none is overstated.
@@ -176,11 +189,16 @@ final class Reach {
   }
 
   private static boolean isFresh(Machine machine) {
-    return machine.node().condition() == Condition.FRESH;
+    return machine.node().condition() == Condition.FRESH || machine.keepsUp();
   }
 
   private boolean areMost(List<Machine> reached, SeatsInForce seats) {
     return 2 * reached.stream().filter(seat -> seats.has(seat.number())).count() > seats.count();
+  }
+
+  private boolean areWide(List<Machine> reached, SeatsInForce seats) {
+    return 2 * reached.stream().filter(seat -> seats.has(seat.number())).count()
+        > seats.count() + seats.liarsAtMost();
   }
 
   /** Being unable to write is not being absent. */

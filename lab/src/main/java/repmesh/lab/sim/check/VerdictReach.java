@@ -87,7 +87,7 @@ final class VerdictReach implements Clients.Listener {
       if (sinceMillis(request) < now - BlockCheck.PROMISED_MILLIS) {
         seats.stream()
             .filter(seat -> reach.connectedMillis(seat) >= BlockCheck.PROMISED_MILLIS)
-            .filter(Machine::saysFresh)
+            .filter(Machine::keepsUp)
             .forEach(seat -> stored.informed.put(seat, now));
       }
     });

@@ -1,0 +1,71 @@
+package repmesh.core.sync;
+
+import static repmesh.core.sync.Lag.AWAY_MILLIS;
+import static repmesh.core.sync.Lag.LONG_AGO;
+import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
+
+import repmesh.core.decision.DecisionLane;
+import repmesh.core.host.Self;
+import repmesh.core.quorum.Majority;
+import repmesh.core.quorum.Sample;
+
+/**
+ * Tells whether a node that is current with the seats that it reaches has missed nothing else. A
+ * bare majority cannot know that: liars may make up another beyond a cut, or most of it may have
+ * been away while the others decided.
+ *
+ * <p>A node stays assured while it is current and a {@link Majority#wide} majority answers it
+ * directly, with no break of 30 s. After a break it must also hold all that is held by more assured
+ * members than can be liars, or else by a wide majority, which has an honest seat in common with
+ * any that decided without it.
+ */
+final class Assurance {
+  private final Self self;
+  private final Probes probes;
+  private final DecisionLane lane;
+  private long assuredMillis = LONG_AGO;
+  private boolean lacksMembers;
+  private Sample members = Sample.NOBODY;
+  private int wideMembers = Integer.MAX_VALUE;
+
+  Assurance(Self self, Probes probes, DecisionLane lane) {
+    this.self = self;
+    this.probes = probes;
+    this.lane = lane;
+  }
+
+  /** Takes the uptime up to which the node is current with the seats that it reaches. */
+  void measure(long currentMillis) {
+    long recentMillis = self.uptimeMillis() - MOST_LAG_MILLIS;
+    long inTouchMillis = Math.min(currentMillis, probes.wideMajorityAnsweredMillis());
+    boolean isInTouch = inTouchMillis >= recentMillis;
+    if (holds() || (isInTouch && comparedMillis() >= recentMillis)) {
+      assuredMillis = Math.max(assuredMillis, inTouchMillis);
+    }
+    lacksMembers = isInTouch && !holds();
+  }
+
+  boolean holds() {
+    return self.uptimeMillis() - assuredMillis < AWAY_MILLIS;
+  }
+
+  /** Whether it has been borne out so lately that the node may turn fresh on it. */
+  boolean isRecent() {
+    return self.uptimeMillis() - assuredMillis <= MOST_LAG_MILLIS;
+  }
+
+  /** Whether all that it waits for is the word of more members of the lane. */
+  boolean lacksMembers() {
+    return lacksMembers;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long comparedMillis() {
+    if (members != lane.members()) {
+      members = lane.members();
+      wideMembers =
+          Majority.wide(members, self.roster().seatCount(), self.reporter().isSeated()).sure();
+    }
+    return Math.max(lane.assuredMillis(), lane.settledWithMillis(wideMembers));
+  }
+}
