@@ -300,6 +300,11 @@ public final class DecisionLane {
     return lone.anyIsDenied();
   }
 
+  /** Whether most members deny a decision of this node, even if its own evidence bears it out. */
+  public boolean wasJustDenied() {
+    return uptimeMillis - lone.deniedByMostMillis() <= CHECK_MILLIS;
+  }
+
   /** Whether too few members have borne the decision out, so that it may yet be withdrawn. */
   boolean isLone(Prefix prefix) {
     return lone.has(prefix);

@@ -98,7 +98,8 @@ final class EdgeAgreement {
     // Nobody hears the claim of a node without a seat, so the seats must get there by themselves.
     long millis =
         seats.has(ownSeat)
-            ? evidence.quorumMillis(leader, scaleOthersMayUse(nowMillis), seats.floor(), NEVER)
+            ? evidence.quorumMillis(
+                leader, scales.lessThoseLeftOut(scaleOthersMayUse(nowMillis)), seats.floor(), NEVER)
             : evidence.quorumMillis(leader, scales.current(), seats.beyondDoubt(), NEVER);
     return leader.wins(millis, held.millisOf(leader.rival()));
   }

@@ -90,6 +90,7 @@ final class LoneDecisions {
   private final OpposingRows opposing;
   private final Reader reader;
   private int denied;
+  private long deniedByMostMillis = PeerFeed.Progress.NONE.readMillis();
 
   LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Reader reader, Salt salt) {
     this.reader = reader;
@@ -158,6 +159,11 @@ final class LoneDecisions {
     return denied > 0;
   }
 
+  /** The uptime at which most members last denied one that they had had time to find. */
+  long deniedByMostMillis() {
+    return deniedByMostMillis;
+  }
+
   /** Looks at some of them in turn, and returns those to show to peers. */
   List<Quorums> check(
       Collection<PeerFeed> feeds, LaneBars bars, long uptimeMillis, long nowMillis) {
@@ -183,6 +189,9 @@ final class LoneDecisions {
           deniers++;
           denying += bars.wordOf(feed.seat);
         }
+      }
+      if (2 * deniers > feeds.size() && uptimeMillis - one.decidedMillis >= SHOW_AFTER_MILLIS) {
+        deniedByMostMillis = uptimeMillis;
       }
       // In an outage most may never answer. They may hold an older block, but one that a power
       // loss overtook must go before the node is fresh, and not when they are back.

@@ -114,6 +114,11 @@ public final class Gossip {
     gaps.want(peer, log, number);
   }
 
+  /** Whether a peer that pulled the log from that page on would get any of it here. */
+  public boolean canServe(int log, long number) {
+    return !server.run(new Position(log, number), logs.horizonMillis(), 0).isEmpty();
+  }
+
   public void follow(int peer, Follow follow) {
     followers.follow(peer, follow);
   }

@@ -85,6 +85,16 @@ public final class Scales {
     }
   }
 
+  /** The scale without the seats of {@link #leaveOut}. */
+  public Scale lessThoseLeftOut(Scale scale) {
+    if (leftOut.isEmpty()) {
+      return scale;
+    }
+    int[] bySeat = scale.bySeat().clone();
+    leftOut.stream().filter(seat -> seat < bySeat.length).forEach(seat -> bySeat[seat] = 0);
+    return new Scale(bySeat, scale.granted());
+  }
+
   /**
    * From now on the weights are of the present.
    *

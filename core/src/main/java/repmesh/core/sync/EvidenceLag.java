@@ -6,6 +6,7 @@ import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
 import static repmesh.core.sync.Lag.LONG_AGO;
 import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
 
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class EvidenceLag {
 
   private static final long LEAST_GAP_MILLIS = 4_000;
 
+  /** Between polls of heads that are to show whether a log is unshared, at first. */
+  private static final long DOUBT_MILLIS = 2_000;
+
   /** For each row of each answer. It keeps the polls' traffic near 20 kB/s. */
   private static final long GAP_MILLIS_PER_ROW = 3;
 
@@ -51,6 +55,7 @@ final class EvidenceLag {
   private final SilentSeats silentSeats;
   private final TellingRounds rounds;
   private final MissingPages missingPages;
+  private final UnsharedLogs unshared;
   private final Every review = new Every(200);
   private @Nullable SamplePoll heads;
   private @Nullable SamplePoll credibility;
@@ -74,6 +79,7 @@ final class EvidenceLag {
   private long credibilityPolledMillis = LONG_AGO;
   private long headsDueMillis;
   private long credibilityDueMillis;
+  private long unsharedSinceMillis;
 
   EvidenceLag(
       Self self,
@@ -89,6 +95,7 @@ final class EvidenceLag {
     this.silentSeats = silentSeats;
     this.rounds = rounds;
     this.missingPages = new MissingPages(self, gossip);
+    this.unshared = new UnsharedLogs(self, gossip);
   }
 
   boolean tallies() {
@@ -167,6 +174,15 @@ final class EvidenceLag {
     headsDueMillis = self.uptimeMillis() + SPREAD_MILLIS;
   }
 
+  /** Most members deny a decision of this node, so it may rest on a log that they cannot get. */
+  void doubtTheLogs() {
+    if (heads == null) {
+      headsDueMillis =
+          Math.min(
+              headsDueMillis, headsPolledMillis + DOUBT_MILLIS + 10 * self.queueing().millis());
+    }
+  }
+
   void take(int peer, NodeSummary summary) {
     polls().forEach(poll -> poll.take(peer, summary));
   }
@@ -216,7 +232,9 @@ final class EvidenceLag {
     heads = heads != null && heads.isOutdated() ? null : heads;
     credibility = credibility != null && credibility.isOutdated() ? null : credibility;
     pollHeads(headsSinceMillis, now);
-    tallier.leaveOut(missingPages.givenUp());
+    BitSet leftOut = missingPages.givenUp();
+    leftOut.or(unshared.logs());
+    tallier.leaveOut(leftOut);
     if (headsPolledMillis >= headsSinceMillis) {
       boolean isToAdopt = !tallies && wasAway && caughtUpMillis != NOT_YET;
       pollCredibility(isToAdopt ? caughtUpMillis : credibilitySinceMillis, now);
@@ -272,6 +290,7 @@ final class EvidenceLag {
           headsPolledMillis < headsDueMillis && headsDueMillis < now + SPREAD_MILLIS
               ? headsDueMillis
               : nextPollMillis(now);
+      findUnsharedLogs(heads, now);
       heads = null;
       isStuck = false;
     }
@@ -286,6 +305,20 @@ final class EvidenceLag {
     } else if (isPulling && missingPages.giveUpIfStuck()) {
       isPulling = false;
       isStuck = true;
+    }
+  }
+
+  /** An honest log that the others were only late with must soon count again. */
+  private void findUnsharedLogs(SamplePoll poll, long now) {
+    if (self.spareTime().leavesEvidenceToPeers()) {
+      return;
+    }
+    BitSet before = unshared.logs();
+    unshared.compare(poll.answers().values(), poll.size(), poll.liarsAtMost());
+    if (!unshared.logs().isEmpty()) {
+      unsharedSinceMillis = before.equals(unshared.logs()) ? unsharedSinceMillis : now;
+      headsDueMillis =
+          Math.min(headsDueMillis, now + Math.max(DOUBT_MILLIS, now - unsharedSinceMillis));
     }
   }
 

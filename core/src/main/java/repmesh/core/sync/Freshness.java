@@ -240,6 +240,9 @@ public final class Freshness {
       evidence.restartPolls();
     }
     evidence.measure();
+    if (lane.wasJustDenied()) {
+      evidence.doubtTheLogs();
+    }
     if (isInTouch && laneSample.isLevelWith(evidence.readMillis())) {
       self.spareTime().noteLevelWithPeers(now);
     }
