@@ -26,7 +26,7 @@ import repmesh.core.wire.Message.NodeSummary;
  * <pre>
  * syncing, stale  that is under 5 s ago, and it has the newest roster   fresh
  * fresh           that is 8 s ago                                       stale
- * syncing         30 s without progress                                 stale
+ * syncing         30 s without progress, or 10 s on an island           stale
  * </pre>
  *
  * <p>Pages can be relayed by anyone, so a node is also stale once most seats have not answered it
@@ -289,6 +289,13 @@ public final class Freshness {
       }
     }
     show();
+    if (condition != Condition.FRESH && hasStartedCutOff(answeredMillis, now)) {
+      become(Condition.STALE);
+      // By a clock that nothing vouches for, the blocks on its disk might all seem to have ended.
+      if (self.knowsTheTimeRoughly()) {
+        tallier.open();
+      }
+    }
     // It has caught up itself, and waits only for the others.
     if (condition == Condition.STALE && evidence.tallies()) {
       tallier.open();
@@ -313,6 +320,14 @@ public final class Freshness {
   private boolean hasTheWeights() {
     return self.uptimeMillis() - currentMillis < AWAY_MILLIS
         || evidence.credibilityPolledMillis() >= steadyMillis;
+  }
+
+  /** Such a node has nothing to wait for, and owes its own decisions like any that is cut off. */
+  private boolean hasStartedCutOff(long answeredMillis, long now) {
+    return now - startedMillis >= PROMISED_MILLIS
+        && answeredMillis < startedMillis
+        && probes.isOnAnIsland()
+        && !probes.isMeshStarting();
   }
 
   private boolean isLateWithItsPeers() {

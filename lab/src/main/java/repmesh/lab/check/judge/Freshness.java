@@ -56,7 +56,12 @@ final class Freshness {
       expect(Promise.SILENT_WHILE_SYNCING, !look.hasList(), look);
     }
     if (look.hasList() && sameProcess && startedCutOff(look)) {
-      expect(Promise.SILENT_WHILE_SYNCING, look.blocks() != FRESH && node.blocks == 0, look);
+      boolean hasItsDisk =
+          faults.lastBefore(look.node(), look.from()).orElseThrow().harm() != Harm.WIPE;
+      expect(
+          Promise.SILENT_WHILE_SYNCING,
+          look.blocks() != FRESH && (hasItsDisk || node.blocks == 0),
+          look);
     }
     if (setup.mode() == Setup.Mode.OWNED && !faults.touches(look.node(), look.from(), look.to())) {
       checkReturn(node, look);

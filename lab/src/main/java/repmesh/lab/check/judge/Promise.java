@@ -18,7 +18,8 @@ enum Promise {
   GOES_STALE("a node cut off for 30 s marks every answer stale"),
   NO_STALE_CONFIRMATION("it publishes no confirmation"),
   LOCAL_DECISIONS("a node decides from its own sensor, cut off or not"),
-  SILENT_WHILE_SYNCING("a starting node gives no pooled decision until it has caught up"),
+  SILENT_WHILE_SYNCING(
+      "a starting node gives no decision while syncing, and if cut off only its own, marked stale"),
   CATCHES_UP("a node that says fresh again holds every block it missed"),
   REGAINS_CREDIBILITY("a restarted or wiped node knows whom not to believe"),
   RETURNS("a node is fresh 10 s after a cut, and writes again, with no operator"),

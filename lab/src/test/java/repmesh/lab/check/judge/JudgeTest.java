@@ -276,9 +276,16 @@ class JudgeTest {
   }
 
   @Test
-  void pooledBlocksFromANodeThatStartedCutOff() {
-    tale.harm(Harm.KILL, 12, 14, List.of(CUT_OFF));
+  void pooledBlocksFromANodeThatStartedCutOffWithNoDisk() {
+    tale.harm(Harm.WIPE, 12, 14, List.of(CUT_OFF));
     tale.says(CUT_OFF, 12, 44, SYNCING);
+    assertThat(judge().broken()).contains(Promise.SILENT_WHILE_SYNCING);
+  }
+
+  @Test
+  void freshBlocksFromANodeThatStartedCutOff() {
+    tale.harm(Harm.KILL, 12, 14, List.of(CUT_OFF));
+    tale.says(CUT_OFF, 12, 30, SYNCING);
     assertThat(judge().broken()).contains(Promise.SILENT_WHILE_SYNCING);
   }
 
