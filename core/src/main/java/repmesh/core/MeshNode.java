@@ -385,7 +385,8 @@ public final class MeshNode implements Inbox {
         author.isWritable()
             && !author.hasAnotherLog()
             && !self.reporter().retired()
-            && author.aheadMillis() == 0,
+            && author.aheadMillis() == 0
+            && self.isSureOfTheTime(),
         self.nowMillis(),
         author.aheadMillis(),
         self.clockErrorMillis(),

@@ -343,7 +343,8 @@ public final class Author {
 
   /** Dropping a draft is not enough. Only a later one on the disk keeps it from being recovered. */
   private void withdrawConfirmations() {
-    if (isFresh()) {
+    // A doubt of the time ends in a round trip, and nothing is sealed as confirmed meanwhile.
+    if (isFresh() || freshness.wouldBeFreshIfSureOfTheTime()) {
       return;
     }
     outbox.removeIf(this::refuseUnlessFresh);

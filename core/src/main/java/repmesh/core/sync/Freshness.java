@@ -128,6 +128,12 @@ public final class Freshness {
     return evidence.tallies();
   }
 
+  /** Whether only a doubt of the time keeps it from saying fresh. */
+  public boolean wouldBeFreshIfSureOfTheTime() {
+    lapse();
+    return condition == Condition.FRESH && !self.isSureOfTheTime();
+  }
+
   /** Whether its tallies may be too low. A node that is not fresh may still tally what it has. */
   public boolean isPartial() {
     return condition() != Condition.FRESH || !hasWholeEvidence();
