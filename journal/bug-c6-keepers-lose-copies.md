@@ -18,4 +18,6 @@ Above 80 seats a wiped node has up to 18 more logs to fetch for each roster. A l
 after that node's next start, as it could at its witnesses. The wire is unchanged.
 
 **Left.** A keeper that is retired, or loses what is beside its key too, is not replaced. If that happens in turn to all the honest keepers of a page whose witnesses
-all lie, only the author has it, and nothing warns.
+all lie, only the author has it, and nothing warns. `KeptCopiesTest` has that as a known bug. Handing the whole log to the new keepers at each retirement would close it,
+but nothing ever releases a copy, so each retirement would add 18 whole logs to every disk. Not tried yet: the author notes which span it gave to which keeper,
+and hands just that span to another seat when the keeper is retired.

@@ -17,13 +17,13 @@ There were eight ways, four of them with no liar: a retirement that moves the wi
 I looked for a mesh in which a key without its record could safely write by itself, and there is none. In `anOldRosterFile` every
 seat that the node knows of answers truly, and it still forks. The file has one slot, since a second would turn rot into an old value.
 
-**Tests.** `ForkAfterLostDiskTest`, `LastSealTest`, `FileSideRecordTest`, six runs of `scripts/model`, and `HiddenPageIT` on 34 real nodes. They cover L1 and L2 too: liars among the
+**Tests.** `ForkAfterLostDiskTest`, `LastSealTest`, `FileSideRecordTest`, six runs of `scripts/model`, and `HiddenPageIT` on 34 real nodes, which at `237feff` gets a second entry 2. They cover L1 and L2 too: liars among the
 holders, a change of roster, a holder's lost disk, and a wrong `recover`.
 
-**Cost.** One more `fdatasync` of one sector for each page, before its seal goes out: 3 to 5 ms and about 4 kB in a trial on 5 real nodes.
+**Cost.** One more `fdatasync` of one sector for each page, before its seal goes out: on 5 real nodes of a busy machine, the median acknowledgement took 41 ms before and 42 after (one run each).
 The folder must be writable, or the node does not start. A seat needs a new key if every holder of its last page is gone, or if record and
 data are lost together. A key that was not made in place by `key new` needs `repmesh recover` once. The wire is unchanged, and the data folder has one more value.
 
 **Left.** A machine that is put back whole, while nobody in reach knows any later page of its log. No fix exists: the machine holds the same bytes
 and hears the same answers as after a restart in which those others are dead, and it must write then. A false word of an operator about a key that has also lost its
-record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone.
+record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone. `LastSealTest` has the first as a known bug.

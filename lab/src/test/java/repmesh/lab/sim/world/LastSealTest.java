@@ -11,6 +11,7 @@ import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Recovery;
 import repmesh.core.roster.RefusedException;
 import repmesh.lab.sim.world.Network.Way;
+import repmesh.testing.KnownBug;
 
 /** A key that comes back without the record of its last seal, or with an old one. */
 class LastSealTest {
@@ -46,6 +47,19 @@ class LastSealTest {
     restore.run();
 
     waitsInEveryLife();
+  }
+
+  /** Nothing on the machine, and no answer, differs from a restart while one seat is dead. */
+  @Test
+  @KnownBug("K1-snapshot")
+  void norDoesAMachineThatIsPutBackWholeToTheMomentOfTheCut() {
+    List<Runnable> restores = List.of(author.disk().backUp(), author.lastSeal().backUp());
+    hideEntryOne();
+    restores.forEach(Runnable::run);
+    author.start();
+    mesh.runFor(12_000);
+
+    assertThat(mesh.post(author, NEVER_SAID, null)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
   @Test
