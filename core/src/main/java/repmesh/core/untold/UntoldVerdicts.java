@@ -39,6 +39,7 @@ public final class UntoldVerdicts {
   private final RecentExcerpts recent;
   private final ProxyTeller proxy;
   private final ExcerptFlood flood;
+  private final EarlyExcerpts early = new EarlyExcerpts();
   private final Contests contests;
   private final Every reviewContests = new Every(100);
   private final Every measure = new Every(250);
@@ -101,6 +102,10 @@ public final class UntoldVerdicts {
         flood.take(self.number(), excerpt);
       }
     }
+    early.forget(self.uptimeMillis());
+    if (floods) {
+      early.takeSome(this::flooded);
+    }
     flood.tick();
     if (reviewContests.isDue(self.uptimeMillis())) {
       contests.tick();
@@ -122,7 +127,11 @@ public final class UntoldVerdicts {
 
   /** While pages can be written they alone carry excerpts, so that every node counts the same. */
   public void flooded(int peer, List<Excerpt> excerpts) {
-    if (!floods || !self.directory().get(peer).isSeated()) {
+    if (!self.directory().get(peer).isSeated()) {
+      return;
+    }
+    if (!floods) {
+      early.add(peer, excerpts, self.uptimeMillis());
       return;
     }
     for (Excerpt excerpt : excerpts) {

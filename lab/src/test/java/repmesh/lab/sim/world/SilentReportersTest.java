@@ -346,6 +346,16 @@ class SilentReportersTest {
   }
 
   @Test
+  void anExcerptThatComesJustBeforeANodeSeesThatNobodyWritesIsNotLost() {
+    Excerpt excerpt = excerptOf(next(world.machine(0), List.of(ACCUSATION), News.NONE));
+    live.forEach(it -> it.disk().setFull(true));
+    show(live.getFirst(), excerpt);
+    runFor(10_000);
+
+    assertThat(live).allMatch(it -> support(it) == 1.0 / SEATS);
+  }
+
+  @Test
   void whatWasPassedOnWhileNobodyWroteIsPutIntoAPageAfterwards() {
     Machine holder = live.getLast();
     Machine forgetful = live.getFirst();
