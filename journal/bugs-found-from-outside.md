@@ -171,16 +171,12 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 ## Not mended
 
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
-- **In a slow mesh, a lift by a bare quorum can come 13 to 21 s late at nodes that say `fresh`:** 5 of about 20, with 0.4 to 0.9 s of delay each way and nodes paused. It is the price of waiting for unanswered seats, but the node should say `stale`.
 - **Scaled seed 1509 leaves nodes apart on one block for 10 s** after a cut has healed (`4b6b9dfb`). It passed on `194d8df9`. Not traced.
 - **Three of the 10,000 standard seeds fail on `c7c0201e`.** [886](bug-d11-lone-renewal.md) and [7438](bug-d12-lone-guest.md) are mended.
   - 2823: six of 80 nodes are slow to say `repaired`. Not traced.
-- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late at fresh nodes:** after 10.5 to 14 s, with 0.8 to 1.1 s of delay each way or a tenth of the CPU.
-  Holders wait longer there, and freshness does not allow for it. Found from outside, on 20 real nodes with the scaled profile.
+- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late,** after 10.5 to 14 s, at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
 - **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile: 1 scaled seed of 200 (seed 1119, just before `31d90518`).
   Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
-- **So can a lift that liars may have tipped, just after an outage** (scaled seed 511 at `194d8df9`). Drafts that waited out the cut are taken for load, and only later drafts undo that.
-  For several seconds the holders of silent logs then get 4 s more to speak. Forgetting load sooner would shorten that wait in a real overload too, and promise 3 wins.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).

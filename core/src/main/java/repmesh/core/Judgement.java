@@ -191,6 +191,16 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public void setOwedFor(long millis) {
+    decisions.setOwedFrom(self.nowMillis() - millis);
+  }
+
+  @Override
+  public long owedForMillis() {
+    return self.nowMillis() - Math.min(self.nowMillis(), decisions.owedSinceMillis());
+  }
+
+  @Override
   public long reviewLagMillis() {
     return decisions.reviewLagMillis(self.nowMillis());
   }

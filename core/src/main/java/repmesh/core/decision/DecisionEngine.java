@@ -5,9 +5,11 @@ import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
@@ -76,6 +78,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final EdgeAgreement agreement;
   private final DecisionLane lane;
   private final ReviewQueue reviews;
+  private final AwaitedAccusers awaited;
   private final StateView states;
   private final LocalDecisions local;
   private final Every forgetNotices = new Every(10_000);
@@ -103,6 +106,7 @@ public final class DecisionEngine implements Evidence, Demand {
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
     reviews = new ReviewQueue(times, scales, evidence, table, salt, this::review);
+    awaited = new AwaitedAccusers(salt);
     states = new StateView(times, salt, evidence, table, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
   }
@@ -205,6 +209,22 @@ public final class DecisionEngine implements Evidence, Demand {
   /** The same for each seat, by itself or through the holders of its log. */
   public void setAnsweredUntil(long[] ascendingMillis) {
     ownTally.setAnsweredUntil(ascendingMillis);
+    awaited.review(ascendingMillis, this::headroom, lastMillis);
+  }
+
+  /** Names the witnesses of each log. */
+  public void setWitnesses(IntFunction<IntList> witnessesOf) {
+    ownTally.setWitnesses(witnessesOf);
+  }
+
+  /** Whatever comes to light from now on was not owed before that time. */
+  public void setOwedFrom(long millis) {
+    reviews.setOwedFrom(millis);
+  }
+
+  /** From when the oldest block or lift that the tally waits for may have been owed, if any. */
+  public long owedSinceMillis() {
+    return scales.isCurrent() ? Math.min(reviews.liftOwedMillis(), awaited.owedMillis()) : NOT_DUE;
   }
 
   /** How far the tally is behind the evidence. */
@@ -437,6 +457,9 @@ public final class DecisionEngine implements Evidence, Demand {
         seats.threshold() / Weights.FULL - times.rules().profile().warmHeadroom(seats.count());
     if (stance == ATTACK && bound >= warmBound && bound - confidence < warmBound) {
       onWanted.accept(item.prefix());
+      if (scales.isCurrent() && ownTally.accusersMayBeQuiet()) {
+        awaited.warmed(item.prefix(), reviews.owedFromMillis(), nowMillis);
+      }
     }
     WarmPrefix warm = reviews.counted(item.prefix(), stance, seat, confidence, bound, nowMillis);
     if (warm != null

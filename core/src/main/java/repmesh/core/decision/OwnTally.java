@@ -5,6 +5,10 @@ import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.BitSet;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.ContestAnswer;
@@ -46,6 +50,7 @@ final class OwnTally {
   private final int ownSeat;
   private final Scales scales;
   private final AnswerTable answers;
+  private IntFunction<IntList> witnessesOf = _ -> IntList.of();
   private boolean waitsToLift;
   private long toldMillis = Long.MAX_VALUE;
   private long[] answeredMillis = {};
@@ -73,6 +78,10 @@ final class OwnTally {
     answeredMillis = ascendingMillis;
   }
 
+  void setWitnesses(IntFunction<IntList> witnessesOf) {
+    this.witnessesOf = witnessesOf;
+  }
+
   /** The newest quorums that this node may act on now. */
   Quorums count(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
     Quorums held = warm.held;
@@ -98,7 +107,7 @@ final class OwnTally {
     return Math.max(
         answeredMillis(
             warm.prefix, warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
-        warm.overtakenMillis + contestMillis);
+        Math.min(warm.overtakenMillis, warm.liftOwedMillis) + contestMillis);
   }
 
   boolean accusersMayBeQuiet() {
@@ -111,11 +120,20 @@ final class OwnTally {
    */
   long answeredMillis(
       Prefix prefix, long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
-    long dueMillis = pagesHeardMillis(askedMillis, clearMillis, evidence, nowMillis);
-    return nowMillis < dueMillis
-            || needsNoLiar(askedMillis, evidence)
-            || isAnswered(prefix, harmlessSeats(clearMillis, evidence), nowMillis)
-        ? dueMillis
+    long dueMillis = dueMillis(askedMillis, toldMillis, nowMillis);
+    if (nowMillis < dueMillis || needsNoLiar(askedMillis, evidence)) {
+      return dueMillis;
+    }
+    long harmless = harmlessSeats(clearMillis, evidence);
+    if (harmless >= answeredMillis.length) {
+      return dueMillis;
+    }
+    BitSet own = seatsThatAnswered(prefix, Scope.OWN_LOG, nowMillis);
+    if (areSpokenFor(own, seatsThatAnswered(prefix, Scope.HELD_LOGS, nowMillis), harmless)) {
+      return dueMillis;
+    }
+    return answeredMillis.length - own.cardinality() <= harmless
+        ? pagesHeardMillis(askedMillis, clearMillis, evidence, nowMillis)
         : lookAgainMillis(askedMillis, nowMillis);
   }
 
@@ -126,6 +144,10 @@ final class OwnTally {
         needsNoLiar(askedMillis, evidence)
             ? toldMillis
             : Math.min(toldMillis, allThatMatterMillis(clearMillis, evidence));
+    return dueMillis(askedMillis, heardMillis, nowMillis);
+  }
+
+  private long dueMillis(long askedMillis, long heardMillis, long nowMillis) {
     long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
     return heardMillis >= askedMillis + ANSWER_MILLIS / 2
         ? dueMillis
@@ -174,19 +196,38 @@ final class OwnTally {
   }
 
   /**
-   * Whether all but so many seats have answered for themselves, or enough for the logs that they
-   * hold. Enough are as many as for a round of telling.
+   * Whether all but so many of the logs that have not answered have been told for. It takes as many
+   * holders as a round of telling does. But those who answer first are those who hold no such log,
+   * so it also takes most of the witnesses of each that have answered at all.
    */
-  private boolean isAnswered(Prefix prefix, long harmless, long nowMillis) {
-    return harmless >= answeredMillis.length
-        || answeredMillis.length - countAnswers(prefix, Scope.OWN_LOG, nowMillis) <= harmless
-        || countAnswers(prefix, Scope.HELD_LOGS, nowMillis) > 2L * scales.seats().liarsAtMost();
+  private boolean areSpokenFor(BitSet own, BitSet holders, long harmless) {
+    if (holders.cardinality() <= 2 * scales.seats().liarsAtMost()) {
+      return false;
+    }
+    return IntStream.range(0, scales.seats().limit())
+            .filter(log -> counts(log) && !own.get(log))
+            .filter(log -> !areMostThrough(witnessesOf.apply(log), own, holders))
+            .limit(harmless + 1)
+            .count()
+        <= harmless;
   }
 
-  private long countAnswers(Prefix prefix, Scope scope, long nowMillis) {
-    return answers.seatsThatGave(new ContestAnswer(prefix, scope), nowMillis).stream()
-        .filter(seat -> scales.seats().has(seat) && !scales.hasForked(seat))
-        .count();
+  private static boolean areMostThrough(IntList witnesses, BitSet own, BitSet holders) {
+    long through = witnesses.intStream().filter(holders::get).count();
+    long atWork = witnesses.intStream().filter(seat -> own.get(seat) && !holders.get(seat)).count();
+    return atWork == 0 || through > atWork;
+  }
+
+  private BitSet seatsThatAnswered(Prefix prefix, Scope scope, long nowMillis) {
+    var seats = new BitSet();
+    answers.seatsThatGave(new ContestAnswer(prefix, scope), nowMillis).stream()
+        .filter(this::counts)
+        .forEach(seats::set);
+    return seats;
+  }
+
+  private boolean counts(int seat) {
+    return scales.seats().has(seat) && !scales.hasForked(seat);
   }
 
   /** Up to when so many seats have answered that the others cannot outdo a quorum of that time. */

@@ -62,6 +62,7 @@ final class ReviewQueue {
   private final Int2LongMap votesPaidUntilMillis = new Int2LongOpenHashMap();
   private long dueWorkLeft;
   private long urgentWorkLeft = WORK_PER_TICK;
+  private long owedFromMillis = NOT_DUE;
   private long checkedRise;
   private long riseCheckedMillis;
   private boolean isSearchDue;
@@ -145,6 +146,7 @@ final class ReviewQueue {
     if (stance == ATTACK) {
       mayBlock.putIfAbsent(warm.prefix, warm);
     } else {
+      warm.liftOwedMillis = Math.min(warm.liftOwedMillis, owedFromMillis);
       timers.hasten(warm, isNew ? nowMillis : nowMillis + BATCH_MILLIS);
     }
   }
@@ -198,6 +200,7 @@ final class ReviewQueue {
       if (!after.hasTheLeaderOf(before)) {
         warm.overtakenMillis = NOT_DUE;
         warm.liftAttestedMillis = NOT_DUE;
+        warm.liftOwedMillis = NOT_DUE;
         warm.behindMillis = NOT_DUE;
         reviewSoon(warm, nowMillis);
       }
@@ -227,7 +230,27 @@ final class ReviewQueue {
   /** Whether a quorum of clears from before that time has yet to lift its block. */
   boolean owesALiftFrom(long millis) {
     return waitingLifts.values().stream()
-        .anyMatch(warm -> warm.held.blocks() && warm.waitingClearMillis < millis);
+        .anyMatch(warm ->
+            warm.held.blocks()
+                && warm.waitingClearMillis != NEVER
+                && warm.waitingClearMillis < millis);
+  }
+
+  /** What comes to light from now on was not owed before that time. */
+  void setOwedFrom(long millis) {
+    owedFromMillis = millis;
+  }
+
+  long owedFromMillis() {
+    return owedFromMillis;
+  }
+
+  /** From when the oldest lift that waits may have been owed. */
+  long liftOwedMillis() {
+    return waitingLifts.values().stream()
+        .mapToLong(warm -> warm.liftOwedMillis)
+        .min()
+        .orElse(NOT_DUE);
   }
 
   /** Prefixes that were too cold for a quorum may not be any more. */
@@ -275,7 +298,12 @@ final class ReviewQueue {
     long work = REVIEW_WORK + verdicts.size();
     warm.isPutOff = false;
     long dueMillis = reviewer.review(warm, verdicts, nowMillis);
-    if (scales.isCurrent() && warm.waitingClearMillis != NEVER) {
+    boolean waits =
+        scales.isCurrent()
+            && warm.held.blocks()
+            && (warm.waitingClearMillis != NEVER || warm.liftAttestedMillis != NOT_DUE);
+    warm.liftOwedMillis = waits ? Math.min(warm.liftOwedMillis, owedFromMillis) : NOT_DUE;
+    if (waits) {
       waitingLifts.put(warm.prefix, warm);
     } else if (!waitingLifts.isEmpty()) {
       waitingLifts.remove(warm.prefix);

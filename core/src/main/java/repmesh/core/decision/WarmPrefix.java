@@ -43,6 +43,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** The time of that quorum of clears, while it waits. */
   long waitingClearMillis = NEVER;
 
+  /** From when the lift that waits may have been owed. Its clears may have lain unread. */
+  long liftOwedMillis = NOT_DUE;
+
   /** Since when a peer has claimed a quorum that this node finds plausible, and lacks. */
   long behindMillis = NOT_DUE;
 

@@ -21,7 +21,8 @@ import repmesh.core.wire.Message.NodeSummary;
 
 /**
  * Tells whether this node's answers can be relied on, by one measure: how long ago it last held all
- * that there was to decide. It knows that from its own tally, or from the decision lane.
+ * that there was to decide. It knows that from its own tally, or from the decision lane. And it is
+ * current only up to the oldest block or lift that it still waits for.
  *
  * <pre>
  * syncing, stale  that is under 5 s ago, and it has the newest roster   fresh
@@ -48,6 +49,9 @@ public final class Freshness {
   /** How long a node that has caught up stays syncing, so as not to say stale for an instant. */
   private static final long ASSURING_MILLIS = 3_000;
 
+  /** Of the room that a lag leaves for late logs, what a wait that is known here does not need. */
+  private static final long KNOWN_WAIT_MILLIS = 1_500;
+
   /** What looking through the table for one answer is worth, at the most. */
   private static final int SCAN_BYTES = 16_384;
 
@@ -71,6 +75,9 @@ public final class Freshness {
 
   /** The uptime up to which this node has held all that there was to decide. */
   private long currentMillis = LONG_AGO;
+
+  /** The same, but for what it knows of and waits for. */
+  private long heardMillis = LONG_AGO;
 
   /** The uptime since which it has been in touch, on one roster, and in one condition. */
   private long steadyMillis;
@@ -253,7 +260,7 @@ public final class Freshness {
       self.spareTime().noteLevelWithPeers(now);
     }
     self.spareTime().setHasCurrentPeers(now - lane.currentMillis() < AWAY_MILLIS);
-    boolean isAway = now - currentMillis >= AWAY_MILLIS;
+    boolean isAway = now - heardMillis >= AWAY_MILLIS;
     if (isInTouch) {
       evidence.advance(
           condition == Condition.FRESH ? LONG_AGO : steadyMillis, isAway ? steadyMillis : LONG_AGO);
@@ -277,8 +284,11 @@ public final class Freshness {
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
       long byEither = Math.max(lane.currentMillis(), talliedMillis());
       long inTouchUntilMillis = answeredMillis + Lag.CUT_OFF_MILLIS;
+      heardMillis = Math.max(heardMillis, Math.min(byEither, inTouchUntilMillis));
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
+    currentMillis = Math.min(currentMillis, now - tallier.owedForMillis());
+    tallier.setOwedFor(Math.min(now - heardMillis, AWAY_MILLIS) - KNOWN_WAIT_MILLIS);
     assurance.measure(currentMillis);
     laneSample.setLacksAssurance(assurance.lacksMembers());
     if (condition != Condition.FRESH
@@ -324,7 +334,7 @@ public final class Freshness {
 
   /** Members may have lost their credibility while the node was away, and are believed by it. */
   private boolean hasTheWeights() {
-    return self.uptimeMillis() - currentMillis < AWAY_MILLIS
+    return self.uptimeMillis() - heardMillis < AWAY_MILLIS
         || evidence.credibilityPolledMillis() >= steadyMillis;
   }
 

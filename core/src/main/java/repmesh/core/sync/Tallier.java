@@ -37,6 +37,12 @@ public interface Tallier {
   /** Whether a lift is still waiting, though its quorum is that old. */
   boolean owesALiftOlderThan(long millis);
 
+  /** Whatever comes to light from now on has been owed for no longer than this. */
+  void setOwedFor(long millis);
+
+  /** For how long the oldest block or lift that the tally waits for may have been owed, or 0. */
+  long owedForMillis();
+
   void setFresh(boolean fresh);
 
   /** Shows the pooled decisions, though the node has never been fresh. */

@@ -96,6 +96,8 @@ final class ProxyTeller {
     silent.expectEvery(
         pace().heartbeatMillis() + 4 * queueing.millis() + queueing.newsGraceMillis(),
         queueing.slowPeerMillis());
+    // An outage slows drafts too, and must not delay a lift.
+    silent.expectAnswersWithin(queueing.stretchForAnswer(UntoldVerdicts.LATE_MILLIS));
     silent.setLateness(queueing.slowPeerMillis() + queueing.newsGraceMillis());
     if (!needs.isCurrent() || !self.reporter().isSeated()) {
       return;
@@ -208,6 +210,12 @@ final class ProxyTeller {
     return taken;
   }
 
+  IntList witnessesOf(int log) {
+    Cells cells = self.directory().witnessGroups();
+    return IntArrayList.toList(
+        IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, log)));
+  }
+
   Salt salt() {
     return salt;
   }
@@ -256,12 +264,8 @@ final class ProxyTeller {
 
   private HeldLog hold(int log) {
     self.count("silent_logs_read");
-    Cells cells = self.directory().witnessGroups();
-    IntList witnesses =
-        IntArrayList.toList(
-            IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, log)));
     return new HeldLog(
-        witnesses,
+        witnessesOf(log),
         new LogScan(log, vault, silent, needs, salt),
         new ExcerptQueue(log, self.number(), vault, silent, needs));
   }

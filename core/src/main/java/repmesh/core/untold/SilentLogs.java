@@ -29,6 +29,7 @@ final class SilentLogs {
   private long patienceMillis;
   private long linkedGraceMillis;
   private long latenessMillis;
+  private long answerMillis;
 
   SilentLogs(IntPredicate isLinked) {
     this.isLinked = isLinked;
@@ -58,6 +59,11 @@ final class SilentLogs {
     latenessMillis = millis;
   }
 
+  /** A healthy reporter now answers a contest so soon. */
+  void expectAnswersWithin(long millis) {
+    answerMillis = millis;
+  }
+
   void setUnanswered(Int2LongMap sinceMillis) {
     unansweredMillis = sinceMillis;
   }
@@ -69,7 +75,9 @@ final class SilentLogs {
 
   /** When the log fell silent, or will if nothing more comes. */
   long silentFromMillis(int log) {
-    return toldMillis(log, true) + patienceMillisWith(log);
+    return unansweredMillis.containsKey(log)
+        ? Math.min(stoppedFromMillis(log), unansweredMillis.get(log) + answerMillis)
+        : stoppedFromMillis(log);
   }
 
   /** The same by its pages alone, and so as at the nodes that do not hold it. */
@@ -79,7 +87,7 @@ final class SilentLogs {
 
   /** From when it is left to others. A reporter that is only behind the news keeps its bound. */
   long leftFromMillis(int log, Owed owed) {
-    return toldMillis(log, owed.wanted()) + patienceMillisWith(log);
+    return owed.wanted() ? silentFromMillis(log) : checkedMillis.get(log) + patienceMillisWith(log);
   }
 
   /**
@@ -88,7 +96,8 @@ final class SilentLogs {
    * @param holdersMillis up to when enough holders have told for the logs that are silent
    */
   long answeredMillis(int log, long holdersMillis) {
-    return holdersMillis >= stoppedFromMillis(log) + waveMillis()
+    // The second wave has then not only begun, but has been heard.
+    return holdersMillis >= stoppedFromMillis(log) + waveMillis() + latenessMillis
         ? holdersMillis - latenessMillis
         : spokeMillis.get(log);
   }

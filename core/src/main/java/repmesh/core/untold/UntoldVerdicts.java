@@ -67,6 +67,7 @@ public final class UntoldVerdicts {
     this.proxy = new ProxyTeller(self, vault, needs, counts, memoryMillis);
     this.flood = new ExcerptFlood(self, counter, needs);
     this.contests = new Contests(self, decisions, teller, proxy, proxy.salt());
+    decisions.setWitnesses(proxy::witnessesOf);
     decisions.onContested(contests::contested);
     rounds.relayAnswers(contests::unwritten, decisions::answeredDirectly);
   }

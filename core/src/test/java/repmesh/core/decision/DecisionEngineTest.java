@@ -14,6 +14,7 @@ import static repmesh.core.log.Kind.CLEAR;
 import static repmesh.core.log.Kind.CONFIRM_ATTACK;
 import static repmesh.core.log.Kind.CONFIRM_BENIGN;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -409,6 +410,28 @@ class DecisionEngineTest {
     large.pass(9_000);
 
     assertThat(large.heard() != BLOCK).isEqualTo(lifts);
+  }
+
+  /** A few more accusers would outdo the clears. Holders of other logs know nothing of those. */
+  @Test
+  void aLiftWaitsForTheWitnessesOfTheLogsThatHaveNotAnswered() {
+    TestNode large = TestNode.open(Rules.DEFAULT, 400);
+    large.tell(ATTACK, 0, 84);
+    large.pass(1_000);
+    large.engine.setAnsweredUntil(new long[400]);
+    large.engine.setWitnesses(_ -> IntList.of(397, 398, 399));
+    large.tell(CLEAR, 200, 284);
+    large.pass(100);
+    large.tell(ATTACK, 10, 80);
+
+    answer(large, Scope.OWN_LOG, 10, 400);
+    answer(large, Scope.HELD_LOGS, 10, 398);
+    large.pass(20_000);
+    assertThat(large.heard()).isEqualTo(BLOCK);
+
+    answer(large, Scope.HELD_LOGS, 398, 399);
+    large.pass(2_000);
+    assertThat(large.heard()).isNotEqualTo(BLOCK);
   }
 
   private static void answer(TestNode node, Scope scope, int fromSeat, int toSeat) {
