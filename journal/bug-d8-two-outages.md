@@ -4,7 +4,7 @@
 
 **Cause.** When too few members were current, a node took it as enough to have *read* a majority, whatever those held and wherever they had been.
 
-**Fix.** `Assurance`: after a start, or 30 s in which it was not current, a node says fresh only once it lacks nothing that is held by more assured members than can be liars, or else by each of more than (*N* + *f*) / 2 seats.
+**Fix.** `Assurance`: after a start, 30 s in which it was not current, or 9.5 s without a wide majority, a node says fresh only once it lacks nothing that is held by more assured members than can be liars, or else by each of more than (*N* + *f*) / 2 seats.
 The second is for a mesh that starts together. So many have an honest seat in common with any wide majority that decided meanwhile, and with any honest bare one. `Changes` says whether its sender is assured.
 
 **Tests.** `FreshButWrongTest`: `afterTwoOutages...`, `afterACutThatMoves...`.

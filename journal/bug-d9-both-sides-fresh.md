@@ -4,13 +4,14 @@
 
 **Cause.** Fresh took direct answers from over half the seats, and liars count on both sides.
 
-**Fix.** `Assurance`: a node says fresh only while more than (*N* + *f*) / 2 seats have answered it directly within 30 s. Where its sample cannot tell, a second `Census` asks more seats.
+**Fix.** `Assurance`: a node says fresh only while more than (*N* + *f*) / 2 seats have answered it directly within 9.5 s. Where its sample cannot tell, a second `Census` asks more seats.
 All else still runs on a bare majority (`Freshness.keepsUp`), so such a node tallies, blocks, lifts and repairs as before. When the wide majority is back, it first [compares decisions](bug-d8-two-outages.md).
 
-**Tests.** `FreshButWrongTest`: `liarsWhoTalk...`, `withSevenOfSixteenAway...`, `whenABridgedCutEnds...`.
+**Tests.** `FreshButWrongTest`: `liarsWhoTalk...`, `withSevenOfSixteenAway...`, `theSmallerSide...`.
 
 **Cost.** With 40 to 50% of the seats away or silent, the rest say `stale`, refuse confirmations and invitations, and are not ready for a load balancer.
-Above 129 seats, the census starts with about 15% away, and near 40% it probes every seat every 3 s.
+Above 129 seats, the census starts with about 15% away, and near 40% it probes every seat every 3 s. A sudden outage of that size may make a node stale until its census has grown.
 
 **Left.** A side that is wide only with the liars' help stays fresh, and lacks what the smaller side blocks if that has 21% of the seats. It cannot tell this from an outage of under 40%, in which it must be fresh.
-The smaller side is fresh for the 30 s that promise 4 allows.
+
+**A first try** allowed the 30 s of promise 4. On real processes (`liars-bridge`) the smaller side was then fresh for 27 s without a block that was due.

@@ -14,16 +14,20 @@ import repmesh.core.quorum.Sample;
  * bare majority cannot know that: liars may make up another beyond a cut, or most of it may have
  * been away while the others decided.
  *
- * <p>A node stays assured while it is current and a {@link Majority#wide} majority answers it
- * directly, with no break of 30 s. After a break it must also hold all that is held by more assured
- * members than can be liars, or else by a wide majority, which has an honest seat in common with
- * any that decided without it.
+ * <p>A node stays assured while a {@link Majority#wide} majority has answered it directly within
+ * the time in which a block is owed, and it has been current within 30 s. After a break it must
+ * also hold all that is held by more assured members than can be liars, or else by a wide majority,
+ * which has an honest seat in common with any that decided without it.
  */
 final class Assurance {
+  /** What was decided beyond a cut is owed here within the promised time. */
+  private static final long SILENCE_MILLIS = Lag.PROMISED_MILLIS - 500;
+
   private final Self self;
   private final Probes probes;
   private final DecisionLane lane;
   private long assuredMillis = LONG_AGO;
+  private long answeredMillis = LONG_AGO;
   private boolean lacksMembers;
   private Sample members = Sample.NOBODY;
   private int wideMembers = Integer.MAX_VALUE;
@@ -41,12 +45,14 @@ final class Assurance {
     boolean isInTouch = inTouchMillis >= recentMillis;
     if (holds() || (isInTouch && comparedMillis() >= recentMillis)) {
       assuredMillis = Math.max(assuredMillis, inTouchMillis);
+      answeredMillis = Math.max(answeredMillis, probes.wideMajorityAnsweredMillis());
     }
     lacksMembers = isInTouch && !holds();
   }
 
   boolean holds() {
-    return self.uptimeMillis() - assuredMillis < AWAY_MILLIS;
+    long now = self.uptimeMillis();
+    return now - assuredMillis < AWAY_MILLIS && now - answeredMillis < SILENCE_MILLIS;
   }
 
   /** Whether it has been borne out so lately that the node may turn fresh on it. */

@@ -178,7 +178,7 @@ public final class Probes {
       census.stop();
     }
     if (!sample.isEverySeat()
-        && now - answeredByMillis(wideMajority.sure()) > Lag.MOST_LAG_MILLIS
+        && now - answeredByMillis(wideMajority.sure()) > overdueMillis()
         && now - answeredByMillis(wideMajority.possible()) <= Lag.MOST_LAG_MILLIS
         && mayReachAMajority()) {
       wideCensus.tick(sample);
