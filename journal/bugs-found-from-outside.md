@@ -171,7 +171,6 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 ## Not mended
 
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
-- **Scaled seed 1509 leaves nodes apart on one block for 10 s** after a cut has healed (`4b6b9dfb`). It passed on `194d8df9`. Not traced.
 - **Three of the 10,000 standard seeds fail on `c7c0201e`.** [886](bug-d11-lone-renewal.md) and [7438](bug-d12-lone-guest.md) are mended.
   - 2823: six of 80 nodes are slow to say `repaired`. Not traced.
 - **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late,** after 10.5 to 14 s, at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
