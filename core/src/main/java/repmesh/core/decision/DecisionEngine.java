@@ -55,6 +55,9 @@ public final class DecisionEngine implements Evidence, Demand {
   /** Time for a node that is in touch to hear of a change of seats. */
   private static final long HEARING_MILLIS = 5_000;
 
+  /** A node that knew of a change beforehand makes it within this. */
+  private static final long ON_TIME_MILLIS = 1_000;
+
   /** Time for a block to reach the disk of every node. */
   private static final long SAVING_MILLIS = 5_000;
 
@@ -580,7 +583,9 @@ public final class DecisionEngine implements Evidence, Demand {
    */
   private void inherit(BitSet before, long stoodMillis, long nowMillis) {
     Seats seats = scales.seats();
-    long changedMillis = before.stream().allMatch(seats::has) ? NOT_DUE : stoodMillis;
+    boolean mayHaveMissedARetirement =
+        !before.stream().allMatch(seats::has) && nowMillis - stoodMillis > HEARING_MILLIS;
+    long changedMillis = mayHaveMissedARetirement ? stoodMillis : NOT_DUE;
     var known = new BitSet();
     List<Reporter> rows = seats.roster().rows();
     before.stream()
@@ -592,7 +597,9 @@ public final class DecisionEngine implements Evidence, Demand {
       }
     }
     if (changedMillis != NOT_DUE) {
-      table.inheritSince(changedMillis + HEARING_MILLIS, nowMillis).forEach(lane::doubt);
+      // A node that is late may also have been behind the others' time.
+      long marginMillis = nowMillis - changedMillis > ON_TIME_MILLIS ? HoldTimes.AHEAD_MILLIS : 0;
+      table.inheritSince(changedMillis - marginMillis, nowMillis).forEach(lane::doubt);
     }
   }
 
