@@ -236,22 +236,24 @@ async def guest_seat(m):
     await sleep(15)
 
 
-async def lose_disk_of_an_island(m, island, deniers, disk):
+async def lose_disk_of_an_island(m, island, deniers, disk, linger=0):
     """The island acknowledges. Its author then starts on the other side without its disk, and only `deniers` come with it."""
-    author = island[0]
-    m.back_up(author)
+    author, lost = island[0], [island[0], *deniers]  # a denier that kept its disk would give the page away in its gossip
+    for node in lost:
+        m.back_up(node)
     async with contextlib.AsyncExitStack() as later:
         async with m.cut(island):
             posts = [m.spawn(author.api.post([verdict(m.record.unique(), hundredths=1)] * 20)) for _ in range(3)]
             done, _ = await asyncio.wait(posts, timeout=20)
             m.note(f"an island of {len(island)} acknowledged {len(done)} requests of 3")
-            lost = [author] + [node for node in deniers if not node.tricks]
+            await sleep(linger)  # until links have ended, the socket of a dead process still delivers the page
             await gather(*map(m.kill, lost))
             await later.enter_async_context(m.cut([node for node in island[1:] if node not in deniers]))
         await lasting(m.down(lost, disk), 0)
-        await sleep(35)
-    await m.must_write(lost)
-    await m.until_repaired(lost)
+        await sleep(45)
+    honest = [node for node in lost if not node.tricks]
+    await m.must_write(honest)
+    await m.until_repaired(honest)
     return bool(done)
 
 
@@ -270,12 +272,12 @@ async def lost_disk_among_liars(m):
     authors = m.sound()[:8]
     choices = sorted(zip(authors, await gather(*map(m.holders, authors))), key=lambda pair: -len(set(pair[1]) & set(m.liars)))
     reached = []
-    for (author, witnesses), disk in zip(choices, ("old", "wipe")):
+    for (author, witnesses), disk in zip(choices, ("wipe", "old")):
         m.mute.add(author.i)
         honest = [node for node in witnesses if node not in m.liars]
         lying = len(witnesses) - len(honest)
         m.note(f"log {author.i} has {len(witnesses)} holders, of which {lying} lie")
-        reached.append(await lose_disk_of_an_island(m, [author] + m.liars + honest[:max(3, 9 - lying)], m.liars, disk))
+        reached.append(await lose_disk_of_an_island(m, [author] + m.liars + honest[:max(3, 8 - lying)], m.liars, disk, 10))
     m.require(any(reached), "no island acknowledged")
 
 
