@@ -277,7 +277,7 @@ async def lost_disk_among_liars(m):
         honest = [node for node in witnesses if node not in m.liars]
         lying = len(witnesses) - len(honest)
         m.note(f"log {author.i} has {len(witnesses)} holders, of which {lying} lie")
-        reached.append(await lose_disk_of_an_island(m, [author] + m.liars + honest[:max(3, 8 - lying)], m.liars, disk, 10))
+        reached.append(await lose_disk_of_an_island(m, [author] + m.liars + honest[:max(3, len(witnesses) - 7 - lying)], m.liars, disk, 10))
     m.require(any(reached), "no island acknowledged")
 
 
