@@ -90,6 +90,10 @@ final class LoneDecisions {
   private final OpposingRows opposing;
   private final Reader reader;
   private int denied;
+
+  /** Whether the last check met one that most members lack, though they may not deny it yet. */
+  private boolean isOneLacked;
+
   private long deniedByMostMillis = PeerFeed.Progress.NONE.readMillis();
 
   LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Reader reader, Salt salt) {
@@ -156,7 +160,7 @@ final class LoneDecisions {
 
   /** Whether one is about to be withdrawn, unless it spreads. */
   boolean anyIsDenied() {
-    return denied > 0;
+    return denied > 0 || isOneLacked;
   }
 
   /** The uptime at which most members last denied one that they had had time to find. */
@@ -169,6 +173,7 @@ final class LoneDecisions {
       Collection<PeerFeed> feeds, LaneBars bars, long uptimeMillis, long nowMillis) {
     int liarsAtMost = bars.members().liarsAtMost();
     var shown = new ArrayList<Quorums>();
+    isOneLacked = false;
     for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
         left > 0 && !lone.isEmpty();
         left--) {
@@ -183,8 +188,10 @@ final class LoneDecisions {
         continue;
       }
       int deniers = 0;
+      int lacking = 0;
       long denying = 0;
       for (PeerFeed feed : feeds) {
+        lacking += !one.wasBorneOut && lacks(feed, one, held) ? 1 : 0;
         if (denies(feed, one, held)) {
           deniers++;
           denying += bars.wordOf(feed.seat);
@@ -201,6 +208,7 @@ final class LoneDecisions {
           deniers > enough
               && denying >= bars.beyondLiars()
               && !owner.couldCarry(withTheirRival(held, bars), nowMillis);
+      isOneLacked |= !owner.tallies() && lacking > enough;
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
@@ -254,6 +262,12 @@ final class LoneDecisions {
 
   private boolean isOpposed(Prefix prefix, LaneBars bars) {
     return bars.reach(opposing.of(prefix).keySet(), bars.beyondLiars());
+  }
+
+  private static boolean lacks(PeerFeed feed, Lone one, Quorums held) {
+    return feed.progress().readMillis() >= one.decidedMillis
+        && feed.informedSinceMillis() <= held.leadingMillis()
+        && !one.holders.contains(feed.seat);
   }
 
   private static void set(IntSet seats, int seat, boolean isIn) {

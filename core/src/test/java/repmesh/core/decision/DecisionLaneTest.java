@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.host.MemoryDisk;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Sample;
@@ -271,6 +272,20 @@ class DecisionLaneTest {
     readFor(500, says(), ask -> new Changes(ask.request(), longReading, none, 0, 0), _ -> null);
     assertThat(node.blocks()).isEmpty();
     assertThat(lane.currentMillis()).isNegative();
+  }
+
+  /** Seed 46 of 7 nodes. Members were last current just before this node started. */
+  @Test
+  void aSavedBlockThatMostMembersLackKeepsAStartingNodeFromTurningFresh() {
+    var disk = new MemoryDisk();
+    DecisionCheckpoint checkpoint = peer.engine.restore(disk, peer.nowMillis);
+    peer.tell(ATTACK, 0, 3);
+    checkpoint.save(peer.nowMillis);
+    node.engine.restore(disk, node.nowMillis);
+    empty.lagMillis = 1_000;
+    readFor(300, empty::answer, empty::answer, empty::answer);
+
+    assertThat(lane.holdsADeniedDecision(node.nowMillis)).isTrue();
   }
 
   @Test
