@@ -190,7 +190,7 @@ final class EntryPoll {
   }
 
   /** An acknowledged page is at holders for most seats, so the silent cannot be all its honest. */
-  private boolean areFewSilent() {
+  boolean areFewSilent() {
     return asked.size() - answers.size() <= asked.size() / 2 - Roster.liarsAmong(asked.size());
   }
 

@@ -165,7 +165,11 @@ public final class Fetcher {
 
   private void ask(
       int peer, Fetch fetch, Predicate<Page> isChecked, Consumer<Fetched> done, Runnable silence) {
-    long timeout = self.isLinked(peer) ? TIMEOUT_MILLIS : UNLINKED_TIMEOUT_MILLIS;
+    // A late answer is thrown away, and whoever wanted it asks again, or asks more peers.
+    long timeout =
+        self.isLinked(peer)
+            ? self.queueing().stretch(TIMEOUT_MILLIS)
+            : self.queueing().stretchForAnswer(UNLINKED_TIMEOUT_MILLIS);
     asked.put(
         fetch.request(),
         new Asked(peer, fetch, self.uptimeMillis() + timeout, isChecked, done, silence));

@@ -102,7 +102,8 @@ final class Inventories {
     }
     asked.remove(self.number());
     // A large mesh takes long to dial.
-    long deadlineMillis = self.uptimeMillis() + Fetcher.TIMEOUT_MILLIS + 2L * asked.size();
+    long deadlineMillis =
+        self.uptimeMillis() + self.queueing().stretch(Fetcher.TIMEOUT_MILLIS) + 2L * asked.size();
     var poll = new Poll(directory, log, asked, deadlineMillis, done);
     polls.put(log, poll);
     unsent.add(poll);

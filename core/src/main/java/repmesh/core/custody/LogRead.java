@@ -46,6 +46,7 @@ public final class LogRead {
 
   private @Nullable Header last;
   private int tries;
+  private boolean asksEverySeat;
 
   /** What the client asks for. */
   public record Query(long fromSeq, int limit, boolean local) {}
@@ -141,8 +142,11 @@ public final class LogRead {
       fail("this node is not fresh, so it cannot tell whether there is an entry " + seq);
     } else if (gained) {
       tries = 0;
+      asksEverySeat = false;
       proceed(this::readDisk);
     } else if (++tries < MOST_TRIES) {
+      // If most were only too busy to answer, asking every seat would make them busier.
+      asksEverySeat |= poll.areFewSilent() || !self.queueing().isOverloaded();
       slow.clear();
       proceed(this::pollForTheRest);
     } else {
@@ -193,7 +197,7 @@ public final class LogRead {
   private IntSet whomToAsk(LogWitnesses witnesses) {
     Reporter author = self.directory().get(log);
     var asked = new IntLinkedOpenHashSet(witnesses.seats());
-    if (hasForked() || author.retired() || tries > 0) {
+    if (hasForked() || author.retired() || asksEverySeat) {
       self.roster().seats().forEach(seat -> asked.add(seat.number()));
     } else {
       asked.addAll(self.sample().seats());

@@ -243,7 +243,9 @@ public final class Repair {
 
   /** In a slow mesh every log is late, and an inventory of each would open a link to every seat. */
   private boolean isSilent(Header head) {
-    return head.stampMillis() < self.nowMillis() - self.queueing().stretch(Fetcher.SILENCE_MILLIS);
+    long patienceMillis =
+        self.queueing().stretch(Fetcher.SILENCE_MILLIS) + self.queueing().slowPeerMillis();
+    return head.stampMillis() < self.nowMillis() - patienceMillis;
   }
 
   private BranchCheck branchCheckOf(int log) {

@@ -36,7 +36,8 @@ final class SpotChecks {
     Holders.Line line = lines.get(self.random().nextInt(lines.size()));
     if (page == null
         || page.header().stampMillis() > self.nowMillis() - SETTLED_MILLIS
-        || !self.isLinked(line.witness())) {
+        || !self.isLinked(line.witness())
+        || self.queueing().isOverloaded()) {
       return;
     }
     self.count("spot_checks");
@@ -47,10 +48,20 @@ final class SpotChecks {
         1,
         shown -> {
           if (shown.isEmpty()) {
-            self.count("spot_checks_failed");
-            line.witnessLostAPage();
-            self.send(line.witness(), new Keep(page));
+            blame(line, page);
+          }
+        },
+        () -> {
+          // A stand-in for each slow witness would double the mesh's work, long after the load.
+          if (!self.queueing().isOverloaded()) {
+            blame(line, page);
           }
         });
+  }
+
+  private void blame(Holders.Line line, Page page) {
+    self.count("spot_checks_failed");
+    line.witnessLostAPage();
+    self.send(line.witness(), new Keep(page));
   }
 }

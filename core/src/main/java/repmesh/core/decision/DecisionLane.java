@@ -88,6 +88,7 @@ public final class DecisionLane {
   private byte[] shown = {};
   private long uptimeMillis;
   private long queueingMillis;
+  private long sparingMillis;
   private int adoptedLately;
   private long adoptedMillis = PeerFeed.Progress.NONE.readMillis();
 
@@ -151,7 +152,8 @@ public final class DecisionLane {
     long periodMillis = periodMillis(hurries);
     for (PeerFeed feed : feeds.values()) {
       int room = Math.min(quota() - feed.attested, MOST_ROWS_PER_ANSWER);
-      if (!waits(feed) && feed.isDue(periodMillis, TIMEOUT_MILLIS, uptimeMillis)) {
+      if (!waits(feed)
+          && feed.isDue(periodMillis, TIMEOUT_MILLIS + 2 * queueingMillis, uptimeMillis)) {
         feed.hasRoom();
         sender.send(
             feed.seat,
@@ -163,7 +165,15 @@ public final class DecisionLane {
   /** How often each member is asked. */
   public long periodMillis(boolean hurries) {
     int paced = Math.max(PACED_MEMBERS, feeds.size());
-    return hurries ? paced * HURRIED_MILLIS : Math.max(paced * USUAL_MILLIS, queueingMillis);
+    long millis = hurries ? paced * HURRIED_MILLIS : Math.max(paced * USUAL_MILLIS, queueingMillis);
+    return Math.max(millis, sparingMillis);
+  }
+
+  /**
+   * Members that are short of CPU themselves are asked no more often than this, whatever the hurry.
+   */
+  public void setSparing(long millis) {
+    sparingMillis = millis;
   }
 
   /** Unless it hurries, the lane asks no faster than a busy mesh answers. */

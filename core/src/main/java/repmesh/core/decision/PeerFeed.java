@@ -76,8 +76,10 @@ final class PeerFeed {
 
   /** Whether to ask now, given how long to wait after an answer and for one. */
   boolean isDue(long periodMillis, long timeoutMillis, long uptimeMillis) {
-    long waitMillis = open != null ? timeoutMillis : isBusy ? 0 : periodMillis;
-    return uptimeMillis - sentMillis >= waitMillis;
+    // A member that is slow to answer is asked no more often than one that is quick.
+    return open != null
+        ? uptimeMillis - sentMillis >= Math.max(timeoutMillis, periodMillis)
+        : isBusy || uptimeMillis - Math.min(askedMillis, sentMillis) >= periodMillis;
   }
 
   /** The serial after which the present reading began. */
@@ -146,7 +148,7 @@ final class PeerFeed {
       progress = nextProgress;
     }
     long serial = next.resumeAfter() == null ? nextSerial : cursor.serial();
-    this.isBusy = isBusy || isReading() || next.resumeAfter() != null || sentMillis != askedMillis;
+    this.isBusy = isBusy || isReading() || next.resumeAfter() != null;
     cursor = new Cursor(next.epoch(), serial, next.resumeAfter());
     informedSinceMillis = answer.informedSinceMillis();
 

@@ -71,6 +71,13 @@ public final class Queueing {
     return Math.clamp(SLOW_PEER_FACTOR * (millis() - EASY_MILLIS), 0, MOST_SLOW_PEER_MILLIS);
   }
 
+  /**
+   * Whether a peer's silence says more of the load than of that peer. A busy node drops requests.
+   */
+  public boolean isOverloaded() {
+    return slowPeerMillis() == MOST_SLOW_PEER_MILLIS;
+  }
+
   /** Most logs are whole here up to so long ago. */
   public void setNewsAge(long millis) {
     newsAgeMillis = millis;

@@ -48,7 +48,7 @@ final class Census {
 
   /** Whether the last round, or the one under way, has found a majority. */
   boolean showsAMajority() {
-    return self.uptimeMillis() - sureMillis <= REST_MILLIS + ROUND_MILLIS;
+    return self.uptimeMillis() - sureMillis <= self.queueing().stretch(REST_MILLIS + ROUND_MILLIS);
   }
 
   /** The usual sample can tell again, or is of another roster. */
@@ -62,8 +62,7 @@ final class Census {
     long now = self.uptimeMillis();
     boolean hasBegun = sample.size() > 0;
     boolean isClear = answered.size() >= majority.sure() || answered.size() < majority.possible();
-    long waitMillis =
-        hasBegun && isClear ? REST_MILLIS : self.queueing().stretchForAnswer(ROUND_MILLIS);
+    long waitMillis = self.queueing().stretch(hasBegun && isClear ? REST_MILLIS : ROUND_MILLIS);
     if (now - doubtlessMillis < PATIENCE_MILLIS || now - askedMillis < waitMillis) {
       return;
     }

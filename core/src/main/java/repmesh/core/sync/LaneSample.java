@@ -124,6 +124,7 @@ public final class LaneSample {
   void resize(boolean hurries, boolean needsAMajority, boolean isLateWithThem) {
     long now = self.uptimeMillis();
     lane.setQueueing(self.queueing().answerMillis());
+    lane.setSparing(areMostLate() ? self.queueing().stretch(0) : 0);
     Sample members = lane.members();
     long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
     lookedMillis = now;
@@ -151,11 +152,21 @@ public final class LaneSample {
 
   /** Whether most members are late themselves, or answer and are no further than that uptime. */
   boolean isLevelWith(long readMillis) {
-    long sinceMillis = self.uptimeMillis() - PROMISED_MILLIS;
-    IntPredicate isRead = seat -> lane.hasRead(seat, sinceMillis);
-    long read = count(isRead);
-    long late = count(isRead.and(seat -> lane.lagMillisOf(seat) > LATE_MILLIS));
-    return read >= lane.members().majority() && (2 * late > read || !isAheadOf(readMillis));
+    return areMostLate()
+        || (count(this::hasAnswered) >= lane.members().majority() && !isAheadOf(readMillis));
+  }
+
+  private boolean areMostLate() {
+    long read = count(this::hasAnswered);
+    long late = count(seat -> hasAnswered(seat) && lane.lagMillisOf(seat) > LATE_MILLIS);
+    return read >= lane.members().majority() && 2 * late > read;
+  }
+
+  /** A wide lane asks each member seldom, which is not that member's silence. */
+  private boolean hasAnswered(int seat) {
+    long millis = MOST_LAG_MILLIS + lane.periodMillis(false);
+    return lane.hasRead(
+        seat, self.uptimeMillis() - Math.clamp(millis, PROMISED_MILLIS, Lag.AWAY_MILLIS));
   }
 
   private boolean isGettingOn(long now) {

@@ -159,7 +159,7 @@ public final class Probes {
         (mostMillis > overdueMillis() && census.showsAMajority())
             ? redrawSoon.isDue(now)
             : redraw.isDue(now) && mostMillis > READING_LIFE_MILLIS;
-    if ((unlucky && !isMeshStarting()) || !self.roster().equals(sampled)) {
+    if ((unlucky && !isMeshStarting() && !isOnlySlow()) || !self.roster().equals(sampled)) {
       draw();
     }
     for (var entry : allContacts.int2ObjectEntrySet()) {
@@ -267,6 +267,12 @@ public final class Probes {
     var times = new LongArrayList(contacts.size());
     contacts.values().forEach(contact -> times.add(contact.answeredMillis));
     return Draws.highestBut(members - 1, times, Lag.LONG_AGO);
+  }
+
+  /** Another sample would be no quicker, and would have to be dialled and timed anew. */
+  private boolean isOnlySlow() {
+    return self.queueing().isOverloaded()
+        && 2 * contacts.keySet().intStream().filter(self::isLinked).count() > contacts.size();
   }
 
   private boolean areMoreThanAnIsland(long others) {

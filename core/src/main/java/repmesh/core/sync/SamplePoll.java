@@ -96,7 +96,7 @@ final class SamplePoll {
       askAtMillis = now;
     }
     if (now >= askAtMillis) {
-      askAtMillis = now + self.queueing().stretchForAnswer(ASK_AGAIN_MILLIS);
+      askAtMillis = now + self.queueing().stretch(ASK_AGAIN_MILLIS);
       sample.seats().forEach((int peer) -> ask(peer));
     }
     return false;

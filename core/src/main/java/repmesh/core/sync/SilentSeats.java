@@ -136,7 +136,8 @@ final class SilentSeats {
     long now = self.uptimeMillis();
     var question = new AskLastPage(now);
     int seats = self.roster().seatCount();
-    long restMillis = ASK_AGAIN_MILLIS + self.queueing().answerMillis();
+    // In a slow mesh every seat seems silent, and a question to each costs more than all the pages.
+    long restMillis = self.queueing().stretch(ASK_AGAIN_MILLIS);
     if (now - askedAllMillis < restMillis + seats / SEATS_PER_MILLI) {
       return;
     }

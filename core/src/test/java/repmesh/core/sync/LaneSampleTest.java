@@ -47,6 +47,9 @@ class LaneSampleTest {
   private long roundTripMillis = 100;
   private IntPredicate answers = _ -> true;
   private int leastSize;
+  private boolean hurries = true;
+  private long membersLagMillis;
+  private int questions;
 
   /**
    * What the liars answer, if they lie. They are ten of the first members, as at one node in 11.
@@ -140,6 +143,50 @@ class LaneSampleTest {
     }
   }
 
+  @Test
+  void aWideLaneAsksSlowMembersNoMoreOftenThanQuickOnes() {
+    hurries = false;
+    lane.resize(sample.resized(320));
+    int ofQuick = questionsInAMinute();
+    roundTripMillis = 3_000;
+
+    assertThat(questionsInAMinute()).isLessThanOrEqualTo(ofQuick);
+  }
+
+  @Test
+  void membersThatAreShortOfCpuThemselvesAreNotHurried() {
+    lane.resize(sample.resized(128));
+    hurries = false;
+    int unhurried = questionsInAMinute();
+    hurries = true;
+    node.self.queueing().observe(10);
+    IntStream.range(0, 5).forEach(_ -> node.self.queueing().observe(4_000));
+    assertThat(questionsInAMinute()).as("of prompt members").isGreaterThan(4 * unhurried);
+
+    membersLagMillis = 2_500;
+    assertThat(questionsInAMinute()).isLessThan(unhurried * 12 / 10);
+  }
+
+  @Test
+  void aWideLaneDoesNotForgetBetweenTwoQuestionsThatItsMembersAreLateToo() {
+    hurries = false;
+    membersLagMillis = 9_000;
+    node.self.queueing().probed(3_000);
+    roundTripMillis = 3_000;
+    lane.resize(sample.resized(320));
+    runFor(5_000);
+    for (int second = 0; second < 30; second++) {
+      runFor(1_000);
+      assertThat(node.self.spareTime().isLevelWithPeers(node.uptimeMillis)).isTrue();
+    }
+  }
+
+  private int questionsInAMinute() {
+    questions = 0;
+    runFor(60_000);
+    return questions;
+  }
+
   private void blockAtThePeers(int count) {
     long quorumMillis = node.wallMillis() - 1_200_000;
     IntStream.range(0, count)
@@ -163,12 +210,16 @@ class LaneSampleTest {
         lane.take(next.seat, next.changes, node.uptimeMillis, node.wallMillis());
       }
       engine.tick(node.wallMillis());
-      laneSample.resize(true, false, false);
-      lane.ask(this::ask, true, node.uptimeMillis, node.wallMillis());
+      if (laneSample.isLevelWith(node.uptimeMillis - membersLagMillis - 1_000)) {
+        node.self.spareTime().noteLevelWithPeers(node.uptimeMillis);
+      }
+      laneSample.resize(hurries, false, false);
+      lane.ask(this::ask, hurries, node.uptimeMillis, node.wallMillis());
     }
   }
 
   private void ask(int seat, Message message) {
+    questions++;
     if (answers.test(seat) && message instanceof AskChanges ask) {
       Changes changes =
           lie != null && sample.seats().subList(0, 10).contains(seat)
@@ -191,6 +242,7 @@ class LaneSampleTest {
 
   private Changes changes(AskChanges ask, List<Quorums> rows, boolean hasMore) {
     var next = new Cursor(1, 1, hasMore ? rows.getLast().prefix() : null);
-    return new Changes(ask.request(), next, Quorums.encode(rows, node.wallMillis()), 0, 0);
+    return new Changes(
+        ask.request(), next, Quorums.encode(rows, node.wallMillis()), membersLagMillis, 0);
   }
 }

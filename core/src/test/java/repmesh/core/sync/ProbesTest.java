@@ -145,6 +145,35 @@ class ProbesTest {
     assertThat(slow.self.queueing().millis()).isEqualTo(1_500);
   }
 
+  @Test
+  void aSampleThatIsOnlySlowIsNotDrawnAgain() {
+    var slow = new Follower(Seats.roster(3_000));
+    slow.self.queueing().observe(10);
+    IntStream.range(0, 5).forEach(_ -> slow.self.queueing().observe(4_000));
+    var sampling = new Probes(slow.self);
+    List<Integer> first = sampling.sampledSeats();
+    for (int second = 0; second < 20; second++) {
+      slow.uptimeMillis += 1_000;
+      sampling.tick();
+    }
+
+    assertThat(sampling.sampledSeats().equals(first)).isTrue();
+  }
+
+  /** The sample cannot tell whether so many are a wide majority, so all seats are counted. */
+  @Test
+  void aSlowMeshWithAThirdAwayIsProbedFarLessThanAQuickOne() {
+    var quick = new Follower(Seats.roster(320));
+    var slow = new Follower(Seats.roster(320));
+    IntToLongFunction startMillis = seat -> seat % 3 == 0 ? Long.MAX_VALUE : 0;
+    long usual =
+        probeFor(120_000, quick, 100, startMillis).stream().filter(it -> it % 3 > 0).count();
+
+    assertThat(
+            probeFor(120_000, slow, 2_300, startMillis).stream().filter(it -> it % 3 > 0).count())
+        .isLessThan(usual * 6 / 10);
+  }
+
   /** Returns whom each probe went to. A seat answers from the time at which it starts. */
   private static List<Integer> probeFor(
       long millis, Follower node, long tripMillis, IntToLongFunction startMillis) {

@@ -3,6 +3,7 @@ package repmesh.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.gossip.Follower;
 import repmesh.core.quorum.Sample;
@@ -42,6 +43,17 @@ class SamplePollTest {
     assertThat(poll.isOutdated()).isFalse();
     node.uptimeMillis += 10_000;
     assertThat(poll.isOutdated()).isTrue();
+  }
+
+  @Test
+  void summariesThatWaitBehindOtherWorkAreNotAskedForTwice() {
+    node.self.queueing().observe(10);
+    IntStream.range(0, 5).forEach(_ -> node.self.queueing().observe(4_000));
+    ask();
+    node.uptimeMillis += 3_500;
+    poll.advance();
+
+    assertThat(node.sent(AskSummary.class)).hasSize(3);
   }
 
   private long ask() {

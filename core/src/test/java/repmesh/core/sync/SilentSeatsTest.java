@@ -106,6 +106,18 @@ class SilentSeatsTest {
     }
   }
 
+  @Test
+  void seatsWhoseDraftsAreSlowAreAskedNoMoreOftenThanTheyWrite() {
+    node.self.queueing().observe(10);
+    IntStream.range(0, 5).forEach(_ -> node.self.queueing().observe(4_000));
+    for (int look = 0; look < 100; look++) {
+      node.uptimeMillis += 200;
+      silentSeats.extend(0);
+    }
+
+    assertThat(node.sent(AskLastPage.class)).hasSizeBetween(10, 10 * 20_000 / 4_000);
+  }
+
   private SilentSeats start(int seats) {
     int[] sites = new int[seats];
     Arrays.fill(sites, 1);
