@@ -63,6 +63,7 @@ final class EvidenceLag {
   private boolean wasAway = true;
   private boolean isPulling;
   private boolean isStuck;
+  private boolean isOverloaded;
 
   private int sufficientSize;
 
@@ -191,6 +192,11 @@ final class EvidenceLag {
     polls().forEach(poll -> poll.ask(peer));
   }
 
+  /** Whether the node has been in touch for a while, and has still not caught up. */
+  void setOverloaded(boolean isOverloaded) {
+    this.isOverloaded = isOverloaded;
+  }
+
   /** Looks at how far the logs go. */
   void measure() {
     long now = self.uptimeMillis();
@@ -207,7 +213,7 @@ final class EvidenceLag {
     long toldStamp = rounds.toldMillis();
     toldMillis = now - Math.max(0, self.nowMillis() - toldStamp);
     tallier.setToldUntil(tallies && now - readMillis >= MOST_LAG_MILLIS ? NOTHING_TOLD : toldStamp);
-    if (now - readMillis > FRESH_LAG_MILLIS || self.spareTime().leavesEvidenceToPeers()) {
+    if (now - readMillis > lagToStartMillis() || self.spareTime().leavesEvidenceToPeers()) {
       levelMillis = NOT_YET;
       caughtUpMillis = NOT_YET;
     } else {
@@ -246,7 +252,7 @@ final class EvidenceLag {
     long now = self.uptimeMillis();
     return !tallies
         && caughtUpMillis != NOT_YET
-        && now - readMillis <= FRESH_LAG_MILLIS
+        && now - readMillis <= lagToStartMillis()
         && (wasAway
             ? credibilityPolledMillis >= caughtUpMillis
             : now - caughtUpMillis >= LEARNING_MILLIS);
@@ -261,6 +267,16 @@ final class EvidenceLag {
     wasAway = false;
   }
 
+  /**
+   * A node may begin to tally where it might have gone on. Or else each moment of doubt would take
+   * one from an overloaded mesh for good, until too few were left to attest a block.
+   */
+  private long lagToStartMillis() {
+    return isOverloaded && self.spareTime().isLevelWithPeers(self.uptimeMillis())
+        ? AWAY_MILLIS - MOST_LAG_MILLIS
+        : FRESH_LAG_MILLIS;
+  }
+
   private void pollHeads(long sinceMillis, long now) {
     boolean isWorthAsking =
         now >= levelMillis || now - headsPolledMillis > MOST_LAG_MILLIS * 2 || isStuck;
@@ -269,6 +285,7 @@ final class EvidenceLag {
             && !isPulling
             && caughtUpMillis == NOT_YET
             && isWorthAsking
+            && gossip.isFollowing()
             && !gossip.isBehindByItsOwnFault();
     if (heads == null
         && (isToCatchUp || headsPolledMillis < sinceMillis || (tallies && now >= headsDueMillis))) {
@@ -276,7 +293,7 @@ final class EvidenceLag {
     }
     if (heads != null && heads.advance()) {
       // A starved node has polled for the sake of the papers. Its pulls would only add to its work.
-      isPulling = !self.spareTime().leavesEvidenceToPeers();
+      isPulling = gossip.isFollowing() && !self.spareTime().leavesEvidenceToPeers();
       if (tallies) {
         missingPages.renewBudget();
       }
@@ -299,7 +316,7 @@ final class EvidenceLag {
       // More pages have piled up during a long pull.
       if (caughtUpMillis == NOT_YET
           && headsPolledMillis >= levelMillis
-          && now - headsPolledMillis < MOST_LAG_MILLIS) {
+          && now - headsPolledMillis < Math.max(MOST_LAG_MILLIS, lagToStartMillis())) {
         caughtUpMillis = now;
       }
     } else if (isPulling && missingPages.giveUpIfStuck()) {

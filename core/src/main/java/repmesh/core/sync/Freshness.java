@@ -28,6 +28,7 @@ import repmesh.core.wire.Message.NodeSummary;
  * syncing, stale  that is under 5 s ago, and it has the newest roster   fresh
  * fresh           that is 8 s ago                                       stale
  * syncing         30 s without progress, or 10 s on an island           stale
+ * syncing         10 s after it first held its peers' decisions         stale
  * </pre>
  *
  * <p>Pages can be relayed by anyone, so a node is also stale once most seats have not answered it
@@ -83,6 +84,7 @@ public final class Freshness {
   private long steadyMillis;
 
   private long progressedMillis;
+  private long firstHeardMillis = Long.MAX_VALUE;
   private long firstCaughtUpMillis = Long.MAX_VALUE;
 
   /** In mesh time. */
@@ -242,8 +244,10 @@ public final class Freshness {
     lapse();
     long now = self.uptimeMillis();
     long answeredMillis = probes.majorityAnsweredMillis();
+    // Short of CPU, a node takes minutes to read its vault back, and the lane needs none of that.
+    boolean hasWaitedForItsVault = gossip.isFollowing() || now - startedMillis >= PROMISED_MILLIS;
     boolean isInTouch =
-        probes.mayReachAMajority() && gossip.isFollowing() && self.isSureOfTheTime();
+        probes.mayReachAMajority() && hasWaitedForItsVault && self.isSureOfTheTime();
     if (roster == null || !self.roster().hasTheSeatsOf(roster)) {
       laneSample.restart(probes.sample());
     }
@@ -252,6 +256,7 @@ public final class Freshness {
       steadyMillis = now;
       evidence.restartPolls();
     }
+    evidence.setOverloaded(condition != Condition.FRESH && now - steadyMillis >= PROMISED_MILLIS);
     evidence.measure();
     if (lane.wasJustDenied()) {
       evidence.doubtTheLogs();
@@ -292,6 +297,7 @@ public final class Freshness {
     assurance.measure(currentMillis);
     laneSample.setLacksAssurance(assurance.lacksMembers());
     if (condition != Condition.FRESH
+        && gossip.isFollowing()
         && hasTheRoster
         && now - currentMillis <= FRESH_LAG_MILLIS
         && (condition == Condition.SYNCING || currentMillis >= steadyMillis + REJOINING_MILLIS)
@@ -312,8 +318,12 @@ public final class Freshness {
         tallier.open();
       }
     }
-    // It has caught up itself, and waits only for the others.
-    if (condition == Condition.STALE && evidence.tallies()) {
+    firstHeardMillis = isAway ? firstHeardMillis : Math.min(firstHeardMillis, now);
+    if (condition == Condition.SYNCING && now - PROMISED_MILLIS >= firstHeardMillis) {
+      become(Condition.STALE);
+    }
+    // It holds what its peers hold, and may never be prompt enough to say fresh.
+    if (condition == Condition.STALE && (evidence.tallies() || hasTheOldDecisions)) {
       tallier.open();
     }
     // A node that works through a backlog is not current yet, but is not cut off.
