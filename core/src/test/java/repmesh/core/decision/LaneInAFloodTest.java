@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Prefix;
@@ -20,6 +21,7 @@ import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.Changes;
 import repmesh.core.wire.Message.Cursor;
+import repmesh.testing.KnownBug;
 
 /**
  * A node with no evidence reads 32 members of a mesh of 3,000, while 400,000 prefixes cross in a
@@ -43,12 +45,23 @@ class LaneInAFloodTest {
   @ParameterizedTest
   @CsvSource({"12, 600", "30, 300"})
   void itStaysWithinFiveSecondsOfItsMembers(int mostTicksLate, int slowestMillis) {
+    assertThat(worstLagMillis(mostTicksLate, slowestMillis, 200)).isLessThan(5_000);
+  }
+
+  /** At 8 s it would say that it is stale. */
+  @Test
+  @KnownBug("lane-flood")
+  void itStaysFreshIfAnswersTakeUpToASecond() {
+    assertThat(worstLagMillis(12, 1_000, 600)).isLessThan(8_000);
+  }
+
+  private long worstLagMillis(int mostTicksLate, int slowestMillis, int ticks) {
     lane.restart(Sample.draw(ROSTER, 0, 32, random));
     for (int view = 0; view < VIEWS; view++) {
       tables.add(new DecisionTable(new HoldTimes(Rules.DEFAULT), new Salt(view), (_, _, _) -> {}));
     }
     long worstMillis = 0;
-    for (int tick = 0; tick < 200; tick++) {
+    for (int tick = 0; tick < ticks && worstMillis < 8_000; tick++) {
       node.nowMillis += TestNode.TICK_MILLIS;
       for (int view = 0; view < VIEWS; view++) {
         cross(tables.get(view), tick - view * mostTicksLate / (VIEWS - 1));
@@ -64,8 +77,7 @@ class LaneInAFloodTest {
           node.nowMillis);
       worstMillis = Math.max(worstMillis, node.uptimeMillis() - Math.max(0, lane.currentMillis()));
     }
-
-    assertThat(worstMillis).isLessThan(5_000);
+    return worstMillis;
   }
 
   private void cross(DecisionTable table, int tick) {

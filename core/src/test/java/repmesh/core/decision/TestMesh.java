@@ -9,9 +9,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
@@ -40,6 +42,11 @@ final class TestMesh {
 
   /** A node that gets no answers from its sample. */
   int unanswered = -1;
+
+  /**
+   * By the asking node and the seat asked, an engine that answers for a seat that is not honest.
+   */
+  BiFunction<Integer, Integer, @Nullable TestNode> liarsAnswer = (_, _) -> null;
 
   private final SplittableRandom random;
   private final long[] phaseMillis;
@@ -122,7 +129,7 @@ final class TestMesh {
     TestNode node = nodes.get(seat);
     node.pass(TICK_MILLIS);
     if (nowMillis - START_MILLIS > 2 * phaseMillis[seat] && seat != unanswered) {
-      node.read(peer -> peer < nodes.size() ? nodes.get(peer) : null);
+      node.read(peer -> peer < nodes.size() ? nodes.get(peer) : liarsAnswer.apply(seat, peer));
     }
     if (nowMillis % PAGE_MILLIS == phaseMillis[seat] && seat != mute && node.engine.hasNotices()) {
       List<Notice> notices = node.engine.takeNotices(News.MAX_ITEMS);

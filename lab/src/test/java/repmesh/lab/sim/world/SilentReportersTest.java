@@ -33,6 +33,7 @@ import repmesh.core.roster.Profile;
 import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
+import repmesh.testing.KnownBug;
 
 /**
  * Nine of 25 seats are dead. The test goes on with their logs, so it chooses what they leave
@@ -261,6 +262,52 @@ class SilentReportersTest {
     assertAllBlockInTime();
   }
 
+  /** Its last seconds are more than the one holder may pass on. Nobody lies. */
+  @Test
+  @KnownBug("L9-burst")
+  void aBlockDoesNotWaitForTheBurstInWhichAnAccuserDied() {
+    Machine accuser = world.machine(0);
+    List<Machine> holder = List.of(soleHolderOf(accuser));
+    log(accuser, List.of(ACCUSATION), News.NONE, holder);
+    heartbeats(ghosts(1), 8, News.NONE);
+    var random = new SplittableRandom(2);
+    for (int page = 0; page < 4; page++) {
+      List<Entry> burst =
+          random.ints(9_000).mapToObj(address -> accusation(Prefix.v4(address, 32), 1)).toList();
+      log(accuser, burst, News.NONE, holder);
+      runFor(200);
+    }
+    runFor(10_000);
+
+    accuse(live.subList(0, 5));
+
+    assertAllBlockInTime();
+  }
+
+  /** Four liars accuse all that a dead seat had left untold, and its one holder tells it. */
+  @Test
+  @KnownBug("L9-colluders")
+  void norForThePrefixesThatColludersHaveMadeWarm() {
+    Machine accuser = world.machine(0);
+    List<Machine> holder = List.of(soleHolderOf(accuser));
+    log(accuser, List.of(ACCUSATION), News.NONE, holder);
+    var decoys = new ArrayList<News.Item>();
+    for (int page = 0; page < 2_000; page++) {
+      Entry cold = accusation(Prefix.v4(11 << 24 | page, 32), 70);
+      decoys.add(News.Item.of(cold));
+      log(accuser, List.of(cold), News.NONE, holder);
+      runFor(6);
+    }
+    heartbeats(ghosts(1), 8, News.NONE);
+    runFor(5_000);
+    ghosts(5).subList(1, 5).forEach(it -> log(it, List.of(), new News(decoys, List.of()), live));
+    runFor(5_000);
+
+    accuse(live.subList(0, 5));
+
+    assertAllBlockInTime();
+  }
+
   /** A trickle always has something waiting for its turn, and a flood empties the buckets. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2_000})
@@ -386,6 +433,13 @@ class SilentReportersTest {
   private Machine keeperOf(Machine author) {
     List<Machine> witnesses = world.witnessesOf(author);
     return live.stream().filter(it -> !witnesses.contains(it)).findFirst().orElseThrow();
+  }
+
+  /** A node of a large mesh has a far smaller bucket. One holder stands for all of those. */
+  private Machine soleHolderOf(Machine author) {
+    Machine holder = keeperOf(author);
+    holder.tamper((_, message) -> message instanceof Message.Fetched ? null : message);
+    return holder;
   }
 
   private void accuse(List<Machine> accusers) {

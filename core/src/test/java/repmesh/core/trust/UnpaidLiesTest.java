@@ -1,0 +1,75 @@
+package repmesh.core.trust;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CONFIRM_BENIGN;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.quorum.Rules;
+import repmesh.testing.KnownBug;
+
+/** Of 20 seats, 4 are a quorum. The last 3 lie. */
+class UnpaidLiesTest {
+  private final Observer node = new Observer(20);
+
+  /** Up to a life old, the liars' votes make a quorum with those of two fooled seats. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 595_000})
+  @KnownBug(value = "L17-dated", cases = "595000")
+  void aVoteThatTipsAPrefixIsScoredWhateverItsDate(long ageMillis) {
+    assertThat(ageMillis).isLessThan(Rules.DEFAULT.lifeMillis());
+    node.tellAll(0, 2, ATTACK, 0, 100);
+    for (int liar = 17; liar < 20; liar++) {
+      node.hear(new Observer.Told(liar, node.nowMillis - ageMillis, ATTACK, 0, 100));
+    }
+    node.passMinutes(2);
+
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+
+    assertThat(node.trust.conduct(19).wrongLately()).isEqualTo(100);
+  }
+
+  @Test
+  @KnownBug("L17-repaid")
+  void aSharedMistakeRepaysNoOlderLies() {
+    catchTheLiars();
+
+    node.tellAll(0, 10, ATTACK, 200, 130);
+    node.tellAll(10, 17, CONFIRM_BENIGN, 200, 130);
+    node.passSeconds(2);
+
+    assertThat(node.credibility(0)).isEqualTo(1);
+    assertThat(node.credibility(19)).isLessThan(0.1);
+  }
+
+  @Test
+  @KnownBug("L17-shared")
+  void liarsPayForLiesThatAFooledSeatShares() {
+    node.tellAll(16, 20, ATTACK, 0, 100);
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+
+    assertThat(node.credibility(19)).isLessThan(0.1);
+  }
+
+  @Test
+  @KnownBug("L17-bait")
+  void baitThatIsAimedAtAFewHonestSeatsDoesNotSinkThem() {
+    node.tellAll(0, 3, ATTACK, 0, 100);
+    node.tellAll(16, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(2);
+
+    assertThat(node.credibility(0)).isGreaterThan(0.5);
+  }
+
+  /** By the end, single confirmers' opinions have lapsed, and only the debt is left. */
+  private void catchTheLiars() {
+    node.tellAll(17, 20, ATTACK, 0, 100);
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
+    node.passMinutes(100);
+    assertThat(node.credibility(19)).isLessThan(0.1);
+  }
+}
