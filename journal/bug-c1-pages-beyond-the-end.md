@@ -14,4 +14,4 @@ So `BranchCheck` fetches those too, and the search looks at the first unbroken r
 
 **Cost.** One header in memory for each log that is stored, and up to two reads for a page that comes out of order. Nodes of `repmesh/13` would refuse the new proofs.
 
-**What is left.** A seat that does not hold a page still takes one from its author, as a keeper must. A local read there shows it. Other reads [do not count it](bug-c3-read-believed-the-author.md).
+**What is left.** A seat that does not hold a page still takes one from its author, as a keeper must. A local read there shows it (`ForgedPagesTest.aLocalReadAtASeatThatLackedThePageGivesNoForgery`, expected to fail). Other reads [do not count it](bug-c3-read-believed-the-author.md).

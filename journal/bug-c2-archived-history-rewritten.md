@@ -13,4 +13,4 @@ A node that is asked for entries says if it has archived them, since it can then
 **Cost.** Entries that most witnesses have archived are read from the archive, even if the author still has them. `Fetched` has two more fields (`repmesh/14`).
 
 **What is left.** A forged page in an archived place is refused, but brands the key only if it contradicts a page that is still held: the node has nothing else to compare it with.
-Above 16 seats, liars who are most of a log's witnesses can say falsely that they have archived, and so make its reads fail. If they also have its key, and the honest witnesses have archived, nobody is left to object to their branch.
+Above 16 seats, liars who are most of a log's witnesses can say falsely that they have archived, and so [make its reads fail](bug-p3-liars-say-archived.md). If they also have its key, and the honest witnesses have archived, nobody is left to object to their branch (`ForgedPagesTest.liarsDoNotOutvoteWitnessesThatHaveArchived`, expected to fail).

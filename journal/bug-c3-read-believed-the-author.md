@@ -19,4 +19,4 @@ that runs to the log's end, and above 80 seats to every read. A node that reache
 ## What is left
 
 - Where holders differ and no branch has enough witnesses, the read is a 503. Above 80 seats none ever has (`OldPagesTest.oneLyingWitnessCannot...`, expected to fail). A local read at an honest witness still gives the entries. One honest holder against 15 liars looks just like one liar against 15 honest holders, since the thief's pages carry whatever time it likes.
-- Above 129 seats the sample is not everyone. If the author and all the witnesses who answer lie, the sample has no honest keeper, and no fork is known yet, a read gives their branch. Asking every seat each time would close that, for 3,000 links a read.
+- Above 129 seats the sample is not everyone. If the author and all the witnesses who answer lie, the sample has no honest keeper, and no fork is known yet, a read gives their branch (`ForgedPagesTest.aReadAsksEnoughSeatsToMeetAnHonestHolder`, with a small sample, expected to fail). Asking every seat each time would close that, for 3,000 links a read.

@@ -243,6 +243,7 @@ public final class MeshNode implements Inbox {
                 this::savePapersIfDue));
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
+    registry.forked().forEach(repair::forked);
     if (rules.profile().holdsBack(self.roster().seatCount())) {
       ownVerdicts.restore(vault, self.number(), rules.lifeMillis(), self.nowMillis());
     }
@@ -591,6 +592,7 @@ public final class MeshNode implements Inbox {
       judgement.directoryChanged();
       gossip.directoryChanged();
       cellmates.directoryChanged();
+      registry.forked().forEach(repair::forked);
       teller.resize(self.roster().seatCount());
       if (self.reporter().retired()) {
         self.warn("this node's key has been retired, so the mesh no longer listens to it");
@@ -605,6 +607,7 @@ public final class MeshNode implements Inbox {
               : reporter.name() + " has sealed two different logs; its weight is 0 from now on");
       judgement.forked(reporter);
       untold.forked(reporter.number());
+      repair.forked(reporter.number());
     }
 
     @Override

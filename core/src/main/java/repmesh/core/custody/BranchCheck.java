@@ -57,7 +57,9 @@ final class BranchCheck {
   /** One version of a page, and the seats that have shown it. */
   private record Version(Page page, IntList holders) {}
 
-  BranchCheck(Self self, Vault vault, Fetcher fetcher, IntPredicate hasForked, int log) {
+  /** {@code wasKeeper} is whether this disk has taken pages of the log on its author's word. */
+  BranchCheck(
+      Self self, Vault vault, Fetcher fetcher, IntPredicate hasForked, int log, boolean wasKeeper) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
@@ -67,11 +69,27 @@ final class BranchCheck {
     byte[] saved = self.disk().load(name());
     this.from =
         Math.min(
-            vault.firstMissingAtStart(log),
+            saved == null && wasKeeper ? 1 : vault.firstMissingAtStart(log),
             saved == null || saved.length == 0
                 ? Long.MAX_VALUE
                 : ByteReader.decode(saved, ByteReader::number));
     restart();
+    noteFork();
+  }
+
+  /**
+   * A new witness, or one with a new disk, has its pages on the word of the author or of whoever
+   * answered first. Liars could outnumber the honest with its vote, so it has none before its
+   * check.
+   */
+  void noteFork() {
+    if (isFirstCheck() && hasForked.test(log)) {
+      vault.doubtFrom(log, next);
+    }
+  }
+
+  private boolean isFirstCheck() {
+    return from == 1 && !hasPassed && log != self.number();
   }
 
   /** Whether there is nothing more to wait for. */
@@ -122,13 +140,14 @@ final class BranchCheck {
   }
 
   private void finish() {
+    boolean leavesUnchecked = isForked && isFirstCheck() && next <= to;
     isDone = true;
     hasPassed = true;
     isInDoubt = false;
     // What lies beyond the checked pages and does not go on from them is of the other branch.
     SealedHeader beyond = isForked ? vault.after(log, next - 1) : null;
     long stray =
-        beyond == null || vault.fitsAfterEarlierPages(beyond.header())
+        beyond == null || (!leavesUnchecked && vault.fitsAfterEarlierPages(beyond.header()))
             ? 0
             : beyond.header().number();
     vault.doubtFrom(log, stray);

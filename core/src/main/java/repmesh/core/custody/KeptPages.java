@@ -71,7 +71,7 @@ final class KeptPages {
   }
 
   /** Whether the roster says that this node holds the log. */
-  private boolean isInTheRoster(int log) {
+  boolean isInTheRoster(int log) {
     return log == self.number()
         || self.directory().witnessGroups().witness(self.witnessGroup(), log) == self.number();
   }

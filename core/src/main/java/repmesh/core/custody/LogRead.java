@@ -106,8 +106,10 @@ public final class LogRead {
     return !hasForked()
         && pages.size() > 1
         && pages.getFirst().header().firstSeq() <= nextSeq()
-        && sources.vault().firstMissing(log, pages.getFirst().header().number())
-            > pages.getLast().header().number();
+        && sources
+            .vault()
+            .holdsAllBetween(
+                log, pages.getFirst().header().number(), pages.getLast().header().number());
   }
 
   private void confirm(List<Page> chain) {

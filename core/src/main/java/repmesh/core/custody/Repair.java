@@ -94,6 +94,13 @@ public final class Repair {
     kept.add(page);
   }
 
+  /** Call it again whenever the witnesses may have changed. */
+  public void forked(int log) {
+    if (branchChecks.containsKey(log) || kept.isInTheRoster(log)) {
+      branchCheckOf(log).noteFork();
+    }
+  }
+
   public void askInventory(int peer, AskInventory ask) {
     inventories.serve(peer, ask);
   }
@@ -250,7 +257,8 @@ public final class Repair {
 
   private BranchCheck branchCheckOf(int log) {
     return branchChecks.computeIfAbsent(
-        log, _ -> new BranchCheck(self, vault, fetcher, witness::hasForked, log));
+        log,
+        _ -> new BranchCheck(self, vault, fetcher, witness::hasForked, log, kept.of(log) != null));
   }
 
   private LogRepair repairOf(int log) {

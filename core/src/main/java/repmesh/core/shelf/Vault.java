@@ -129,6 +129,17 @@ public final class Vault {
     return held == 0 || held >= first + Shelf.VOLUME_PAGES;
   }
 
+  /** Whether every page between two that are held is here too. An archived one is not. */
+  public boolean holdsAllBetween(int reporter, long first, long last) {
+    // Pages leave by the volume, so one look into each will do.
+    for (long number = first + 1; number < last; number += Shelf.VOLUME_PAGES) {
+      if (!has(reporter, number)) {
+        return false;
+      }
+    }
+    return has(reporter, last - 1) && shelf.firstMissing(reporter, first) > last;
+  }
+
   public boolean isArchived(int reporter, long number) {
     return number >= 1 && !has(reporter, number) && firstMissing(reporter, number) != number;
   }
