@@ -17,7 +17,15 @@ Keeping each such log whole was simpler. But every roster draws new keepers, so 
 Above 80 seats a wiped node has up to 18 more logs to fetch for each roster. A liar can make any node keep a span of its log, at repair's bounded rate, and so delay `repaired`
 after that node's next start, as it could at its witnesses. The wire is unchanged.
 
-**Left.** A keeper that is retired, or loses what is beside its key too, is not replaced. If that happens in turn to all the honest keepers of a page whose witnesses
-all lie, only the author has it, and nothing warns. `KeptCopiesTest` has that as a known bug. Handing the whole log to the new keepers at each retirement would close it,
-but nothing ever releases a copy, so each retirement would add 18 whole logs to every disk. Not tried yet: the author notes which span it gave to which keeper,
-and hands just that span to another seat when the keeper is retired.
+## Keepers with new keys
+
+A keeper that was retired, or whose machine was replaced with a new key, had no heir. Once that had befallen all the honest keepers of a page whose witnesses all lie, only the author had it, and nothing warned.
+
+The author now notes beside its key which span rests on which keeper. When that key is retired it sends the span's two ends to the seat's new key, or else to another seat of its private order, which then
+fetches the rest as any keeper would (`Handover`). Its log is named in `short_of_copies` until the heir has shown every page with entries. `KeptCopiesTest.andMachinesThatAreReplacedOneAtATimeKeysAndAll` and `aKeeperWhoseSeatIsRetiredHasAnHeir` show it.
+
+It costs one copy of the span for each retired keeper, sent there and back, and one more small synced write for each 128 pages. Only meshes with keepers, from about 70 seats, do any of it. The wire is unchanged.
+
+**Left.** Only the author knows its keepers. So nobody finds heirs for a log whose own key is dead or retired (`soHasOneOfALogWhoseAuthorIsGone`, expected to fail), nor for pages from before the author had this list.
+Not tried: the author tells each keeper of its fellows. A keeper that keeps its key but loses the list beside it together with its disk is not noticed. An heir is a liar as often as any seat is,
+so in a mesh of thousands the share of liars among a page's keepers grows as honest seats, and no liars, leave for good.

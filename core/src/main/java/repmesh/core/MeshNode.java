@@ -203,6 +203,7 @@ public final class MeshNode implements Inbox {
             gossip.logs()::head,
             freshness::keepsUp,
             freshness::hasWholeEvidence);
+    author.onKept(repair::given);
     this.inquiries =
         new Inquiries(
             self,

@@ -13,8 +13,9 @@ final class Acknowledgements {
   private final Self self;
   private final Holders holders;
   private final Long2ObjectMap<Waiting> byPage = new Long2ObjectLinkedOpenHashMap<>();
+  private Author.KeeperListener keeperListener = (_, _) -> {};
 
-  private record Waiting(Round round, List<Post> posts) {}
+  private record Waiting(long number, Round round, List<Post> posts) {}
 
   Acknowledgements(Self self, Holders holders) {
     this.self = self;
@@ -28,7 +29,9 @@ final class Acknowledgements {
     if (waiting == null) {
       waiting =
           new Waiting(
-              new Round(self, holders, new Seal(number, sealed.signature())), new ArrayList<>());
+              number,
+              new Round(self, holders, new Seal(number, sealed.signature())),
+              new ArrayList<>());
       byPage.put(number, waiting);
     }
     if (!posts.isEmpty()) {
@@ -64,8 +67,13 @@ final class Acknowledgements {
     }
   }
 
-  private static void answerIfDurable(Waiting waiting) {
+  void onKept(Author.KeeperListener listener) {
+    keeperListener = listener;
+  }
+
+  private void answerIfDurable(Waiting waiting) {
     if (!waiting.posts().isEmpty() && waiting.round().isDurable()) {
+      waiting.round().neededKeepers().forEach(it -> keeperListener.keeps(it, waiting.number()));
       waiting.posts().forEach(Post::acknowledge);
       waiting.posts().clear();
     }

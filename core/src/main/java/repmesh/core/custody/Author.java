@@ -101,6 +101,15 @@ public final class Author {
     this.keys = new RequestKeys(self, vault, fetcher, telling, last);
   }
 
+  /** Hears of each keeper on whose receipt a page is acknowledged. */
+  public interface KeeperListener {
+    void keeps(int keeper, long number);
+  }
+
+  public void onKept(KeeperListener listener) {
+    acknowledgements.onKept(listener);
+  }
+
   public boolean isWritable() {
     return recovery == null && self.storageFailure() == null;
   }

@@ -48,6 +48,11 @@ final class Keepers {
     this.size = usualSize;
   }
 
+  /** Whether pages go to keepers even while all is well. */
+  boolean areUsual() {
+    return usualSize > 0;
+  }
+
   /** Those to whom a page goes now. */
   IntList seats() {
     return order.subList(0, size);

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,14 +14,19 @@ import repmesh.core.shelf.Vault;
 
 /**
  * The pages that this node holds as one of a log's {@link Keepers}, or as a stand-in. No roster
- * says which those are, and their author may be gone, so the list is kept beside the key.
+ * says which those are, and their author may be gone, so the list is kept beside the key. So is the
+ * list of those who keep this node's own pages.
  */
 final class KeptPages {
   /** A span reaches up to twice so far past the last page, so that the list seldom changes. */
   private static final int PAGES_AHEAD = 128;
 
+  /** In the record, this is no log's number: a keeper of this node's own log follows. */
+  private static final int GIVEN = Integer.MAX_VALUE;
+
   private final Self self;
   private final Map<Integer, Span> spans = new TreeMap<>();
+  private final Map<Integer, Span> given = new TreeMap<>();
   private boolean isSaving;
   private boolean hasChanged;
 
@@ -30,7 +36,12 @@ final class KeptPages {
     byte[] saved = self.besideKey().keptPages().load();
     if (saved != null) {
       for (var in = new ByteReader(saved); in.remaining() > 0; ) {
-        spans.put(in.integer(), new Span(in.number(), in.number()));
+        int log = in.integer();
+        if (log == GIVEN) {
+          given.put(in.integer(), new Span(in.number(), in.number()));
+        } else {
+          spans.put(log, new Span(in.number(), in.number()));
+        }
       }
       return;
     }
@@ -46,19 +57,34 @@ final class KeptPages {
   /** Takes note of a page for which this node is about to give a receipt. */
   void add(Header page) {
     int log = page.reporter();
-    Span span = spans.get(log);
-    long number = Math.min(page.number(), ByteReader.MAX_NUMBER - 2 * PAGES_AHEAD);
-    if (page.entryCount() == 0
-        || (span != null && span.from() <= number && number + PAGES_AHEAD <= span.to())
-        || isInTheRoster(log)) {
-      return;
+    if (page.entryCount() > 0 && !isCovered(spans.get(log), page.number()) && !isInTheRoster(log)) {
+      widen(spans, log, page.number());
     }
-    long to = number + 2 * PAGES_AHEAD;
-    spans.put(
-        log,
-        span == null
-            ? new Span(number, to)
-            : new Span(Math.min(span.from(), number), Math.max(span.to(), to)));
+  }
+
+  /** Takes note that a page of this node's own was acknowledged on that keeper's receipt. */
+  void give(int keeper, long number) {
+    if (!isCovered(given.get(keeper), number)) {
+      widen(given, keeper, number);
+    }
+  }
+
+  /** By keeper, the pages of this node's own log that rest on it. */
+  Map<Integer, Span> given() {
+    return Collections.unmodifiableMap(given);
+  }
+
+  /** What rested on one keeper now rests on another. */
+  void move(int keeper, int heir) {
+    Span span = given.remove(keeper);
+    if (span != null) {
+      given.merge(heir, span, KeptPages::joined);
+      save();
+    }
+  }
+
+  void release(int keeper) {
+    given.remove(keeper);
     save();
   }
 
@@ -68,6 +94,24 @@ final class KeptPages {
 
   List<Integer> logs() {
     return List.copyOf(spans.keySet());
+  }
+
+  private static boolean isCovered(@Nullable Span span, long number) {
+    return span != null && span.from() <= number && bounded(number) + PAGES_AHEAD <= span.to();
+  }
+
+  private void widen(Map<Integer, Span> list, int key, long number) {
+    list.merge(
+        key, new Span(bounded(number), bounded(number) + 2 * PAGES_AHEAD), KeptPages::joined);
+    save();
+  }
+
+  private static long bounded(long number) {
+    return Math.min(number, ByteReader.MAX_NUMBER - 2 * PAGES_AHEAD);
+  }
+
+  private static Span joined(Span one, Span other) {
+    return new Span(Math.min(one.from(), other.from()), Math.max(one.to(), other.to()));
   }
 
   /** Whether the roster says that this node holds the log. */
@@ -86,6 +130,12 @@ final class KeptPages {
     var out = new ByteWriter();
     spans.forEach((log, span) -> {
       out.number(log);
+      out.number(span.from());
+      out.number(span.to());
+    });
+    given.forEach((keeper, span) -> {
+      out.number(GIVEN);
+      out.number(keeper);
       out.number(span.from());
       out.number(span.to());
     });

@@ -56,6 +56,7 @@ public final class Repair {
   private final IntSet owed = new IntLinkedOpenHashSet();
 
   private final KeptPages kept;
+  private final Handover handover;
 
   /** The logs of which it had kept pages when it started, until it has all those again. */
   private final IntSet toRestore;
@@ -86,12 +87,18 @@ public final class Repair {
     this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
     this.kept = new KeptPages(self, vault);
+    this.handover = new Handover(self, vault, fetcher, kept);
     this.toRestore = new IntLinkedOpenHashSet(kept.logs());
   }
 
   /** Hears of each page that an author leaves with this node. */
   public void witnessed(Header page) {
     kept.add(page);
+  }
+
+  /** Hears of each keeper of this node's own pages. */
+  public void given(int keeper, long number) {
+    kept.give(keeper, number);
   }
 
   /** Call it again whenever the witnesses may have changed. */
@@ -137,6 +144,9 @@ public final class Repair {
     if (verify.isDue(self.uptimeMillis())) {
       owed.forEach(this::verify);
       toRestore.removeIf(this::isRestored);
+      if (isRecovered && repairOf(self.number()).isRepaired()) {
+        handover.advance();
+      }
     }
   }
 
@@ -159,7 +169,7 @@ public final class Repair {
         .filter(log ->
             repairOf(log).isShortOfCopies()
                 || branchCheckOf(log).isInDoubt()
-                || (lacksOnlyItsEnd && log == self.number()))
+                || (log == self.number() && (lacksOnlyItsEnd || handover.isDue())))
         .forEach(shortOfCopies::add);
     for (int log : toRestore) {
       LogRepair repair = owed.contains(log) ? null : repairs.get(log);

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
@@ -118,6 +119,17 @@ final class Round {
     return seatedHolders().count() >= COPIES
         && hasMajority()
         && holders.keepers().proveCopies(otherSeatedHolders(), keepersAsked);
+  }
+
+  /** The holders that no roster names, where the witnesses are too few to outlast the liars. */
+  IntStream neededKeepers() {
+    Cells cells = self.directory().witnessGroups();
+    return !holders.keepers().areUsual()
+        ? IntStream.empty()
+        : otherSeatedHolders()
+            .intStream()
+            .filter(
+                it -> it != cells.witness(cells.cellOf(self.directory().get(it)), self.number()));
   }
 
   boolean isOverdue() {
