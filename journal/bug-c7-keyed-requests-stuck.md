@@ -11,4 +11,4 @@ While requests wait for it, their 503 says so.
 
 **Cost.** An hour of each log stays on the disk.
 
-**What is left.** If a page is lost at every seat that answers and another seat is silent, keyed requests still wait, for up to an hour: that seat may have it. The status does not show this.
+**What is left.** If a page is lost at every seat that answers and another seat is silent, keyed requests still wait, for up to an hour: that seat may have it. The status does not show this. `StuckOrTwiceTest` has it as a known bug. Only the lost page could tell a new key from a retry, so going on at once could log a request twice.

@@ -20,4 +20,4 @@ roster is published can invite it. The refusal names that liar, and the applican
 **What is left.** A guest that an older version seated already has two logs. Its id names the seat's, and the other is
 read by its number. Above 16 seats a row's witnesses need not hold the guest's log. There a roster that was forced past
 the refusal, together with a key that is captured or has lost all record of its log, can still begin a second log. The
-first is then read by its number.
+first is then read by its number. A node that has just lost its disk knows no guests, and so takes such a roster without being forced. `StuckOrTwiceTest` has that as a known bug.

@@ -240,6 +240,13 @@ public final class World {
     return build(invitation.number(), sponsor.site(), signer, invitation);
   }
 
+  /** Signs a roster that seats the guest's key, and returns a blank machine with that key. */
+  Machine seat(Machine guest) {
+    int number = roster.roster().rows().size();
+    sign(roster.roster().add(applicant(guest.signer(), number, guest.site()), wallMillis()));
+    return build(number, guest.site(), guest.signer(), null);
+  }
+
   long wallMillis() {
     return EPOCH_MILLIS + nowMillis();
   }
