@@ -69,9 +69,12 @@ class HiddenPageIT {
     MESH.cluster().awaitFresh(names(MESH.nodes()));
     List<String> log = Stream.of(BEFORE, HIDDEN, LATER).flatMap(List::stream).toList();
     for (Api node : MESH.nodes()) {
-      within(PATIENCE)
-          .ignoreExceptions()
-          .untilAsserted(() -> assertThat(prefixes(node.log(author.id(), false))).isEqualTo(log));
+      // Only a refusal is tried again. The first answer must be right.
+      List<String> read =
+          within(PATIENCE)
+              .ignoreExceptions()
+              .until(() -> prefixes(node.log(author.id(), false)), _ -> true);
+      assertThat(read).as(node.name()).isEqualTo(log);
     }
     nowAt(
         MESH.nodes(),

@@ -130,6 +130,22 @@ class RecoveryTest {
     assertThat(recovery.unsettled()).isEqualTo(copy.page());
   }
 
+  /** The record is an old copy, so only the draft shows that there is such a page. */
+  @Test
+  void soItDoesThoughItsRecordKnowsOfNoPage() {
+    var node = new Follower(Seats.roster(6));
+    List<Page> pages = Pages.of(node.self.roster(), 0, 2, Follower.START_MILLIS, 0);
+    var recovery = new Recovery(node.self, 0);
+    Draft copy = Draft.sign(pages.getLast(), 1, 1, node.self.roster().meshId(), Seats.signer(0));
+    long asked = recovery.incarnation();
+
+    IntStream.range(0, 5)
+        .forEach(
+            peer -> recovery.tell(peer, new Tail(asked, 1, null, null, peer == 1 ? copy : null)));
+
+    assertThat(endsWithinAMinute(recovery, node)).isFalse();
+  }
+
   @Test
   void aPageWhoseSealIsLostIsFoundByTheDraftAfterIt() {
     var node = new Follower(Seats.roster(3));
