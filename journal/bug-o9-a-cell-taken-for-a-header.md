@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**What is left.** The format has no quoting, so a writer must keep commas and line breaks out of its cells.
+**What is left.** The format has no quoting, so a writer must keep line breaks out of its cells. For commas, see [E4](bug-e4-commas-shift-the-cells.md).

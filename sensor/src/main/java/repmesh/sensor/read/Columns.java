@@ -1,7 +1,9 @@
 package repmesh.sensor.read;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** The header of a table whose cells never hold its separator. */
 final class Columns {
@@ -20,9 +22,19 @@ final class Columns {
     count = names.length;
   }
 
+  /** Whether these columns come before all others, so that no other cell can shift them. */
+  boolean beginWith(List<String> names) {
+    List<Integer> found = names.stream().map(places::get).filter(Objects::nonNull).toList();
+    return found.stream().allMatch(place -> place < found.size());
+  }
+
   Row row(String line) {
+    return row(line, true);
+  }
+
+  Row row(String line, boolean mayHaveMore) {
     String[] cells = line.split(separator, -1);
-    if (cells.length < count) {
+    if (cells.length < count || (cells.length > count && !mayHaveMore)) {
       throw new BadLine("it has %d fields, not %d".formatted(cells.length, count));
     }
     return name -> {

@@ -15,6 +15,9 @@ public final class FlowsReader implements LogReader {
   private Columns columns = new Columns(HEADER, ",", Map.of());
   private @Nullable String header;
 
+  /** False if commas in an added column, which an attacker may fill, would move the others. */
+  private boolean mayHaveMore = true;
+
   FlowsReader() {}
 
   @Override
@@ -22,9 +25,10 @@ public final class FlowsReader implements LogReader {
     if (isHeader(line)) {
       header = line;
       columns = new Columns(line, ",", Map.of());
+      mayHaveMore = columns.beginWith(List.of(HEADER.split(",")));
       return false;
     }
-    Row row = columns.row(line);
+    Row row = columns.row(line, mayHaveMore);
     if (row.find("at_ms") == null) {
       throw new BadLine("at_ms is missing");
     }
