@@ -15,6 +15,7 @@ that may still drop the network.
 node has not announced again.
 
 **What is left.** The bouncers' protocol can neither list bans nor lift a range of them, so an old ban strictly inside
-the network stays for its lease. The command says to restart the bouncers, also in the first lease of a new node, which
+the network stays for its lease (O6b, `EnforcerTest.withNoLedgerBouncersAreToldToLiftABanInside...`). Left to try:
+lift each pooled block in the network once the node has it again, which misses local ones and those that have ended. The command says to restart the bouncers, also in the first lease of a new node, which
 looks the same. A network that is put in the config while the disk is lost is freed at BIRD only by `allow add`, or once
 the node is fresh.

@@ -14,4 +14,4 @@ dies of a bug is a failure until a restart, and the disk's chores and the API's 
 where it used to stop deciding until the disk answered.
 
 **Left.** The core reads old pages on its own thread, and an enforcer writes its ledger on its own, without a sync. A disk on which
-*those* hang still stops them. For the core, `/readyz` then fails after 10 s and `/healthz` after 60 s.
+*those* hang still stops them. For the core, `/readyz` then fails after 10 s and `/healthz` after 60 s. An enforcer [shows as broken](bug-e6-a-hung-enforcer.md).

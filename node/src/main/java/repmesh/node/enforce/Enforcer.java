@@ -24,6 +24,11 @@ final class Enforcer {
   private static final long LONGEST_SLEEP_MILLIS = 1_000;
   private static final Duration LAST_WORK = Duration.ofSeconds(2);
 
+  /** A block is owed within this time, so one step that takes longer is a fault. */
+  static final long HUNG_MILLIS = 10_000;
+
+  private static final long IDLE = Long.MAX_VALUE;
+
   private final Enforcing.Plan plan;
   private final Mailbox mailbox = new Mailbox();
   private final Selection selection;
@@ -33,6 +38,7 @@ final class Enforcer {
   private final long sureAtMillis;
   private boolean sure;
   private volatile Health health;
+  private volatile long busySinceMillis = IDLE;
 
   Enforcer(
       Enforcing.Plan plan, Device device, Ledger ledger, long leaseMillis, Weigher.Scales scales) {
@@ -67,7 +73,15 @@ final class Enforcer {
   }
 
   Health health() {
-    return health;
+    return health(Uptime.millis());
+  }
+
+  /** A thread that hangs cannot say so itself. */
+  Health health(long nowMillis) {
+    Health last = health;
+    return busySinceMillis < nowMillis - HUNG_MILLIS
+        ? last.withProblem("it has hung for over 10 s; check its device and the data folder's disk")
+        : last;
   }
 
   /** On the core's thread. */
@@ -97,7 +111,7 @@ final class Enforcer {
 
   /** Why an allowed network may still be dropped, or null. */
   @Nullable String obstacle() {
-    String problem = health.problem();
+    String problem = health().problem();
     if (problem != null) {
       return "The %s enforcer is broken, and may still drop it: %s".formatted(name(), problem);
     }
@@ -131,9 +145,11 @@ final class Enforcer {
       for (boolean last = false; !last; ) {
         Mailbox.Mail mail =
             mailbox.take(Math.min(dueMillis - Uptime.millis(), LONGEST_SLEEP_MILLIS));
+        busySinceMillis = Uptime.millis();
         mail.moves().forEach((prefix, move) -> decide(prefix, move.to()));
         mail.errands().forEach(Runnable::run);
         dueMillis = work(Uptime.millis());
+        busySinceMillis = IDLE;
         last = mail.last();
         Thread.sleep(BREATH);
       }
@@ -142,6 +158,7 @@ final class Enforcer {
     } finally {
       supply.close();
       health = measure("it has stopped; restart the node");
+      busySinceMillis = IDLE;
     }
   }
 

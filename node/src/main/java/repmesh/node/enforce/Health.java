@@ -16,4 +16,8 @@ public record Health(
     int prefixes,
     int overCap,
     @Nullable String problem,
-    long failures) {}
+    long failures) {
+  Health withProblem(String other) {
+    return new Health(name, shadow, prefixes, overCap, other, failures);
+  }
+}

@@ -28,6 +28,8 @@ import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.Device;
+import repmesh.node.enforce.device.Uptime;
+import repmesh.testing.KnownBug;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {
@@ -132,6 +134,20 @@ final class EnforcerTest {
   }
 
   @Test
+  @KnownBug("O6b")
+  void withNoLedgerBouncersAreToldToLiftABanInsideAnAllowedNetwork() throws InterruptedException {
+    device.sweepable = false;
+    leaveEnforced(A);
+    assertThat(folder.resolve("ledger").toFile().delete()).isTrue();
+    Enforcer enforcer = start();
+    List<Prefix> network = List.of(Prefix.parse("10.0.0.0/16"));
+    enforcer.allow(new Allowlist(network), network);
+    enforcer.stop();
+
+    assertThat(device.held).isEmpty();
+  }
+
+  @Test
   void aBouncerThatSleepsThroughSeveralRestartsStillHearsOfALift() throws InterruptedException {
     device.sweepable = false;
     leaveEnforced(A, B);
@@ -203,6 +219,19 @@ final class EnforcerTest {
     device.turn.release();
     soonHolds(A, B);
     assertThat(device.removals).hasValue(0);
+  }
+
+  @Test
+  void anEnforcerThatHangsShowsUntilItGoesOn() {
+    Enforcer enforcer = start();
+    device.turn.acquireUninterruptibly();
+    enforcer.changed(A, NONE, BLOCK);
+    soon(() -> assertThat(device.turn.hasQueuedThreads()).isTrue());
+    long laterMillis = Uptime.millis() + Enforcer.HUNG_MILLIS + 1;
+
+    assertThat(enforcer.health(laterMillis).problem()).contains("has hung");
+    device.turn.release();
+    soon(() -> assertThat(enforcer.health(laterMillis).problem()).isNull());
   }
 
   @Test
