@@ -12,4 +12,4 @@ open no link and no file. The packaged unit allows 65,536, which was enough.
 **Cost.** Fewer connections where the limit is under 32,768.
 
 **Left.** A node that is out of descriptors for another reason goes on with the links that it has, and recovers by itself. Meanwhile a volume that it cannot open
-reads as empty.
+is [a failure of the disk](bug-e5-a-volume-that-cannot-be-opened.md).

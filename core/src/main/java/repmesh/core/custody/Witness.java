@@ -366,6 +366,9 @@ public final class Witness {
     boolean shown =
         draft != null
             && (!vault.has(author, draft.header().number()) || isOfALaterLife(draft, asked));
+    if (self.disk().mayHidePages()) {
+      return;
+    }
     self.rations().charge(author, shown && draft != null ? draft.page().weight() : 0);
     self.send(
         author,

@@ -33,4 +33,9 @@ public interface Disk {
 
   /** What is wrong with the disk, in words for an operator, or null if all is well. */
   @Nullable String failure();
+
+  /** Whether that failure is of reading, so that a page which seems to be missing may be here. */
+  default boolean mayHidePages() {
+    return false;
+  }
 }

@@ -61,7 +61,8 @@ public final class Vault {
     }
     SealedHeader after = after(page.reporter(), page.number());
     return fitsAfterEarlierPages(page)
-        && (after == null || !ForkProof.conflict(page, after.header()));
+        && (after == null || !ForkProof.conflict(page, after.header()))
+        && (disk == null || !disk.mayHidePages());
   }
 
   public boolean fitsAfterEarlierPages(Header page) {

@@ -70,6 +70,18 @@ class WitnessTest {
         .isEqualTo(large.header());
   }
 
+  @Test
+  void aDiskThatMayHidePagesNamesNoTailAndFillsNoGap() {
+    node.disk.mayHidePages = true;
+
+    witness.keep(AUTHOR, log(1, 0).getFirst());
+    witness.askTail(AUTHOR, Claim.sign(2, node.self.roster().meshId(), Seats.signer(AUTHOR)));
+    node.disk.completeSyncs();
+
+    assertThat(node.sent(Tail.class)).isEmpty();
+    assertThat(node.vault.highest(AUTHOR)).isZero();
+  }
+
   /** Writes that no sync has covered may outlive a power loss in any combination. */
   @Test
   void aDraftIsNotOverwrittenBeforeItsPageIsSynced() {

@@ -15,6 +15,7 @@ public final class MemoryDisk implements Disk {
   private final Map<String, byte[]> values = new HashMap<>();
   private final List<Runnable> syncs = new ArrayList<>();
   public int loads;
+  public boolean mayHidePages;
 
   public void completeSyncs() {
     List<Runnable> due = List.copyOf(syncs);
@@ -46,6 +47,11 @@ public final class MemoryDisk implements Disk {
   @Override
   public @Nullable String failure() {
     return null;
+  }
+
+  @Override
+  public boolean mayHidePages() {
+    return mayHidePages;
   }
 
   public static final class MemoryShelf implements Shelf {

@@ -40,6 +40,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Sizes sizes;
   private final JournalFiles files;
   private final Journal journal;
+  private final Volumes volumes;
   private final Vault vault;
   private final Upkeep upkeep;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
@@ -79,7 +80,7 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.coreThread = coreThread;
     files = new JournalFiles(store);
     journal = new Journal(dataDir, files, sizes);
-    var volumes = new Volumes(store, sizes.volumePages());
+    volumes = new Volumes(store, sizes.volumePages());
     vault = new Vault(journal, volumes);
     upkeep = new Upkeep(store, files, vault, volumes);
   }
@@ -106,7 +107,13 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public @Nullable String failure() {
-    return journal.failure();
+    String failure = journal.failure();
+    return failure == null ? volumes.failure() : failure;
+  }
+
+  @Override
+  public boolean mayHidePages() {
+    return volumes.failure() != null;
   }
 
   /**
@@ -156,8 +163,9 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   void doChores(long scrubBytes) throws IOException {
+    volumes.retryUnreadable();
     upkeep.scrub(scrubBytes);
-    if (failure() == null) {
+    if (journal.failure() == null) {
       upkeep.emptyJournal();
     }
   }
@@ -170,7 +178,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   }
 
   private void callWhenDurable(long ticket, Runnable done) {
-    if (waiterCount < MAX_WAITERS || failure() == null) {
+    if (waiterCount < MAX_WAITERS || journal.failure() == null) {
       waiters.add(new Waiter(ticket, done));
       waiterCount++;
       callBackIfDue();

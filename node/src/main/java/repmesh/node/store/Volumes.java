@@ -41,6 +41,11 @@ final class Volumes {
   private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
   private final SaltedMap<Volume, Places> indexed = new SaltedMap<>(SALT);
 
+  /** A volume that was just now passed off as empty, since it could not be opened. */
+  private record Unreadable(Volume volume, String reason) {}
+
+  private volatile @Nullable Unreadable unreadable;
+
   Volumes(Store store, int volumePages) throws IOException {
     this.store = store;
     this.volumePages = volumePages;
@@ -49,6 +54,20 @@ final class Volumes {
       if (reporter <= Integer.MAX_VALUE) {
         logs.put((int) reporter, LogFolder.read(folder.resolve(Long.toString(reporter))));
       }
+    }
+  }
+
+  /** Why what has been said of the pages here may be wrong, or null. */
+  @Nullable String failure() {
+    Unreadable last = unreadable;
+    return last == null ? null : last.reason;
+  }
+
+  /** Ends the {@link #failure} once the volume can be opened, or is gone. */
+  synchronized void retryUnreadable() {
+    Unreadable last = unreadable;
+    if (last != null && scan(last.volume, pathOf(last.volume)) != null) {
+      unreadable = null;
     }
   }
 
@@ -89,6 +108,7 @@ final class Volumes {
       return null;
     } catch (IOException e) {
       LOG.warn("cannot read {} just now: {}", pathOf(volume), e.getMessage());
+      noteUnreadable(volume);
       return null;
     }
     if (page == null) {
@@ -264,10 +284,18 @@ final class Volumes {
     }
     places = scan(volume, pathOf(volume));
     if (places == null) {
+      noteUnreadable(volume);
       return new Places();
     }
     index(volume, places);
     return places;
+  }
+
+  private void noteUnreadable(Volume volume) {
+    String advice = "Mend that, or move it away to have it repaired";
+    unreadable =
+        new Unreadable(
+            volume, pathOf(volume) + " cannot be opened, and the log says why. " + advice);
   }
 
   /** Null if the file cannot be opened just now, which says nothing about what it holds. */
