@@ -541,6 +541,7 @@ public final class MeshNode implements Inbox {
   private void tickDecisionLane() {
     gossip.timeTick();
     probes.tick();
+    ownVerdicts.timeWasPutRight(self.takeCorrectionMillis());
     registry.tick();
     freshness.tick();
     noteCatchingUp();

@@ -23,6 +23,9 @@ final class OwnVerdicts {
   /** Far more than a sensor makes in the life of a verdict. */
   private static final int MAX_REQUESTS = 100_000;
 
+  /** A slew is not worth going through every verdict for. */
+  private static final long SLIGHT_MILLIS = 1_000;
+
   /** A key that never reached the log may be used again for other entries. */
   private record KeyedRequest(RequestKey key, int entriesHash) {}
 
@@ -31,6 +34,8 @@ final class OwnVerdicts {
 
   /** Only of requests that have not been acknowledged. The author knows the others as retries. */
   private final SequencedMap<KeyedRequest, Long> firstTryMillis = new LinkedHashMap<>();
+
+  private long correctedMillis;
 
   OwnVerdicts(Author author, LocalDecisions local) {
     this.author = author;
@@ -52,6 +57,15 @@ final class OwnVerdicts {
     }
   }
 
+  /** What was posted by the wrong time keeps its age. */
+  void timeWasPutRight(long byMillis) {
+    if (Math.abs(byMillis) > SLIGHT_MILLIS) {
+      firstTryMillis.replaceAll((_, millis) -> millis + byMillis);
+      correctedMillis += byMillis;
+      local.redate(byMillis);
+    }
+  }
+
   void post(List<Entry> entries, @Nullable String key, long nowMillis, Consumer<Outcome> done) {
     KeyedRequest request =
         key == null ? null : new KeyedRequest(RequestKey.of(key), entries.hashCode());
@@ -68,10 +82,12 @@ final class OwnVerdicts {
           done.accept(outcome);
         };
     // A node that has just started learns only later which requests its log holds.
+    long uncorrectedMillis = postedMillis - correctedMillis;
     LongConsumer ifLogged =
         stampMillis -> {
-          if (stampMillis < postedMillis) {
-            entries.forEach(entry -> local.retract(entry, postedMillis));
+          long sensedMillis = uncorrectedMillis + correctedMillis;
+          if (stampMillis < sensedMillis) {
+            entries.forEach(entry -> local.retract(entry, sensedMillis));
           }
         };
     if (author.post(entries, key, answer, ifLogged)) {

@@ -29,6 +29,11 @@ public final class LocalDecisions {
     states.retract(entry.prefix(), postedMillis);
   }
 
+  /** Moves what was sensed, when the node's time is moved by so much. */
+  public void redate(long byMillis) {
+    states.redate(byMillis);
+  }
+
   /** Less the allowlist. */
   public List<Block> blocks(long nowMillis) {
     var blocks = new ArrayList<Block>();

@@ -31,6 +31,8 @@ final class OwnAccusations {
     long loggedMillis = NEVER;
     long clearedMillis = NEVER;
     long diesMillis;
+    long loggedDiesMillis;
+    long postedDiesMillis;
 
     Accusation(Prefix prefix) {
       this.prefix = prefix;
@@ -47,6 +49,18 @@ final class OwnAccusations {
     if (confidence >= leastConfidence) {
       Accusation held = keep(prefix, diesMillis);
       held.postedMillis = Math.max(held.postedMillis, postedMillis);
+      held.postedDiesMillis = Math.max(held.postedDiesMillis, diesMillis);
+    }
+  }
+
+  /** The log's stamps stay, since they never rest on a guess of the time. */
+  void redate(Prefix prefix, long byMillis) {
+    Accusation held = accusations.get(prefix);
+    if (held != null && held.postedDiesMillis != 0) {
+      held.postedMillis = held.postedMillis == NEVER ? NEVER : held.postedMillis + byMillis;
+      held.postedDiesMillis += byMillis;
+      held.diesMillis = Math.max(held.postedDiesMillis, held.loggedDiesMillis);
+      byEnd.schedule(held, held.diesMillis);
     }
   }
 
@@ -63,6 +77,7 @@ final class OwnAccusations {
     if (confidence >= leastConfidence) {
       Accusation held = keep(prefix, diesMillis);
       held.loggedMillis = Math.max(held.loggedMillis, stampMillis);
+      held.loggedDiesMillis = Math.max(held.loggedDiesMillis, diesMillis);
     }
   }
 

@@ -101,6 +101,12 @@ public final class StateView {
     changeAccusations(prefix, each -> each.retract(prefix, postedMillis));
   }
 
+  void redate(long byMillis) {
+    for (Prefix prefix : List.copyOf(likely.prefixes())) {
+      changeAccusations(prefix, each -> each.redate(prefix, byMillis));
+    }
+  }
+
   void logged(Prefix prefix, int confidence, long stampMillis, long diesMillis) {
     changeAccusations(prefix, each -> each.logged(prefix, confidence, stampMillis, diesMillis));
   }

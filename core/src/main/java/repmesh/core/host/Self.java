@@ -43,6 +43,7 @@ public final class Self {
   private boolean doubtsTheTime;
   private boolean diskVouchesForClock;
   private long lastStampMillis;
+  private long correctionMillis;
 
   /** What the machine's uptime has missed, and how much of that the machine itself has told. */
   private long missedMillis;
@@ -221,7 +222,15 @@ public final class Self {
     diskVouchesForClock = nowMillis() >= meshMillis && nowMillis() - meshMillis <= ROUGH_MILLIS;
   }
 
+  /** By how much the time has been put right since the last call. No time passed in that. */
+  public long takeCorrectionMillis() {
+    long millis = correctionMillis;
+    correctionMillis = 0;
+    return millis;
+  }
+
   public void setTimeAtStart(long meshMillis) {
+    correctionMillis += meshMillis - meshTimeAtStart;
     meshTimeAtStart = meshMillis;
     knowsTheTime = true;
   }

@@ -22,6 +22,9 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
   /** The middle of a longer round trip says little about when the answer was made. */
   private static final long SLOW_MILLIS = 1_000;
 
+  /** Clocks that no time service has set can be this far apart, and still start a mesh. */
+  private static final long ROUGH_MILLIS = 60_000;
+
   /** An answer, which was made at some moment between these two uptimes. */
   record Reading(Echo echo, long askedMillis, long answeredMillis) {
     /** A slow answer contradicts this node's own clock no further than it must. */
@@ -90,13 +93,29 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
             guess,
             keepers().mapToLong(Reading::earliest).sorted().toArray(),
             keepers().mapToLong(Reading::latest).sorted().toArray());
-    long[] reached =
-        sorted(
-            ownStampAtStart,
-            readings.stream().mapToLong(it -> it.echo().stampMillis() - it.answeredMillis()));
+    long[] reached = stamps(ownStampAtStart);
     return reached.length <= liars || (doMostKeepTheTime() && doKeepersSuffice())
         ? kept
         : Math.max(kept, reached[reached.length - 1 - liars]);
+  }
+
+  /**
+   * Whether a node may start at that time. One that is ahead ends every block and cannot be taken
+   * back. So it takes an honest keeper or stamp, or most clocks of the whole sample: most of those
+   * who have answered so far can be the liars and two wrong clocks.
+   */
+  boolean hasSurelyCome(long time, long ownClock, long ownStampAtStart) {
+    LongPredicate hasReached = other -> other >= time - ROUGH_MILLIS;
+    long[] clocks = sorted(ownClock, readings.stream().mapToLong(it -> it.wallTimeAtStart(time)));
+    return keepers().mapToLong(Reading::latest).filter(hasReached).count() > liars
+        || Arrays.stream(stamps(ownStampAtStart)).filter(hasReached).count() > liars
+        || 2 * Arrays.stream(clocks).filter(hasReached).count() > asked + 1;
+  }
+
+  private long[] stamps(long ownAtStart) {
+    return sorted(
+        ownAtStart,
+        readings.stream().mapToLong(it -> it.echo().stampMillis() - it.answeredMillis()));
   }
 
   /**

@@ -35,6 +35,7 @@ final class MeshTime {
   private long slewedMillis;
   private long clockAtStart;
   private boolean warnedOfClock;
+  private boolean warnedOfDispute;
 
   /** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
   private @Nullable Long step;
@@ -97,7 +98,12 @@ final class MeshTime {
       return OptionalLong.empty();
     }
     long guess = byClocks.orElse(self.wallTimeAtStart());
-    long allowed = sample.nearestAtStart(guess, self.lastStampMillis() - self.uptimeMillis());
+    long ownStamp = self.lastStampMillis() - self.uptimeMillis();
+    long allowed = sample.nearestAtStart(guess, ownStamp);
+    if (!sample.hasSurelyCome(allowed, self.wallTimeAtStart(), ownStamp)) {
+      warnOfDispute();
+      return OptionalLong.empty();
+    }
     return OptionalLong.of(Math.abs(allowed - guess) <= TRUSTED_ERROR_MILLIS ? guess : allowed);
   }
 
@@ -175,6 +181,13 @@ final class MeshTime {
   private void readAgain() {
     sinceMillis = self.uptimeMillis() + 1;
     askAgain.run();
+  }
+
+  private void warnOfDispute() {
+    if (!warnedOfDispute) {
+      self.warn("the seats' clocks are minutes apart; waiting for more seats, or for right clocks");
+    }
+    warnedOfDispute = true;
   }
 
   private void warnOfClock() {

@@ -1,0 +1,17 @@
+# E1: two wrong clocks and three liars took a starting mesh a year ahead
+
+**How it showed.** All 16 simulated seats stop, and nine start first. Three lie about the time and two have wrong clocks; or nobody lies and five have. The other
+eleven clocks are right. The mesh ran a year ahead for good, and every block ended at nodes that said `fresh`.
+
+**Cause.** The first time was the median of those who had answered, and since [S3](bug-s3-clocks-that-step.md) nodes that know the time outrank all clocks.
+So a quarter of the seats decided for the rest.
+
+**Fix.** A node starts at a time only if it has surely come, to within a minute: by more keepers or stamps than can be liars, or by most clocks of its whole sample,
+with those who are silent counted against (`ClockReadings.hasSurelyCome`). Otherwise it warns, and waits.
+
+**Test.** `FewWrongClocksTest#thoseWhoStartFirst*`, and `aBareMajorityStarts*` for what still starts.
+
+**Cost.** After all nodes were down for over a minute, each clock that is over a minute behind, a liar's too, takes one more seat to start the mesh.
+
+**Left.** Wrong clocks that are most of the mesh together with the liars still take it ahead, if few nodes are running. The same few as above can still start it
+behind, though no earlier than its newest stamps, so blocks then last longer by the outage.

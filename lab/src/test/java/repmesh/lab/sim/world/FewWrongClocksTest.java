@@ -1,0 +1,118 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
+import static repmesh.lab.sim.world.DirectedMesh.blocking;
+import static repmesh.lab.sim.world.DirectedMesh.decide;
+import static repmesh.lab.sim.world.DirectedMesh.freshWithout;
+import static repmesh.lab.sim.world.DirectedMesh.post;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Outcome;
+import repmesh.core.decision.State;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.wire.Message.Echo;
+import repmesh.testing.KnownBug;
+
+/** Most clocks are right, but the nodes that set the time cannot see that. */
+class FewWrongClocksTest {
+  private static final Prefix ATTACKER = Prefix.parse("192.0.2.0/24");
+  private static final long YEAR_MILLIS = 365 * 86_400_000L;
+
+  private final DirectedMesh mesh = DirectedMesh.started(16);
+  private final List<Machine> all = mesh.seats(0, 16);
+
+  @ParameterizedTest
+  @CsvSource({"3, 2", "3, 5", "0, 5", "0, 8"})
+  void thoseWhoStartFirstDoNotTakeTheMeshAhead(int liars, int wrongClocks) {
+    blockAndStopAllFor(120_000);
+    mesh.seats(0, liars).forEach(this::claimThatAYearHasPassed);
+    mesh.seats(liars, liars + wrongClocks).forEach(it -> it.setClockError(YEAR_MILLIS));
+
+    mesh.start(mesh.seats(0, 9));
+    mesh.start(mesh.seats(9, 16));
+    mesh.pass(30_000);
+
+    assertThat(blocking(all, ATTACKER)).isEqualTo(all);
+    List<Outcome> outcomes = post(all, Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(outcomes).hasSize(16).allMatch(Outcome.Acknowledged.class::isInstance);
+  }
+
+  @Test
+  void aBareMajorityStartsAlthoughOneClockIsAheadAndTheOthersSecondsApart() {
+    blockAndStopAllFor(120_000);
+    all.forEach(it -> it.setClockError(it.number() == 0 ? YEAR_MILLIS : it.number() * 3_000L));
+
+    mesh.start(mesh.seats(0, 9));
+    mesh.pass(60_000);
+
+    assertThat(blocking(mesh.seats(0, 9), ATTACKER)).hasSize(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
+  void aLocalBlockFromBeforeTheTimeIsKnownLastsItsLife(long errorMillis) {
+    Machine alone = all.getFirst();
+    alone.kill();
+    alone.setClockError(errorMillis);
+    Runnable heal = mesh.world().network().separate(List.of(alone), mesh.seats(1, 16));
+    alone.start();
+    post(List.of(alone), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(20_000);
+
+    heal.run();
+    mesh.pass(Rules.DEFAULT.lifeMillis() - 21_000);
+    assertThat(decide(alone, ATTACKER).state()).isEqualTo(State.LOCAL);
+    mesh.pass(2_000);
+    assertThat(decide(alone, ATTACKER).state()).isEqualTo(State.NONE);
+  }
+
+  @Test
+  @KnownBug("E2")
+  void thoseWhoStayedAwakeWhileMostWereFrozenStillWrite() {
+    freezeMostFor(120_000);
+
+    assertThat(all).allMatch(it -> it.node().status().writable());
+  }
+
+  @Test
+  @KnownBug("E2")
+  void aBlockThatEndedWhileMostWereFrozenIsHeldByAllOrByNone() {
+    post(all, Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(Rules.DEFAULT.lifeMillis() + Rules.DEFAULT.holdMillis() - 100_000);
+    freezeMostFor(200_000);
+
+    assertThat(blocking(all, ATTACKER).isEmpty() || freshWithout(all, ATTACKER).isEmpty()).isTrue();
+  }
+
+  /** As a hypervisor does. The machines cannot tell for how long. */
+  private void freezeMostFor(long millis) {
+    mesh.seats(0, 9).forEach(Machine::pause);
+    mesh.pass(millis);
+    mesh.seats(0, 9).forEach(it -> it.wakeAfter(millis));
+    mesh.pass(30_000);
+  }
+
+  private void blockAndStopAllFor(long millis) {
+    post(all, Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+    all.forEach(Machine::kill);
+    mesh.pass(millis);
+  }
+
+  private void claimThatAYearHasPassed(Machine liar) {
+    liar.tamper((_, message) -> {
+      long millis = mesh.meshMillis() + YEAR_MILLIS;
+      return message instanceof Echo echo
+          ? new Echo(echo.nonce(), millis, millis, millis)
+          : message;
+    });
+  }
+}
