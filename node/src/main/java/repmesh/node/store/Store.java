@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,7 +20,11 @@ import java.util.regex.Pattern;
  * every record, so no damage to the content of one file can make another unreadable.
  */
 record Store(Path root, long mark, Drive drive) {
-  private static final String VERSION = "6";
+  private static final String VERSION = "7";
+
+  /** This version reads all that that one wrote, but not the other way round. */
+  private static final String EARLIER_VERSION = "6";
+
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
 
@@ -28,11 +33,19 @@ record Store(Path root, long mark, Drive drive) {
     List<Store> stores = allIn(parent, drive);
     // Never 0, which is what unwritten space holds.
     long mark = stores.isEmpty() ? new SecureRandom().nextLong() | 1 : stores.getLast().mark;
+    if (!stores.isEmpty() && !Files.exists(rootOf(parent, mark))) {
+      // From here on the earlier version refuses it.
+      Files.move(stores.getLast().root, rootOf(parent, mark), StandardCopyOption.ATOMIC_MOVE);
+    }
     return make(parent, mark, drive);
   }
 
+  private static Path rootOf(Path parent, long mark) {
+    return parent.resolve("store-v" + VERSION + "-" + HexFormat.of().toHexDigits(mark));
+  }
+
   static Store make(Path parent, long mark, Drive drive) throws IOException {
-    Path root = parent.resolve("store-v" + VERSION + "-" + HexFormat.of().toHexDigits(mark));
+    Path root = rootOf(parent, mark);
     var store = new Store(root, mark, drive);
     store.makeFolder(root);
     return store;
@@ -46,7 +59,7 @@ record Store(Path root, long mark, Drive drive) {
       if (!parts.matches()) {
         continue;
       }
-      if (!parts.group(1).equals(VERSION)) {
+      if (!List.of(VERSION, EARLIER_VERSION).contains(parts.group(1))) {
         throw new IOException(
             "%s is in disk format %s, and this repmesh reads format %s. Run the version that wrote it."
                 .formatted(parent.resolve(name), parts.group(1), VERSION));
