@@ -23,7 +23,7 @@ How slowness made work. The tests are in `SlowCustodyTest`, `LaneSampleTest`, `P
 
 | cause | now |
 |---|---|
-| A witness that took over 1 s to answer a spot check had "lost the page". It got a stand-in for 10 minutes, which fetched the whole log. After two slow minutes a simulated node witnessed 23 pages a second for 13 | No check is made, and silence is not blamed, while drafts or probes queue for 300 ms |
+| A witness that took over 1 s to answer a spot check had "lost the page". It got a stand-in for 10 minutes, which fetched the whole log. After 150 s of slow links a simulated node witnessed 23 pages a second for 13 | No check is made, and silence is not blamed, while drafts or probes queue for 300 ms |
 | Fetches and inventories timed out after 1 s. Late answers were thrown away, and then every seat was asked | Both stretch with queueing, up to 5 s. A read that most drop in an overload is not put to every seat |
 | A late log was taken for silent, and had an inventory | It gets as long as the slower peers take |
 | Every seat with late pages was asked for its last page each second. A census and a poll for summaries were repeated as often as in a mesh at ease | Each waits twice the queueing delay longer |
@@ -47,6 +47,15 @@ Once they were up, the nodes were held to one core, which is a quarter of what `
 
 Neither mesh had all its nodes fresh 100 s after the faults. No block and no lift was false in either.
 
+The same on two cores, with `7a3084f8` before and `412733a8` after, which differ only in these changes. Both kept every block and lift, and both kept the cores full when idle.
+
+| | before | after |
+|---|---|---|
+| logs that could not be read through another node, 24 at a time | 25 of 40 | 12 of 40 |
+| posts that were not acknowledged | 7 of 2,687 | 0 of 2,633 |
+| times that a connected node was stale too long | 91, for up to 5.5 s | 32, for up to 6.7 s |
+| from the audit's start until all were repaired and the reads began | 122 s | 63 s |
+
 ## Cost
 
 No format changes. In an overloaded mesh a witness that withholds old pages is found only afterwards, a dead peer holds up a fetch for up to 5 s,
@@ -60,5 +69,7 @@ A tally may begin on evidence that is 22 s old. It lifts nothing then, and its a
 - **Reads.** Each asks all witnesses and the whole sample for whole pages, and busy nodes drop such requests. Many at once still end in 503.
 - **A mesh whose round trips take 12 s blocks nothing,** and **a node whose turns are 7 s apart** is out of touch, so after 30 s it stops asking the lane.
   `OverloadedMeshTest` has a marked test for each.
+- **An idle mesh costs as much as a lightly loaded one,** since heartbeats and questions are most of both. Forty idle nodes still fill two cores.
+- Nodes said `stale` for up to 6.7 s just after a site was killed. That was not traced, and the slower census and lane may have a part in it.
 - A witness that is slower than most still gets a stand-in for 10 s at a time.
 - Of the [four steps](late-mesh.md#measured), none was taken.
