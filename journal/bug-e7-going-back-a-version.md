@@ -7,7 +7,7 @@ acknowledged verdicts. After the second upgrade their last seals were out of dat
 
 **Fix.** It is version 7. A node reads a folder or an archive of version 6, and renames its own folder as it starts. The old version then refuses it, untouched.
 
-**Test.** `EarlierFormatTest`.
+**Test.** `EarlierFormatTest`. On the four real nodes the upgrade kept everything, the old package refused the folder, and the new one then wrote again.
 
 **Cost.** There is no way back after the first start. There was none that worked.
 
