@@ -14,3 +14,4 @@ Enforcers wait for that too (`MeshNode.hasCaughtUp`).
 **Cost.** Above 300 seats a start reads the last ten minutes of the node's own log once more. After any start, enforcers take nothing back for up to 10 s longer.
 
 **What is left.** A node that has lost its disk, and cannot get its log back within 10 s of being fresh, lacks its local blocks until it can. To wait longer would hold up lifts.
+`HeldBackPromisesTest.aWipedNodeThatLacksItsLocalBlocksIsNotFresh` is marked for it.

@@ -14,13 +14,13 @@ at 3,000 seats they would have spoken for accusers that none of them holds. It n
 **Tests.** `HeldBackPromisesTest.toppedUpClearsLiftNothingWhileTheAccusersArePaused` and `norWhileTheAccusersAreSlowToHearThem`;
 `DecisionEngineTest.aPageIsAnAnswerToClearsOnlyIfItNamesTheirPrefix` and `aLiftWaitsForTheWitnessesOfTheLogsThatHaveNotAnswered`.
 
-**Cost.** Two answers of about 6 bytes from every seat for each contested block, and again every 10 minutes while the contest lasts: at 3,000 seats,
-6,000 beside the 630 clears (model). A node keeps two bits a seat for each. Such a prefix is not quiet for up to 21 minutes. Holders read the logs that do not answer.
+**Cost.** Two answers of about 6 bytes from every seat for each contested block, and again every 5 minutes while the contest lasts: at 3,000 seats,
+6,000 beside the 630 clears (model). A node keeps two bits a seat for each. Such a prefix is not quiet for up to 10 minutes. Holders read the logs that do not answer.
 The format of `news` and `LastPage` grew (`repmesh/14`). Older pages are still valid.
 
 **What is left.**
 
-- The answer for held logs is wrong if most of a log's answering witnesses lie or lack the page. Like the [rounds of telling](rounds-of-telling.md#what-is-left) it does not wait for a log whose
-  bucket of excerpts is empty. If it did, one liar's log could stop every lift. Both matter only for accusers that are dead or do not answer.
+- The answer for held logs is wrong if most of a log's answering witnesses lie or lack the page (`SilentReportersTest.norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince`, marked). It matters only for accusers that are dead or do not answer.
+- [Five more ways](review-held-back.md) were found by attacking this fix.
 - It shows that the accusations are in the news, not that this node has them. For that there are still only the waits, as in a small mesh.
 - A lift that the sample attests needs no answers if this node lacks its clears, or holds the block alone, since none would come. An honest node has then made it.

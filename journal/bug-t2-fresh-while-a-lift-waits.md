@@ -15,8 +15,8 @@ that has not answered after 1.5 s and twice the probes' delay. The 7 s of a seco
 
 **Tests.** In `HeldBackPromisesTest`: `aNodeThatOwesALiftForTenSecondsIsNotFresh`, `aPauseAndTheWaitOfALiftDoNotAddUp`, `aLiftComesWithinTenSecondsInASlowMeshWithSeatsAway`,
 `aNodeThatStartsWhileALiftWaitsIsNotFreshOnItsPeersWord` (700247).
-`aLiftComesWithinTenSecondsOfACutThatLeavesSeatsUnableToWrite` is modelled on 511, but passes without the fix too. In one such run the lift came after 8.5 s before, and 5.2 s now.
-So the cause that was suspected for 511 is gone, and it is not shown that there was no other.
+`aLiftComesWithinTenSecondsOfACutThatLeavesSeatsUnableToWrite` is modelled on 511. With 0.2 s more delay it fails without the fix, as with 0.3 and 0.4 s.
+With 0.4 s one node, whose disk is full, still lacks the lift 10 s after the heal. That cut left no majority, after which a node has 20 s.
 
 **Cost.** `lag_ms` rises while a lift waits, to about 3 s, or 7 s for a second one. A node that goes by its sample alone can then be stale for a moment, and refuse confirmations.
 In a slow mesh holders read logs sooner than they did.

@@ -14,4 +14,4 @@ spoken for since could block it (`AwaitedAccusers`). A seat counts as spoken for
 **What is left.**
 
 - **The block is as late as it was.** The patience is what keeps a [late mesh](late-mesh.md) from drowning in excerpts, and shortening it has not been tried at that size.
-- Freshness does not wait for the third wave, nor for the last seconds of dead seats on a prefix that looks cold.
+- Freshness does not wait for the third wave, nor for the last seconds of dead seats on a prefix that looks cold ([H6](bug-h6-fresh-without-the-last-seconds.md), with a marked test for each of these two points).

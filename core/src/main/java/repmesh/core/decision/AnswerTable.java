@@ -2,12 +2,14 @@ package repmesh.core.decision;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
 import repmesh.core.log.ContestAnswer;
+import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.Salt;
 
@@ -15,8 +17,9 @@ import repmesh.core.table.Salt;
  * Which seats have answered the clears that contest a block.
  *
  * <p>An answer holds for the rest of the <i>term</i> in which it was given, and for all of the
- * next. A seat answers again in each term for as long as the contest lasts, so a node that replays
- * the news finds every answer that it needs. Each prefix has its terms begin at times of its own.
+ * next. Two terms are less than a node replays, so one that starts finds every answer that holds,
+ * its own too. A seat answers again in each term for as long as the contest lasts. Each prefix has
+ * its terms begin at times of its own.
  */
 public final class AnswerTable {
   /** Keys are salted already. */
@@ -26,6 +29,9 @@ public final class AnswerTable {
 
     /** Those that came before the evidence, or have none. The seat's quota bounds them. */
     final Int2ObjectMap<LongSet> bySeat = new Int2ObjectOpenHashMap<>();
+
+    /** How many seats have answered for the logs that they hold. */
+    final Long2IntOpenHashMap holders = new Long2IntOpenHashMap();
   }
 
   private final long termMillis;
@@ -38,7 +44,14 @@ public final class AnswerTable {
   }
 
   void add(int seat, ContestAnswer answer, long stampMillis, boolean isWarm) {
-    Term term = terms.computeIfAbsent(termOf(answer.prefix(), stampMillis), _ -> new Term());
+    long number = termOf(answer.prefix(), stampMillis);
+    if (has(number, seat, answer)) {
+      return;
+    }
+    Term term = terms.computeIfAbsent(number, _ -> new Term());
+    if (answer.scope() == Scope.HELD_LOGS) {
+      term.holders.addTo(keyOf(answer), 1);
+    }
     if (isWarm) {
       term.ofWarmPrefixes.computeIfAbsent(keyOf(answer), _ -> new BitSet()).set(seat);
     } else {
@@ -55,6 +68,18 @@ public final class AnswerTable {
   /** Whether it has given the answer in the present term. */
   public boolean isRenewed(int seat, ContestAnswer answer, long nowMillis) {
     return has(termOf(answer.prefix(), nowMillis), seat, answer);
+  }
+
+  /** The most seats that have answered for their held logs in one of the terms that hold. */
+  int mostHolders(Prefix prefix, long nowMillis) {
+    long key = keyOf(new ContestAnswer(prefix, Scope.HELD_LOGS));
+    long present = termOf(prefix, nowMillis);
+    int most = 0;
+    for (long number = present - 1; number <= present; number++) {
+      Term term = terms.get(number);
+      most = Math.max(most, term == null ? 0 : term.holders.get(key));
+    }
+    return most;
   }
 
   /** The seats of which the answer {@link #holds}. */

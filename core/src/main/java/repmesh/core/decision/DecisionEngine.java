@@ -104,7 +104,7 @@ public final class DecisionEngine implements Evidence, Demand {
     scales = new Scales(rules, roster);
     evidence = new EvidenceStore(rules, scales, salt, this::watchFlipped);
     table = new DecisionTable(times, salt, this::decided);
-    answers = new AnswerTable(rules.tellableMillis(), salt);
+    answers = new AnswerTable(rules.tellableMillis() / 2, salt);
     ownTally = new OwnTally(rules, ownSeat, scales, answers);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
@@ -380,6 +380,8 @@ public final class DecisionEngine implements Evidence, Demand {
             || !warm.held.blocks()
             || lane.isLone(prefix)
             || answers.holds(ownSeat, new ContestAnswer(prefix, Scope.OWN_LOG), lastMillis)
+            // Their word counts for this log too, though this node may have missed the contest.
+            || answers.mostHolders(prefix, lastMillis) > scales.seats().liarsAtMost()
         ? NONE_QUIET
         : warm.renewal.quietUntilMillis();
   }
@@ -483,6 +485,9 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** Returns when the prefix is to be reviewed again. */
   private long review(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
+    warm.lacksClears =
+        mayBeContested(warm.prefix)
+            && verdicts.since(CLEAR, scales.heads(), 0) < scales.leastBoundWithForkers();
     if (scales.isCurrent()) {
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
     }
@@ -546,7 +551,9 @@ public final class DecisionEngine implements Evidence, Demand {
   }
 
   private boolean isContested(WarmPrefix warm) {
-    return mayBeContested(warm.prefix) || warm.liftAttestedMillis != NOT_DUE;
+    return evidence.bound(warm.prefix, CLEAR) >= scales.leastBound()
+        || (mayBeContested(warm.prefix) && !warm.lacksClears)
+        || warm.liftAttestedMillis != NOT_DUE;
   }
 
   /** A node that has lifted answers too, since others may still be waiting for it. */

@@ -108,8 +108,9 @@ final class EdgeAgreement {
   long review(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
     Scale scale = scaleOthersMayUse(nowMillis);
     long floor = scales.seats().floor();
-    boolean isChallenged =
-        warm.held.blocks() && evidence.since(CLEAR, scale, warm.held.attackMillis() + 1) >= floor;
+    boolean isCleared = evidence.since(CLEAR, scale, warm.held.attackMillis() + 1) >= floor;
+    boolean isChallenged = warm.held.blocks() && isCleared;
+    warm.clearedMillis = isCleared ? Math.min(warm.clearedMillis, nowMillis) : NOT_DUE;
     warm.challengedMillis = isChallenged ? Math.min(warm.challengedMillis, nowMillis) : NOT_DUE;
     if (!scales.seats().has(ownSeat)) {
       return NOT_DUE;
@@ -146,19 +147,22 @@ final class EdgeAgreement {
       WarmPrefix warm, Side side, Side rival, PrefixEvidence evidence, long nowMillis) {
     // Short of more notices than can be lies, a lift waits for the accusers here as anywhere.
     boolean wouldLift = side.stance() == CLEAR && warm.challengedMillis != NOT_DUE;
-    long earliestMillis =
-        wouldLift
-            ? ownTally.answeredMillis(
-                warm.prefix, warm.challengedMillis, side.known(), evidence, nowMillis)
-            : 0;
     long answer = Math.min(side.notices.latest(), side.known());
-    long answerMillis =
-        Math.max(earliestMillis, answerMillis(answer, side, rival, evidence, nowMillis));
+    long mattersMillis = answerMillis(answer, side, rival, evidence, nowMillis);
+    long askMillis = askMillis(side, rival, nowMillis);
+    long earliestMillis = 0;
+    if (wouldLift) {
+      earliestMillis =
+          ownTally.answeredMillis(
+              warm.prefix, warm.challengedMillis, side.known(), evidence, nowMillis);
+    } else if (side.stance() == CLEAR && Math.min(mattersMillis, askMillis) != NOT_DUE) {
+      earliestMillis = ownTally.answeredElsewhereMillis(warm, side.known(), evidence, nowMillis);
+    }
+    long answerMillis = Math.max(earliestMillis, mattersMillis);
     long backed = Math.max(side.notices.vouched(), answerMillis <= nowMillis ? answer : NEVER);
     if (backed > side.notices.own() && !isOver(backed, nowMillis)) {
       return own.want(side.topic, backed, nowMillis);
     }
-    long askMillis = askMillis(side, rival, nowMillis);
     if (askMillis <= nowMillis) {
       // Nobody waits in a contest, or one disagreement would run into the next.
       boolean isContest = warm.held.clearMillis() != NEVER;

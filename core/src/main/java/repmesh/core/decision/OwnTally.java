@@ -137,6 +137,21 @@ final class OwnTally {
         : lookAgainMillis(askedMillis, nowMillis);
   }
 
+  /**
+   * The same for clears of a prefix that this node does not block. Others may, and one honest
+   * notice beside the liars' would lift it for them all.
+   */
+  long answeredElsewhereMillis(
+      WarmPrefix warm, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    if (!accusersMayBeQuiet() || warm.clearedMillis == NOT_DUE) {
+      return 0;
+    }
+    return evidence.since(ATTACK, scales.heads(), 0) >= scales.leastBound()
+            || warm.held.attackMillis() != NEVER
+        ? answeredMillis(warm.prefix, warm.clearedMillis, clearMillis, evidence, nowMillis)
+        : dueMillis(warm.clearedMillis, toldMillis, nowMillis);
+  }
+
   /** The same by the stamps of their pages alone, for clears that nobody is going to answer. */
   long pagesHeardMillis(
       long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {

@@ -331,8 +331,8 @@ final class ReviewQueue {
   /** With what forkers may have told others, they may have begun to contest a block. */
   private void noteFewClears(Prefix prefix, int confidence, int bound, long nowMillis) {
     int least = scales.leastBoundWithForkers();
-    WarmPrefix warm = bound >= least && bound - confidence < least ? find(prefix) : null;
-    if (warm != null) {
+    WarmPrefix warm = bound >= least ? find(prefix) : null;
+    if (warm != null && (bound - confidence < least || warm.lacksClears)) {
       reviewSoon(warm, nowMillis);
     }
   }

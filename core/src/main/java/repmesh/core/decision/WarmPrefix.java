@@ -31,6 +31,12 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** Since when clears have overtaken the block at the floor, as they may have at any node. */
   long challengedMillis = NOT_DUE;
 
+  /** The same whether or not this node holds the block. It may have heard the clears first. */
+  long clearedMillis = NOT_DUE;
+
+  /** Whether its clears come near the floor only if forkers are counted twice. */
+  boolean lacksClears;
+
   /** Since when they have overtaken it at the threshold, by this node's own weights. */
   long overtakenMillis = NOT_DUE;
 

@@ -27,6 +27,7 @@ public final class Scales {
   private int[] newest = {};
   private int[] believed = {};
   private Scale current = new Scale(new int[0], 0);
+  private Scale heads = current;
   private long rise;
   private boolean isCurrent;
   private long lagMillis;
@@ -161,6 +162,11 @@ public final class Scales {
     return current;
   }
 
+  /** One for each seat that has not forked, so that its tallies are in the units of a bound. */
+  public Scale heads() {
+    return heads;
+  }
+
   /** What a seat's word weighs: its notices, and its answers in the lane. */
   public int wordOf(int seat) {
     return seat < believed.length ? believed[seat] : 0;
@@ -225,6 +231,9 @@ public final class Scales {
       rise += (long) Math.max(0, lasting[seat] - current.of(seat)) * Entry.CERTAIN;
     }
     current = new Scale(lasting, 0);
+    var ones = new int[seats.limit()];
+    Arrays.setAll(ones, seat -> seats.has(seat) && !hasForked(seat) ? 1 : 0);
+    heads = new Scale(ones, 0);
     for (Period period : periods) {
       period.highest = Arrays.copyOf(period.highest, newest.length);
       for (int seat = 0; seat < newest.length; seat++) {

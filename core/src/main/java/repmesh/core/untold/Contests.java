@@ -3,7 +3,9 @@ package repmesh.core.untold;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +43,9 @@ final class Contests {
 
     /** When all that they owe had been found, and queued. */
     long queuedMillis = NOT_YET;
+
+    /** Those whose accusations of the prefix have been put before all else that they owe. */
+    final IntSet putFirst = new IntArraySet();
 
     boolean areHeldLogsTold;
     boolean owesForOwnLog;
@@ -174,13 +179,33 @@ final class Contests {
     }
     if (contest.queuedMillis != NOT_YET && !contest.areHeldLogsTold) {
       contest.areHeldLogsTold =
-          unanswered
-              .intStream()
-              .mapToLong(log -> owesSinceMillis.computeIfAbsent(log, proxy::owesSinceMillis))
-              .allMatch(millis -> millis > contest.queuedMillis);
+          !hurryOverrunLogs(contest, unanswered)
+              && unanswered
+                  .intStream()
+                  .mapToLong(log -> owesSinceMillis.computeIfAbsent(log, proxy::owesSinceMillis))
+                  .allMatch(millis -> millis > contest.queuedMillis);
       waitsForExcerpts |= !contest.areHeldLogsTold;
     }
     hasAnswers |= mayAnswerForHeldLogs(contest);
+  }
+
+  /**
+   * Liars can empty the bucket of a dead accuser's log, and keep that of their own empty. So the
+   * answer neither goes without such a log nor waits for all of it. Tells whether there was one.
+   */
+  private boolean hurryOverrunLogs(Contest contest, IntList unanswered) {
+    boolean found = false;
+    for (int i = 0; i < unanswered.size(); i++) {
+      int log = unanswered.getInt(i);
+      if (!contest.putFirst.contains(log) && proxy.isOverrun(log)) {
+        found = true;
+        contest.queuedMillis = self.nowMillis();
+        if (proxy.putFirst(log, contest.prefix())) {
+          contest.putFirst.add(log);
+        }
+      }
+    }
+    return found;
   }
 
   private boolean owes(ContestAnswer answer, boolean lasts) {

@@ -56,6 +56,8 @@ final class ExcerptQueue {
               .thenComparingLong(Turn::sinceMillis));
 
   private long paidUntilMillis;
+  private boolean hasBucket = true;
+  private boolean hasDropped;
 
   /** A large page owes many parts, and opening it costs more than any of them. */
   private @Nullable Opened opened;
@@ -76,10 +78,22 @@ final class ExcerptQueue {
     this.needs = needs;
   }
 
+  /** For what is bounded in another way. */
+  ExcerptQueue withoutABucket() {
+    hasBucket = false;
+    return this;
+  }
+
   /** False if there is no room. */
   boolean add(Owed owed, long nowMillis) {
-    return waiting.size() + ready.size() < (owed.urgent() ? MOST_OWED : MOST_OWED / 2)
-        && waiting.add(new Turn(owed, nowMillis, nowMillis, 0));
+    boolean hasRoom = waiting.size() + ready.size() < (owed.urgent() ? MOST_OWED : MOST_OWED / 2);
+    hasDropped |= !hasRoom;
+    return hasRoom && waiting.add(new Turn(owed, nowMillis, nowMillis, 0));
+  }
+
+  /** Whether the log may owe more than {@link #owesSinceMillis} says. */
+  boolean isOverrun(Allowance allowance, long nowMillis) {
+    return hasDropped || (hasBacklog() && !canPassOn(allowance, nowMillis));
   }
 
   boolean isEmpty() {
@@ -161,8 +175,9 @@ final class ExcerptQueue {
   boolean canPassOn(Allowance allowance, long nowMillis) {
     long burstMillis = RATE_DIVISOR * allowance.burstMillis() / 2;
     return !ready.isEmpty()
-        && paidUntilMillis - nowMillis
-            < (ready.peek().owed.urgent() ? burstMillis : burstMillis / 4);
+        && (!hasBucket
+            || paidUntilMillis - nowMillis
+                < (ready.peek().owed.urgent() ? burstMillis : burstMillis / 4));
   }
 
   /** The first that is ready, unless it has been heard meanwhile or must wait for more room. */

@@ -3,6 +3,7 @@ package repmesh.core.untold;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
@@ -33,6 +34,9 @@ final class LogScan {
   private static final int REREAD_ENTRIES_PER_MILLI = 5;
 
   private static final long LEAST_REREAD_MILLIS = 3_000;
+
+  /** Of each kind. */
+  private static final int CHIEF_ACCUSATIONS = 3;
 
   private static final Comparator<Key> ORDER =
       Comparator.comparingLong(Key::page)
@@ -137,6 +141,23 @@ final class LogScan {
       }
     }
     handOn(found, owe);
+  }
+
+  /**
+   * The newest accusations of the prefix and the most confident. A liar's log could owe a hundred,
+   * where an honest one seldom has more than these.
+   */
+  List<Owed> chiefAccusations(Prefix prefix, long nowMillis) {
+    List<AccusationIndex.Place> places = index.find(prefix.hash(salt));
+    var found = new TreeMap<Key, BitSet>(ORDER);
+    for (int i = 0; i < places.size(); i++) {
+      if (i < CHIEF_ACCUSATIONS || i >= places.size() - CHIEF_ACCUSATIONS) {
+        note(found, places.get(i).page(), places.get(i).offset(), nowMillis, true, true);
+      }
+    }
+    var chief = new ArrayList<Owed>();
+    handOn(found, chief::add);
+    return chief;
   }
 
   /** Tells whether anything is left. */

@@ -63,8 +63,17 @@ final class ProxyTeller {
   /** When all that was due by the last round had been found, and queued. */
   private long queuedMillis;
 
-  /** It outlasts the silence, so that a log which comes and goes is not read again each time. */
-  private record HeldLog(IntList witnesses, LogScan scan, ExcerptQueue queue) {}
+  /**
+   * It outlasts the silence, so that a log which comes and goes is not read again each time.
+   *
+   * @param contested what a lift waits for, if the other queue is overrun
+   */
+  private record HeldLog(
+      IntList witnesses, LogScan scan, ExcerptQueue queue, ExcerptQueue contested) {
+    ExcerptQueue first() {
+      return contested.hasBacklog() ? contested : queue;
+    }
+  }
 
   ProxyTeller(Self self, Vault vault, Needs needs, IntPredicate counts, long memoryMillis) {
     this.counts = counts;
@@ -108,7 +117,7 @@ final class ProxyTeller {
     lookUpWanted();
     work(hurries);
     for (HeldLog log : held.values()) {
-      hasExcerpts |= log.queue.canPassOn(allowance(), self.nowMillis());
+      hasExcerpts |= log.first().canPassOn(allowance(), self.nowMillis());
     }
   }
 
@@ -180,7 +189,23 @@ final class ProxyTeller {
     HeldLog silentLog = held.get(log);
     return silentLog == null
         ? Long.MAX_VALUE
-        : silentLog.queue.owesSinceMillis(allowance(), self.nowMillis());
+        : Math.min(
+            silentLog.queue.owesSinceMillis(allowance(), self.nowMillis()),
+            silentLog.contested.owesSinceMillis(allowance(), self.nowMillis()));
+  }
+
+  /** Whether the log may owe more than {@link #owesSinceMillis} says. */
+  boolean isOverrun(int log) {
+    HeldLog silentLog = held.get(log);
+    return silentLog != null && silentLog.queue.isOverrun(allowance(), self.nowMillis());
+  }
+
+  /** Queues the log's accusations of the prefix past its bucket. False if there is no room yet. */
+  boolean putFirst(int log, Prefix prefix) {
+    HeldLog silentLog = held.get(log);
+    return silentLog == null
+        || silentLog.scan.chiefAccusations(prefix, self.nowMillis()).stream()
+            .allMatch(owed -> silentLog.contested.add(owed, self.nowMillis()));
   }
 
   boolean hasExcerpts() {
@@ -193,7 +218,7 @@ final class ProxyTeller {
     int left = room;
     for (int tries = 0, idle = 0;
         hasExcerpts && tries < MOST_TAKEN_PER_PAGE && idle < held.size(); ) {
-      ExcerptQueue queue = held.getAndMoveToLast(held.firstIntKey()).queue;
+      ExcerptQueue queue = held.getAndMoveToLast(held.firstIntKey()).first();
       if (!queue.canPassOn(allowance(), self.nowMillis())) {
         idle++;
         continue;
@@ -232,7 +257,8 @@ final class ProxyTeller {
             !self.directory().get(log.getIntKey()).isSeated()
                 || !counts.test(log.getIntKey())
                 || (!log.getValue().scan.forgetBefore(horizonMillis())
-                    && log.getValue().queue.isEmpty()));
+                    && log.getValue().queue.isEmpty()
+                    && log.getValue().contested.isEmpty()));
     for (Reporter seat : self.roster().seats()) {
       int log = seat.number();
       if (log != self.number() && now >= silent.silentFromMillis(log) && counts.test(log)) {
@@ -267,7 +293,8 @@ final class ProxyTeller {
     return new HeldLog(
         witnessesOf(log),
         new LogScan(log, vault, silent, needs, salt),
-        new ExcerptQueue(log, self.number(), vault, silent, needs));
+        new ExcerptQueue(log, self.number(), vault, silent, needs),
+        new ExcerptQueue(log, self.number(), vault, silent, needs).withoutABucket());
   }
 
   private void lookUpWanted() {
@@ -288,6 +315,7 @@ final class ProxyTeller {
       HeldLog log = held.getAndMoveToLast(held.firstIntKey());
       int turn =
           log.scan.read(TURN_WORK, horizonMillis(), now, owed -> owe(log, owed))
+              + log.contested.advance(TURN_WORK, log.witnesses, true, horizonMillis(), now)
               + log.queue.advance(TURN_WORK, log.witnesses, hurries, horizonMillis(), now);
       done += turn;
       idle = turn == 0 ? idle + 1 : 0;

@@ -396,7 +396,7 @@ class DecisionEngineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"600, true", "1300, false"})
+  @CsvSource({"300, true", "660, false"})
   void anAnswerHoldsForAWhileEvenIfItComesBeforeAllTheEvidence(int seconds, boolean lifts) {
     TestNode large = TestNode.open(Rules.DEFAULT, 400);
     long[] answeredMillis = new long[400];

@@ -78,6 +78,38 @@ class SilentReportersTest {
   }
 
   @Test
+  @KnownBug("T5")
+  void alsoInTimeInASlowMesh() {
+    aQuorumDiesUntoldInASlowMesh();
+
+    assertAllBlockInTime();
+  }
+
+  /** The prefix looks cold, so no node knows that it waits for anything. */
+  @Test
+  @KnownBug("H6")
+  void orElseNoNodeIsFresh() {
+    aQuorumDiesUntoldInASlowMesh();
+
+    runFor(10_000);
+
+    assertThat(live).noneMatch(it -> it.saysFresh() && !blocks(it));
+  }
+
+  /** They have left nothing untold, but the prefix lacks so few. */
+  @Test
+  @KnownBug("V3")
+  void seatsThatStopMakeNoHealthyNodeStale() {
+    world.network().setSlower(500);
+    heartbeats(ghosts(6), 30, News.NONE);
+
+    accuse(live.subList(0, 4));
+
+    world.timeline().runUntil(() -> !live.stream().allMatch(Machine::saysFresh), 20_000);
+    assertThat(live).allMatch(Machine::saysFresh);
+  }
+
+  @Test
   void settledVerdictsWaitForMinutesUntilTheirPrefixWarms() {
     ghosts(3).forEach(ghost -> log(ghost, amongOthers(ACCUSATION), News.NONE, live));
     heartbeats(ghosts(3), 8, News.NONE);
@@ -204,6 +236,54 @@ class SilentReportersTest {
 
     world.timeline().runUntil(() -> !live.stream().allMatch(SilentReportersTest::blocks), 15_000);
     assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
+  /** Liars can warm whatever a dead accuser has logged, and so empty the buckets of its log. */
+  @Test
+  void whatALiftWaitsForIsPassedOnThoughTheBucketOfItsLogIsEmpty() {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(5_000);
+    post(live.subList(0, 2), CLEAR);
+    Machine flooded = world.machine(0);
+    List<Machine> holder = List.of(keeperOf(flooded));
+    News behind = News.NONE.owing(News.Owes.ANYTHING);
+    var random = new SplittableRandom(2);
+    for (int page = 0; page < 4; page++) {
+      List<Entry> flood =
+          random.ints(9_000).mapToObj(address -> accusation(Prefix.v4(address, 32), 1)).toList();
+      log(flooded, flood, behind, holder);
+      runFor(200);
+    }
+    runFor(8_000);
+    log(flooded, List.of(ACCUSATION), behind, holder);
+    ghosts(6).subList(1, 6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    runFor(2_000);
+
+    post(live.subList(2, 6), CLEAR);
+
+    world.timeline().runUntil(() -> !live.stream().allMatch(SilentReportersTest::blocks), 15_000);
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
+  /** The witnesses answer for logs whose last page they lack. */
+  @Test
+  @KnownBug("T1")
+  void norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince() {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(5_000);
+    post(live.subList(0, 2), CLEAR);
+    runFor(2_000);
+    Machine keeper = live.getLast();
+    ghosts(6).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, List.of(keeper)));
+    runFor(5_000);
+
+    keeper.pause();
+    post(live.subList(2, 6), CLEAR);
+    runFor(8_000);
+
+    assertThat(live.subList(0, 6)).allMatch(SilentReportersTest::blocks);
   }
 
   /** Their last page is from after the clears, and still has no answer. */
@@ -419,6 +499,12 @@ class SilentReportersTest {
     runFor(20_000);
 
     assertThat(support(forgetful)).isEqualTo(3.0 / SEATS);
+  }
+
+  private void aQuorumDiesUntoldInASlowMesh() {
+    world.network().setSlower(500);
+    heartbeats(ghosts(6), 30, News.NONE);
+    ghosts(6).forEach(it -> log(it, List.of(ACCUSATION), News.NONE, List.of(keeperOf(it))));
   }
 
   private void show(Machine victim, Excerpt... excerpts) {

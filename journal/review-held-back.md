@@ -1,0 +1,33 @@
+# A review of the fixes to held-back verdicts
+
+By someone who wrote none of them. All was run in one engine or in the simulator, and nothing on real processes.
+
+## Changed tests
+
+| test | verdict |
+|---|---|
+| `DecisionEngineTest.aLiftWaitsForUnansweredSeatsOnlyIf...` | Right. The old one took a stamp for an answer, which is T1. Its cases are the same, and a new test has the stamps without the answers |
+| `HeldBackPromisesTest.assertNoLift`, 20 s for 12 | Stricter |
+| `frames.txt`, `PageTarget` | They only follow the format |
+| `DecisionEngineTest.anAnswerHoldsForAWhile...` (new) | It demanded that an answer hold for 600 s at any phase, which is H1. It now demands 300 s, and an end by 660 s for 1,300 |
+
+## Attacks
+
+| attack | result |
+|---|---|
+| Accusers restart after they have answered | Broke: [H1](bug-h1-forgotten-answers.md), fixed |
+| Accusers miss a contest that holders answer | A gap, with no lift shown: [H2](bug-h2-spoken-for-and-quiet.md), closed |
+| One node hears the clears first, and liars send notices | Broke everywhere: [H3](bug-h3-clears-heard-first.md), fixed but for that node |
+| The bucket of a dead accuser's log is empty | Broke: [H4](bug-h4-empty-bucket.md), fixed |
+| Liars make contests with no honest clear | Broke: [H5](bug-h5-forkers-counted-twice.md), fixed |
+| Only a keeper holds the accusations, and is paused | Broke: the rest of [T1](bug-t1-topped-up-clears.md), marked |
+| A quorum dies untold in a slow mesh | Broke: [H6](bug-h6-fresh-without-the-last-seconds.md), marked |
+| T5's own case with 0.4 to 0.54 s more delay | Held: every node had the block in 10 s |
+| A wiped node's first fresh answer | Held, unless it cannot fetch its log ([O2](bug-o2-local-blocks-after-a-restart.md), marked) |
+| T3 and O8 | Read only. Nothing found |
+
+## By reading, with no test
+
+- A holder's answer may reach a node before the excerpt that another holder carried. Only the 3 s cover that. A holder that has the whole newer quorum gives no answer, which narrows it.
+- A lift that the sample attests skips the answers at a node that lacks its clears. That is sound while every honest lift has waited, which the rest of H3 breaks. It takes so many such nodes that they and the liars outnumber what a sample allows for.
+- At 3,000 seats a holder must read the whole of each log that does not answer. Liars who fill theirs could add some seconds to the first lift that needs the holders.
