@@ -171,23 +171,23 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 ## Not mended
 
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
-- **Three of the 10,000 standard seeds fail on `c7c0201e`.** [886](bug-d11-lone-renewal.md) and [7438](bug-d12-lone-guest.md) are mended.
-  - 2823: six of 80 nodes are slow to say `repaired`. Not traced.
 - **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late,** after 10.5 to 14 s, at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
-- **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile: 1 scaled seed of 200 (seed 1119, just before `31d90518`).
-  Their first [round of telling](rounds-of-telling.md) took 6 s. We suspect that the stall had stretched the time after which a log counts as silent. Not traced further.
+- **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile. Seed 1119 [was not reproduced](bug-l8-late-after-a-stall-or-a-start.md), and a directed test takes 8 to 9 s.
 - **When no majority tallies for longer than a verdict life, quiet verdicts expire untold,** and a hold [ends early](untold-verdicts.md#what-is-left) by up to a life.
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
-- **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([figures](decision-lane.md#room-in-a-flood)).
-- **Five of seven seats cannot write by themselves after all have crashed.** The model shows a fork if they do. An operator can [vouch for their disks](recovery-quorum.md).
+- **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([more](bug-lane-flood.md)).
+- **Five of seven seats cannot write by themselves after all have crashed.** They [could fork](bug-five-of-seven.md) if they did. An operator can [vouch for their disks](recovery-quorum.md).
 - **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
-- **A liar can still have a vote counted at one node alone,** if the page before it leaves that node's memory before others have pulled it, or while a node that is stuck in its log has yet to give that up.
-  The node can then block alone, though only with honest votes. From reading. Withdrawing whatever most peers go on denying would close it, but then more than expiry and clears would lift a block.
-- **A vote dated a verdict life back can tip a prefix and is never scored.** The accusers of each block would have to outlive the evidence, and be scored in a minute that is not their own. A node that restarts cannot replay
-  either, so weights would differ more, which does more harm than a liar at full weight.
-- **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. No rule can mend that: so few may all be liars
+- **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bug-d7-vote-at-one-node.md), unless half the sample is away.
+- **A block that a few nodes made as the roster changed can stay with them alone,** if liars bear it out or half the seats cannot deny it. Notices that are held back can also split the mesh, for some seconds ([L11](bug-l11-nodes-that-stay-apart.md)).
+- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats. So can a burst just before the seat died, and a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
+- **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bug-l12-blocks-that-few-hold.md)).
+- **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bug-l20-attacks-that-few-see.md)).
+- **No run has shown the promises at 3,000 real nodes** ([L19](bug-l19-not-shown-at-scale.md)).
+- **A vote dated a verdict life back can tip a prefix and is never scored.** Liars also pay nothing for lies that enough fooled seats share, a shared mistake repays their older lies, and aimed bait sinks honest seats ([L17](bug-l17-lies-that-cost-nothing.md)).
+- **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. [No rule can mend that](bug-l12-blocks-that-few-hold.md): so few may all be liars
   who made the block up, and promise 3 wins. `RosterInForceTest` shows the line, at 5 seats that become 25 or 26.
-- **The lift that a replay once reported was never reproduced,** in 76 simulated runs. A narrower case of it is mended.
+- **The lift that a replay once reported was never reproduced,** in [76 simulated runs](bug-lift-in-a-replay.md). A narrower case of it is mended.
 
 ## Changes to existing tests
 

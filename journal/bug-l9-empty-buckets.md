@@ -1,0 +1,33 @@
+# L9: a block waits for a dead seat's bucket of excerpts
+
+Above 300 seats, holders pass on a dead seat's untold verdicts out of a token bucket. The tests are in `SilentReportersTest`.
+They leave the log one holder, since the buckets of a mesh of 25 are too large for all to be emptied.
+
+## A seat that died in a burst (L9-burst). Open. A fix has passed the test, and is yet to be run with the present core
+
+**How it showed.** With no liar, a block that needed an older verdict of that seat had not come after 30 s.
+
+**Cause.** The last seconds of a log emptied its bucket, and what a warm prefix needed queued behind the rest of them.
+
+**The fix, not yet applied.** What told support calls for goes first, and has half a burst more, which the last seconds cannot use.
+
+**Test.** `aBlockDoesNotWaitForTheBurstInWhichAnAccuserDied`.
+
+**Its cost.** A holder may carry half as much again for one log at once. The rate is as before.
+
+**It would leave this.** A verdict that is itself among those last seconds, on a prefix that nothing else makes warm, still waits its turn.
+
+## Colluders empty the bucket (L9-colluders). Tried, and failed
+
+They accuse all that the dead seat had left untold, which makes it all wanted. `norForThePrefixesThatColludersHaveMadeWarm` still fails with the order and the reserve above, since the decoys qualify for both.
+To go by nearness to the threshold would not help: liars alone take a decoy to 19%, and a real attack may show 9%.
+
+**To try.** Let the newest wanted prefix go first, so that a past flood costs nothing, and prefer those whose told support is more than liars can give. Neither beats liars who keep at it.
+Only a cheaper excerpt would, such as one proof for all of a log's verdicts on the wanted prefixes.
+
+## While most seats cannot write. Not tried
+
+Excerpts then go over the links, out of the same buckets, at about 450 a second for the whole mesh. At 3,000 seats that can be three prefixes a second (arithmetic).
+No test shows it: a mesh that is small enough for a quick one never reaches that rate, and passes (`UntoldVerdictsTest`).
+
+**To try.** Send each excerpt down a tree, and flood only its hash, in place of 16 copies from each node.
