@@ -14,3 +14,4 @@ A wiped node starts with every seat in full credit, so a node that was away read
 
 **Left.** A node with no weights takes its peers' median. If only a bare majority answers and most of those lie, it gets their weights. No rule can mend that: it sees just what it would if they were honest, and the others slandered them.
 A starved node that goes by the lane alone uses the last weights that it had.
+`DiscreditedSeatsTest#norCanLiarsSteerAWipedNode*` shows the first, marked as expected to fail. What that node took stays after it has the right weights, and that part could be mended.

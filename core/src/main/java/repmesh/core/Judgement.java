@@ -12,6 +12,7 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Tallier;
 import repmesh.core.table.Salt;
@@ -166,6 +167,11 @@ public final class Judgement implements Tallier {
   @Override
   public void alignCredibility(List<byte[]> snapshots, int liarsAtMost) {
     trust.align(snapshots, liarsAtMost, self.nowMillis());
+  }
+
+  @Override
+  public Scales scales() {
+    return decisions.scales();
   }
 
   @Override

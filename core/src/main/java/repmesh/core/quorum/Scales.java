@@ -3,6 +3,7 @@ package repmesh.core.quorum;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Reporter;
@@ -84,6 +85,10 @@ public final class Scales {
       leftOut = next;
       update();
     }
+  }
+
+  public boolean leavesOutAny() {
+    return !leftOut.isEmpty();
   }
 
   /** The scale without the seats of {@link #leaveOut}. */
@@ -170,6 +175,11 @@ public final class Scales {
   /** What a seat's word weighs: its notices, and its answers in the lane. */
   public int wordOf(int seat) {
     return seat < believed.length ? believed[seat] : 0;
+  }
+
+  /** Whether these seats have so little credibility that they may all be liars. */
+  public boolean mayAllBeLiars(IntStream numbers) {
+    return numbers.mapToLong(this::wordOf).sum() < seats.beyondLiarsAmong(seats.liarsAtMost());
   }
 
   /** The most that any node may have counted since then, but for the point by which they differ. */

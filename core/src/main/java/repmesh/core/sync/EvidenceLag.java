@@ -95,8 +95,8 @@ final class EvidenceLag {
     this.tallier = tallier;
     this.silentSeats = silentSeats;
     this.rounds = rounds;
-    this.missingPages = new MissingPages(self, gossip);
-    this.unshared = new UnsharedLogs(self, gossip);
+    this.missingPages = new MissingPages(self, gossip, tallier.scales());
+    this.unshared = new UnsharedLogs(self, gossip, tallier.scales());
   }
 
   boolean tallies() {
@@ -331,7 +331,7 @@ final class EvidenceLag {
       return;
     }
     BitSet before = unshared.logs();
-    unshared.compare(poll.answers().values(), poll.size(), poll.liarsAtMost());
+    unshared.compare(poll.answers().values(), poll.liarsAtMost());
     if (!unshared.logs().isEmpty()) {
       unsharedSinceMillis = before.equals(unshared.logs()) ? unsharedSinceMillis : now;
       headsDueMillis =

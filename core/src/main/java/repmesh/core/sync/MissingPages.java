@@ -15,6 +15,7 @@ import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Logs;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
+import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Wire;
@@ -51,12 +52,15 @@ final class MissingPages {
 
   private final Self self;
   private final Gossip gossip;
+  private final Scales scales;
   private final Every pullAgain = new Every(PULL_MILLIS);
+  private final Every weighAgain = new Every(PULL_MILLIS);
   private final Int2ObjectMap<Target> targets = new Int2ObjectLinkedOpenHashMap<>();
 
   /** For each log that was given up, the page that an honest node has. */
   private final Int2LongMap unreached = new Int2LongOpenHashMap();
 
+  private long beyondLiars;
   private long missing;
   private long progressedMillis;
   private long pulledMillis = Long.MIN_VALUE / 2;
@@ -68,7 +72,8 @@ final class MissingPages {
   private long idleMillis;
   private long waitedSincePollMillis;
 
-  MissingPages(Self self, Gossip gossip) {
+  MissingPages(Self self, Gossip gossip, Scales scales) {
+    this.scales = scales;
     this.self = self;
     this.gossip = gossip;
   }
@@ -82,17 +87,23 @@ final class MissingPages {
     return ByteWriter.encode(out -> out.list(heads, Wire::writePosition));
   }
 
-  /** Takes a sample's {@link #heads}. */
+  /** Takes a sample's {@link #heads}, each at what its sender's word weighs. */
   void expect(Int2ObjectMap<byte[]> answers, int liarsAtMost) {
     var byLog = new Int2ObjectLinkedOpenHashMap<List<Head>>();
     answers.forEach((peer, answer) -> note(peer, answer, byLog));
     targets.clear();
+    beyondLiars = scales.seats().beyondLiarsAmong(liarsAtMost);
     byLog.forEach((log, heads) -> {
-      if (heads.size() > liarsAtMost) {
-        heads.sort(Comparator.comparingLong(Head::number).reversed());
-        long number = heads.get(liarsAtMost).number();
+      heads.sort(Comparator.comparingLong(Head::number).reversed());
+      long weight = 0;
+      int claimants = 0;
+      while (weight < beyondLiars && claimants < heads.size()) {
+        weight += scales.wordOf(heads.get(claimants++).peer());
+      }
+      if (weight >= beyondLiars) {
+        long number = heads.get(claimants - 1).number();
         gossip.logs().vouchFor(log, number);
-        targets.put(log, new Target(number, List.copyOf(heads.subList(0, liarsAtMost + 1))));
+        targets.put(log, new Target(number, List.copyOf(heads.subList(0, claimants))));
       }
     });
     missing = Long.MAX_VALUE;
@@ -136,8 +147,15 @@ final class MissingPages {
     return pulledMillis;
   }
 
-  /** Tells whether the sample must be asked again, since more is missing than liars explain. */
+  /**
+   * Tells whether the sample must be asked again: more is missing than liars explain, or those who
+   * claimed it have turned out to weigh too little.
+   */
   boolean giveUpIfStuck() {
+    if (weighAgain.isDue(self.uptimeMillis())
+        && targets.values().stream().anyMatch(this::isDiscredited)) {
+      return true;
+    }
     // A node that is short of CPU gains nothing by asking again and again.
     boolean isStuck =
         !mayAllBeLiars()
@@ -162,6 +180,12 @@ final class MissingPages {
     waitedMillis = 0;
     idleMillis = 0;
     wasStuck = false;
+  }
+
+  /** A node that has lost its disk polls heads before it has its peers' weights. */
+  private boolean isDiscredited(Target target) {
+    return target.claimants().stream().mapToLong(head -> scales.wordOf(head.peer())).sum()
+        < beyondLiars;
   }
 
   private void spendBudget(long now) {
@@ -203,9 +227,8 @@ final class MissingPages {
         : 0;
   }
 
-  /** Any number of retired keys may have lied. */
+  /** Any number of retired keys may have lied, and they weigh nothing. */
   private boolean mayAllBeLiars() {
-    return targets.keySet().intStream().filter(log -> !self.directory().get(log).retired()).count()
-        <= self.roster().liarsAtMost();
+    return scales.mayAllBeLiars(targets.keySet().intStream());
   }
 }

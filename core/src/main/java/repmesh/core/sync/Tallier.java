@@ -2,6 +2,7 @@ package repmesh.core.sync;
 
 import java.util.BitSet;
 import java.util.List;
+import repmesh.core.quorum.Scales;
 
 /** What weighs the evidence, as far as the code that keeps it current needs to know. */
 public interface Tallier {
@@ -21,6 +22,9 @@ public interface Tallier {
 
   /** For a node that has missed nothing. Left alone, nodes' weights drift apart. */
   void alignCredibility(List<byte[]> snapshots, int liarsAtMost);
+
+  /** What each seat's word weighs. */
+  Scales scales();
 
   /** From now on, these logs and no others count for nothing in this node's own tally. */
   void leaveOut(BitSet logs);

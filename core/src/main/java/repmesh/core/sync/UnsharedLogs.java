@@ -10,21 +10,24 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
+import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Wire;
 
 /**
- * The logs that this node has followed further than most of its sample, and cannot pass on, since
- * it no longer has the page that they need next. A liar who gives its pages to no witness can bring
- * that about, and would then have a vote that only a few nodes count.
+ * The logs that this node has followed further than most of its sample that answer, and cannot pass
+ * on, since it no longer has the page that they need next. A liar who gives its pages to no witness
+ * can bring that about, and would then have a vote that only a few nodes count.
  */
 final class UnsharedLogs {
   private final Self self;
   private final Gossip gossip;
+  private final Scales scales;
   private BitSet logs = new BitSet();
 
-  UnsharedLogs(Self self, Gossip gossip) {
+  UnsharedLogs(Self self, Gossip gossip, Scales scales) {
+    this.scales = scales;
     this.self = self;
     this.gossip = gossip;
   }
@@ -34,9 +37,9 @@ final class UnsharedLogs {
   }
 
   /** Takes a sample's {@link MissingPages#heads}. */
-  void compare(Collection<byte[]> answers, int sampleSize, int liarsAtMost) {
+  void compare(Collection<byte[]> answers, int liarsAtMost) {
     List<long[]> claims = answers.stream().flatMap(answer -> read(answer).stream()).toList();
-    int tooFew = Math.max(liarsAtMost, sampleSize / 2);
+    int tooFew = Math.max(liarsAtMost, claims.size() / 2);
     var found = new BitSet();
     var numbers = new LongArrayList(claims.size());
     for (Header head : gossip.logs().headsThatCanBePulled()) {
@@ -53,7 +56,7 @@ final class UnsharedLogs {
       }
     }
     // With more than can be liars', it is the sample that is behind.
-    if (found.cardinality() > self.roster().liarsAtMost()) {
+    if (!scales.mayAllBeLiars(found.stream())) {
       found.and(logs);
     }
     logs = found;

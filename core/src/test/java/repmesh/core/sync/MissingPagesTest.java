@@ -3,18 +3,24 @@ package repmesh.core.sync;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.gossip.Follower;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.Seats;
+import repmesh.core.trust.Weights;
 import repmesh.core.wire.Message.Position;
 import repmesh.core.wire.Wire;
 
 class MissingPagesTest {
   private Follower node = new Follower();
+  private Set<Integer> sunk = Set.of();
 
   @Test
   void aLogThatPeersClaimAndNeverServeIsGivenUp() {
@@ -44,8 +50,16 @@ class MissingPagesTest {
   }
 
   @Test
+  void norDoTheLogsOfSeatsWithNoCredibility() {
+    sunk = Set.of(1);
+
+    assertThat(endsThoughNobodyServes(5, 1, 2)).isTrue();
+    assertThat(node.uptimeMillis).isBetween(8_000L, 10_000L);
+  }
+
+  @Test
   void anotherLogInEachPollDoesNotRenewTheWait() {
-    var missing = new MissingPages(node.self, node.gossip);
+    var missing = new MissingPages(node.self, node.gossip, scales());
     for (int poll = 0; !missing.givenUp().get(1) && !missing.givenUp().get(2); poll++) {
       missing.expect(claims(5, 1 + poll % 2), 1);
       for (int tick = 0; tick < 60 && !missing.pull(); tick++) {
@@ -57,12 +71,21 @@ class MissingPagesTest {
 
   @Test
   void aPauseOfThisNodeIsNotHeldAgainstALog() {
-    var missing = new MissingPages(node.self, node.gossip);
+    var missing = new MissingPages(node.self, node.gossip, scales());
     missing.expect(claims(5, 1), 1);
     missing.pull();
     node.uptimeMillis += 30_000;
 
     assertThat(missing.pull()).isFalse();
+  }
+
+  private Scales scales() {
+    Roster roster = node.self.roster();
+    int[] weights = new int[roster.rows().size()];
+    Arrays.setAll(weights, seat -> sunk.contains(seat) ? 0 : Weights.FULL);
+    var scales = new Scales(Rules.DEFAULT, roster);
+    scales.reweigh(new Weights(weights), 0);
+    return scales;
   }
 
   private static Int2ObjectLinkedOpenHashMap<byte[]> claims(int claimants, int... logs) {
@@ -74,7 +97,7 @@ class MissingPagesTest {
   }
 
   private boolean endsThoughNobodyServes(int claimants, int... logs) {
-    var missing = new MissingPages(node.self, node.gossip);
+    var missing = new MissingPages(node.self, node.gossip, scales());
     var answers = claims(claimants, logs);
     missing.expect(answers, 1);
     for (; node.uptimeMillis < 200_000; node.uptimeMillis += 50) {
