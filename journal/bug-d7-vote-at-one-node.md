@@ -15,4 +15,4 @@ The other way was to count a page only while the node holds all live pages befor
 
 **Cost.** A poll of heads every 2 s or so at a node whose decision is denied, and ever more seldom while it leaves a log out.
 
-**Left.** A vote that comes before the poll still decides at that node, on signed verdicts of 21%, and is withdrawn within 10 s. While half the sample is away or sides with the liar, it is not.
+**Left.** A vote that comes before the poll still decides at that node, on signed verdicts of 21%, and is withdrawn within 10 s. In an outage it was not, which is [W4](bug-w4-lone-vote-in-an-outage.md). See also [W3](bug-w3-copied-lone-block.md).

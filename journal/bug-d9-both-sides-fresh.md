@@ -13,5 +13,6 @@ All else still runs on a bare majority (`Freshness.keepsUp`), so such a node tal
 Above 129 seats, the census starts with about 15% away, and near 40% it probes every seat every 3 s. A sudden outage of that size may make a node stale until its census has grown.
 
 **Left.** A side that is wide only with the liars' help stays fresh, and lacks what the smaller side blocks if that has 21% of the seats. It cannot tell this from an outage of under 40%, in which it must be fresh.
+`FreshButWrongTest#norIsTheLargerSide*` shows it, marked as expected to fail.
 
 **A first try** allowed the 30 s of promise 4. On real processes (`liars-bridge`) the smaller side was then fresh for 27 s without a block that was due.

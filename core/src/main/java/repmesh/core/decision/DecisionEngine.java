@@ -658,6 +658,14 @@ public final class DecisionEngine implements Evidence, Demand {
     }
 
     @Override
+    public boolean restsOnALogLeftOut(Quorums held, long nowMillis) {
+      return scales.leavesOutAny()
+          && agreement.reachesTheFloor(
+              held, evidence.read(held.prefix(), nowMillis), agreement.scaleOthersMayUse(nowMillis))
+          && !couldCarry(held, nowMillis);
+    }
+
+    @Override
     public boolean tallies() {
       return scales.isCurrent();
     }

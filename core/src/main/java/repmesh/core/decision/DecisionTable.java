@@ -85,9 +85,11 @@ final class DecisionTable {
       boolean leadsAsBefore =
           after.hasTheLeaderOf(held) && after.leadingMillis() == held.leadingMillis();
       boolean isInherited = (leadsAsBefore ? held : found).isInherited();
+      // Or a withdrawal of this lift would uncover the inherited block, with no mark on it.
+      boolean liftsAnInherited = held.isInherited() && !isInherited && !after.blocks();
       replace(
           held,
-          attackMillis,
+          liftsAnInherited ? unlessExpired(found, ATTACK, nowMillis) : attackMillis,
           clearMillis,
           Math.min(sinceMillis, nowMillis),
           isInherited,
@@ -121,19 +123,18 @@ final class DecisionTable {
     }
   }
 
-  /** Takes back the leading quorum. Only for one that no other node can follow. */
+  /**
+   * Takes back the leading quorum. Only for one that no other node can follow. If it is inherited,
+   * so may be the one that it has overtaken, which goes with it.
+   */
   void withdraw(Prefix prefix, long nowMillis) {
     Quorums held = get(prefix);
-    if (held.blocks()) {
-      replace(held, NEVER, held.clearMillis(), NEVER, held.isInherited(), nowMillis);
+    if (held.isInherited()) {
+      replace(held, NEVER, NEVER, NEVER, false, nowMillis);
+    } else if (held.blocks()) {
+      replace(held, NEVER, held.clearMillis(), NEVER, false, nowMillis);
     } else if (!held.isEmpty()) {
-      replace(
-          held,
-          unlessExpired(held, ATTACK, nowMillis),
-          NEVER,
-          nowMillis,
-          held.isInherited(),
-          nowMillis);
+      replace(held, unlessExpired(held, ATTACK, nowMillis), NEVER, nowMillis, false, nowMillis);
     }
   }
 

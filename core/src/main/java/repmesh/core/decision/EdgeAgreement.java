@@ -93,15 +93,21 @@ final class EdgeAgreement {
 
   /** Whether other nodes could come to back the quorum that leads here. */
   boolean couldCarry(Quorums held, PrefixEvidence evidence, long nowMillis) {
-    Stance leader = held.leader();
     Seats seats = scales.seats();
     // Nobody hears the claim of a node without a seat, so the seats must get there by themselves.
-    long millis =
-        seats.has(ownSeat)
-            ? evidence.quorumMillis(
-                leader, scales.lessThoseLeftOut(scaleOthersMayUse(nowMillis)), seats.floor(), NEVER)
-            : evidence.quorumMillis(leader, scales.current(), seats.beyondDoubt(), NEVER);
-    return leader.wins(millis, held.millisOf(leader.rival()));
+    return seats.has(ownSeat)
+        ? reachesTheFloor(held, evidence, scales.lessThoseLeftOut(scaleOthersMayUse(nowMillis)))
+        : reaches(seats.beyondDoubt(), held, evidence, scales.current());
+  }
+
+  boolean reachesTheFloor(Quorums held, PrefixEvidence evidence, Scale scale) {
+    return reaches(scales.seats().floor(), held, evidence, scale);
+  }
+
+  private static boolean reaches(long bar, Quorums held, PrefixEvidence evidence, Scale scale) {
+    Stance leader = held.leader();
+    return leader.wins(
+        evidence.quorumMillis(leader, scale, bar, NEVER), held.millisOf(leader.rival()));
   }
 
   /** Wants the notices that are due, and returns when to look again. */

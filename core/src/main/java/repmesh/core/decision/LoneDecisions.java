@@ -37,6 +37,9 @@ final class LoneDecisions {
   /** Time for peers to take it from their own samples, if enough hold it after all. */
   private static final long DENIED_MILLIS = 4_000;
 
+  /** Time for the members that are only a little slower than the first. */
+  private static final long GRACE_MILLIS = 500;
+
   /** How many members are looked at in one check, for all decisions together. */
   private static final int MOST_CHECKED = 16_000;
 
@@ -69,6 +72,9 @@ final class LoneDecisions {
     /** Whether the evidence that is here could make other nodes back the quorum that leads. */
     boolean couldCarry(Quorums held, long nowMillis);
 
+    /** Whether it would take a vote from a log that this node cannot pass on. */
+    boolean restsOnALogLeftOut(Quorums held, long nowMillis);
+
     /** Whether all the evidence is here. */
     boolean tallies();
 
@@ -91,9 +97,10 @@ final class LoneDecisions {
   private final Reader reader;
   private int denied;
 
-  /** Whether the last check met one that most members lack, though they may not deny it yet. */
+  /** Whether the last check met one that most members may lack, though they may not deny it yet. */
   private boolean isOneLacked;
 
+  private long firstReadMillis = NOT_DUE;
   private long deniedByMostMillis = PeerFeed.Progress.NONE.readMillis();
 
   LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Reader reader, Salt salt) {
@@ -163,7 +170,10 @@ final class LoneDecisions {
     return denied > 0 || isOneLacked;
   }
 
-  /** The uptime at which most members last denied one that they had had time to find. */
+  /**
+   * The uptime at which most of the members that answer last denied one that they had had time to
+   * find.
+   */
   long deniedByMostMillis() {
     return deniedByMostMillis;
   }
@@ -173,6 +183,7 @@ final class LoneDecisions {
       Collection<PeerFeed> feeds, LaneBars bars, long uptimeMillis, long nowMillis) {
     int liarsAtMost = bars.members().liarsAtMost();
     var shown = new ArrayList<Quorums>();
+    long awaited = awaitedAmong(feeds, uptimeMillis);
     isOneLacked = false;
     for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
         left > 0 && !lone.isEmpty();
@@ -187,17 +198,20 @@ final class LoneDecisions {
       if (settle(prefix, one, bars, nowMillis)) {
         continue;
       }
+      int answering = 0;
       int deniers = 0;
       int lacking = 0;
       long denying = 0;
       for (PeerFeed feed : feeds) {
+        answering += feed.progress().readMillis() >= one.decidedMillis ? 1 : 0;
         lacking += !one.wasBorneOut && lacks(feed, one, held) ? 1 : 0;
         if (denies(feed, one, held)) {
           deniers++;
           denying += bars.wordOf(feed.seat);
         }
       }
-      if (2 * deniers > feeds.size() && uptimeMillis - one.decidedMillis >= SHOW_AFTER_MILLIS) {
+      if (deniers > Math.max(liarsAtMost, answering / 2)
+          && uptimeMillis - one.decidedMillis >= SHOW_AFTER_MILLIS) {
         deniedByMostMillis = uptimeMillis;
       }
       // In an outage most may never answer. They may hold an older block, but one that a power
@@ -205,10 +219,15 @@ final class LoneDecisions {
       int enough =
           owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, feeds.size() / 2);
       boolean isDenied =
-          deniers > enough
+          deniers > liarsAtMost
               && denying >= bars.beyondLiars()
+              && (deniers > enough || owner.restsOnALogLeftOut(held, nowMillis))
               && !owner.couldCarry(withTheirRival(held, bars), nowMillis);
-      isOneLacked |= !owner.tallies() && lacking > enough;
+      boolean mayBeDenied =
+          (!owner.tallies() && lacking > enough)
+              || (lacking > 0 && awaited > 0 && lacking + awaited > enough);
+      isOneLacked =
+          isOneLacked || (mayBeDenied && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
@@ -219,6 +238,8 @@ final class LoneDecisions {
         for (PeerFeed feed : feeds) {
           if (outdone.containsKey(feed.seat)) {
             reader.take(feed, outdone.get(feed.seat), nowMillis);
+          } else if (opposing.hasDropped(feed.seat)) {
+            feed.rewind(0);
           }
         }
       } else if (uptimeMillis - one.decidedMillis >= SHOW_AFTER_MILLIS
@@ -227,6 +248,14 @@ final class LoneDecisions {
       }
     }
     return shown;
+  }
+
+  /** How many members have yet to be read, in the moment after the first was. */
+  private long awaitedAmong(Collection<PeerFeed> feeds, long uptimeMillis) {
+    long unread =
+        feeds.stream().filter(feed -> feed.progress().equals(PeerFeed.Progress.NONE)).count();
+    firstReadMillis = unread == feeds.size() ? NOT_DUE : Math.min(firstReadMillis, uptimeMillis);
+    return uptimeMillis - GRACE_MILLIS < firstReadMillis ? unread : 0;
   }
 
   /** Lets go of the decision if it is borne out and unopposed, and tells whether it has. */

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Objects;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.Salt;
@@ -16,6 +18,7 @@ final class OpposingRows {
 
   private final SaltedMap<Prefix, Int2ObjectMap<Quorums>> byPrefix;
   private final Int2IntOpenHashMap counts = new Int2IntOpenHashMap();
+  private final IntSet overflowed = new IntOpenHashSet();
 
   OpposingRows(Salt salt) {
     byPrefix = new SaltedMap<>(salt);
@@ -33,7 +36,14 @@ final class OpposingRows {
           .computeIfAbsent(row.prefix(), _ -> new Int2ObjectLinkedOpenHashMap<>(2))
           .put(seat, row);
       counts.addTo(seat, 1);
+    } else {
+      overflowed.add(seat);
     }
+  }
+
+  /** Whether a row of the seat has found no room, since this was last asked. */
+  boolean hasDropped(int seat) {
+    return overflowed.remove(seat);
   }
 
   void remove(int seat, Prefix prefix) {
@@ -54,5 +64,6 @@ final class OpposingRows {
   void clear() {
     byPrefix.clear();
     counts.clear();
+    overflowed.clear();
   }
 }

@@ -115,6 +115,21 @@ class DecisionCheckpointTest {
     assertThat(after.engine.lane().holdsADeniedDecision(after.nowMillis)).isEqualTo(isDenied);
   }
 
+  /** Three peers suffice to be current, and the others answer a moment later. */
+  @Test
+  void theFirstFewAnswersDoNotLetANodeTurnFreshWithABlockThatTheyLack() {
+    blockAndSave(0, 1);
+    after.engine.restore(disk, START_MILLIS);
+    after.engine.lane().restart(Sample.draw(TestNode.roster(10), 0, 9, new SplittableRandom(1)));
+    TestNode empty = TestNode.open(Rules.DEFAULT, 10);
+    for (int tick = 0; tick < 6; tick++) {
+      after.pass(TestNode.TICK_MILLIS);
+      after.read(peer -> peer <= 3 ? empty : null);
+    }
+
+    assertThat(after.engine.lane().holdsADeniedDecision(after.nowMillis)).isTrue();
+  }
+
   @Test
   void peersThatAreBehindTakeNoBlockFromANodeWhoseEvidenceIsStillComing() {
     blockAndSave(0, 1);
