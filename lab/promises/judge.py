@@ -354,13 +354,16 @@ class Judge:
             answer["bound"] = answer["state"] == "fresh" or self.connected(node, answer["t0"] - DUE, answer["t1"])
         bound = list(itertools.accumulate((a["bound"] for a in answers), initial=0))
         returned = list(itertools.accumulate((0 < k == a["since"] and a["state"] == "fresh" for k, a in enumerate(answers)), initial=0))
-        fresh = [(group[0], group[-1] + 1) for _, members in itertools.groupby((k for k, a in enumerate(answers) if a["state"] == "fresh"), lambda k: answers[k]["since"])
-                 for group in [list(members)]]
+        spells = []  # unbroken runs of answers that must agree: fresh, or stale at a connected node
+        for k, answer in enumerate(answers):
+            if answer["bound"]:
+                goes_on = spells and spells[-1][1] == k and answers[k - 1]["at"] == answer["at"] - 1 and answer["t0"] - answers[k - 1]["t0"] <= 8
+                spells.append((spells.pop()[0] if goes_on else k, k + 1))
         stretches = {}
         for prefix, reference in self.references.items():
             turns = [0, *changes[prefix], len(answers)]
             pieces = [(k % 2 == 1, a, b) for k, (a, b) in enumerate(zip(turns, turns[1:])) if a < b]
-            stretches[prefix] = [(on, ends[max(a, c)], starts[min(b, d) - 1]) for on, a, b in pieces for c, d in fresh if max(a, c) < min(b, d)]
+            stretches[prefix] = [(on, ends[max(a, c)], starts[min(b, d) - 1]) for on, a, b in pieces for c, d in spells if max(a, c) < min(b, d)]
             for state, spans in list(reference.spans.items()):
                 for start, end in spans:
                     first, last = bisect.bisect_left(starts, start), bisect.bisect_left(ends, end)
@@ -452,7 +455,7 @@ class Judge:
                     clashes += [(min(b, d) - max(a, c), max(a, c), one, other)] * (d - a > DUE)
             if clashes := [clash for clash in clashes if not all(touches(decided, t, t) for t in (clash[1] + DUE, clash[1] + clash[0]))]:  # else another rule has it
                 length, t, one, other = max(clashes)
-                self.fail("agreement", t, f"{self.where(one, t)} blocks {self.name(prefix)} and node {other} does not, both fresh, for {length:.1f} s", length)
+                self.fail("agreement", t, f"{self.where(one, t)} blocks {self.name(prefix)} and node {other} does not, both fresh or connected, for {length:.1f} s", length)
 
     def judge_freshness(self, node):
         tested, views = self.found.tested, self.views[node]

@@ -30,7 +30,10 @@ final class Freshness {
     boolean inSpell;
     boolean silent;
     long freshSince = Fault.NEVER;
-    int blocks;
+    final Set<String> blocks = new HashSet<>();
+
+    /** When it first listed each block. */
+    final Map<String, Long> listed = new HashMap<>();
   }
 
   private final Setup setup;
@@ -56,12 +59,7 @@ final class Freshness {
       expect(Promise.SILENT_WHILE_SYNCING, !look.hasList(), look);
     }
     if (look.hasList() && sameProcess && startedCutOff(look)) {
-      boolean hasItsDisk =
-          faults.lastBefore(look.node(), look.from()).orElseThrow().harm() != Harm.WIPE;
-      expect(
-          Promise.SILENT_WHILE_SYNCING,
-          look.blocks() != FRESH && (hasItsDisk || node.blocks == 0),
-          look);
+      expect(Promise.SILENT_WHILE_SYNCING, look.blocks() != FRESH && showsOnlySaved(look), look);
     }
     if (setup.mode() == Setup.Mode.OWNED && !faults.touches(look.node(), look.from(), look.to())) {
       checkReturn(node, look);
@@ -132,7 +130,9 @@ final class Freshness {
   }
 
   private static void follow(Node node, Look look) {
-    node.blocks += look.added().size() - look.removed().size();
+    node.blocks.addAll(look.added());
+    look.removed().forEach(node.blocks::remove);
+    look.added().forEach(prefix -> node.listed.putIfAbsent(prefix, look.from()));
     node.silent = look.status() == SILENT;
     node.freshSince = look.blocks() == FRESH ? Math.min(node.freshSince, look.to()) : Fault.NEVER;
     boolean unfresh = look.blocks() != FRESH && look.status() != FRESH && !node.silent;
@@ -166,6 +166,26 @@ final class Freshness {
         .isPresent();
   }
 
+  /** It may have saved a block that it had no time to list. Others have then listed it in 10 s. */
+  private boolean showsOnlySaved(Look look) {
+    Node node = node(look.node());
+    Fault restart = faults.lastBefore(look.node(), look.from()).orElseThrow();
+    Fault cut = faults.cutting(look.node(), restart.sureTo(), look.to()).orElseThrow();
+    if (faults.touches(
+        look.node(), Math.min(cut.sureFrom(), restart.from()), look.from(), Harm.WIPE::equals)) {
+      return node.blocks.isEmpty();
+    }
+    long byOthers = Math.min(cut.sureFrom(), restart.sureFrom()) + RESYNC_MILLIS;
+    return node.blocks.stream()
+        .allMatch(prefix ->
+            hasListed(node, prefix, restart.sureFrom())
+                || nodes.values().stream().anyMatch(other -> hasListed(other, prefix, byOthers)));
+  }
+
+  private static boolean hasListed(Node node, String prefix, long by) {
+    return node.listed.getOrDefault(prefix, Fault.NEVER) <= by;
+  }
+
   private void expect(Promise promise, boolean kept, Look look) {
     Optional<Fault> cause =
         faults
@@ -182,7 +202,7 @@ final class Freshness {
                 .formatted(
                     setup.name(look.node()),
                     look.status(),
-                    node(look.node()).blocks,
+                    node(look.node()).blocks.size(),
                     look.blocks(),
                     cause.map(Fault::toString).orElse("none")));
   }

@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import repmesh.core.decision.Block;
@@ -37,6 +38,9 @@ final class BlockCheck implements Watcher {
   /** When each block was last seen to be {@link #isStranded}. */
   private final Map<Prefix, Long> strandedMillis = new HashMap<>();
 
+  /** The nodes that kept up at the last look, and when each had started. */
+  private final Map<Machine, Long> keepingUp = new HashMap<>();
+
   BlockCheck(World world, Reference reference, Reach reach, HoldCheck holds) {
     this.holds = holds;
     this.world = world;
@@ -59,6 +63,7 @@ final class BlockCheck implements Watcher {
       }
     }
     stances.keySet().retainAll(connected.keySet());
+    checkThoseThatKeepUpAgain();
     holds.measure();
     List<Prefix> due = due();
     List<Prefix> staying = staying();
@@ -72,6 +77,20 @@ final class BlockCheck implements Watcher {
       }
     });
     reference.prefixes().forEach(prefix -> checkAgreed(prefix, connected));
+  }
+
+  /** In a bare majority a node says stale where it would turn fresh, and owes as much. */
+  private void checkThoseThatKeepUpAgain() {
+    for (Machine machine : world.honestMembers()) {
+      if (!machine.keepsUp()) {
+        keepingUp.remove(machine);
+      } else if (!Objects.equals(
+              keepingUp.put(machine, machine.startedMillis()), machine.startedMillis())
+          && machine.node().condition() != Condition.FRESH
+          && reach.connectedMillis(machine) > 0) {
+        checkCaughtUp(machine);
+      }
+    }
   }
 
   private void checkCaughtUp(Machine machine) {

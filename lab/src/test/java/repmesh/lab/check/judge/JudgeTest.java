@@ -283,6 +283,21 @@ class JudgeTest {
   }
 
   @Test
+  void aNodeThatStartedCutOffMayShowTheBlocksThatItHad() {
+    tale.harm(Harm.KILL, 12, 14, List.of(CUT_OFF));
+    tale.says(CUT_OFF, 12, 44, SYNCING);
+    assertThat(judge().broken()).doesNotContain(Promise.SILENT_WHILE_SYNCING);
+  }
+
+  @Test
+  void butNoneThatWasMadeWithoutIt() {
+    tale.harm(Harm.KILL, 12, 14, List.of(CUT_OFF));
+    tale.says(CUT_OFF, 12, 44, SYNCING);
+    tale.blocks(CUT_OFF, ATTACKER, 50, 72, true);
+    assertThat(judge().broken()).contains(Promise.SILENT_WHILE_SYNCING);
+  }
+
+  @Test
   void freshBlocksFromANodeThatStartedCutOff() {
     tale.harm(Harm.KILL, 12, 14, List.of(CUT_OFF));
     tale.says(CUT_OFF, 12, 30, SYNCING);
