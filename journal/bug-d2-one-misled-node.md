@@ -14,7 +14,7 @@ A first version allowed 5 s for hearing of a join, and on real nodes (`check.py 
 **Cost.** Protocol `repmesh/14`: 8 bytes in a question, 10 in a list of notices. Old pages and old checkpoints are still read. Around a change, a lane can wait 2 s for a member, and an agreement starts again.
 An inherited block that under 40% hold does not spread by the lane.
 
-**Left.** The cut-off node itself still blocks, marked `stale`, until it is back (L16, `OneMisledNodeTest#theNodeThatIsCutOff*`). It asks its old sample for 30 s, which a starved node needs.
+**Left.** A node that is cut off with most of its old roster is still steered itself ([L16](bug-l16-steered-in-a-minority.md)).
 Misled nodes and liars who together are 40% of the seats are believed. So is a node that retired keys steer within 5 s of its last answers from most members. A row's rise is dated by the node's own clock, so one whose clock was set back to before a join does not mark it.
 An inherited renewal of a block that others hold too is never withdrawn, so that node holds it longer.
 `OneMisledNodeTest#norDoesABlockThatFourNodes*` and `#norDoesARenewal*` show the first and the last of these, marked as expected to fail. Liars choose the time of such a renewal, so it can be any time ahead.

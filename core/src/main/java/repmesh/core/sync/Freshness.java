@@ -224,12 +224,14 @@ public final class Freshness {
   }
 
   public void changes(int peer, Changes answer) {
-    // The sample of an old roster may hold too many liars.
+    laneSample.noteAnswer(peer);
+    // The sample of an old roster may hold too many liars, and in a minority any roster may be old.
     // By a time that is behind, new rows would be passed over for good.
     if (self.isSureOfTheTime()
         && roster != null
         && self.roster().hasTheSeatsOf(roster)
-        && hasTheWeights()) {
+        && hasTheWeights()
+        && (probes.mayReachAMajority() || laneSample.doMostAnswer())) {
       unlessMalformed(() -> lane.take(peer, answer, self.uptimeMillis(), self.nowMillis()));
     }
   }

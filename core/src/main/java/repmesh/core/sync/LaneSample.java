@@ -4,6 +4,8 @@ import static repmesh.core.sync.Lag.FRESH_LAG_MILLIS;
 import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
 import static repmesh.core.sync.Lag.PROMISED_MILLIS;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.function.IntPredicate;
 import repmesh.core.decision.DecisionLane;
 import repmesh.core.host.Self;
@@ -40,6 +42,7 @@ public final class LaneSample {
 
   private final Self self;
   private final DecisionLane lane;
+  private final Int2LongMap answeredMillis = new Int2LongOpenHashMap();
   private int leastSize;
   private long resizedMillis;
   private long lookedMillis;
@@ -84,6 +87,20 @@ public final class LaneSample {
       lane.resize(members.resized(Math.min(size, 2 * members.size())));
       rest();
     }
+  }
+
+  /** Whether or not the answer is taken. */
+  void noteAnswer(int peer) {
+    if (self.directory().get(peer).isSeated()) {
+      answeredMillis.put(peer, self.uptimeMillis());
+    }
+  }
+
+  /** A node that is short of CPU hears the lane when its echoes are late. */
+  boolean doMostAnswer() {
+    long sinceMillis = self.uptimeMillis() - self.queueing().stretchForAnswer(MOST_LAG_MILLIS);
+    return 2 * count(seat -> answeredMillis.getOrDefault(seat, Lag.LONG_AGO) >= sinceMillis)
+        >= lane.members().size();
   }
 
   /** See {@link Assurance#lacksMembers}. */
