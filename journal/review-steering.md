@@ -8,6 +8,8 @@ The fixes of D1 to D4, D7 to D9, D11, D12 and L18 were read and attacked by some
 | false heads from four seats with 8% of all credibility | [W2](bug-w2-heads-by-the-head.md), fixed |
 | a lone block, attested to one more node | [W3](bug-w3-copied-lone-block.md), open |
 | an unshared vote at three nodes in an outage | [W4](bug-w4-lone-vote-in-an-outage.md), fixed |
+| growth that two founders learn of late (a seed) | [W5](bug-w5-stranded-inheritance.md), fixed |
+| a node cut off with three liars as the mesh grows | [L16](bug-l16-steered-in-a-minority.md), fixed in part |
 | a notice or a question that names no seats | held, by reading: only liars and old pages send one, and it weighs what its sender does |
 | liars who say that they are assured, or that a row is inherited | held, by reading: neither counts without an honest member |
 | seed 46 of 7 nodes | traced before and after its fix: the same events, and the node now withdraws before it is fresh. The fix also held back a node whose evidence carries the row, which failed `DecisionCheckpointTest`; mended |

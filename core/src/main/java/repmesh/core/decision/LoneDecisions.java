@@ -217,7 +217,7 @@ final class LoneDecisions {
       // In an outage most may never answer. They may hold an older block, but one that a power
       // loss overtook must go before the node is fresh, and not when they are back.
       int enough =
-          owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, feeds.size() / 2);
+          owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, jury(feeds, held) / 2);
       boolean isDenied =
           deniers > liarsAtMost
               && denying >= bars.beyondLiars()
@@ -291,6 +291,18 @@ final class LoneDecisions {
 
   private boolean isOpposed(Prefix prefix, LaneBars bars) {
     return bars.reach(opposing.of(prefix).keySet(), bars.beyondLiars());
+  }
+
+  /** An inherited row cannot spread from a few, so those who came too late to deny it abstain. */
+  private static int jury(Collection<PeerFeed> feeds, Quorums held) {
+    int jury = feeds.size();
+    if (held.isInherited()) {
+      for (PeerFeed feed : feeds) {
+        boolean hasAnswered = !feed.progress().equals(PeerFeed.Progress.NONE);
+        jury -= hasAnswered && feed.informedSinceMillis() > held.leadingMillis() ? 1 : 0;
+      }
+    }
+    return jury;
   }
 
   private static boolean lacks(PeerFeed feed, Lone one, Quorums held) {

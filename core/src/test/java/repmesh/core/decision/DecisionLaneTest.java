@@ -288,6 +288,35 @@ class DecisionLaneTest {
     assertThat(lane.holdsADeniedDecision(node.nowMillis)).isTrue();
   }
 
+  /** Seed 18 of 5 nodes. Five of the nine members have joined since the quorum's time. */
+  @Test
+  void anInheritedBlockIsWithdrawnThoughMostMembersAreTooNewToDenyIt() {
+    var disk = new MemoryDisk();
+    TestNode founder = TestNode.open(Rules.DEFAULT, 5);
+    DecisionCheckpoint checkpoint = founder.engine.restore(disk, founder.nowMillis);
+    founder.tell(ATTACK, 0, 2);
+    checkpoint.save(founder.nowMillis);
+    node.engine.restore(disk, node.nowMillis);
+    lane.restart(Sample.draw(TestNode.roster(10), 0, 9, new SplittableRandom(1)));
+    assertThat(node.blocks()).hasSize(1);
+    byte[] none = Quorums.encode(List.of(), START_MILLIS);
+    for (int tick = 0; tick < 120; tick++) {
+      node.pass(TestNode.TICK_MILLIS);
+      lane.ask(
+          (seat, ask) -> {
+            long informedMillis = seat < 5 ? 0 : START_MILLIS + 1_000;
+            var cursor = new Cursor(1, 0, null);
+            var answer = new Changes(((AskChanges) ask).request(), cursor, none, 0, informedMillis);
+            lane.take(seat, answer, node.uptimeMillis(), node.nowMillis);
+          },
+          true,
+          node.uptimeMillis(),
+          node.nowMillis);
+    }
+
+    assertThat(node.blocks()).isEmpty();
+  }
+
   @Test
   void aNodeIsNoMoreCurrentThanAnHonestMember() {
     peer.lagMillis = 20_000;
