@@ -73,6 +73,14 @@ final class Ghostwriter {
   Page write(List<Entry> entries, News news, long wantedMillis) {
     byte[] body = ByteWriter.encode(new Body(entries, List.of())::write);
     long stampMillis = Math.max(wantedMillis, last.stampMillis());
+    entries.forEach(it -> means.claim(it.kind(), it.prefix(), it.confidence(), stampMillis));
+    news.items().stream()
+        .filter(it -> it.confidence() > 0)
+        .forEach(it -> means.claim(it.kind(), it.prefix(), it.confidence(), stampMillis));
+    for (Notice notice : news.notices()) {
+      Kind kind = notice.attack() ? Kind.ATTACK : Kind.CLEAR;
+      means.claim(kind, notice.prefix(), 0, notice.quorumMillis());
+    }
     byte[] newsBytes = ByteWriter.encode(news::write);
     Allowance allowance = Allowance.toWrite(means.node().directory().roster(), last.reporter());
     last =

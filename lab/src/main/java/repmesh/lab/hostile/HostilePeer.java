@@ -1,6 +1,7 @@
 package repmesh.lab.hostile;
 
 import java.util.Collection;
+import java.util.function.Consumer;
 import repmesh.core.MeshNode;
 import repmesh.core.host.Host;
 import repmesh.core.host.Links;
@@ -65,6 +66,11 @@ public final class HostilePeer {
       default -> {}
     }
     inward.pass(peer, message);
+  }
+
+  /** Tells of every verdict, confirmation and notice that a trick makes. */
+  public void onClaim(Consumer<Claim> referee) {
+    means.onClaim(referee);
   }
 
   /** Does as one line of a script says. */

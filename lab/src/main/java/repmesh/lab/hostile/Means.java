@@ -49,6 +49,7 @@ final class Means {
   private final SequencedSet<Prefix> accused = new LinkedHashSet<>();
   private final List<Consumer<Prefix>> eavesdroppers = new ArrayList<>();
   private Consumer<Entry> onConfirmed = _ -> {};
+  private Consumer<Claim> onClaim = _ -> {};
   private long timersSet;
   private @Nullable MeshNode node;
 
@@ -136,7 +137,17 @@ final class Means {
 
   /** Logs entries in the ordinary way. */
   void post(List<Entry> entries) {
+    entries.forEach(it -> claim(it.kind(), it.prefix(), it.confidence(), wallMillis()));
     node().post(entries, null, _ -> {});
+  }
+
+  /** Lets a referee know what a tactic says. No node hears of it by this. */
+  void claim(Kind kind, Prefix prefix, int confidence, long millis) {
+    onClaim.accept(new Claim(kind, prefix, confidence, millis));
+  }
+
+  void onClaim(Consumer<Claim> referee) {
+    onClaim = referee;
   }
 
   /** The prefix that all liars smear just now. */

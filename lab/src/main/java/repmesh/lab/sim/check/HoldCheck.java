@@ -40,6 +40,7 @@ final class HoldCheck implements Watcher {
   /** Blocks that every honest seat has held. */
   private final Set<Prefix> established = new HashSet<>();
 
+  private final Map<Machine, Long> upToDateMillis = new HashMap<>();
   private final Map<Machine, Long> diskFailedMillis = new HashMap<>();
   private List<Machine> honestSeats = List.of();
 
@@ -80,7 +81,7 @@ final class HoldCheck implements Watcher {
     }
     rosters.decidesNow(machine);
     if ((!mayWithdraw(machine, prefix) && !reference.mayHaveEnded(prefix))
-        || (isUpToDate(machine) && reference.mustBlock(prefix, dueMillis()))) {
+        || reference.mustBlock(prefix, lastUpToDateMillis(machine) - BlockCheck.PROMISED_MILLIS)) {
       throw ONLY_EXPIRY_OR_A_QUORUM_LIFTS.broken(machine + " no longer blocks " + prefix);
     }
     noteDropped(machine, prefix);
@@ -116,6 +117,9 @@ final class HoldCheck implements Watcher {
     for (Machine machine : world.honestMembers()) {
       if (machine.keepsUp()) {
         freshMillis.put(machine, world.nowMillis());
+      }
+      if (isUpToDate(machine)) {
+        upToDateMillis.put(machine, world.nowMillis());
       }
       if (machine.disk().failure() != null) {
         diskFailedMillis.put(machine, world.nowMillis());
@@ -188,6 +192,12 @@ final class HoldCheck implements Watcher {
 
   private boolean isUpToDate(Machine machine) {
     return machine.keepsUp() && reach.connectedMillis(machine) >= BlockCheck.PROMISED_MILLIS;
+  }
+
+  /** What was due then, it has known since, so a cut gives it no reason to drop that. */
+  private long lastUpToDateMillis(Machine machine) {
+    long millis = upToDateMillis.getOrDefault(machine, 0L);
+    return isUpToDate(machine) ? world.nowMillis() : millis > machine.startedMillis() ? millis : 0;
   }
 
   private long dueMillis() {

@@ -34,6 +34,7 @@ public final class Referee {
   private final RosterHistory rosters;
   private final RosterCheck rosterCheck;
   private final VerdictReach verdictReach;
+  private final WeightHistory weights = new WeightHistory();
   private final Reference reference;
   private final CustodyCheck custody;
   private final RepairClaimCheck repairClaims;
@@ -49,12 +50,13 @@ public final class Referee {
     custody = new CustodyCheck(world, this::published);
     reach = new Reach(world, custody, rosters);
     verdictReach = new VerdictReach(world, rosters, reach);
-    reference = new Reference(world, rosters, verdictReach);
+    var lies = new Lies();
+    reference = new Reference(world, rosters, verdictReach, weights, lies);
     repairClaims = new RepairClaimCheck(world, custody, reach);
     var holds = new HoldCheck(world, reference, rosters, reach);
     blocks = new BlockCheck(world, reference, reach, holds);
     freshness = new FreshnessCheck(reach);
-    List.of(custody, rosterCheck, holds, blocks, freshness).forEach(world::watch);
+    List.of(lies, custody, rosterCheck, holds, blocks, freshness).forEach(world::watch);
     List.of(reference, verdictReach, custody, freshness, new WriteCheck(world, reach))
         .forEach(clients::listen);
     world.timeline().every(ROUND_MILLIS, this::check);
@@ -187,7 +189,8 @@ public final class Referee {
         List<Standing> standings = machine.node().standings();
         standings.forEach(standing -> checkNotSunk(machine, standing));
         checkKeepsItsWeight(machine, standings);
-        reference.weighed(standings);
+        boolean decides = machine.keepsUp() || machine.node().hasWholeEvidence();
+        weights.shown(standings, decides, world.nowMillis());
       }
     }
     blocks.check();

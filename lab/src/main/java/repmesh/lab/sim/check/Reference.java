@@ -15,7 +15,6 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
-import repmesh.core.trust.Standing;
 import repmesh.lab.sim.check.RosterHistory.SeatsInForce;
 import repmesh.lab.sim.client.Clients;
 import repmesh.lab.sim.client.Request;
@@ -24,25 +23,39 @@ import repmesh.lab.sim.world.World;
 /**
  * The right answers, worked out plainly from what clients posted. Weights and the roster differ
  * between nodes and over time, so it gives bounds: what must be blocked under every roster in force
- * even at the worst weights, and what may be under any one if every seat weighs 1 and every liar
- * joins in. The votes and the count of seats always come from the same roster.
+ * even at the worst weights, and what may be under any one at the best weights, with all that liars
+ * have said. The votes and the count of seats always come from the same roster.
  */
 final class Reference implements Clients.Listener {
   private static final long NEVER = Long.MIN_VALUE;
 
+  /** At the edge, nodes judge a claim by each seat's highest weight of up to 35 s. */
+  private static final long FALL_MILLIS = 35_000 + SKEW_MILLIS + Referee.ROUND_MILLIS;
+
+  /** A rise counts once it has lasted 7 s at the node, and 7 s at its peers when it compares. */
+  private static final long RISE_MILLIS = 20_000;
+
+  private static final long COMPARING_MILLIS_PER_PAIR = 4;
+
   private record Vote(Request request, int reporter, boolean attack, double confidence) {}
+
+  private record Side(Prefix prefix, boolean attack, List<Vote> cast) {}
 
   private final World world;
   private final Rules rules;
   private final Map<Prefix, List<Vote>> votes = new HashMap<>();
   private final Set<Prefix> watched = new LinkedHashSet<>();
   private final Map<Prefix, Long> lastLoggedMillis = new HashMap<>();
-  private final Map<Integer, Double> lowestWeights = new HashMap<>();
   private final Set<Integer> blunderers = new HashSet<>();
   private final VerdictReach reach;
   private final RosterHistory rosters;
+  private final WeightHistory weights;
+  private final Lies lies;
 
-  Reference(World world, RosterHistory rosters, VerdictReach reach) {
+  Reference(
+      World world, RosterHistory rosters, VerdictReach reach, WeightHistory weights, Lies lies) {
+    this.weights = weights;
+    this.lies = lies;
     this.reach = reach;
     this.world = world;
     this.rules = world.rules();
@@ -80,13 +93,6 @@ final class Reference implements Clients.Listener {
       if (entry.kind() == Kind.ATTACK && votes.containsKey(entry.prefix())) {
         lastLoggedMillis.put(entry.prefix(), world.nowMillis());
       }
-    }
-  }
-
-  void weighed(List<Standing> standings) {
-    for (Standing standing : standings) {
-      double weight = standing.probation() ? 0 : standing.credibility();
-      lowestWeights.merge(standing.reporter().number(), weight, Math::min);
     }
   }
 
@@ -138,7 +144,8 @@ final class Reference implements Clients.Listener {
       }
       long countedMillis =
           Math.min(acknowledgedMillis, from + lifeMillis - BlockCheck.PROMISED_MILLIS);
-      if (rosters.since(countedMillis).stream().allMatch(seats -> mustReach(confidences, seats))) {
+      if (rosters.since(countedMillis).stream()
+          .allMatch(seats -> mustReach(confidences, seats, from))) {
         return true;
       }
     }
@@ -146,16 +153,19 @@ final class Reference implements Clients.Listener {
   }
 
   /**
-   * Either at the lowest weights that any node has shown, or whatever has been shown: only as many
-   * seats as can be liars, or one, are ever under full weight, and those may be the most useful.
+   * Either at the lowest weights that any node has shown of late, or whatever has been shown: only
+   * as many seats as can be liars, or one, are ever under full weight, and those may be the most
+   * useful.
    */
-  private boolean mustReach(Map<Integer, Double> confidences, SeatsInForce seats) {
+  private boolean mustReach(Map<Integer, Double> confidences, SeatsInForce seats, long fromMillis) {
+    long sinceMillis =
+        fromMillis - RISE_MILLIS - COMPARING_MILLIS_PER_PAIR * seats.count() * seats.count();
     List<Map.Entry<Integer, Double>> counting =
         confidences.entrySet().stream().filter(vote -> seats.has(vote.getKey())).toList();
     double bar = rules.threshold() * seats.count();
     return counting.stream()
                 .mapToDouble(
-                    vote -> vote.getValue() * lowestWeights.getOrDefault(vote.getKey(), 0.0))
+                    vote -> vote.getValue() * weights.lowestSince(vote.getKey(), sinceMillis))
                 .sum()
             >= bar
         || counting.stream()
@@ -180,8 +190,15 @@ final class Reference implements Clients.Listener {
     return world.nowMillis() >= firstVoteMillis(prefix) + lastsMillis || mayBeLifted(prefix);
   }
 
+  /** Clears lift nothing that is newer, and no block is older than every accusation. */
   boolean mayBeLifted(Prefix prefix) {
-    return latestQuorumMillis(prefix, false, 0) != NEVER;
+    long clearMillis = latestQuorumMillis(prefix, false, 0);
+    long accusedMillis =
+        votesOn(prefix).stream()
+            .filter(Vote::attack)
+            .mapToLong(vote -> vote.request.postedMillis())
+            .reduce(lies.earliestAccusedMillis(prefix), Math::min);
+    return clearMillis != NEVER && clearMillis + SKEW_MILLIS >= accusedMillis;
   }
 
   boolean spansARosterChange(Prefix prefix) {
@@ -213,7 +230,7 @@ final class Reference implements Clients.Listener {
       long from = latestLoggedMillis(oldest);
       if (from > latestMillis
           && rosters.since(sinceMillis).stream()
-              .anyMatch(seats -> mayBeQuorum(cast, from, seats))) {
+              .anyMatch(seats -> mayBeQuorum(new Side(prefix, attack, cast), oldest, seats))) {
         latestMillis = from;
       }
     }
@@ -226,20 +243,32 @@ final class Reference implements Clients.Listener {
   }
 
   /** Seats captured later are no excuse: liars are never a quorum of an earlier, smaller roster. */
-  private boolean mayBeQuorum(List<Vote> cast, long fromMillis, SeatsInForce seats) {
+  private boolean mayBeQuorum(Side side, Vote oldest, SeatsInForce seats) {
+    long fromMillis = latestLoggedMillis(oldest);
+    long weighedMillis = oldest.request.postedMillis() - FALL_MILLIS;
     long untilMillis =
         Math.min(fromMillis + rules.lifeMillis() + slackMillis(), rosters.lastMillis(seats));
     var support = new HashMap<Integer, Double>();
-    for (Vote vote : cast) {
+    for (Vote vote : side.cast) {
       if (seats.has(vote.reporter)
           && latestLoggedMillis(vote) >= fromMillis
           && vote.request.postedMillis() <= untilMillis) {
-        support.merge(vote.reporter, vote.confidence, Math::max);
+        double weight = weights.highestSince(vote.reporter, weighedMillis);
+        support.merge(vote.reporter, vote.confidence * weight, Math::max);
       }
     }
-    long liars =
-        Math.min(
-            seats.liarsAtMost(), seats.seats().stream().filter(it -> !world.isHonest(it)).count());
+    double liars =
+        seats.seats().stream()
+            .filter(seat -> !world.isHonest(seat))
+            .mapToObj(seat -> {
+              double said = lies.confidence(seat, side.prefix, side.attack);
+              double weight = weights.highestSince(seat, weighedMillis);
+              return Math.max(0, said * weight - support.getOrDefault(seat, 0.0));
+            })
+            .sorted(Comparator.reverseOrder())
+            .limit(seats.liarsAtMost())
+            .mapToDouble(Double::doubleValue)
+            .sum();
     return sum(support) + liars >= (rules.threshold() - 0.01) * seats.count() - 1e-9;
   }
 

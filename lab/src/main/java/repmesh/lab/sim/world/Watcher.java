@@ -3,6 +3,7 @@ package repmesh.lab.sim.world;
 import repmesh.core.log.Header;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
+import repmesh.lab.hostile.Claim;
 
 /** Sees what happens in a world, as it happens. It must not call a node back. */
 public interface Watcher {
@@ -11,6 +12,8 @@ public interface Watcher {
 
   /** An encoded page became durable in the machine's vault. */
   default void stored(Machine holder, int reporter, long number, byte[] page) {}
+
+  default void claimed(Machine liar, Claim claim) {}
 
   default void blocked(Machine machine, Prefix prefix) {}
 
