@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Category;
@@ -18,20 +20,31 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.AskSummary;
 import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.Position;
+import repmesh.core.wire.Wire;
 
 /**
- * A seat that is honest until a script tells it what to do. These are no {@link Trick}s, since the
- * simulator draws from those and a new one would reshuffle its seeds.
+ * A seat that is honest until a script tells it what to do. Unlike a {@link Trick}, an order is one
+ * step among others.
  */
 final class Orders implements Tactic {
   private static final Entry NEVER_SAID =
       new Entry(Kind.ATTACK, Prefix.parse("203.0.113.0/24"), Category.SCAN, 1);
   private static final int BRANCH_PAGES = 100;
 
+  /** A minute's allowance, which is more than a node keeps in memory. */
+  private static final int FLOOD_PAGES = 64;
+
+  private static final long TURN_MILLIS = 12_000;
+
   private final Means means;
   private final List<Quorums> attested = new ArrayList<>();
   private List<Integer> island = List.of();
+  private List<Integer> seconded = List.of();
+  private @Nullable Ghostwriter ownLog;
   private boolean sealsNothing;
   private boolean hidesPapers;
 
@@ -61,14 +74,43 @@ final class Orders implements Tactic {
                 : new Quorums(prefix, NEVER, now, NEVER));
       }
       case "bridge" -> island = Arrays.stream(words).skip(1).map(Integer::valueOf).toList();
+      case "desist" -> {
+        island = List.of();
+        attested.clear();
+        hidesPapers = false;
+      }
+      case "post" ->
+          means.post(
+              Arrays.stream(words)
+                  .skip(2)
+                  .map(it ->
+                      new Entry(kind(words[1]), Prefix.parse(it), Category.OTHER, Entry.CERTAIN))
+                  .toList());
+      case "vote" -> {
+        var item = new News.Item(kind(words[1]), Prefix.parse(words[2]), Entry.CERTAIN);
+        Page page = ownLog().write(new News(List.of(item), List.of()), now);
+        Ghostwriting.show(means, page, List.of(Integer.valueOf(words[3])));
+      }
+      case "flood-out" -> floodOut(Integer.parseInt(words[1]), now);
+      case "second-heads" -> seconded = Arrays.stream(words).skip(1).map(Integer::valueOf).toList();
       default -> throw new IllegalArgumentException("there is no such order: " + order);
     }
   }
 
   @Override
   public void receive(int peer, Message message, Route onward) {
-    if (!(sealsNothing && message instanceof Message.Held)) {
-      onward.pass(peer, message);
+    switch (message) {
+      case Message.Held _ when sealsNothing -> {}
+      // The honest node inside would not answer one that has other seats.
+      case AskChanges ask when !attested.isEmpty() ->
+          onward.pass(peer, new AskChanges(ask.request(), ask.cursor(), ask.limit(), ask.lone()));
+      case AskSummary ask when ask.subject() == AskSummary.Subject.HEADS && !seconded.isEmpty() -> {
+        int log = seconded.get((int) (means.wallMillis() / TURN_MILLIS % seconded.size()));
+        List<Position> heads = List.of(new Position(log, FLOOD_PAGES));
+        byte[] content = ByteWriter.encode(out -> out.list(heads, Wire::writePosition));
+        means.send(peer, new Message.NodeSummary(ask.request(), content));
+      }
+      default -> onward.pass(peer, message);
     }
   }
 
@@ -96,6 +138,32 @@ final class Orders implements Tactic {
 
   private boolean mayHear(int peer, int log) {
     return log == means.self() || island.contains(peer) == island.contains(log);
+  }
+
+  private static Kind kind(String stance) {
+    return stance.equals("attack") ? Kind.ATTACK : Kind.CLEAR;
+  }
+
+  private Ghostwriter ownLog() {
+    if (ownLog == null) {
+      ownLog = Ghostwriter.ofOwnLog(means);
+    }
+    return ownLog;
+  }
+
+  /** Back-dated pages come so fast that the victim drops the first before a peer has pulled it. */
+  private void floodOut(int victim, long now) {
+    for (int page = 0; page < FLOOD_PAGES; page++) {
+      var junk = new ArrayList<News.Item>();
+      while (junk.size() < News.MAX_ITEMS) {
+        long high = 0x2001_0db8L << 32 | means.random().nextInt(1 << 30);
+        junk.add(
+            new News.Item(Kind.ATTACK, new Prefix(true, high, means.random().nextLong(), 128), 0));
+      }
+      long stampMillis = now - 70_000 + 1_010L * page;
+      Ghostwriting.show(
+          means, ownLog().write(new News(junk, List.of()), stampMillis), List.of(victim));
+    }
   }
 
   private void fork(long now) {

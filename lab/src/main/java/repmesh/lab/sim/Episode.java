@@ -15,10 +15,14 @@ enum Episode {
   REPEATED_RESTARTS(10),
   FOOLED_SENSORS(12),
   DISKS_REPLACED(6),
-  ACCUSERS_LOST(40);
+  ACCUSERS_LOST(40),
+  WRONG_TIME_SERVICE(12),
+  LONG_OUTAGES(6);
 
   /** Up to this many seats, each witnesses every log. */
   private static final int ALL_WITNESSES = 16;
+
+  private static final int MOST_SEATS_FOR_LONG = 12;
 
   private final int percent;
 
@@ -29,7 +33,8 @@ enum Episode {
   static List<Episode> draw(RandomGenerator random, int seats, boolean holdsBack) {
     var drawn = new ArrayList<Episode>();
     for (Episode episode : values()) {
-      if (episode == ACCUSERS_LOST && !holdsBack) {
+      if ((episode == ACCUSERS_LOST && !holdsBack)
+          || (episode == LONG_OUTAGES && seats > MOST_SEATS_FOR_LONG)) {
         continue;
       }
       // Few meshes are large enough for an island to hold most witnesses, so those try it oftener.

@@ -26,6 +26,8 @@ final class Episodes {
 
   private static final int REPLACEMENT_MILLIS = 60_000;
 
+  private static final long DAY_MILLIS = 86_400_000;
+
   private final Run run;
   private final World world;
   private final RandomGenerator random;
@@ -153,6 +155,71 @@ final class Episodes {
         lostMillis + restMillis, "others see " + prefix, () -> run.stories().attack(rest, prefix));
   }
 
+  /**
+   * Most clocks, or all, step together, and one node may restart meanwhile. Other faults wait,
+   * since a mesh that starts anew on clocks that are ahead cannot tell.
+   */
+  void stepMostClocks() {
+    awaitSettled();
+    var machines = new ArrayList<>(world.members());
+    Collections.shuffle(machines, random);
+    List<Machine> wrong =
+        machines.subList(0, random.nextInt(machines.size() / 2, machines.size()) + 1);
+    long errorMillis = random.nextBoolean() ? DAY_MILLIS : random.nextInt(1_000, 600_000);
+    errorMillis *= random.nextInt(3) == 0 ? -1 : 1;
+    world.note("the clocks of " + wrong + " are off by " + errorMillis + " ms");
+    for (Machine machine : wrong) {
+      machine.setClockError(errorMillis);
+    }
+    int millis = random.nextInt(1_000, 20_000);
+    if (random.nextBoolean()) {
+      restartAfter(machines.get(random.nextInt(machines.size())), random.nextInt(millis));
+    }
+    world.timeline().runFor(millis);
+    world.note("the clocks are right");
+    wrong.forEach(machine -> machine.setClockError(0));
+  }
+
+  /**
+   * Just under half the seats are away for longer than evidence is kept, and miss a block and a
+   * lift. Most often they return just as most of the others leave.
+   */
+  void outlastTheEvidence() {
+    awaitSettled();
+    var seats = new ArrayList<>(world.seats());
+    Collections.shuffle(seats, random);
+    int most = (seats.size() - 1) / 2;
+    // Unless honest seats are a majority, what they acknowledge may expire untallied (Y1).
+    seats.sort(Comparator.comparing(Machine::isHonest));
+    List<Machine> first = seats.subList(0, most);
+    List<Machine> rest = seats.subList(most, seats.size());
+    Prefix lifted = run.stories().attack(world.honestMembers());
+    world.timeline().runFor(4_000);
+    int millis = (int) world.rules().memoryMillis() + random.nextInt(30_000, 60_000);
+    takeAway(first, millis);
+    run.referee().worldChanged();
+    world.timeline().runFor(4_000);
+    run.stories().attack(rest);
+    run.stories().clear(rest, lifted);
+    run.stories().rest(millis - 10_000);
+    world.timeline().runFor(millis - 4_001);
+    if (random.nextInt(4) != 0) {
+      int secondMillis = random.nextInt(20_000, 40_000);
+      int liarsAtMost = (seats.size() - 1) / 5;
+      int holders = Math.max(liarsAtMost, rest.size() - most);
+      takeAway(rest.subList(holders, rest.size()), secondMillis);
+      run.referee().lackHolders(holders <= liarsAtMost ? first : List.of());
+      world.timeline().runFor(secondMillis);
+      run.referee().lackHolders(List.of());
+    }
+    world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
+  }
+
+  private void awaitSettled() {
+    world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
+    run.demandSettled();
+  }
+
   void foolSensors() {
     run.stories().foolMostSensors();
     attackAfter(random.nextInt(6_000, 12_000));
@@ -162,8 +229,7 @@ final class Episodes {
   void replaceDisks() {
     awaitRepair();
     if (!disruptions.areOver() || assumptions.needsRepair()) {
-      world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
-      run.demandSettled();
+      awaitSettled();
       run.referee().demandCopies();
       assumptions.repaired();
     }

@@ -26,6 +26,7 @@ final class Faults {
   private final Assumptions assumptions;
   private final Episodes episodes;
   private final RosterChanges rosterChanges;
+  private final Conspiracies conspiracies;
   private final List<Episode> planned;
   private final List<Fault> deck = new ArrayList<>();
   private final Map<Machine, Runnable> backups = new HashMap<>();
@@ -45,12 +46,14 @@ final class Faults {
             world,
             run.random().split(),
             planned.stream().flatMap(it -> it.tricks().stream()).toList());
-    liars.recruit();
+    Conspiracy conspiracy = Conspiracy.draw(random, seats);
+    liars.recruit(conspiracy);
     operator = new Operator(world, random);
     disruptions = new Disruptions(run, random);
     assumptions = new Assumptions(world);
     episodes = new Episodes(run, random, disruptions, assumptions);
     rosterChanges = new RosterChanges(run, random, disruptions, assumptions, operator, liars);
+    conspiracies = new Conspiracies(run, conspiracy, assumptions, operator, liars);
     deck.add(Fault.KILL);
     for (Fault fault : Fault.values()) {
       for (int copies = random.nextInt(-2, 4); copies > 0; copies--) {
@@ -82,6 +85,7 @@ final class Faults {
   private void inject(int faults, int gapMillis) {
     int faultsLeft = faults;
     operator.beginRounds();
+    conspiracies.play();
     while (faultsLeft + planned.size() > 0) {
       world.timeline().runFor(random.nextInt(gapMillis));
       Machine target = disruptions.pick(Machine::isRunning);
@@ -123,6 +127,8 @@ final class Faults {
           case FOOLED_SENSORS -> episodes::foolSensors;
           case DISKS_REPLACED -> episodes::replaceDisks;
           case ACCUSERS_LOST -> episodes::loseAccusers;
+          case WRONG_TIME_SERVICE -> episodes::stepMostClocks;
+          case LONG_OUTAGES -> episodes::outlastTheEvidence;
         });
     if (alone) {
       world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
@@ -166,6 +172,7 @@ final class Faults {
               .filter(Machine::isRunning)
               .forEach(it -> disruptions.restart(it, Machine::losePower, random.nextInt(5_000)));
       case PAUSE -> disruptions.pause(target, disruptions.durationMillis());
+      case SUSPEND -> suspend(target);
       case CUT_NODE -> cut(List.of(target), Way.BOTH);
       case CUT_SITE -> cut(siteOf(target), Way.BOTH);
       case CUT_ONE_WAY ->
@@ -212,7 +219,7 @@ final class Faults {
     return switch (fault) {
       case WIPE, DAMAGED_DISK -> assumptions.mayLoseADisk();
       case OLD_DISK -> assumptions.mayLoseADisk() && backups.containsKey(target);
-      case WRONG_CLOCK -> assumptions.maySetClockWrong(target);
+      case WRONG_CLOCK, SUSPEND -> assumptions.maySetClockWrong(target);
       case NEW_GUEST ->
           isHonestSeat
               && isCalm()
@@ -254,6 +261,18 @@ final class Faults {
         "sets the clock of " + target,
         () -> {
           target.setClockError(0);
+          assumptions.setClockWrong(target, false);
+        });
+  }
+
+  /** It wakes with the wrong time, by its uptime. */
+  private void suspend(Machine target) {
+    assumptions.setClockWrong(target, true);
+    target.suspend();
+    disruptions.healLater(
+        "wakes " + target,
+        () -> {
+          target.resume();
           assumptions.setClockWrong(target, false);
         });
   }

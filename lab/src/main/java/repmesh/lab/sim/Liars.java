@@ -38,17 +38,18 @@ final class Liars {
     alike = random.nextInt(4) != 0;
   }
 
-  /** Corrupts founders, before the first start. */
-  void recruit() {
+  /** Corrupts founders, before the first start. A conspiracy takes as many as there can be. */
+  void recruit(Conspiracy conspiracy) {
     if (random.nextBoolean()) {
       moveFirst(world.witnessesOf(victim));
     } else if (random.nextBoolean()) {
       moveFirst(world.cellmatesOf(victim));
     }
     int most = (world.seats().size() - 1) / 5;
-    int count = random.nextInt(3) == 0 ? random.nextInt(most + 1) : most;
+    int count =
+        random.nextInt(3) == 0 && conspiracy == Conspiracy.NONE ? random.nextInt(most + 1) : most;
     world.note("the liars' victim is " + victim);
-    corrupt(candidates.subList(0, count), random.nextInt(6_000, 30_000));
+    corrupt(candidates.subList(0, count), conspiracy.lastsMillis() + random.nextInt(6_000, 30_000));
   }
 
   /** The seats must be down. */

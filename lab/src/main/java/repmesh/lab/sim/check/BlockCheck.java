@@ -4,6 +4,7 @@ import static repmesh.lab.sim.check.Invariant.A_FRESH_NODE_HOLDS_WHAT_IT_MISSED;
 import static repmesh.lab.sim.check.Invariant.A_QUORUM_BLOCKS_WITHIN_TEN_SECONDS;
 import static repmesh.lab.sim.check.Invariant.BLOCKS_END;
 import static repmesh.lab.sim.check.Invariant.CONNECTED_NODES_AGREE;
+import static repmesh.lab.sim.check.Invariant.FRESH_MEANS_CURRENT;
 import static repmesh.lab.sim.check.Invariant.ONLY_A_QUORUM_BLOCKS;
 import static repmesh.lab.sim.check.Invariant.ONLY_EXPIRY_OR_A_QUORUM_LIFTS;
 
@@ -76,6 +77,15 @@ final class BlockCheck implements Watcher {
         checkLifted(machine, blocks, lifted, ONLY_A_QUORUM_BLOCKS);
       }
     });
+    for (Machine machine : world.honestMembers()) {
+      if (machine.isRunning() && machine.node().condition() == Condition.FRESH) {
+        Set<Prefix> blocks =
+            connected.containsKey(machine) ? connected.get(machine) : blocksOf(machine);
+        checkHolds(machine, blocks, due, FRESH_MEANS_CURRENT);
+        checkHolds(machine, blocks, staying, FRESH_MEANS_CURRENT);
+        checkLifted(machine, blocks, lifted, FRESH_MEANS_CURRENT);
+      }
+    }
     reference.prefixes().forEach(prefix -> checkAgreed(prefix, connected));
   }
 

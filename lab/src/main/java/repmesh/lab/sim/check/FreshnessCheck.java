@@ -42,6 +42,12 @@ final class FreshnessCheck implements Watcher, Clients.Listener {
           "%s is %s after %d ms cut off"
               .formatted(machine, machine.node().condition(), reach.cutOffMillis(machine)));
     }
+    if (reach.narrowMillis(machine) > STALE_MILLIS
+        && machine.node().condition() == Condition.FRESH) {
+      throw A_CUT_OFF_NODE_IS_STALE.broken(
+          "%s is fresh after %d ms with a bare majority"
+              .formatted(machine, reach.narrowMillis(machine)));
+    }
     if (reach.connectedMillis(machine) >= FRESH_MILLIS
         && machine.sinceClockJumpedMillis() >= DOUBT_MILLIS
         && machine.node().condition() != Condition.FRESH

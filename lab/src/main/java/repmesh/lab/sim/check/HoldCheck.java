@@ -40,6 +40,7 @@ final class HoldCheck implements Watcher {
   /** Blocks that every honest seat has held. */
   private final Set<Prefix> established = new HashSet<>();
 
+  private final Map<Machine, Prefix> misled = new HashMap<>();
   private final Map<Machine, Long> upToDateMillis = new HashMap<>();
   private final Map<Machine, Long> diskFailedMillis = new HashMap<>();
   private List<Machine> honestSeats = List.of();
@@ -60,7 +61,7 @@ final class HoldCheck implements Watcher {
 
   @Override
   public void blocked(Machine machine, Prefix prefix) {
-    if (!machine.isHonest()) {
+    if (!machine.isHonest() || prefix.equals(misled.get(machine))) {
       return;
     }
     rosters.decidesNow(machine);
@@ -76,7 +77,7 @@ final class HoldCheck implements Watcher {
 
   @Override
   public void unblocked(Machine machine, Prefix prefix) {
-    if (!machine.isHonest()) {
+    if (!machine.isHonest() || prefix.equals(misled.get(machine))) {
       return;
     }
     rosters.decidesNow(machine);
@@ -110,6 +111,10 @@ final class HoldCheck implements Watcher {
         blocked(machine, prefix);
       }
     }
+  }
+
+  void misled(Machine machine, Prefix prefix) {
+    misled.put(machine, prefix);
   }
 
   void measure() {

@@ -29,9 +29,11 @@ final class Reach {
   private final Map<Machine, Long> widelyConnectedSince = new HashMap<>();
   private final Map<Machine, Map<Machine, Silence>> silences = new HashMap<>();
   private final Map<Machine, Long> inTouchMillis = new HashMap<>();
+  private final Map<Machine, Long> widelyInTouchMillis = new HashMap<>();
   private final Map<List<Machine>, Long> lastApartMillis = new HashMap<>();
   private final Map<Machine, Steady> steadiness = new HashMap<>();
   private final Set<Machine> everFresh = new HashSet<>();
+  private List<Machine> lackingHolders = List.of();
 
   private record Steady(List<Machine> holders, SeatsInForce seats, long sinceMillis) {}
 
@@ -72,7 +74,13 @@ final class Reach {
     return world.nowMillis() - inTouchMillis.getOrDefault(machine, world.nowMillis());
   }
 
-  private long cutOffMillis(Machine machine, SeatsInForce seats) {
+  /** The same for so few that liars could give as many to the other side of a cut. */
+  long narrowMillis(Machine machine) {
+    return world.nowMillis() - widelyInTouchMillis.getOrDefault(machine, world.nowMillis());
+  }
+
+  /** For how long it has reached no more than so many of the seats. */
+  private long reachesAtMostMillis(Machine machine, SeatsInForce seats, int most) {
     Map<Machine, Silence> bySeat = silences.getOrDefault(machine, Map.of());
     long[] lengths =
         seats.seats().stream()
@@ -80,7 +88,7 @@ final class Reach {
             .mapToLong(silence -> silence == null ? 0 : world.nowMillis() - silence.sinceMillis)
             .sorted()
             .toArray();
-    return lengths[lengths.length / 2];
+    return lengths[most];
   }
 
   /** An agreement takes 2f + 1 seats, and one that has never caught up takes no part. */
@@ -96,6 +104,10 @@ final class Reach {
     return lastApartMillis.getOrDefault(List.of(machine, seat), -1L) < sinceMillis;
   }
 
+  void lackHolders(List<Machine> machines) {
+    lackingHolders = machines;
+  }
+
   void measure() {
     List<Machine> seats = world.everSeated();
     List<Machine> present = world.listedSeats().stream().filter(this::isPresent).toList();
@@ -104,6 +116,7 @@ final class Reach {
     for (Machine machine : world.honestMembers()) {
       List<Machine> reached = present.stream().filter(seat -> canLink(machine, seat)).toList();
       if (machine.isRunning()
+          && !lackingHolders.contains(machine)
           && areMost(reached, newest)
           && areMost(reached, rosters.at(machine))
           && !reachesOnlyNewcomers(machine, reached, newest)) {
@@ -129,7 +142,14 @@ final class Reach {
           bySeat.put(seat, prolong(bySeat.get(seat), machine, seat));
         }
       }
-      long cutOffMillis = machine.isUp() ? cutOffMillis(machine, rosters.at(machine)) : 0;
+      long cutOffMillis = 0;
+      long narrowMillis = 0;
+      if (machine.isUp()) {
+        SeatsInForce own = rosters.at(machine);
+        cutOffMillis = reachesAtMostMillis(machine, own, own.count() / 2);
+        narrowMillis = reachesAtMostMillis(machine, own, (own.count() + own.liarsAtMost()) / 2);
+      }
+      widelyInTouchMillis.merge(machine, world.nowMillis() - narrowMillis, Math::max);
       inTouchMillis.merge(machine, world.nowMillis() - cutOffMillis, Math::max);
     }
   }

@@ -12,6 +12,7 @@ import java.util.Optional;
 import repmesh.core.custody.Reading;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Condition;
 import repmesh.core.trust.Standing;
@@ -38,6 +39,7 @@ public final class Referee {
   private final Reference reference;
   private final CustodyCheck custody;
   private final RepairClaimCheck repairClaims;
+  private final HoldCheck holds;
   private final BlockCheck blocks;
   private final FreshnessCheck freshness;
   private int readsUnderWay;
@@ -53,7 +55,7 @@ public final class Referee {
     var lies = new Lies();
     reference = new Reference(world, rosters, verdictReach, weights, lies);
     repairClaims = new RepairClaimCheck(world, custody, reach);
-    var holds = new HoldCheck(world, reference, rosters, reach);
+    holds = new HoldCheck(world, reference, rosters, reach);
     blocks = new BlockCheck(world, reference, reach, holds);
     freshness = new FreshnessCheck(reach);
     List.of(lies, custody, rosterCheck, holds, blocks, freshness).forEach(world::watch);
@@ -68,6 +70,30 @@ public final class Referee {
     rosterCheck.measure();
     reach.measure();
     verdictReach.measure();
+  }
+
+  /**
+   * Liars are a quorum of the only roster that the node knows, and tell it of this block. It may
+   * take it, but not turn fresh with it, and no other node may.
+   */
+  public void misled(Machine machine, Prefix prefix) {
+    holds.misled(machine, prefix);
+  }
+
+  /**
+   * These nodes were away for longer than evidence is kept, and no more seats are left to attest
+   * what they missed than can be liars (Y2). Until the next call, they are held only to what they
+   * say when fresh.
+   */
+  public void lackHolders(List<Machine> machines) {
+    reach.lackHolders(machines);
+    worldChanged();
+  }
+
+  /** What was acknowledged since liars began to bridge a cut is due anew. */
+  public void bridgeEnded(long beganMillis) {
+    verdictReach.bridgeEnded(beganMillis);
+    worldChanged();
   }
 
   /** Whether every honest node runs, is fresh, can write and has the newest roster. */

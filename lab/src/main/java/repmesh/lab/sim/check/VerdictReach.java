@@ -1,5 +1,6 @@
 package repmesh.lab.sim.check;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,13 +14,15 @@ import repmesh.lab.sim.world.World;
 
 /**
  * From when a majority can be held to an acknowledged request. As a rule that is at once, since any
- * majority has a node that stored it. There are three exceptions, each until the cut heals:
+ * majority has a node that stored it. There are four exceptions, each until the cut heals:
  *
  * <ul>
  *   <li>Above 16 seats, a minority island with a node in most cells can acknowledge. So can one
  *       that is a majority of the only roster that has reached it.
  *   <li>The nodes that took it across a cut have lost their disks.
  *   <li>The seats have changed, and those that stored it are a minority that is out of reach.
+ *   <li>Liars make its side of a cut a majority, and the other side a wide one. The first must
+ *       acknowledge and the second must be fresh, as each would if the other were down.
  * </ul>
  */
 final class VerdictReach implements Clients.Listener {
@@ -40,6 +43,7 @@ final class VerdictReach implements Clients.Listener {
   private final RosterHistory rosters;
   private final Reach reach;
   private final Map<Request, Stored> spreading = new HashMap<>();
+  private final List<Request> acknowledged = new ArrayList<>();
   private final Map<Request, Long> delayedUntilMillis = new HashMap<>();
 
   VerdictReach(World world, RosterHistory rosters, Reach reach) {
@@ -60,19 +64,31 @@ final class VerdictReach implements Clients.Listener {
           && request.acknowledgedMillis() == world.nowMillis()) {
         List<Machine> seats = world.seats();
         boolean onAnIsland =
-            isOnAnIsland(author, seats)
-                && (world.witnessesOf(author).size() < seats.size()
-                    || isWithMostOfItsOwnSeats(author));
+            (isOnAnIsland(author, seats)
+                    && (world.witnessesOf(author).size() < seats.size()
+                        || isWithMostOfItsOwnSeats(author)))
+                || isBridgedToAWideSide(author, seats);
         List<Machine> reached =
             seats.stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
                 .toList();
+        acknowledged.add(request);
         spreading.put(request, new Stored(seats, reached, onAnIsland, new HashMap<>()));
         if (onAnIsland) {
           delayedUntilMillis.put(request, NOT_YET);
         }
       }
     };
+  }
+
+  /**
+   * The sides of a cut that liars have bridged meet again. They find the quorums that take both
+   * only now, and may say fresh a moment before (Y3).
+   */
+  void bridgeEnded(long beganMillis) {
+    acknowledged.stream()
+        .filter(request -> request.acknowledgedMillis() >= beganMillis)
+        .forEach(request -> delayedUntilMillis.merge(request, world.nowMillis(), Math::max));
   }
 
   void measure() {
@@ -103,7 +119,8 @@ final class VerdictReach implements Clients.Listener {
     // A cut that gives way to another in the same instant has let nothing through.
     if (stored.onAnIsland
         && sinceMillis(request) >= world.nowMillis()
-        && isOnAnIsland(request.machine(), seats)) {
+        && (isOnAnIsland(request.machine(), seats)
+            || isBridgedToAWideSide(request.machine(), seats))) {
       return true;
     }
     Stream<Machine> holders =
@@ -132,8 +149,18 @@ final class VerdictReach implements Clients.Listener {
         || own.size() > author.node().directory().witnessGroups().count();
   }
 
+  private boolean isBridgedToAWideSide(Machine author, List<Machine> seats) {
+    int wide = seats.size() + (seats.size() - 1) / 5;
+    return !isOnAnIsland(author, seats)
+        && seats.stream()
+            .anyMatch(it -> !world.network().joins(author, it) && 2 * joined(it, seats) > wide);
+  }
+
   private boolean isOnAnIsland(Machine machine, List<Machine> seats) {
-    return 2 * seats.stream().filter(seat -> world.network().joins(machine, seat)).count()
-        <= seats.size();
+    return 2 * joined(machine, seats) <= seats.size();
+  }
+
+  private long joined(Machine machine, List<Machine> seats) {
+    return seats.stream().filter(seat -> world.network().joins(machine, seat)).count();
   }
 }

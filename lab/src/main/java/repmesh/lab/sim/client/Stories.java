@@ -22,6 +22,7 @@ public final class Stories {
   private final RandomGenerator random;
   private int prefixes;
   private boolean stopped;
+  private long restsUntilMillis;
 
   public Stories(World world, Clients clients, RandomGenerator random) {
     this.world = world;
@@ -38,7 +39,12 @@ public final class Stories {
     stopped = true;
   }
 
-  Prefix newPrefix() {
+  /** Begins no story for so long, which makes a long wait cheap. */
+  public void rest(long millis) {
+    restsUntilMillis = world.nowMillis() + millis;
+  }
+
+  public Prefix newPrefix() {
     prefixes++;
     return prefixes % 5 == 0
         ? new Prefix(true, 0x2001_0db8L << 32 | (long) prefixes << 16, 0, 48)
@@ -54,6 +60,10 @@ public final class Stories {
 
   public void attack(List<Machine> sensors, Prefix prefix) {
     sensors.forEach(sensor -> post(sensor, Kind.ATTACK, prefix, Entry.CERTAIN));
+  }
+
+  public void clear(List<Machine> sensors, Prefix prefix) {
+    sensors.forEach(sensor -> post(sensor, Kind.CLEAR, prefix, Entry.CERTAIN));
   }
 
   /** The sensors accuse an innocent prefix, and then all others confirm that it is benign. */
@@ -90,7 +100,7 @@ public final class Stories {
   }
 
   private void beginStory() {
-    if (stopped) {
+    if (stopped || world.nowMillis() < restsUntilMillis) {
       return;
     }
     boolean samples = world.rules().profile().sampleSize() < world.seats().size();
@@ -187,7 +197,8 @@ public final class Stories {
     clients.post(shuffledSensors().getFirst(), entries);
   }
 
-  private void tell(Kind kind, Prefix prefix, double share, int delayMillis) {
+  /** Has sensors post, within 5 s after the delay, what adds up to a share of the seats. */
+  public void tell(Kind kind, Prefix prefix, double share, int delayMillis) {
     tell(shuffledSensors(), kind, prefix, share, delayMillis);
   }
 
