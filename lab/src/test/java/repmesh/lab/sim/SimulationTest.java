@@ -33,8 +33,8 @@ class SimulationTest {
 
   @Test
   void aSeedReplaysExactly() {
-    var first = new ArrayList<String>();
-    var second = new ArrayList<String>();
+    var first = new ArrayList<Integer>();
+    var second = new ArrayList<Integer>();
     var untraced = new Simulation(Scenario.RANDOM, OptionalInt.of(6), Trace.NONE);
 
     Result result = traced(first).run(7);
@@ -46,8 +46,10 @@ class SimulationTest {
     assertThat(untraced.run(8).digest()).isNotEqualTo(result.digest());
   }
 
-  private static Simulation traced(List<String> lines) {
-    return new Simulation(Scenario.RANDOM, OptionalInt.of(6), new Trace(lines::add, true));
+  /** Keeps a hash of each line, since the lines of a long seed take gigabytes. */
+  private static Simulation traced(List<Integer> lines) {
+    var trace = new Trace(line -> lines.add(line.hashCode()), true);
+    return new Simulation(Scenario.RANDOM, OptionalInt.of(6), trace);
   }
 
   private static List<Result> run(Scenario scenario, int nodes, String seeds) {
