@@ -1,21 +1,21 @@
 # L17: lies that cost nothing, and bait that sinks honest seats
 
-Four cases, all in `UnpaidLiesTest`. None lets liars block or lift.
+Four cases, all in `UnpaidLiesTest`. None lets liars block or lift. One is fixed.
 
-## A shared mistake repaid older lies (L17-repaid). Open. A fix has passed the test, and is yet to be run with the present core
+## A shared mistake repaid older lies. Fixed
 
 **How it showed.** Three liars of 20 were caught on 100 lies. A hundred minutes later ten honest seats were fooled, and the liars were back at full weight.
 
 **Cause.** The write-off came off every debt, whenever it had been run up.
 
-**The fix, not yet applied.** What the debts have gained in the minute is written off first, and only from that gain. The old write-off follows, so still at most *f* seats are under full weight.
+**Fix.** What the debts have gained in the minute is written off first, and only from that gain (`WriteOff`). The old write-off follows, so still at most *f* seats are under full weight.
 
 **Test.** `aSharedMistakeRepaysNoOlderLies`.
 
-**Its cost.** A second pass over the seats for each open minute. No format changes. An honest seat that bait had sunk is no longer raised by a later shared mistake either.
-With it the arena's study `fooled` still passes (100 seats, one seed), with much the same figures.
+**Cost.** A second pass over the seats for each open minute. No format changes. An honest seat that bait had sunk is no longer raised by a later shared mistake either.
+The arena's tables are from before this change.
 
-**It would leave this.** With *f* seats sunk, the *f* most fooled still owe what they got wrong beyond the next, and that much comes off everyone.
+**Left.** With *f* seats sunk, the *f* most fooled still owe what they got wrong beyond the next, and that much comes off everyone.
 
 ## A vote dated a life back is never scored (L17-dated). Not tried
 

@@ -63,10 +63,10 @@ final class Account {
   }
 
   /** The debt once so many of the open minutes have closed, each with its write-off. */
-  Debt debtAfter(int minutes, int[] writeOffs) {
+  Debt debtAfter(int minutes, WriteOff[] writeOffs) {
     Debt debt = closed;
     for (int minute = 0; minute < Math.min(minutes, Minutes.OPEN); minute++) {
-      debt = after(minute, debt).less(writeOffs[minute]);
+      debt = writeOffs[minute].leaves(debt, after(minute, debt));
     }
     return minutes > Minutes.OPEN ? debt.afterSilence(minutes - Minutes.OPEN) : debt;
   }
@@ -81,7 +81,7 @@ final class Account {
   }
 
   /** Moves the open minutes on; or back, if the clock was wrong. */
-  void shift(int minutes, int[] writeOffs) {
+  void shift(int minutes, WriteOff[] writeOffs) {
     owe(debtAfter(minutes, writeOffs));
     shift(counted, minutes);
     shift(restored, minutes);

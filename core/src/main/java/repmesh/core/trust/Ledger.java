@@ -19,7 +19,11 @@ final class Ledger {
   private int firstOpen;
 
   /** By open minute, as of the last {@link #writeOff}. */
-  private final int[] writeOffs = new int[Minutes.OPEN];
+  private final WriteOff[] writeOffs = new WriteOff[Minutes.OPEN];
+
+  Ledger() {
+    Arrays.fill(writeOffs, WriteOff.NONE);
+  }
 
   /** Gives a seat an account, unless it has one. */
   void open(int seat, Debt debt) {
@@ -55,14 +59,21 @@ final class Ledger {
     for (int seat : seats) {
       debts[seat] = accounts.get(seat).closed();
     }
+    var after = new Debt[debts.length];
     for (int minute = 0; minute < Minutes.OPEN; minute++) {
-      int writtenOff = minute == 0 ? 0 : writeOffs[minute - 1];
       for (int seat : seats) {
-        debts[seat] = accounts.get(seat).after(minute, debts[seat].less(writtenOff));
+        after[seat] = accounts.get(seat).after(minute, debts[seat]);
       }
-      writeOffs[minute] = shared.in(seat -> debts[seat].errors());
+      var first =
+          new WriteOff(
+              shared.in(seat -> Debt.FORGIVEN + WriteOff.gained(debts[seat], after[seat])), 0);
+      int ofAll = shared.in(seat -> first.leaves(debts[seat], after[seat]).errors());
+      writeOffs[minute] = new WriteOff(first.ofNew(), ofAll);
+      for (int seat : seats) {
+        debts[seat] = writeOffs[minute].leaves(debts[seat], after[seat]);
+      }
     }
-    return Arrays.stream(writeOffs).sum();
+    return Arrays.stream(writeOffs).mapToInt(WriteOff::most).sum();
   }
 
   Debt debt(int seat) {

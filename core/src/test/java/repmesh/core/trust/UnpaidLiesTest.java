@@ -33,7 +33,6 @@ class UnpaidLiesTest {
   }
 
   @Test
-  @KnownBug("L17-repaid")
   void aSharedMistakeRepaysNoOlderLies() {
     catchTheLiars();
 
