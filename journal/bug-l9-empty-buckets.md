@@ -3,19 +3,19 @@
 Above 300 seats, holders pass on a dead seat's untold verdicts out of a token bucket. The tests are in `SilentReportersTest`.
 They leave the log one holder, since the buckets of a mesh of 25 are too large for all to be emptied.
 
-## A seat that died in a burst (L9-burst). Open. A fix has passed the test, and is yet to be run with the present core
+## A seat that died in a burst. Fixed
 
 **How it showed.** With no liar, a block that needed an older verdict of that seat had not come after 30 s.
 
 **Cause.** The last seconds of a log emptied its bucket, and what a warm prefix needed queued behind the rest of them.
 
-**The fix, not yet applied.** What told support calls for goes first, and has half a burst more, which the last seconds cannot use.
+**Fix.** What told support calls for goes first, and has half a burst more, which the last seconds cannot use.
 
 **Test.** `aBlockDoesNotWaitForTheBurstInWhichAnAccuserDied`.
 
-**Its cost.** A holder may carry half as much again for one log at once. The rate is as before.
+**Cost.** A holder may carry half as much again for one log at once. The rate is as before.
 
-**It would leave this.** A verdict that is itself among those last seconds, on a prefix that nothing else makes warm, still waits its turn.
+**Left.** A verdict that is itself among those last seconds, on a prefix that nothing else makes warm, still waits its turn.
 
 ## Colluders empty the bucket (L9-colluders). Tried, and failed
 

@@ -68,7 +68,7 @@ spare; with honest holders it is about 5 s (model).
 |---|---|
 | reading | 49,000 entries a tick, so 2 s for 22 logs, newest pages first. After that, about 5,000 a second for each log |
 | index | 16 MB for 22 honest logs, and at most 16 MB or so for any one log |
-| one holder, for one log | 130 lone excerpts at once, then one in 4 s. Renewals get a quarter of the burst |
+| one holder, for one log | 130 lone excerpts at once, then one in 4 s. Renewals get a quarter of the burst, and a prefix near the threshold half as much again |
 | all holders, for 1,200 logs | 7,000 to 10,000 lone excerpts a second for as long as it lasts: 3 to 4 MB/s and 0.3 core at each node |
 | while all logs speak | one stamp noted for each page, and a look at 3,000 stamps five times a second |
 
@@ -122,8 +122,7 @@ Liars can fill the queue. A node does not count what it has no room to send on, 
   The hold is then short by up to a life, at all nodes alike. A reporter could tell its quiet verdicts whenever its own table's hold is due for renewal, current or not. But an overloaded mesh
   tallies no renewal, and would then be told every quiet verdict. That needs measuring on the rig first.
 - **Colluders can make prefixes warm** while many seats are away, and so empty the buckets of honest logs. A real
-  attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s. So does a site that dies
-  within seconds of posting thousands of verdicts at every seat.
+  attack that needs those logs' verdicts then waits its turn, possibly for more than 10 s ([L9](bug-l9-empty-buckets.md)).
 - **A carrier that forks** may have shown its excerpts to one node only, and the fork does not cost the quoted seats
   their weight. So a node keeps the last 10 s of excerpts, and carries a forker's again. That memory is 8 MB, and
   liars that flood it can push their own out. The quorum that one node then sees alone is a real one.

@@ -51,7 +51,7 @@ final class ExcerptQueue {
   /** When holders are short of tokens, each begins with what the others leave until later. */
   private final PriorityQueue<Turn> ready =
       new PriorityQueue<>(
-          Comparator.comparing((Turn turn) -> !turn.owed.urgent())
+          Comparator.comparingInt((Turn turn) -> -quartersFor(turn.owed))
               .thenComparingInt(Turn::place)
               .thenComparingLong(Turn::sinceMillis));
 
@@ -171,13 +171,22 @@ final class ExcerptQueue {
     return done;
   }
 
-  /** A hold leaves most of the bucket for prefixes that are not blocked yet. */
   boolean canPassOn(Allowance allowance, long nowMillis) {
     long burstMillis = RATE_DIVISOR * allowance.burstMillis() / 2;
     return !ready.isEmpty()
         && (!hasBucket
-            || paidUntilMillis - nowMillis
-                < (ready.peek().owed.urgent() ? burstMillis : burstMillis / 4));
+            || paidUntilMillis - nowMillis < quartersFor(ready.peek().owed) * burstMillis / 4);
+  }
+
+  /**
+   * How much of the burst it may use. A hold leaves most for the last seconds of the log, and those
+   * leave some for a prefix that is near the threshold.
+   */
+  private static int quartersFor(Owed owed) {
+    if (!owed.urgent()) {
+      return 1;
+    }
+    return owed.wanted() ? 6 : 4;
   }
 
   /** The first that is ready, unless it has been heard meanwhile or must wait for more room. */

@@ -344,7 +344,6 @@ class SilentReportersTest {
 
   /** Its last seconds are more than the one holder may pass on. Nobody lies. */
   @Test
-  @KnownBug("L9-burst")
   void aBlockDoesNotWaitForTheBurstInWhichAnAccuserDied() {
     Machine accuser = world.machine(0);
     List<Machine> holder = List.of(soleHolderOf(accuser));
