@@ -3,19 +3,19 @@
 Mended apart: [a vote at one node](bug-d7-vote-at-one-node.md), seeds [886](bug-d11-lone-renewal.md), [1509](bug-1509-late-lift-after-two-cuts.md) and [7438](bug-d12-lone-guest.md).
 The tests of the rest are in `TwoFacedLiarsTest`.
 
-## Notices that were held back (L11-notices). Open. A fix has passed the test, and is yet to be run with the present core
+## Notices that were held back. Fixed
 
 **How it showed.** Support was 20.5%. Just before it was too late to back that, three liars of 16 gave their notices to a few nodes. Two blocked, alone, for 13.6 s.
 
 **Cause.** One deadline ended every step of an agreement. Four nodes backed the quorum just before it, and the others heard them just after.
 
-**The fix, not yet applied.** The deadline only ends the steps that need evidence. Notices are kept, and backed once they weigh more than liars can, until the hold ends. No split matters after that.
+**Fix.** The deadline only ends the steps that need evidence. Notices are kept, and backed once they weigh more than liars can, until the hold ends. No split matters after that.
 
 **Test.** `noticesThatAreHeldBackUntilTheLastMomentSplitNobody`.
 
-**Its cost.** Notices are held for 70 minutes in place of 11, under the same bound for each seat. Liars can have a quorum that an honest seat backed take effect up to an hour later.
+**Cost.** Notices are held for 70 minutes in place of 11, under the same bound for each seat. Liars can have a quorum that an honest seat backed take effect up to an hour later.
 
-**It would leave this.** A node that restarts replays only 11 minutes of notices, and a busy seat's newer ones push out its older.
+**Left.** A node that restarts replays only 11 minutes of notices, and a busy seat's newer ones push out its older.
 
 ## Liars bear out a block at its few holders (L11-attested). Not tried
 

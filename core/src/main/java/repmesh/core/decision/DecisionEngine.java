@@ -136,7 +136,8 @@ public final class DecisionEngine implements Evidence, Demand {
     // Others' logs need not reach every node, so only the seats that count are heard.
     for (Notice notice : scales.seats().has(seat) ? news.notices() : List.<Notice>of()) {
       long quorumMillis = notice.quorumMillis();
-      if (quorumMillis >= horizonMillis && quorumMillis <= stampMillis + HoldTimes.AHEAD_MILLIS) {
+      if (quorumMillis >= times.noticeHorizonMillis(nowMillis)
+          && quorumMillis <= stampMillis + HoldTimes.AHEAD_MILLIS) {
         long under = notice.seats() == Notice.ANY_SEATS ? scales.seats().digest() : notice.seats();
         var topic = new Topic(notice.prefix(), Stance.of(notice.attack()), under);
         int seats = agreement.heard().add(seat, topic, quorumMillis);
@@ -277,7 +278,7 @@ public final class DecisionEngine implements Evidence, Demand {
     }
     agreement.own().tick(nowMillis);
     if (forgetNotices.isDue(nowMillis)) {
-      agreement.heard().forgetBefore(nowMillis - times.rules().memoryMillis());
+      agreement.heard().forgetBefore(times.noticeHorizonMillis(nowMillis));
       answers.forgetWhatHasEnded(nowMillis);
     }
     evidence.tick(nowMillis);

@@ -26,7 +26,8 @@ import repmesh.core.table.Salt;
  * </pre>
  *
  * <p>The first two apply only to a time that makes a difference: to which quorum wins, or to when
- * the block ends.
+ * the block ends. The last two apply for as long as the hold lasts, since liars could split the
+ * mesh at any earlier deadline.
  */
 final class EdgeAgreement {
   /** How long a node gives the evidence for a claimed quorum, beyond its lag, to arrive. */
@@ -166,7 +167,7 @@ final class EdgeAgreement {
     }
     long answerMillis = Math.max(earliestMillis, mattersMillis);
     long backed = Math.max(side.notices.vouched(), answerMillis <= nowMillis ? answer : NEVER);
-    if (backed > side.notices.own() && !isOver(backed, nowMillis)) {
+    if (backed > side.notices.own() && !times.hasExpired(backed, nowMillis)) {
       return own.want(side.topic, backed, nowMillis);
     }
     if (askMillis <= nowMillis) {
@@ -217,7 +218,7 @@ final class EdgeAgreement {
     return Math.min(times.finalMillis(later), times.untilMillis(earlier) - HoldTimes.ROUND_MILLIS);
   }
 
-  /** Its hold has ended, or its notices would be dropped before an agreement could end. */
+  /** It is too late to begin an agreement: the hold has ended, or the evidence is about to go. */
   private boolean isOver(long quorumMillis, long nowMillis) {
     return quorumMillis < nowMillis - times.rules().memoryMillis() + HoldTimes.ROUND_MILLIS
         || times.hasExpired(quorumMillis, nowMillis);

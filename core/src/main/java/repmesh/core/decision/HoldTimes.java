@@ -33,6 +33,11 @@ record HoldTimes(Rules rules) {
     return quorumMillis == NEVER || untilMillis(quorumMillis) <= nowMillis;
   }
 
+  /** Notices on older quorums are dropped. Their holds have ended, so nodes cannot part on them. */
+  long noticeHorizonMillis(long nowMillis) {
+    return nowMillis - Math.max(rules.memoryMillis(), rules.lifeMillis() + rules.holdMillis());
+  }
+
   /** When a quorum's time becomes final, unless it has risen by then. */
   long finalMillis(long quorumMillis) {
     return quorumMillis + rules.lifeMillis() + closingMillis();

@@ -25,7 +25,6 @@ class TwoFacedLiarsTest {
   /** Support is 20.5%. Four nodes hear of it just in time to back it, and the others just after. */
   @ParameterizedTest
   @ValueSource(longs = {60_000, 10_150})
-  @KnownBug(value = "L11-notices", cases = "10150")
   void noticesThatAreHeldBackUntilTheLastMomentSplitNobody(long leftMillis) {
     var mesh = new TestMesh(RULES, 16, HONEST, 1, _ -> TestNode.fullWeights(16));
     var notice = new News(List.of(), List.of(new Notice(PREFIX, true, mesh.nowMillis)));
