@@ -13,7 +13,7 @@ Four cases, all in `UnpaidLiesTest`. None lets liars block or lift. One is fixed
 **Test.** `aSharedMistakeRepaysNoOlderLies`.
 
 **Cost.** A second pass over the seats for each open minute. No format changes. An honest seat that bait had sunk is no longer raised by a later shared mistake either.
-The arena's tables are from before this change.
+The arena's tables are from before this change. Its study `fooled` still passes (100 seats, one seed), with much the same figures.
 
 **Left.** With *f* seats sunk, the *f* most fooled still owe what they got wrong beyond the next, and that much comes off everyone.
 
