@@ -179,12 +179,12 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **Five of seven seats cannot write by themselves after all have crashed.** They [could fork](bug-five-of-seven.md) if they did. An operator can [vouch for their disks](recovery-quorum.md).
 - **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
 - **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bug-d7-vote-at-one-node.md), unless half the sample is away.
-- **A block that a few nodes made as the roster changed can stay with them alone,** if liars bear it out or half the seats cannot deny it. Notices that are held back can also split the mesh, for some seconds ([L11](bug-l11-nodes-that-stay-apart.md)).
-- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats. So can a burst just before the seat died, and a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
+- **A block that a few nodes made as the roster changed can stay with them alone,** if liars bear it out or half the seats cannot deny it ([L11](bug-l11-nodes-that-stay-apart.md)).
+- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats. So can a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
 - **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bug-l12-blocks-that-few-hold.md)).
 - **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bug-l20-attacks-that-few-see.md)).
 - **No run has shown the promises at 3,000 real nodes** ([L19](bug-l19-not-shown-at-scale.md)).
-- **A vote dated a verdict life back can tip a prefix and is never scored.** Liars also pay nothing for lies that enough fooled seats share, a shared mistake repays their older lies, and aimed bait sinks honest seats ([L17](bug-l17-lies-that-cost-nothing.md)).
+- **A vote dated a verdict life back can tip a prefix and is never scored.** Liars also pay nothing for lies that enough fooled seats share, and aimed bait sinks honest seats ([L17](bug-l17-lies-that-cost-nothing.md)).
 - **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. [No rule can mend that](bug-l12-blocks-that-few-hold.md): so few may all be liars
   who made the block up, and promise 3 wins. `RosterInForceTest` shows the line, at 5 seats that become 25 or 26.
 - **The lift that a replay once reported was never reproduced,** in [76 simulated runs](bug-lift-in-a-replay.md). A narrower case of it is mended.
