@@ -79,6 +79,10 @@ final class Assumptions {
     return liarsStayFew(other -> !other.equals(seat), _ -> false);
   }
 
+  boolean mayRetireAndCaptureAnother() {
+    return 5 * world.seats().stream().filter(this::isCaptured).count() < world.seats().size() - 1;
+  }
+
   boolean mayCapture(List<Machine> seats) {
     return liarsStayFew(_ -> true, seats::contains);
   }

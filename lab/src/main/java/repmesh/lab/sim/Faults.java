@@ -66,6 +66,7 @@ final class Faults {
   /** Returns when the last fault has been healed. */
   void injectAll() {
     injectAll(drawGapMillis());
+    run.epilogues().add(rosterChanges::stealAPast);
   }
 
   /** For a mesh in which each simulated second takes several real ones. */

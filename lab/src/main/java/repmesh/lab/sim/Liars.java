@@ -76,6 +76,11 @@ final class Liars {
     seat.corrupt(tricks, pact(strikeAfterMillis));
   }
 
+  /** The seat must be down. */
+  void rewritePastOf(Machine seat, int strikeAfterMillis) {
+    seat.corrupt(List.of(Trick.REWRITE_PAST), pact(strikeAfterMillis));
+  }
+
   Machine victim() {
     return victim;
   }

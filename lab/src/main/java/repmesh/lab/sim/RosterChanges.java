@@ -128,6 +128,44 @@ final class RosterChanges {
   }
 
   void capture(Machine seat) {
+    archiveAndStop(seat);
+    liars.capture(seat, random.nextInt(3_000));
+  }
+
+  /**
+   * For a mesh that has converged. Most runs have all the liars that there can be from the start,
+   * and so no captured seat with a past. Here one of them is retired to make room for such a seat.
+   */
+  void stealAPast() {
+    assumptions.repaired();
+    if (world.seats().stream().noneMatch(this::mayCapture)) {
+      Machine liar = world.seats().stream().filter(it -> !it.isHonest()).findFirst().orElse(null);
+      if (liar == null || !assumptions.mayRetireAndCaptureAnother()) {
+        return;
+      }
+      run.inject("retire " + liar, () -> operator.retire(List.of(liar)));
+      run.demandSettled();
+      run.referee().demandRepair();
+    }
+    List<Machine> seats = world.seats().stream().filter(this::mayCapture).toList();
+    if (seats.isEmpty()) {
+      return;
+    }
+    Machine seat = seats.get(random.nextInt(seats.size()));
+    // A thief can do most to the last entries.
+    run.stories().attack(List.of(seat));
+    world.timeline().runFor(1_000);
+    run.inject(
+        "steal the past of " + seat,
+        () -> {
+          archiveAndStop(seat);
+          liars.rewritePastOf(seat, 2_000);
+        });
+    run.demandSettled();
+    run.referee().demandLogEverywhere(seat);
+  }
+
+  private void archiveAndStop(Machine seat) {
     if (random.nextBoolean()) {
       long half = seat.disk().vault().highest(seat.number()) / 2;
       world.note("the others archive " + seat + " up to page " + half);
@@ -137,7 +175,6 @@ final class RosterChanges {
       run.referee().archived(seat, half);
     }
     disruptions.restart(seat, Machine::kill, random.nextInt(500));
-    liars.capture(seat, random.nextInt(3_000));
   }
 
   /** The wiped node starts from the founders' roster, in which the liars are now a quorum. */

@@ -23,6 +23,7 @@ record Run(
     Referee referee,
     SplittableRandom random,
     List<String> faults,
+    List<Runnable> epilogues,
     Map<String, Long> figures) {
   private static final int SETTLE_MILLIS = 20_000;
 
@@ -43,6 +44,7 @@ record Run(
         stories,
         new Referee(world, clients),
         random,
+        new ArrayList<>(),
         new ArrayList<>(),
         new TreeMap<>());
   }

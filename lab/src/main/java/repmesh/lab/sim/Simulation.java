@@ -67,5 +67,6 @@ public record Simulation(
     run.start();
     middle.run();
     run.converge();
+    run.epilogues().forEach(Runnable::run);
   }
 }

@@ -124,28 +124,53 @@ public final class Referee {
     }
   }
 
-  /** Demands the copies back, and then reads every honest log at several nodes. */
-  public void demandLogs() {
+  /** Demands the copies back, and that every honest node says so. */
+  public void demandRepair() {
     demandCopies();
     if (!world.timeline().runUntil(() -> sayingUnrepaired().isEmpty(), REPAIR_MILLIS)) {
       throw LOST_COPIES_ARE_REPAIRED.broken(sayingUnrepaired() + " still say they are not");
     }
+  }
+
+  /** Demands the repair, and then reads every honest log at several nodes. */
+  public void demandLogs() {
+    demandRepair();
     List<Machine> readers = world.honestMembers();
     int turn = 0;
     for (Machine author : custody.authors()) {
-      List<Entry> truth = custody.entries(author);
-      List<Entry> archived =
-          truth.subList(0, Math.min(truth.size(), custody.archivedEntries(author)));
       for (int i = 0; i < READERS; i++) {
-        Machine reader = readers.get(turn++ % readers.size());
-        if (!archived.isEmpty()) {
-          readsUnderWay++;
-          readArchived(reader, author, archived);
-        }
-        readsUnderWay++;
-        read(reader, author, truth, new ArrayList<>(archived));
+        readWhole(readers.get(turn++ % readers.size()), author);
       }
     }
+    awaitReads();
+  }
+
+  public void demandLogEverywhere(Machine author) {
+    List<Entry> truth = custody.entries(author);
+    for (Machine reader : world.honestMembers()) {
+      // A node that holds the log takes a single page on its holders' word, and not on its own.
+      if (truth.size() > custody.archivedEntries(author)) {
+        readsUnderWay++;
+        read(reader, author, truth, new ArrayList<>(truth.subList(0, truth.size() - 1)));
+      }
+      readWhole(reader, author);
+    }
+    awaitReads();
+  }
+
+  private void readWhole(Machine reader, Machine author) {
+    List<Entry> truth = custody.entries(author);
+    List<Entry> archived =
+        truth.subList(0, Math.min(truth.size(), custody.archivedEntries(author)));
+    if (!archived.isEmpty()) {
+      readsUnderWay++;
+      readArchived(reader, author, archived);
+    }
+    readsUnderWay++;
+    read(reader, author, truth, new ArrayList<>(archived));
+  }
+
+  private void awaitReads() {
     if (!world.timeline().runUntil(() -> readsUnderWay == 0, READ_MILLIS)) {
       throw A_HEALED_MESH_CONVERGES.broken(readsUnderWay + " reads of logs were never answered");
     }
