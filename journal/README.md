@@ -15,3 +15,117 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 | Installing | [the package, tokens and TLS](package.md) |
 | Operating | [answering why](why.md), [the console](console.md) |
 | Faults | [the bugs that the checks found](bugs-found.md), [those that they missed](bugs-found-from-outside.md), [episodes in the simulator](simulated-episodes.md), [one profile](one-profile.md), [the checker](checker.md), [fuzzing](fuzzing.md), [the cost of a byte](cost-of-a-byte.md) |
+
+## Bugs
+
+One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
+Attempts to break the fixes, and reviews of changed tests: [A review of the fixes to held-back verdicts](review-held-back.md), [Review of the fixes to promise 1](review-logs.md), [notices, the lane and catching up](review-steering.md), [the time, the API and links, sensors, enforcers and the package](review-time-and-edges.md).
+
+- [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)
+- [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
+- [The count of drafts overflowed after 650 days](bug-attempts-overflow.md)
+- [B1: a mesh that is short of CPU](bug-b1-short-of-cpu.md)
+- [C1: pages beyond a log's end altered or hid its entries](bug-c1-pages-beyond-the-end.md)
+- [C2: a captured seat rewrote its archived history](bug-c2-archived-history-rewritten.md)
+- [C3: a read believed a forker over all its witnesses](bug-c3-read-believed-the-author.md)
+- [C4: a read ended short with a 200](bug-c4-short-reads.md)
+- [C6: an entry lost while disks were replaced one at a time](bug-c6-keepers-lose-copies.md)
+- [C7: a page that was gone stopped all keyed requests](bug-c7-keyed-requests-stuck.md)
+- [C8: archiving spoiled the count of copies](bug-c8-archiving-spoiled-the-count.md)
+- [D1: liars kept every restarted node from tallying](bug-d1-stalled-catch-up.md)
+- [D2: one node on an old roster let liars block anything everywhere](bug-d2-one-misled-node.md)
+- [D3: notices and the lane counted seats, not credibility](bug-d3-heads-not-credibility.md)
+- [D4: discredited liars kept their weight at the edge](bug-d4-old-weights-at-the-edge.md)
+- [D6: liars alone put every block off by over 10 s](bug-d6-review-backlog.md)
+- [D7: one liar had its votes counted at one node alone](bug-d7-vote-at-one-node.md)
+- [D8: after two outages in a row, nodes were fresh on each other's word](bug-d8-two-outages.md)
+- [D9 = A5 = L10: liars kept both sides of a cut fresh](bug-d9-both-sides-fresh.md)
+- [D10: over 174 agreements at once did not finish at 3,000 seats](bug-d10-many-agreements.md)
+- [D11: a renewal that one node alone had found kept it from lifting](bug-d11-lone-renewal.md)
+- [D12: a guest blocked alone, for good](bug-d12-lone-guest.md)
+- [D13: repair stuck for good on a forked log](bug-d13-repair-stuck-on-a-fork.md)
+- [D14: a machine that woke from a suspend said `fresh`](bug-d14-suspended-machine.md)
+- [D15: a hold ended 20 minutes after support was 23%](bug-d15-renewal-by-weights.md)
+- [D16: with 5 seats one could block anything, and nothing warned of it](bug-d16-five-seats.md)
+- [E1: two wrong clocks and three liars took a starting mesh a year ahead](bug-e1-few-clocks-at-a-start.md)
+- [E2 (open): when most machines are frozen, the others go back in time](bug-e2-most-machines-frozen.md)
+- [E3: a local block from before the node knew the time lasted a year, or not at all](bug-e3-local-block-by-a-wrong-clock.md)
+- [E4: commas in a user name made a sensor accuse another address](bug-e4-commas-shift-the-cells.md)
+- [E5: a volume that could not be opened read as empty](bug-e5-a-volume-that-cannot-be-opened.md)
+- [E6: a hung enforcer showed nowhere](bug-e6-a-hung-enforcer.md)
+- [E7: the old version ran on the new one's disk](bug-e7-going-back-a-version.md)
+- [Five of seven seats cannot write after all have crashed. No fix is possible](bug-five-of-seven.md)
+- [The group `repmesh` could read the full token](bug-group-reads-tokens.md)
+- [One guest could cut off the other guests of its seat](bug-guests-share-a-ration.md)
+- [H1: liars lifted a block on answers that a restart had erased](bug-h1-forgotten-answers.md)
+- [H2: a seat was quiet while holders' answers still counted for it](bug-h2-spoken-for-and-quiet.md)
+- [H3: one node that heard the clears first let liars lift a block everywhere](bug-h3-clears-heard-first.md)
+- [H4: holders answered for a log whose bucket was empty](bug-h4-empty-bucket.md)
+- [H5: liars alone could make every seat answer for every block](bug-h5-forkers-counted-twice.md)
+- [H6: fresh without a block whose accusers all died untold. Open](bug-h6-fresh-without-the-last-seconds.md)
+- [K1: a second entry 1 after a lost disk](bug-k1-second-entry-one.md)
+- [K2 (L4): liars handed a wiped witness a forker's other branch](bug-k2-wiped-witness-took-a-branch.md)
+- [K3: a gap in a mesh of 3](bug-k3-gap-in-a-mesh-of-three.md)
+- [K4: a retry was logged twice after an hour's outage](bug-k4-retry-after-an-hour-down.md)
+- [L5: entries that nobody stores made a liar's log unreadable](bug-l5-entries-that-nobody-stores.md)
+- [L6: three honest copies hold only at odds in a large mesh](bug-l6-keepers-that-are-captured.md)
+- [L8: late after a stall, or after a start with little CPU](bug-l8-late-after-a-stall-or-a-start.md)
+- [L9: a block waits for a dead seat's bucket of excerpts](bug-l9-empty-buckets.md)
+- [L11: nodes that stay apart](bug-l11-nodes-that-stay-apart.md)
+- [L12: blocks that too few nodes hold. Open](bug-l12-blocks-that-few-hold.md)
+- [L16: a node that was cut off with three liars took their word](bug-l16-steered-in-a-minority.md)
+- [L17: lies that cost nothing, and bait that sinks honest seats](bug-l17-lies-that-cost-nothing.md)
+- [L18: a node that started while cut off gave no decision for 30 s, and no pooled block](bug-l18-start-while-cut-off.md)
+- [L19: the promises are not shown at 3,000 real nodes. Not tried](bug-l19-not-shown-at-scale.md)
+- [L20: an attack that few sites see is not blocked everywhere. Open](bug-l20-attacks-that-few-see.md)
+- [A node that has only the lane goes stale in a flood, if answers are slow. Not tried](bug-lane-flood.md)
+- [The lift that a replay once reported. Not reproduced](bug-lift-in-a-replay.md)
+- [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
+- [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
+- [O3: a rotation by copying and emptying counted records twice](bug-o3-copying-and-emptying-counted-twice.md)
+- [O4: a rotation forgot the header](bug-o4-a-rotation-forgot-the-header.md)
+- [O5: loading a saved ruleset went unnoticed](bug-o5-a-saved-ruleset-loaded-again.md)
+- [O6: after a lost disk, `allow add` freed nothing](bug-o6-allow-after-a-lost-disk.md)
+- [O7: `why` forgot retired accusers](bug-o7-why-forgot-retired-accusers.md)
+- [O8: a local block stayed in the firewall after it had ended](bug-o8-local-block-ends-late.md)
+- [O9: one cell blinded a flows sensor](bug-o9-a-cell-taken-for-a-header.md)
+- [O10: saved weak verdicts paused a followed log](bug-o10-weak-verdicts-after-a-restart.md)
+- [O11: a file between two rotations was skipped](bug-o11-a-file-skipped-between-rotations.md)
+- [O12: `allow add` was refused on a full disk](bug-o12-allow-on-a-full-disk.md)
+- [O13: a bouncer missed a lift](bug-o13-a-bouncer-missed-a-lift.md)
+- [O14: leaving shadow mode dropped what was only watched](bug-o14-leaving-shadow-mode.md)
+- [O15: a compressed file was logged twice](bug-o15-a-compressed-file-read-twice.md)
+- [O16: `repmesh log` did not know a former guest](bug-o16-the-log-of-a-former-guest.md)
+- [O17: a retired node said that it takes verdicts](bug-o17-a-retired-node-said-writable.md)
+- [Clients could use up a node's file descriptors](bug-out-of-file-descriptors.md)
+- [P1: a true page bore out a forged one across archived pages](bug-p1-forgery-across-the-archive.md)
+- [P2: new witnesses vouched for a forker's other branch](bug-p2-new-witnesses-vouched.md)
+- [P3: liars stop the reads of an honest log by saying that they have archived it](bug-p3-liars-say-archived.md)
+- [Pages far apart cost a file each](bug-pages-far-apart.md)
+- [Papers could outgrow a frame, and then reached nobody](bug-papers-outgrow-a-frame.md)
+- [S1: a guest's key stopped every acknowledgement](bug-s1-key-updates.md)
+- [S2: a client with no token froze the API](bug-s2-stranger-freezes-api.md)
+- [S3 (also C5, D5): most clocks ahead for seconds stopped the mesh](bug-s3-clocks-that-step.md)
+- [S4: a read token killed the node](bug-s4-read-token-kills-node.md)
+- [S5: a read token silenced the sensor and failed `/healthz`](bug-s5-read-token-silences-sensor.md)
+- [S6: someone with no key made a node stale](bug-s6-hello-in-tiny-records.md)
+- [S7: a hung disk looked healthy](bug-s7-hung-disk.md)
+- [S8: `verify` passed what a proof's maker had made up](bug-s8-verify-trusts-its-maker.md)
+- [Scaled seed 700456: `repaired` without a page](bug-seed-700456-repaired-too-soon.md)
+- [Slow holders of a read token shut the sensor out of events](bug-slow-readers-of-events.md)
+- [T1, A2, L14: liars lifted a block by topping up old clears](bug-t1-topped-up-clears.md)
+- [T2, A3: fresh while a lift was up to 24 s late](bug-t2-fresh-while-a-lift-waits.md)
+- [T3: a lift was missed for the whole hold](bug-t3-rounded-ages.md)
+- [T5, A4: fresh while a block was 12 s late](bug-t5-fresh-while-a-block-waits.md)
+- [T6, L13: a hold ends early after a long outage. Open](bug-t6-hold-ends-early.md)
+- [V2, V3: healthy nodes turn stale for some seconds. Open](bug-v2-healthy-nodes-turn-stale.md)
+- [W1: a withdrawn lift uncovered a block that liars had made up](bug-w1-block-under-a-lift.md)
+- [W2: seats with 8% of all credibility kept every restarted node from tallying](bug-w2-heads-by-the-head.md)
+- [W3: liars make a lone block last, by having a second node take it. Open](bug-w3-copied-lone-block.md)
+- [W4: in an outage, what a liar's unshared vote decided was never withdrawn](bug-w4-lone-vote-in-an-outage.md)
+- [W5: an inherited block could neither spread nor be withdrawn](bug-w5-stranded-inheritance.md)
+- [X1: a stale node called its evidence whole](bug-x1-stale-but-not-partial.md)
+- [X2: a node that was late to see that nobody writes lost the excerpts of the dead](bug-x2-early-excerpts.md)
+- [Y1: an acknowledged quorum expires untallied. Open](bug-y1-expired-untallied.md)
+- [Y2: after two outages in a row, connected nodes lack the blocks of the first. Open](bug-y2-too-few-holders.md)
+- [Y3: as a bridged cut ends, nodes are fresh a moment too soon. Open](bug-y3-fresh-as-a-bridge-ends.md)

@@ -28,5 +28,5 @@ On 5 real nodes the first case now keeps its block and takes verdicts throughout
 **Left.**
 
 - If all nodes start on clocks that are ahead, their blocks end. No fix exists: to every node that is an outage of that length.
-- **S3b:** if the nodes that then start first have lost those stamps, or never had them, the mesh takes the clocks' time. A seat that returns with such stamps cannot write until that time has come, or it gets a new key
+- **S3b:** if the nodes that then start first have lost those stamps, or never had them, the mesh takes the clocks' time. It also happens with no lost disk, to seats that restart on wrong clocks in a cut that liars bridge. A seat that returns with such stamps cannot write until that time has come, or it gets a new key
   (`TimeServiceTest#aSeatWhoseStampsTheMeshHasNotReachedWritesAgain`). Stepping the mesh forward to it would end every block. The fix left to try is a page that may set its log's stamps back.
