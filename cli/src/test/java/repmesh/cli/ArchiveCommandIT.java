@@ -113,17 +113,31 @@ class ArchiveCommandIT {
     return file;
   }
 
-  /** Page n holds entry n. The first volume has a gap, so it stays on the node. */
+  /**
+   * Page n holds entry n. The first volume has a gap, so it stays on the node. The third has over
+   * an hour.
+   */
   private void plantLog(Path data, Hash mesh) throws IOException {
     try (var disk = FileDisk.open(data, Runnable::run)) {
       byte[] news = ByteWriter.encode(News.NONE::write);
       Hash previous = Hash.NONE;
-      for (int n = 1; n <= 8200; n++) {
+      for (int n = 1; n <= 9600; n++) {
         var entry = new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + n, 32), Category.SCAN, 80);
         byte[] body = ByteWriter.encode(new Body(List.of(entry), List.of())::write);
+        long stamp = n * 10_000L;
         var header =
             new Header(
-                AUTHOR, n, 0, 0, 0, 0, n, 1, previous, EntryTree.hashOf(body), Hash.of(news));
+                AUTHOR,
+                n,
+                stamp - 10_000,
+                stamp,
+                stamp,
+                stamp,
+                n,
+                1,
+                previous,
+                EntryTree.hashOf(body),
+                Hash.of(news));
         byte[] seal = SealedHeader.sign(header, mesh, keys.get(AUTHOR)).seal();
         previous = header.hash();
         if (n != LOST_PAGE) {

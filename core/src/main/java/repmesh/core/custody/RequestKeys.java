@@ -9,6 +9,7 @@ import java.util.function.Consumer;
 import repmesh.core.host.Self;
 import repmesh.core.log.Body;
 import repmesh.core.log.Header;
+import repmesh.core.log.KeyWindow;
 import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
 import repmesh.core.log.SealedHeader;
@@ -22,12 +23,6 @@ import repmesh.core.table.Salt;
  */
 final class RequestKeys {
   private static final int MAX_KEYS = 250_000;
-
-  /** Of the time in which the node wrote. A retry waits for as long as the node is down. */
-  private static final long READ_BACK_MILLIS = 3_600_000;
-
-  /** The most that the pause before one page counts for. */
-  private static final long LONGEST_PAUSE_MILLIS = 10_000;
 
   /** How long seats that do not answer are waited for, if all the others lack a page. */
   private static final long SILENT_SEATS_MILLIS = 3_600_000;
@@ -169,14 +164,14 @@ final class RequestKeys {
   private void readSomePages() {
     for (int step = 0; step < PAGES_PER_STEP && unread > 0; step++) {
       Page page = vault.get(self.number(), unread);
-      if (readBackMillis >= READ_BACK_MILLIS
+      if (readBackMillis >= KeyWindow.MILLIS
           || pageByKey.size() >= MAX_KEYS
           || (page == null && vault.isArchived(self.number(), unread))) {
         unread = 0;
       } else if (page == null && witnessesFailed && unreadHasNoEntries()) {
         unread--;
       } else if (page == null && unread >= lostFrom) {
-        readBackMillis += LONGEST_PAUSE_MILLIS / 10;
+        readBackMillis += KeyWindow.LONGEST_PAUSE_MILLIS / 10;
         unread--;
       } else if (page == null) {
         fetchUpTo(unread);
@@ -190,8 +185,7 @@ final class RequestKeys {
         }
         unread = page.header().firstSeq() == 1 ? 0 : unread - 1;
         unreadStampMillis = page.header().previousStampMillis();
-        readBackMillis +=
-            Math.min(LONGEST_PAUSE_MILLIS, page.header().stampMillis() - unreadStampMillis);
+        readBackMillis += KeyWindow.millisOf(page.header());
         unreadNextSeq = page.header().firstSeq();
       }
     }

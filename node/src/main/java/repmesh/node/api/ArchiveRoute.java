@@ -21,7 +21,7 @@ final class ArchiveRoute {
   private static final String AGE = "older_than_seconds";
   private static final double MAX_AGE_SECONDS = 1e10;
 
-  /** An author that restarts reads back this much of its log, from its witnesses if need be. */
+  /** By the files' times. Whatever those say, the store keeps the last hour that a log wrote. */
   private static final long LEAST_AGE_SECONDS = 3_600;
 
   private final Api.Archiver archiver;

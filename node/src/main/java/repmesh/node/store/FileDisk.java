@@ -14,6 +14,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
@@ -118,15 +119,21 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   /**
    * Moves the vault's volumes that have not changed for {@code age} to {@code folder}, where {@link
-   * Archive} reads them. It may take long, so call it on any thread but the core's.
+   * Archive} reads them. Each log's {@link repmesh.core.log.KeyWindow} stays. It may take long, so
+   * call it on any thread but the core's.
    */
   public Archive.Moved archive(Path folder, Duration age) throws IOException {
+    return archive(folder, age, KeyVolumes::first);
+  }
+
+  Archive.Moved archive(Path folder, Duration age, ToLongBiFunction<Volumes, Integer> firstKept)
+      throws IOException {
     Path target = folder.toAbsolutePath().normalize();
     if (realPathOf(target).startsWith(dataDir.toRealPath())) {
       throw new IOException("that is in the data folder. Name a folder outside it");
     }
     try {
-      return upkeep.archive(target, Instant.now().minus(age), sizes.volumePages());
+      return upkeep.archive(target, Instant.now().minus(age), sizes.volumePages(), firstKept);
     } catch (IOException e) {
       throw new IOException(
           "cannot write to %s (%s). Nothing is lost: mend that, and archive again"

@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.ToLongBiFunction;
 import repmesh.node.store.Archive.Moved;
 import repmesh.node.store.Volumes.Volume;
 
@@ -64,10 +66,15 @@ final class Upkeep {
   /**
    * The last volume of a log stays: a restarting author must be told where its log ends. So does
    * one with a gap, since all the pages of an archived volume count as held.
+   *
+   * @param firstKept gives the number of the volume from which on a reporter's log stays
    */
-  Moved archive(Path folder, Instant before, int volumePages) throws IOException {
+  Moved archive(
+      Path folder, Instant before, int volumePages, ToLongBiFunction<Volumes, Integer> firstKept)
+      throws IOException {
     var archive = new Volumes(Store.make(folder, store.mark(), store.drive()), volumePages);
     var moved = Moved.NOTHING;
+    var keptFrom = new TreeMap<Integer, Long>();
     for (Volume volume = START; (volume = volumes.after(volume)) != null; ) {
       turn.lock();
       try {
@@ -76,7 +83,9 @@ final class Upkeep {
         if (volume.number() < volumes.volumeOf(reporter, volumes.highest(reporter)).number()
             && Files.exists(path)
             && Files.getLastModifiedTime(path).toInstant().isBefore(before)
-            && volumes.isWhole(volume)) {
+            && volumes.isWhole(volume)
+            && volume.number()
+                < keptFrom.computeIfAbsent(reporter, it -> firstKept.applyAsLong(volumes, it))) {
           Moved copied = Archive.copy(volume, volumes, archive);
           if (copied.pages() == volumePages || volumes.isArchived(volume)) {
             volumes.retire(volume);

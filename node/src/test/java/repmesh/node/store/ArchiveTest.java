@@ -22,7 +22,7 @@ class ArchiveTest {
   @Test
   void archivedPagesLeaveTheVaultAreNotMissingAndCanBeReadBack() throws IOException {
     try (var small = withOldPages(30)) {
-      assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(24);
+      assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(24);
       for (int run = 0; run < 2; run++, small.restart()) {
         assertThat(small.disk.vault().get(1, 24)).isNull();
         assertThat(small.disk.vault().ceiling(1, 1)).isEqualTo(25);
@@ -43,8 +43,8 @@ class ArchiveTest {
   @Test
   void youngVolumesAndTheEndOfALogStay() throws IOException {
     try (var small = withOldPages(16)) {
-      assertThat(small.disk.archive(archive, Duration.ofDays(100_000)).pages()).isZero();
-      assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(8);
+      assertThat(small.archiveByAge(archive, Duration.ofDays(100_000)).pages()).isZero();
+      assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(8);
       assertThat(small.disk.vault().highest(1)).isEqualTo(16);
     }
   }
@@ -53,11 +53,11 @@ class ArchiveTest {
   void anArchiveThatFailsTakesNothingAway() throws IOException {
     try (var small = withOldPages(30)) {
       drive.syncsFail = true;
-      assertThatThrownBy(() -> small.disk.archive(archive, DAY))
+      assertThatThrownBy(() -> small.archiveByAge(archive, DAY))
           .hasMessageContaining("cannot write to " + archive);
       drive.syncsFail = false;
       assertThat(small.disk.vault().get(1, 1)).isEqualTo(page(1));
-      assertThat(small.disk.archive(archive, DAY).pages()).isEqualTo(24);
+      assertThat(small.archiveByAge(archive, DAY).pages()).isEqualTo(24);
     }
   }
 
@@ -65,7 +65,7 @@ class ArchiveTest {
   void theDataFolderIsNoArchiveEvenThroughALink() throws IOException {
     try (var small = withOldPages(30)) {
       Path link = Files.createSymbolicLink(archive.resolve("link"), folder);
-      assertThatThrownBy(() -> small.disk.archive(link, DAY))
+      assertThatThrownBy(() -> small.archiveByAge(link, DAY))
           .hasMessageContaining("in the data folder");
     }
   }
