@@ -36,7 +36,7 @@ import repmesh.core.wire.Message.Tail;
  * idle        entries, news or a heartbeat due    drafting
  * drafting    a majority holds the draft          sealing
  * sealing     the seal is in its {@link LastSeal}   idle, and the seal goes out
- * drafting    it confirms, and we are not fresh   drafting, with an empty page in its place
+ * drafting    it confirms, and we are not fresh   drafting, with its verdicts alone in its place
  * idle, drafting   shown a later page or claim of ours   recovering
  * </pre>
  *
@@ -358,8 +358,15 @@ public final class Author {
     }
     outbox.removeIf(this::refuseUnlessFresh);
     if (drafting != null && !isSealing && drafting.confirms() && !drafting.posts().isEmpty()) {
-      abandonDraft("this node lost touch with the mesh");
-      draftNext(new Outbox());
+      List<Post> withdrawn = drafting.posts();
+      var verdicts = new Outbox();
+      withdrawn.stream().filter(it -> !it.confirms() && !it.isAnswered()).forEach(verdicts::add);
+      drafting = null;
+      // Both drafts are of one page, and only one can be sealed, so no verdict is logged twice.
+      draftNext(verdicts);
+      var unknown = new Outcome.NotDurable("this node lost touch with the mesh");
+      withdrawn.stream().filter(Post::confirms).forEach(post -> post.answer(unknown));
+      verdicts.refuseAll(unknown);
     }
   }
 

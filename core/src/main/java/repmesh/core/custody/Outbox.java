@@ -23,6 +23,13 @@ final class Outbox {
     return posts.stream().anyMatch(post -> key.equals(post.key()));
   }
 
+  void refuseAll(Outcome outcome) {
+    removeIf(post -> {
+      post.answer(outcome);
+      return true;
+    });
+  }
+
   /** Removes the requests for which {@code taken} says so, asking in order of arrival. */
   void removeIf(Predicate<Post> taken) {
     var left = new ArrayList<Post>();

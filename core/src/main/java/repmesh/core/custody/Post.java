@@ -64,6 +64,10 @@ final class Post {
     if (uptimeMillis >= deadlineMillis) {
       answer(new Outcome.NotDurable(reason));
     }
+    return isAnswered();
+  }
+
+  boolean isAnswered() {
     return done == null;
   }
 

@@ -6,11 +6,13 @@ import static repmesh.lab.sim.RunningMesh.isFresh;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.core.MeshNode;
 import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -85,6 +87,58 @@ class StaleConfirmationTest {
 
     assertThat(outcomes)
         .hasExactlyElementsOfTypes(Outcome.OverAllowance.class, Outcome.NotDurable.class);
+  }
+
+  /** Six of eleven can write, but are too few to say fresh. Slow links keep a draft open. */
+  @Test
+  void aVerdictThatSharedADraftWithAConfirmationIsLoggedOnceAsTheNodeTurnsStale() {
+    var confirmations = new ArrayList<Outcome>();
+    for (int slowerMillis = 200; slowerMillis <= 350; slowerMillis += 50) {
+      confirmations.addAll(logsEachVerdictOnceUntilStale(slowerMillis));
+    }
+
+    assertThat(confirmations)
+        .contains(new Outcome.NotDurable("this node lost touch with the mesh"));
+  }
+
+  /** Returns the answers to the confirmations that were posted beside them. */
+  private static List<Outcome> logsEachVerdictOnceUntilStale(int slowerMillis) {
+    var eleven = RunningMesh.of(11);
+    Machine writer = eleven.machine(0);
+    eleven.runFor(5_000);
+    eleven.machines(6, 11).forEach(Machine::kill);
+    eleven.world().network().setSlower(slowerMillis);
+    var verdicts = new TreeMap<Integer, Outcome>();
+    var confirmations = new ArrayList<Outcome>();
+    int posted = 0;
+    for (; posted < 300 && isFresh(writer); posted++) {
+      int index = posted;
+      String key = index % 2 == 0 ? "key-" + index : null;
+      writer.call(node -> node.post(List.of(verdict(index)), key, it -> verdicts.put(index, it)));
+      writer.call(node -> node.post(List.of(BENIGN), null, confirmations::add));
+      eleven.runFor(100);
+    }
+    eleven.runFor(6_000);
+
+    assertThat(verdicts.values()).hasSize(posted).hasOnlyElementsOfType(Outcome.Acknowledged.class);
+    var readings = new ArrayList<Reading>();
+    writer.call(node -> node.read(0, 1, 1_000, true, readings::add));
+    eleven.runFor(1_000);
+    List<Entry> log = ((Reading.Entries) readings.getFirst()).entries();
+    assertThat(log)
+        .hasSize(
+            posted
+                + (int)
+                    confirmations.stream().filter(Outcome.Acknowledged.class::isInstance).count());
+    verdicts.forEach((index, outcome) -> {
+      long seq = log.indexOf(verdict(index)) + 1L;
+      assertThat(outcome).isEqualTo(new Outcome.Acknowledged(seq, seq));
+    });
+    return confirmations;
+  }
+
+  private static Entry verdict(int index) {
+    return new Entry(Kind.ATTACK, Prefix.v4((10 << 24) + index, 32), Category.SCAN, 50);
   }
 
   /** Cuts just after a heartbeat, so that the next draft is the confirmation's. */
