@@ -119,6 +119,8 @@ Attempts to break the fixes, and reviews of changed tests: [A review of the fixe
 - [T5, A4: fresh while a block was 12 s late](bug-t5-fresh-while-a-block-waits.md)
 - [T6, L13: a hold ends early after a long outage. Open](bug-t6-hold-ends-early.md)
 - [V2, V3: healthy nodes turn stale for some seconds. Open](bug-v2-healthy-nodes-turn-stale.md)
+- [V6: a verdict got 503 at a node that could write](bug-v6-verdict-withdrawn-with-a-confirmation.md)
+- [V7: a retry was logged twice after archiving and a restart](bug-v7-archived-keys.md)
 - [W1: a withdrawn lift uncovered a block that liars had made up](bug-w1-block-under-a-lift.md)
 - [W2: seats with 8% of all credibility kept every restarted node from tallying](bug-w2-heads-by-the-head.md)
 - [W3: liars make a lone block last, by having a second node take it. Open](bug-w3-copied-lone-block.md)
