@@ -12,4 +12,4 @@ and the read-back by the pages' stamps. They differ after an outage, and with a 
 **Cost.** Archiving first reads the last hour of each log that has something to move. That hour stays for good in the log of a node that has left.
 
 **What is left.** The scenario `archiving` lasts minutes, so it now archives nothing: it plays this bug, but no longer C2, C7 or C8 on real processes.
-For those its logs would have to go on for an hour. `RewrittenHistoryTest` and `OldPagesTest` play archives in the simulator. What an earlier version has archived stays archived.
+`archiving-after-an-hour` keeps the old demand that pages move. It takes 70 minutes, and has not been run. `RewrittenHistoryTest` and `OldPagesTest` play archives in the simulator. What an earlier version has archived stays archived.

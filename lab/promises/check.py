@@ -149,7 +149,8 @@ def main():
         results = [report(folder) for folder in rest]
     else:
         if verb == "directed":
-            options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is directed.Directed]
+            options.words = [name for name, (script, _) in reversed(SCENARIOS.items()) if getattr(script, "stage", Play) is directed.Directed
+                             and not getattr(script, "is_long", False)]
         if unknown := set(options.words) - set(SCENARIOS):
             parser.error(f"no such scenario: {', '.join(unknown)}")
         plans = [plan_of(name, preset, options) for name, preset in [(name, {}) for name in options.words] or SUITE]

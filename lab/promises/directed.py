@@ -353,7 +353,7 @@ async def forkers(m):
 
 
 @directed(nodes=6, sites=3, liars=0, captives=1, story_every=5, rate=5)
-async def archiving(m):
+async def archiving(m, after_seconds=0):
     """Two logs fill a volume, and all try to archive it too early. One author restarts, and a disk is wiped. The other is captured, and rewrites its past."""
     authors = [m.nodes[0], *m.captives]
 
@@ -362,6 +362,7 @@ async def archiving(m):
             await node.api.post([verdict(m.record.unique(), hundredths=1)])
 
     await gather(*map(write, authors))
+    await sleep(after_seconds)
     await lasting(m.down(m.nodes, how=signal.SIGTERM), 0)  # pages leave the journal only when its file is closed
     await m.must_write(m.nodes)
     await sleep(5)
@@ -369,6 +370,7 @@ async def archiving(m):
         m.read_through_archive(node, authors)
     moved = await gather(*map(m.archive, m.nodes))
     m.say("archived pages", moved)  # none, unless a log has written for an hour since it filled a volume
+    m.require(all(moved) or not after_seconds, f"the pages that were archived are {moved}")
     await lasting(m.down(authors[:1]), 0)
     await m.must_write(authors[:1])
     await m.capture(m.captives)
@@ -377,6 +379,15 @@ async def archiving(m):
     await m.read_everywhere(authors[1], 1, 50)
     await gather(*map(m.archive, m.honest()))
     await m.lose_disk(m.nodes[-1], "wipe")
+
+
+@directed(nodes=6, sites=3, liars=0, captives=1, story_every=5, rate=5)
+async def archiving_after_an_hour(m):
+    """The same once the volumes are old enough to leave, which they must. It takes 70 minutes, so it runs only when it is named."""
+    await archiving(m, 3_700)
+
+
+archiving_after_an_hour.is_long = True
 
 
 @directed(nodes=7, sites=3, preloaded=True)
