@@ -19,7 +19,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
-Attempts to break the fixes, and reviews of changed tests: [A review of the fixes to held-back verdicts](review-held-back.md), [Review of the fixes to promise 1](review-logs.md), [notices, the lane and catching up](review-steering.md), [the time, the API and links, sensors, enforcers and the package](review-time-and-edges.md).
+Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md).
 
 - [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)
 - [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
@@ -72,6 +72,7 @@ Attempts to break the fixes, and reviews of changed tests: [A review of the fixe
 - [L8: late after a stall, or after a start with little CPU](bug-l8-late-after-a-stall-or-a-start.md)
 - [L9: a block waits for a dead seat's bucket of excerpts](bug-l9-empty-buckets.md)
 - [L11: nodes that stay apart](bug-l11-nodes-that-stay-apart.md)
+- [L11-restarts: late notices split a mesh whose nodes have restarted. Open](bug-l11-restarts.md)
 - [L12: blocks that too few nodes hold. Open](bug-l12-blocks-that-few-hold.md)
 - [L16: a node that was cut off with three liars took their word](bug-l16-steered-in-a-minority.md)
 - [L17: lies that cost nothing, and bait that sinks honest seats](bug-l17-lies-that-cost-nothing.md)
