@@ -15,10 +15,10 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
     return switch (message) {
       case Message.AskTail(var claim) -> "AskTail " + claim.incarnation();
       case Message.Tail(var asked, _, var claim, var sealed, var draft) ->
-          "Tail asked=%d claim=%d sealed=%s draft=%s"
+          "Tail asked=%d claim=%s sealed=%s draft=%s"
               .formatted(
                   asked,
-                  claim.incarnation(),
+                  claim == null ? "none" : claim.incarnation(),
                   sealed == null ? "none" : place(sealed.header()),
                   draft == null ? "none" : place(draft));
       case Message.Hold(var draft) -> "Hold " + place(draft);
