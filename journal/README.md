@@ -19,6 +19,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 ## Bugs
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
+[What the fixes cost](cost-of-the-fixes.md) is summed up apart.
 Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md).
 
 - [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)

@@ -1,0 +1,33 @@
+# What the fixes cost
+
+Each [bug's page](README.md#bugs) has its own cost. This is the sum so far.
+
+## Time and resources
+
+`./repmesh bench rig --nodes 3000 --warmup 60 --seconds 100`, three runs each in turn, on 32 cores that ran nothing else. Every run kept every promise.
+`30a01825` lacks the last fixes (H1 to H5, W1 to W5, V6, V7, L9, L11, L16, L17).
+
+| commit | p99, ms | cores | MiB | Mbit/s in |
+|---|---|---|---|---|
+| `237feff` | 663; 656; 711 | 0.78; 0.82; 0.89 | 391; 388; 397 | 13.6; 13.5; 13.5 |
+| `30a01825` | **962; 890; 1,208** | 0.87; 0.75; 0.93 | 399; 403; 405 | 14.2; 14.6; 14.2 |
+
+The host was busy during the third pair. The cause of the 300 ms was not traced, and the rig's own view was also later, by 30 to 65 ms at p99. The runs are too short to show
+steady memory. `bench burst --nodes 100` was not run.
+
+## Availability
+
+| since | a user now meets |
+|---|---|
+| D9 | With 40 to 50% of the seats away, the rest say `stale` and take no confirmations. They still block |
+| K3 | A mesh of 3 acknowledges nothing, and makes no new pooled block, while one node is away |
+| K1 | A key that has lost the record beside it writes nothing until it is replaced, or an operator vouches for its disk |
+| T1, T2, T5 | Above 300 seats, healthy nodes are `stale` for seconds while a lift or a dead seat's verdicts wait |
+| C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |
+| S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
+| O1 | A guest needs a new key for its seat |
+
+## Formats
+
+The protocol is `repmesh/14`, which does not talk to 13, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
+A folder beside the key must be writable. The group `repmesh` can no longer read the config.
