@@ -47,9 +47,10 @@ public record Throttle(int atSeconds, int seconds, double cores) {
   /** Returns once the node has recovered, or has had its time. */
   Outcome apply(Member node, RunClock clock, Terms terms) {
     long fromMillis = clock.millis();
-    long cpuBeforeMillis = Meter.cpuMillis(node.pid());
     long cpuMillis;
     try (var _ = new CpuLimit(node.pid(), cores)) {
+      // Not before: the first limit takes a while to set up, and the node runs freely meanwhile.
+      long cpuBeforeMillis = Meter.cpuMillis(node.pid());
       clock.sleep(seconds * 1000L);
       cpuMillis = Meter.cpuMillis(node.pid()) - cpuBeforeMillis;
     }

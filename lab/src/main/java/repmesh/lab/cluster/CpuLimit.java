@@ -45,7 +45,9 @@ public final class CpuLimit implements AutoCloseable {
       throw new ClusterException("cannot throttle process " + pid + ", which is not running");
     }
     clock = result.get(JAVA_INT, 0);
-    thread = Thread.ofPlatform().daemon().name("cpu-limit").start(this::enforce);
+    // What the process uses while the thread starts is an overrun like any other.
+    long usedBeforeNanos = usedNanos();
+    thread = Thread.ofPlatform().daemon().name("cpu-limit").start(() -> enforce(usedBeforeNanos));
   }
 
   @Override
@@ -59,8 +61,8 @@ public final class CpuLimit implements AutoCloseable {
   }
 
   /** Ends with the process too, so that no other that is given its pid gets a signal. */
-  private void enforce() {
-    long allowedNanos = usedNanos();
+  private void enforce(long usedBeforeNanos) {
+    long allowedNanos = usedBeforeNanos;
     boolean stopped = false;
     long nextPeriodNanos = System.nanoTime();
     for (long usedNanos = allowedNanos; usedNanos >= 0; usedNanos = usedNanos()) {
