@@ -20,6 +20,9 @@ public record Throttle(int atSeconds, int seconds, double cores) {
   /** How long after the trace the node may still take to recover. */
   private static final long GRACE_MILLIS = 30_000;
 
+  /** A limit is enforced in steps, so a node may always be ahead by the share of so much time. */
+  private static final long SLACK_MILLIS = 500;
+
   public Throttle {
     if (seconds <= 0 || !(cores > 0)) {
       throw new IllegalArgumentException("--throttle-for and --throttle-to must be above 0");
@@ -48,11 +51,18 @@ public record Throttle(int atSeconds, int seconds, double cores) {
   Outcome apply(Member node, RunClock clock, Terms terms) {
     long fromMillis = clock.millis();
     long cpuMillis;
+    long heldMillis = seconds * 1000L;
     try (var _ = new CpuLimit(node.pid(), cores)) {
       // Not before: the first limit takes a while to set up, and the node runs freely meanwhile.
       long cpuBeforeMillis = Meter.cpuMillis(node.pid());
-      clock.sleep(seconds * 1000L);
+      clock.sleep(heldMillis);
       cpuMillis = Meter.cpuMillis(node.pid()) - cpuBeforeMillis;
+      // An overrun comes off later periods. One at the very end needs some more of them.
+      while (cpuMillis > cores * (heldMillis + SLACK_MILLIS) && heldMillis < seconds * 2000L) {
+        clock.sleep(SLACK_MILLIS);
+        heldMillis += SLACK_MILLIS;
+        cpuMillis = Meter.cpuMillis(node.pid()) - cpuBeforeMillis;
+      }
     }
     long untilMillis = clock.millis();
     var api = new Api(node);
@@ -61,7 +71,7 @@ public record Throttle(int atSeconds, int seconds, double cores) {
     return new Outcome(
         fromMillis,
         untilMillis,
-        cpuMillis / (seconds * 1000.0),
+        (double) cpuMillis / heldMillis,
         recovered ? (clock.millis() - untilMillis) / 1000.0 : Double.POSITIVE_INFINITY);
   }
 
