@@ -131,6 +131,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [X1: a stale node called its evidence whole](bug-x1-stale-but-not-partial.md)
 - [X2: a node that was late to see that nobody writes lost the excerpts of the dead](bug-x2-early-excerpts.md)
 - [X3: the rig's throttle let its node overrun](bug-x3-throttle-overrun.md)
+- [X4: three scaled seeds fail. Open](bug-x4-scaled-seeds.md)
 - [Y1: an acknowledged quorum expires untallied. Open](bug-y1-expired-untallied.md)
 - [Y2: after two outages in a row, connected nodes lack the blocks of the first. Open](bug-y2-too-few-holders.md)
 - [Y3: as a bridged cut ends, nodes are fresh a moment too soon. Open](bug-y3-fresh-as-a-bridge-ends.md)
