@@ -311,6 +311,9 @@ final class EvidenceLag {
       heads = null;
       isStuck = false;
     }
+    if (isPulling && !tallies) {
+      missingPages.recallStalls();
+    }
     if (isPulling && missingPages.pull()) {
       isPulling = false;
       // More pages have piled up during a long pull.

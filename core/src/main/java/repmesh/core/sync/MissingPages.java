@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -27,7 +28,8 @@ import repmesh.core.wire.Wire;
  * <p>An honest log can be had whole from its witnesses. A liar's may have a gap at every node that
  * claims it, or come page by page for ever. So a catch-up has one budget of time for waiting on as
  * few logs as can be liars', whichever logs they are and however many polls it takes. Then it goes
- * on without them, and the blocks that rest on them come by the decision lane.
+ * on without them, and the blocks that rest on them come by the decision lane. A log that the node
+ * had already pulled in vain for that long, while it tallied, is not waited for a second time.
  */
 final class MissingPages {
   /** With no progress for this long, those who claimed the pages may have gone. */
@@ -50,6 +52,9 @@ final class MissingPages {
 
   private record Head(int peer, long number) {}
 
+  /** For how long a log has been pulled in vain, from the page that is here. */
+  private record Stall(long reached, long millis) {}
+
   private final Self self;
   private final Gossip gossip;
   private final Scales scales;
@@ -59,6 +64,8 @@ final class MissingPages {
 
   /** For each log that was given up, the page that an honest node has. */
   private final Int2LongMap unreached = new Int2LongOpenHashMap();
+
+  private final Int2ObjectMap<Stall> stalls = new Int2ObjectOpenHashMap<>();
 
   private long beyondLiars;
   private long missing;
@@ -91,6 +98,7 @@ final class MissingPages {
   void expect(Int2ObjectMap<byte[]> answers, int liarsAtMost) {
     var byLog = new Int2ObjectLinkedOpenHashMap<List<Head>>();
     answers.forEach((peer, answer) -> note(peer, answer, byLog));
+    noteStalls();
     targets.clear();
     beyondLiars = scales.seats().beyondLiarsAmong(liarsAtMost);
     byLog.forEach((log, heads) -> {
@@ -173,6 +181,30 @@ final class MissingPages {
     var logs = new BitSet();
     unreached.keySet().forEach((int log) -> logs.set(log));
     return logs;
+  }
+
+  /** For a catch-up. If only such logs are left, the wait for a first page of them is over. */
+  void recallStalls() {
+    if (!targets.isEmpty()
+        && targets.keySet().intStream().allMatch(log -> stalledMillis(log) > MOST_IDLE_MILLIS)) {
+      idleMillis = MOST_IDLE_MILLIS;
+    }
+  }
+
+  /** The time between two polls may have passed in a cut, so it takes several to give a log up. */
+  private void noteStalls() {
+    long vainMillis = Math.min(waitedSincePollMillis, MOST_IDLE_MILLIS / 2);
+    for (int log : targets.keySet()) {
+      long reached = gossip.logs().reached(log);
+      Stall before = stalls.get(log);
+      boolean stands = before != null && before.reached() == reached;
+      stalls.put(log, new Stall(reached, stands ? before.millis() + vainMillis : 0));
+    }
+  }
+
+  private long stalledMillis(int log) {
+    Stall stall = stalls.get(log);
+    return stall != null && stall.reached() == gossip.logs().reached(log) ? stall.millis() : 0;
   }
 
   /** A catch-up has ended, or has yet to begin. Nothing that a liar does may lead here. */

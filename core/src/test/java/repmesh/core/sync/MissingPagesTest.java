@@ -79,6 +79,35 @@ class MissingPagesTest {
     assertThat(missing.pull()).isFalse();
   }
 
+  @Test
+  void aLogThatWasPulledInVainOverManyPollsIsNotWaitedForAgain() {
+    assertThat(catchUpMillisAfter(5, 4_000)).isLessThan(2_000);
+  }
+
+  @Test
+  void oneLongGapBetweenPollsMayHaveBeenACut() {
+    assertThat(catchUpMillisAfter(3, 7_000)).isGreaterThanOrEqualTo(8_000);
+  }
+
+  private long catchUpMillisAfter(int polls, long gapMillis) {
+    var missing = new MissingPages(node.self, node.gossip, scales());
+    for (int poll = 0; poll < polls; poll++) {
+      missing.renewBudget();
+      missing.expect(claims(5, 1), 1);
+      for (long end = node.uptimeMillis + gapMillis; node.uptimeMillis < end; ) {
+        missing.pull();
+        node.uptimeMillis += 50;
+      }
+    }
+    long startMillis = node.uptimeMillis;
+    missing.renewBudget();
+    missing.expect(claims(5, 1), 1);
+    for (missing.recallStalls(); !missing.pull(); missing.recallStalls()) {
+      node.uptimeMillis += 50;
+    }
+    return node.uptimeMillis - startMillis;
+  }
+
   private Scales scales() {
     Roster roster = node.self.roster();
     int[] weights = new int[roster.rows().size()];
