@@ -26,4 +26,4 @@ By someone who wrote none of them. All of it ran in the simulator or was read; n
 | A power cut between the record and the vault, or in an upgrade; a full disk (read) | Held. A majority has the draft by then, the disk is marked after the record, and a failed write is repeated |
 | Padded or foreign pages in a poll (read) | Held. A page is checked against its header as it is decoded |
 
-Suspected from reading: the list of kept pages can be longer than a sector and is overwritten in place, so a power cut can spoil it. A keeper then makes it again from its vault, unless that is lost too, but an author forgets its keepers.
+From reading: a power cut could [spoil the list of kept pages](bug-torn-list-of-kept-pages.md), fixed.

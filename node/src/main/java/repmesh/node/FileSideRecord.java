@@ -84,7 +84,7 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   private boolean tryWrite(byte[] next) {
     writingSinceNanos = System.nanoTime();
     try {
-      SideFile.write(channel, next);
+      file.save(channel, next);
       error = null;
     } catch (IOException e) {
       error = "cannot write " + file + ": " + e.getMessage();

@@ -58,8 +58,27 @@ class FileSideRecordTest {
     }
   }
 
+  /** A power loss can keep any of a write's sectors, so none of them may be the old list's. */
+  @Test
+  void theListOfKeptPagesIsNeverOverwrittenInPlace() throws IOException {
+    var kept = SideFile.ofKeptPages(folder.resolve("node.key"), key.key());
+    save(kept, new byte[2_000]);
+    Path file = Path.of(kept.toString());
+    Path oldSectors = Files.createLink(folder.resolve("old"), file);
+    byte[] before = Files.readAllBytes(file);
+
+    save(kept, new byte[3_000]);
+
+    assertThat(oldSectors).hasBinaryContent(before);
+    assertThat(kept.read()).hasSize(3_000);
+  }
+
   private void save(byte[] value) {
-    try (var store = new FileSideRecord(sealFile(), Runnable::run)) {
+    save(sealFile(), value);
+  }
+
+  private static void save(SideFile file, byte[] value) {
+    try (var store = new FileSideRecord(file, Runnable::run)) {
       var durable = new CompletableFuture<Boolean>();
       store.save(value, () -> durable.complete(true));
       durable.orTimeout(60, SECONDS).join();

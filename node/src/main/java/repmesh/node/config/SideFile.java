@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 
 /**
- * A file beside a key. It is overwritten in place, which for a last seal is one sector. It never
- * holds an earlier value to fall back on, since damage must read as no record at all.
+ * A file beside a key. A last seal is one sector, and is overwritten in place. A power loss could
+ * tear a longer value, so that goes into a new file. Neither holds an earlier value to fall back
+ * on, since damage must read as no record at all.
  */
 public final class SideFile {
   private static final int SECTOR_BYTES = 512;
@@ -27,19 +28,21 @@ public final class SideFile {
 
   private final Path folder;
   private final Path file;
+  private final boolean isOneSector;
 
   /** In a folder of its own, so that the node need not be able to replace its key or its config. */
-  private SideFile(Path keyFile, String name) {
+  private SideFile(Path keyFile, String name, boolean isOneSector) {
+    this.isOneSector = isOneSector;
     this.folder = keyFile.toAbsolutePath().resolveSibling("last-seal");
     this.file = folder.resolve(name);
   }
 
   public static SideFile ofLastSeal(Path keyFile, Key id) {
-    return new SideFile(keyFile, id.toString());
+    return new SideFile(keyFile, id.toString(), true);
   }
 
   public static SideFile ofKeptPages(Path keyFile, Key id) {
-    return new SideFile(keyFile, id + ".kept");
+    return new SideFile(keyFile, id + ".kept", false);
   }
 
   /** Null if it is missing or damaged. */
@@ -63,7 +66,7 @@ public final class SideFile {
 
   /** Throws unless this user could write it. Changes nothing. */
   public void requireWritable() {
-    if (!Files.isWritable(file)
+    if (!(isOneSector && Files.isWritable(file))
         && !Files.isWritable(Files.exists(folder) ? folder : folder.resolveSibling("."))) {
       throw new ConfigException(
           "cannot keep the last seal beside the key; run: install -d -o %s %s"
@@ -86,8 +89,16 @@ public final class SideFile {
     }
   }
 
-  /** Returns once the value would outlive a power loss. */
-  public static void write(FileChannel channel, byte[] value) throws IOException {
+  /** Returns once the value would outlive a power loss. The channel is from {@link #open}. */
+  public void save(FileChannel channel, byte[] value) throws IOException {
+    if (isOneSector) {
+      write(channel, value);
+    } else {
+      replace(value);
+    }
+  }
+
+  private static void write(FileChannel channel, byte[] value) throws IOException {
     ByteBuffer bytes = ByteBuffer.allocate(sizeFor(value.length)).putInt(LENGTH_AT, value.length);
     bytes.put(VALUE_AT, value).putInt(0, checksum(bytes, bytes.limit()));
     while (bytes.hasRemaining()) {
