@@ -17,7 +17,17 @@ begun, and `/v1/logs` also takes a number.
 **Cost.** A guest needs a new key, and so a new id, for its seat. A liar that learns an applicant's key before the
 roster is published can invite it. The refusal names that liar, and the applicant needs another key. No format changed.
 
-**What is left.** A guest that an older version seated already has two logs. Its id names the seat's, and the other is
-read by its number. Above 16 seats a row's witnesses need not hold the guest's log. There a roster that was forced past
-the refusal, together with a key that is captured or has lost all record of its log, can still begin a second log. The
-first is then read by its number. A node that has just lost its disk knows no guests, and so takes such a roster without being forced. `StuckOrTwiceTest` has that as a known bug.
+## Above 16 seats
+
+A row's witnesses need not hold the guest's log, and its news expires. So a key that had a seat forced on it, and denied its last seal, began a second log at 40 seats.
+
+Before a node holds or stores page 1 of a key that has another number, it now asks every seat for that log (`OtherLogs`). One sealed page settles it, and stays on the disk.
+It goes on once all have denied it, or after three rounds as many as a start waits for. `StuckOrTwiceTest.aGuestsKeyThatIsGivenASeat...` and the tests after it show that, and that an invitation alone stops no seat.
+
+It costs nothing unless a key has two numbers. Then each holder of its first page dials every seat once, and that page waits for up to 3 s, or longer while many seats are silent. No format changed.
+
+**What is left.** A guest that an older version seated already has two logs. Its id names the seat's, and the other is read by its number.
+
+So it is if the seated key is stolen, and a liar offers the thief's pages to repair (`norDoesAnyoneFetchItFromALiar`, expected to fail). A node that has lost its disk cannot tell that from a thief of a seat's key
+who has it invited, and seals a guest's log with old stamps: it sees the same papers and two logs. Refusing the row's pages, or reads by id, would let any such thief hide a seat's acknowledged entries, with no
+mistake by an operator. So that was not built. Not tried: take an invitation of a key that has a row only from more seats than can be liars.

@@ -59,6 +59,7 @@ public final class Witness {
   private final Consumer<Page> onSealed;
   private final IntPredicate counts;
   private final Intake intake;
+  private final OtherLogs otherLogs;
   private boolean knowsOfForks = true;
   private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
 
@@ -107,6 +108,7 @@ public final class Witness {
     this.forkCheck = forkCheck;
     this.onSealed = onSealed;
     this.intake = Intake.ofNewPages(self, vault);
+    this.otherLogs = new OtherLogs(self, vault, fetcher, recent::hasAny);
   }
 
   /** A blank disk has lost the proofs of forks. Until they are back, any author may be barred. */
@@ -166,7 +168,7 @@ public final class Witness {
             || isOfALaterLife(held, draft.incarnation());
     if (draft.header().reporter() != author
         || isBarred(author)
-        || (number == 1 && self.directory().hasAnotherLog(author, recent::hasAny))
+        || (number == 1 && !otherLogs.mayBegin(author))
         || (!fenced && isOlder(draft, held))
         || !draft.page().isWellFormed()) {
       return;
@@ -325,6 +327,7 @@ public final class Witness {
     if (held == null
         && (mustWait
             || isBarred(header.reporter())
+            || (header.number() == 1 && !otherLogs.mayBegin(header.reporter()))
             || !mayFillItsPlace(header)
             || !intake.admits(page))) {
       return;
