@@ -24,6 +24,23 @@ holders, a change of roster, a holder's lost disk, and a wrong `recover`.
 The folder must be writable, or the node does not start. A seat needs a new key if every holder of its last page is gone, or if record and
 data are lost together. A key that was not made in place by `key new` needs `repmesh recover` once. The wire is unchanged, and the data folder has one more value.
 
-**Left.** A machine that is put back whole, while nobody in reach knows any later page of its log. No fix exists: the machine holds the same bytes
-and hears the same answers as after a restart in which those others are dead, and it must write then. A false word of an operator about a key that has also lost its
-record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone. `LastSealTest` has the first as a known bug.
+**Left.** A machine that is put back whole, while nobody in reach knows any later page of its log. `LastSealTest` has it as a known bug.
+A false word of an operator about a key that has also lost its record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone.
+
+## Why no rule closes that
+
+It cannot be closed while a restarted node writes with even one seat silent. This assumes only that all of a machine's memory can be put back, so no counter in hardware, and that a log's entries are numbered without gaps.
+
+Take any rule, and a run in which author A has logged k entries by time t.
+
+1. At t all machines stop. The seats S stay dead. The others start at T, and A acknowledges a request, as entry k + 1.
+2. The mesh runs on after t, and A acknowledges another request as entry k + 1. Then S is cut off, and the other machines are put back to t and start at T.
+
+From T on, the running machines have the same bytes, clocks and messages in both. So A gives out k + 1 twice in the second, or nothing in the first.
+The only safe rule thus waits for every seat, or for a person, after every start. One dead sensor or one silent liar would then end the log of each node that restarts, and in time all blocking.
+
+Fewer machines need be put back where fewer took part in the second run. If A goes on with b seats of n, and writes after a start with a, counting itself in both, then a + b - n - 1 others are sure to be in both groups.
+A fork needs each of those to lie, to be put back or to lose its disk. Up to 32 seats the rule makes them one more than can be liars. Above that only witnesses take part, and those can all lie.
+
+In the test that one seat has lost its disk. It could know that, and decline to answer. But then a restart, one wiped seat and one silent liar would stop a log of a mesh of 6 for good, and a holder that is put back
+would still not know. That was not built. `LastSealTest.forTheSameMachineMustWriteIfItOnlyRestarted` is the first run.

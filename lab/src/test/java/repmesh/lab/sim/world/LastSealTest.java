@@ -62,6 +62,19 @@ class LastSealTest {
     assertThat(mesh.post(author, NEVER_SAID, null)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
+  /** The same faults elsewhere, but the author stopped at the moment of that copy. */
+  @Test
+  void forTheSameMachineMustWriteIfItOnlyRestarted() {
+    author.losePower();
+    mesh.world().machine(2).kill();
+    Logbooks.wipe(mesh.world().machine(1));
+    mesh.runFor(5_000);
+    author.start();
+    mesh.runFor(12_000);
+
+    mesh.acknowledges(author, 1);
+  }
+
   @Test
   void aFalseWordOfAnOperatorForksNothingWhileTheRecordIsThere() {
     Runnable restore = author.disk().backUp();
