@@ -14,4 +14,21 @@ So `BranchCheck` fetches those too, and the search looks at the first unbroken r
 
 **Cost.** One header in memory for each log that is stored, and up to two reads for a page that comes out of order. Nodes of `repmesh/13` would refuse the new proofs.
 
-**What is left.** A seat that does not hold a page still takes one from its author, as a keeper must. A local read there shows it (`ForgedPagesTest.aLocalReadAtASeatThatLackedThePageGivesNoForgery`, expected to fail). Other reads [do not count it](bug-c3-read-believed-the-author.md).
+## Local reads (C1-local, K2-unproved, K2-keepers)
+
+A seat that does not hold a page takes one from its author, as a keeper must, and a wiped node takes it from whoever answers first. A read with `local=true` gave that page, forged or not.
+
+**Fix.** A node notes how far it has each log on more than another's word (`CheckedPages`): an unbroken run from the log's start that leads to news which has stood for 2 s, or whose end more seats name
+than can be liars. While it reaches most seats, the page that extends such a run counts at once, so a witness shows an entry by the time of the 200. Every other page is put to the holders before a local
+read gives it, by [the rule for any read](bug-c3-read-believed-the-author.md), and is no vote there. Once a log has forked, even a checked page is withheld if the witnesses prove another.
+
+**Tests.** In `ForgedPagesTest`: `aLocalReadAtASeatThatLackedThePage...`, `norOfASeatWhoseForkNobodyHasProvedYet`, `aWitnessThatWasDown...` and the two after it; `aWitnessShowsWhatItHasWitnessed...` for what must still be shown.
+
+**Cost.** One record of about 30 bytes with each witnessed page, in the same sync. One more number in `Fetched` (`repmesh/15`). A local read of unchecked pages takes a poll, and is a 503 at a node that is cut off:
+so it is at keepers and stand-ins, beyond a gap that nobody can fill, and for the new pages of a witness that has started or been away, until 2 s after its evidence is whole.
+Above 80 seats that also holds for what a wiped witness fetches of a silent log. An upgraded disk counts as checked what had passed its `BranchCheck`.
+
+**What is left (C1-moment).** A witness misses a page in a cut of under 6 s, the key is stolen within that time, and the thief hands that witness another page in its place. A local read there gives it until the witnesses are in reach and prove
+the true one, which above 80 seats they never do (`norBeforeItIs`, expected to fail). The witness sees just what it sees when an honest author brings its next page, which it must show by the time of the 200.
+Only a poll for every local read could tell them apart, and then no node could show an acknowledged entry while it is cut off.
+From reading: a wiped witness also takes a thief's live news for the log if every node has forgotten the true news and no honest witness is left to prove the fork.

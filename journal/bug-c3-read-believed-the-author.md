@@ -4,10 +4,10 @@
 
 **Cause.** A read took the first answer with a good seal, and asked the author first. Its spot check came after the answer.
 
-**Fix.** A read asks the log's witnesses and the node's sample at once (`EntryPoll`). It asks every seat if the key has forked or is retired, or if those had nothing, and never asks a forker. A page is given if
+**Fix.** A read asks the log's witnesses and the node's sample at once (`EntryPoll`). It asks every seat if the key has forked or is retired, or if those have proved nothing, and never asks a forker. A page is given if
 
-- most witnesses show it, and more than can be liars; or
-- nobody shows another, and most witnesses show it or so many have answered that an honest holder is among them.
+- most witnesses have it and have [checked it](bug-c1-pages-beyond-the-end.md), and they are more than can be liars, or the reader is one of them; or
+- every seat was asked, nobody shows another, and it [leads to the pages](bug-p3-liars-say-archived.md) of those who have archived it. 70% must have answered, or over half if most witnesses show it.
 
 Other seats can object but have no vote, since the author can give its other branch to any of them. Where the reader's own disk has an unbroken run, only the last page is put to the others.
 
@@ -16,7 +16,21 @@ Other seats can object but have no vote, since the author can give its other bra
 **Cost.** Each 256 pages take a round trip to up to 128 seats and the witnesses. A reader that does not hold the log gets a copy from each holder. A seat that is down adds 0.3 to 1 s to a read
 that runs to the log's end, and above 80 seats to every read. A node that reaches too few reads other logs only with `local=true`.
 
+## Asking every seat (C3-sample)
+
+At first the sample was enough for the second case. Above 129 seats it can lack every honest keeper, and a read then gave the branch of a thief who had all the witnesses. They could also hide the end of a log whose news was forgotten.
+`ForgedPagesTest.aReadAsksEnoughSeatsToMeetAnHonestHolder` and `aReadWithNoNewsAsksEverySeatWhereTheLogEnds` show both. A larger sample would not do: to miss 14 keepers at odds of 1e-10 it must be 80% of the seats.
+
+So above 129 seats a read at a node that is no witness of the log opens a link to every seat, which closes after 30 s without use. At 3,000 seats dialling takes about 30 s of CPU (arithmetic; not run), so the first
+tries can be 503s. Read a large mesh's logs at one of their witnesses, which needs only the others. Above 45 seats, a node that is cut off with a minority can no longer read on the word of most witnesses alone.
+
 ## What is left
 
-- Where holders differ and no branch has enough witnesses, the read is a 503. Above 80 seats none ever has (`OldPagesTest.oneLyingWitnessCannot...`, expected to fail). A local read at an honest witness still gives the entries. One honest holder against 15 liars looks just like one liar against 15 honest holders, since the thief's pages carry whatever time it likes.
-- Above 129 seats the sample is not everyone. If the author and all the witnesses who answer lie, the sample has no honest keeper, and no fork is known yet, a read gives their branch (`ForgedPagesTest.aReadAsksEnoughSeatsToMeetAnHonestHolder`, with a small sample, expected to fail). Asking every seat each time would close that, for 3,000 links a read.
+Both are cases that a reader cannot tell from another.
+
+- **C3.** Where holders differ and no branch has enough witnesses, the read is a 503. Above 80 seats that is so at every node that is no witness (`OldPagesTest.norAtASeatThatIsNoWitness`, expected to fail). One honest holder against 15 liars looks just like one liar against 15 honest holders, since the thief's pages carry whatever time it likes.
+  An honest witness knows which it is, and now gives the entries (`oneLyingWitnessCannot...`).
+- **C3-silenced.** If every honest holder is down or cut off, but most seats are not, a read gives the branch that the thief and its friends show (`ForgedPagesTest.aReadGivesNoForgeryWhileEveryHonestHolderIsDown`, expected to fail). That takes over 32 seats.
+  It looks just like an honest log of which a few seats that hold nothing are silent. To refuse it, any two silent seats would have to stop all reads above 80 seats but those at a witness.
+
+No rule for readers mends these while a page has fewer honest holders than there can be liars ([L6](bug-l6-keepers-that-are-captured.md)). Not tried: every seat keeps the hash of every 4,096th page of all news, and repairs those too.

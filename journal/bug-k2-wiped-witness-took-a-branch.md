@@ -11,4 +11,6 @@ It then answers a local read of them with 503, does not count as a copy, and is 
 
 **Cost.** Above 80 seats a contested log is not repaired. Its pages stay on the honest disks that had them, so heed the warning before replacing more.
 
-**What is left.** A wiped keeper does not check the branch that it fetches. Between fetching a page and checking it, a local read shows what was fetched, [unless the fork is proved](bug-p2-new-witnesses-vouched.md). `ForgedPagesTest` has both as known bugs. A node whose check passed before anyone showed another branch warns later, but does not withdraw its vote.
+Before the fork is proved, and at a keeper, a local read [gives no page that the holders do not bear out](bug-c1-pages-beyond-the-end.md#local-reads-c1-local-k2-unproved-k2-keepers).
+
+**What is left.** A node whose check passed before anyone showed another branch warns later, but does not withdraw its vote.

@@ -12,5 +12,4 @@ The doubt ends only for the pages that pass. What a node took as a keeper is che
 
 **Cost.** A new or wiped witness gives no local read of a forker's log until it has checked it, and none at all of pages for which too few vouch. No format changed.
 
-**What is left.** Until the fork is proved nothing is in doubt (`norOfASeatWhoseForkNobodyHasProvedYet`, expected to fail). From reading: a node that has not yet got the roster which makes it a witness
-still answers as a keeper, and a reader that has that roster counts it as a witness.
+Until the fork is proved nothing is in doubt, but only [checked pages](bug-c1-pages-beyond-the-end.md) are votes in a read. A keeper has none, whichever roster the reader goes by.

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Author;
+import repmesh.core.custody.ChainWalks;
 import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.LogRead;
 import repmesh.core.custody.Outcome;
@@ -158,6 +159,7 @@ public final class MeshNode implements Inbox {
             self,
             vault,
             fetcher,
+            new ChainWalks(self, fetcher, gossip.forkCheck()),
             gossip.forkCheck(),
             gossip.logs()::counts,
             () -> condition() == Condition.FRESH);
@@ -528,6 +530,7 @@ public final class MeshNode implements Inbox {
   }
 
   private void witnessed(Page page) {
+    repair.setReachesAMajority(probes.mayReachAMajority());
     repair.witnessed(page.header());
     gossip.witnessed(page);
   }
@@ -573,6 +576,7 @@ public final class MeshNode implements Inbox {
 
   private void tickRepair() {
     repair.setRecovered(author.isWritable());
+    repair.setReachesAMajority(probes.mayReachAMajority());
     repair.tick();
   }
 

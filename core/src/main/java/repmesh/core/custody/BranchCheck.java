@@ -1,5 +1,7 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
@@ -9,9 +11,11 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Self;
+import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Fetched;
 
 /**
  * Checks that the pages which filled a log's gaps are the ones that its holders have. A captured
@@ -66,7 +70,10 @@ final class BranchCheck {
     this.hasForked = hasForked;
     this.intake = Intake.ofRepairs(self, vault);
     this.log = log;
-    byte[] saved = self.disk().load(name());
+    if (!vault.hasNotedChecked(log)) {
+      vault.noteChecked(log, passedUpTo(self, vault, log));
+    }
+    byte[] saved = self.disk().load(name(log));
     this.from =
         Math.min(
             saved == null && wasKeeper ? 1 : vault.firstMissingAtStart(log),
@@ -75,6 +82,16 @@ final class BranchCheck {
                 : ByteReader.decode(saved, ByteReader::number));
     restart();
     noteFork();
+  }
+
+  /** How far the pages that were here at the start had passed such a check. */
+  static long passedUpTo(Self self, Vault vault, int log) {
+    byte[] saved = self.disk().load(name(log));
+    if (saved == null) {
+      return 0;
+    }
+    long from = saved.length == 0 ? Long.MAX_VALUE : ByteReader.decode(saved, ByteReader::number);
+    return Math.min(from, vault.firstMissingAtStart(log)) - 1;
   }
 
   /**
@@ -136,7 +153,7 @@ final class BranchCheck {
     next = from;
     source = self.number();
     failures = 0;
-    self.disk().save(name(), ByteWriter.encode(out -> out.number(from)));
+    self.disk().save(name(log), ByteWriter.encode(out -> out.number(from)));
   }
 
   private void finish() {
@@ -152,7 +169,7 @@ final class BranchCheck {
             : beyond.header().number();
     vault.doubtFrom(log, stray);
     self.disk()
-        .save(name(), stray == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(stray)));
+        .save(name(log), stray == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(stray)));
   }
 
   private void checkNextRun(LogCopies found) {
@@ -193,7 +210,7 @@ final class BranchCheck {
     }
     var vote = new Vote(run, found, voters.length);
     for (int voter : voters) {
-      fetcher.pages(voter, log, last, 1, pages -> vote.take(voter, pages), vote::count);
+      fetcher.page(voter, log, last, answer -> vote.take(voter, answer), vote::count);
     }
   }
 
@@ -202,6 +219,10 @@ final class BranchCheck {
     private final LogCopies found;
     private final int voters;
     private final List<Version> versions = new ArrayList<>();
+
+    /** By voter that has shown the run's last page, how far it has checked its own copy. */
+    private final Int2LongMap checkedUpTo = new Int2LongOpenHashMap();
+
     private int counted;
     private int answered;
     private boolean isOver;
@@ -213,9 +234,12 @@ final class BranchCheck {
       versions.add(new Version(run.getLast(), new IntArrayList()));
     }
 
-    void take(int voter, List<Page> pages) {
+    void take(int voter, Fetched answer) {
       answered++;
-      for (Page page : pages) {
+      for (Page page : answer.pages()) {
+        if (page.header().equals(run.getLast().header())) {
+          checkedUpTo.put(voter, answer.checkedUpTo());
+        }
         if (versions.stream().noneMatch(it -> it.page().header().equals(page.header()))) {
           versions.add(new Version(page, new IntArrayList()));
         }
@@ -234,10 +258,27 @@ final class BranchCheck {
               .filter(it -> witnesses.prove(it.holders()::contains))
               .findFirst()
               .orElse(null);
-      if (isOver || (counted < voters && proved == null)) {
-        return;
+      if (!isOver && (counted == voters || proved != null)) {
+        isOver = true;
+        decide(proved);
       }
-      isOver = true;
+      if (isOver) {
+        noteChecked(witnesses);
+      }
+    }
+
+    /** The run's last page stands for all before it on this disk. Late answers count too. */
+    private void noteChecked(LogWitnesses witnesses) {
+      Header last = run.getLast().header();
+      long upTo = Math.min(last.number(), witnesses.provedUpTo(checkedUpTo));
+      if (upTo > vault.checkedUpTo(log)
+          && vault.firstMissing(log, 1) > last.number()
+          && vault.hash(log, last.number()).equals(last.hash())) {
+        vault.noteChecked(log, upTo);
+      }
+    }
+
+    private void decide(@Nullable Version proved) {
       Version ours = versions.getFirst();
       if (ours.equals(proved)) {
         keep(run, true);
@@ -302,7 +343,7 @@ final class BranchCheck {
     return page.header().follows(before.header(), before.header().hash());
   }
 
-  private String name() {
+  private static String name(int log) {
     return "unchecked-" + log;
   }
 }

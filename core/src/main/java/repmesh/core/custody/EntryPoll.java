@@ -6,8 +6,8 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.ForkCheck;
 import repmesh.core.host.Self;
@@ -21,28 +21,37 @@ import repmesh.core.wire.Message.Fetched;
 /**
  * What the nodes that were asked for the same entries have shown. A seal says only that the key
  * signed a page, and a thief of the key can sign the past again. So a page is <em>borne out</em> if
- * the log's witnesses prove it; or if nobody shows another, and enough have answered that a holder
- * of another would be among them.
+ * most of the log's witnesses vouch for it, and one of those must be honest; or if every seat was
+ * asked, enough have answered, and nobody shows another. Whoever has archived its entries shows the
+ * next page instead, and the chain must lead to that.
  */
 final class EntryPoll {
   private final Self self;
   private final ForkCheck forkCheck;
   private final LogWitnesses witnesses;
   private final IntSet asked;
+  private final boolean hasAskedEverySeat;
   private final long fromSeq;
   private final Int2ObjectMap<Fetched> answers = new Int2ObjectLinkedOpenHashMap<>();
 
   /** By number, the first page that anyone showed. Its seal has been checked. */
   private final TreeMap<Long, Page> seen = new TreeMap<>();
 
-  /** One page with some entry, and the nodes that vouch for it. */
-  private record Version(Page page, IntSet holders) {}
+  /** One page with some entry, the nodes that have it, and those of them that have checked it. */
+  private record Version(Page page, IntSet holders, IntSet vouchers) {}
 
-  EntryPoll(Self self, ForkCheck forkCheck, LogWitnesses witnesses, IntSet asked, long fromSeq) {
+  EntryPoll(
+      Self self,
+      ForkCheck forkCheck,
+      LogWitnesses witnesses,
+      IntSet asked,
+      boolean hasAskedEverySeat,
+      long fromSeq) {
     this.self = self;
     this.forkCheck = forkCheck;
     this.witnesses = witnesses;
     this.asked = asked;
+    this.hasAskedEverySeat = hasAskedEverySeat;
     this.fromSeq = fromSeq;
   }
 
@@ -68,8 +77,7 @@ final class EntryPoll {
       }
       pages.add(known != null && known.header().equals(page.header()) ? known : page);
     }
-    answers.put(
-        peer, new Fetched(answer.request(), pages, answer.followsArchived(), answer.doubtedFrom()));
+    answers.put(peer, answer.with(pages));
   }
 
   /** The pages that the witnesses have proved so far, with no entry left out. */
@@ -77,9 +85,41 @@ final class EntryPoll {
     return pages(false);
   }
 
-  /** The same, of those that are borne out. Call it once everyone has had time to answer. */
+  /**
+   * The same, of those that are borne out if they lead to {@link #pagesAfterArchives}. Call it once
+   * everyone has had time to answer.
+   */
   List<Page> borneOut() {
     return pages(true);
+  }
+
+  /** What those who say that they have archived the page's entries show in its place. */
+  List<Page> pagesAfterArchives(Page page) {
+    long seq = Math.max(fromSeq, page.header().firstSeq());
+    return archivers(seq) == 0 || versionsOf(seq).stream().anyMatch(this::isProved)
+        ? List.of()
+        : answers.values().stream()
+            .map(answer -> pageAfterArchive(answer, seq))
+            .filter(Objects::nonNull)
+            .toList();
+  }
+
+  /** The nodes that have shown the page, the quickest first. */
+  List<Integer> holdersOf(Page page) {
+    return answers
+        .keySet()
+        .intStream()
+        .filter(peer -> answers.get(peer).pages().stream().anyMatch(it -> isSame(it, page)))
+        .boxed()
+        .toList();
+  }
+
+  boolean hasAskedEverySeat() {
+    return hasAskedEverySeat;
+  }
+
+  int answerCount() {
+    return answers.size();
   }
 
   /** Whether an answer was full before it came to this entry, so that it says nothing of it. */
@@ -103,8 +143,11 @@ final class EntryPoll {
     if (versions.size() > 1) {
       return "its reporter has forked, and the holders of entry " + seq + " differ";
     }
-    if (isArchived(seq)) {
+    if (isArchived(seq) || (versions.isEmpty() && archivers(seq) > 0)) {
       return "the holders of entry " + seq + " have archived it";
+    }
+    if (archivers(seq) > 0) {
+      return "some have archived entry " + seq + ", and it is not shown to lead to their pages yet";
     }
     return versions.isEmpty()
         ? "no node within reach holds entry " + seq
@@ -123,11 +166,11 @@ final class EntryPoll {
   private @Nullable Page pageWith(long seq, boolean isOver) {
     List<Version> versions = versionsOf(seq);
     for (Version version : versions) {
-      if (witnesses.prove(version.holders()::contains)) {
+      if (isProved(version)) {
         return version.page();
       }
     }
-    if (!isOver || versions.size() != 1) {
+    if (!isOver || !hasAskedEverySeat || versions.size() != 1) {
       return null;
     }
     Version only = versions.getFirst();
@@ -136,8 +179,17 @@ final class EntryPoll {
             && !isFullAt(seq)
             && !isArchived(seq)
             && !isContradicted(only.page().header())
-            && (witnesses.areMost(only.holders()::contains) || areFewSilent());
+            && (areFewSilent()
+                || (witnesses.areMost(only.holders()::contains)
+                    && 2 * answers.size() > asked.size()));
     return isBorneOut ? only.page() : null;
+  }
+
+  /** A witness that reads knows of one who is honest. */
+  private boolean isProved(Version version) {
+    IntSet vouchers = version.vouchers();
+    return witnesses.prove(vouchers::contains)
+        || (vouchers.contains(self.number()) && witnesses.areMost(vouchers::contains));
   }
 
   private List<Version> versionsOf(long seq) {
@@ -148,16 +200,16 @@ final class EntryPoll {
         continue;
       }
       Version version =
-          versions.stream()
-              .filter(it -> it.page().header().equals(page.header()))
-              .findFirst()
-              .orElse(null);
+          versions.stream().filter(it -> isSame(it.page(), page)).findFirst().orElse(null);
       if (version == null) {
-        version = new Version(page, new IntOpenHashSet());
+        version = new Version(page, new IntOpenHashSet(), new IntOpenHashSet());
         versions.add(version);
       }
       if (!answer.getValue().doubts(page)) {
         version.holders().add(answer.getIntKey());
+      }
+      if (answer.getValue().vouchesFor(page)) {
+        version.vouchers().add(answer.getIntKey());
       }
     }
     return versions;
@@ -170,19 +222,24 @@ final class EntryPoll {
         .anyMatch(other -> other != null && ForkProof.conflict(page, other.header()));
   }
 
-  /** Those who have archived the true page cannot object to another. */
+  /** Whether it is surely in an archive, which is then the place to read it. */
   private boolean isArchived(long seq) {
-    IntPredicate says =
-        peer -> {
-          Fetched answer = answers.get(peer);
-          return answer != null
-              && answer.followsArchived()
-              && !answer.pages().isEmpty()
-              && answer.pages().getFirst().header().firstSeq() > seq;
-        };
-    return says.test(self.number())
-        || witnesses.areMost(says)
-        || asked.intStream().filter(says).count() > self.roster().liarsAtMost();
+    Fetched own = answers.get(self.number());
+    return (own != null && pageAfterArchive(own, seq) != null)
+        || archivers(seq) > self.roster().liarsAtMost();
+  }
+
+  private long archivers(long seq) {
+    return answers.values().stream().filter(it -> pageAfterArchive(it, seq) != null).count();
+  }
+
+  private static @Nullable Page pageAfterArchive(Fetched answer, long seq) {
+    Page page = answer.followsArchived() ? firstBeyond(answer, seq) : null;
+    return page != null && page.header().firstSeq() > seq ? page : null;
+  }
+
+  private static boolean isSame(Page one, Page other) {
+    return one.header().equals(other.header());
   }
 
   private boolean showsBeyond(long seq) {

@@ -33,6 +33,7 @@ public final class Fetcher {
   private record Asked(
       int peer,
       Fetch fetch,
+      boolean isForAClient,
       long deadlineMillis,
       Predicate<Page> isChecked,
       Consumer<Fetched> done,
@@ -55,13 +56,34 @@ public final class Fetcher {
     self.rations()
         .charge(
             peer, pages.stream().mapToLong(page -> page.weight() + Rations.SIGNATURE_BYTES).sum());
-    boolean followsArchived =
-        fetch.bySeq()
-            && !pages.isEmpty()
-            && vault.isArchived(fetch.reporter(), pages.getFirst().header().number() - 1);
+    int log = fetch.reporter();
+    boolean followsArchived = fetch.bySeq() && passesArchived(pages, fetch.from());
     self.send(
         peer,
-        new Fetched(fetch.request(), pages, followsArchived, vault.doubtedFrom(fetch.reporter())));
+        new Fetched(
+            fetch.request(), pages, followsArchived, vault.doubtedFrom(log), checkedUpTo(pages)));
+  }
+
+  private boolean passesArchived(List<Page> pages, long fromSeq) {
+    long seq = fromSeq;
+    for (Page page : pages) {
+      Header header = page.header();
+      if (header.firstSeq() > seq && vault.isArchived(header.reporter(), header.number() - 1)) {
+        return true;
+      }
+      seq = header.nextSeq();
+    }
+    return false;
+  }
+
+  private long checkedUpTo(List<Page> pages) {
+    if (pages.isEmpty()) {
+      return 0;
+    }
+    Header first = pages.getFirst().header();
+    return first.reporter() == self.number()
+        ? pages.getLast().header().number()
+        : vault.checkedUpTo(first.reporter(), first.number());
   }
 
   /**
@@ -83,11 +105,9 @@ public final class Fetcher {
             .toList();
     List<Page> lacking = genuine.stream().filter(page -> !isStored(page)).toList();
     forkCheck.check(genuine.stream().filter(ask.isChecked().negate()).toList());
-    ask.done()
-        .accept(
-            new Fetched(answer.request(), genuine, answer.followsArchived(), answer.doubtedFrom()));
+    ask.done().accept(answer.with(genuine));
     List<Page> wanted =
-        ask.fetch().bySeq() ? genuine : lacking.stream().filter(this::isStored).toList();
+        ask.isForAClient() ? genuine : lacking.stream().filter(this::isStored).toList();
     wanted.forEach(page -> self.rations().refund(peer, page.weight()));
     self.rations().charge(peer, (long) Rations.SIGNATURE_BYTES * (genuine.size() - wanted.size()));
   }
@@ -110,12 +130,26 @@ public final class Fetcher {
   /** The same, but a timeout goes to {@code silence}. */
   void pages(
       int peer, int reporter, long from, int limit, Consumer<List<Page>> done, Runnable silence) {
+    var fetch = new Fetch(self.random().nextLong(), reporter, false, from, limit);
+    ask(peer, fetch, false, _ -> false, answer -> done.accept(answer.pages()), silence);
+  }
+
+  /** The same for one page, with what the peer says of its copy. */
+  void page(int peer, int reporter, long number, Consumer<Fetched> done, Runnable silence) {
+    var fetch = new Fetch(self.random().nextLong(), reporter, false, number, 1);
+    ask(peer, fetch, false, _ -> false, done, silence);
+  }
+
+  /** Pages by number that a client's read needs, and that the peer therefore does not pay for. */
+  void pagesToRead(int peer, int reporter, long from, int limit, Consumer<List<Page>> done) {
+    var fetch = new Fetch(self.random().nextLong(), reporter, false, from, limit);
     ask(
         peer,
-        new Fetch(self.random().nextLong(), reporter, false, from, limit),
+        fetch,
+        true,
         _ -> false,
         answer -> done.accept(answer.pages()),
-        silence);
+        () -> done.accept(List.of()));
   }
 
   /** The same, for the pages that hold these entries. Many give the same, and one check will do. */
@@ -130,6 +164,7 @@ public final class Fetcher {
     ask(
         peer,
         new Fetch(self.random().nextLong(), reporter, true, fromSeq, limit),
+        true,
         isChecked,
         done,
         silence);
@@ -164,7 +199,12 @@ public final class Fetcher {
   }
 
   private void ask(
-      int peer, Fetch fetch, Predicate<Page> isChecked, Consumer<Fetched> done, Runnable silence) {
+      int peer,
+      Fetch fetch,
+      boolean isForAClient,
+      Predicate<Page> isChecked,
+      Consumer<Fetched> done,
+      Runnable silence) {
     // A late answer is thrown away, and whoever wanted it asks again, or asks more peers.
     long timeout =
         self.isLinked(peer)
@@ -172,7 +212,8 @@ public final class Fetcher {
             : self.queueing().stretchForAnswer(UNLINKED_TIMEOUT_MILLIS);
     asked.put(
         fetch.request(),
-        new Asked(peer, fetch, self.uptimeMillis() + timeout, isChecked, done, silence));
+        new Asked(
+            peer, fetch, isForAClient, self.uptimeMillis() + timeout, isChecked, done, silence));
     self.send(peer, fetch);
   }
 

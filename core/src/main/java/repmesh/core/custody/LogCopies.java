@@ -110,6 +110,19 @@ final class LogCopies {
         .anyMatch(it -> !it.hash().equals(vault.hash(author.number(), it.gapFreeUpTo())));
   }
 
+  /** The highest page of this vault that more seats name than can be liars, or 0. */
+  long sharedUpTo(Vault vault) {
+    return seats()
+        .mapToObj(holdings::get)
+        .filter(it -> !it.hash().equals(Hash.NONE))
+        .filter(it -> it.hash().equals(vault.hash(author.number(), it.gapFreeUpTo())))
+        .map(Holding::gapFreeUpTo)
+        .sorted(Comparator.reverseOrder())
+        .skip(directory.roster().liarsAtMost())
+        .findFirst()
+        .orElse(0L);
+  }
+
   /** As {@link #heldUpTo(int)}, with this vault as one of the holders. */
   long heldUpTo(int holders, Vault vault) {
     long heldHere = vault.firstMissing(author.number(), 1) - 1;

@@ -22,9 +22,9 @@ import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Fetched;
 
 /**
- * One client's read of a log. A local one gives what this disk holds. Any other gives only pages
- * that an {@link EntryPoll} bears out, and ends short only where a fresh node finds that the log
- * does.
+ * One client's read of a log. It gives only pages that an {@link EntryPoll} bears out, and ends
+ * short only where a fresh node finds that the log does. A local one gives no more than this disk
+ * holds, and needs no poll for its {@link CheckedPages}.
  */
 public final class LogRead {
   private static final long TIMEOUT_MILLIS = 15_000;
@@ -46,7 +46,9 @@ public final class LogRead {
 
   private @Nullable Header last;
   private int tries;
+  private int mostAnswers;
   private boolean asksEverySeat;
+  private boolean hasPolled;
 
   /** What the client asks for. */
   public record Query(long fromSeq, int limit, boolean local) {}
@@ -56,6 +58,7 @@ public final class LogRead {
       Self self,
       Vault vault,
       Fetcher fetcher,
+      ChainWalks walks,
       ForkCheck forkCheck,
       IntPredicate counts,
       BooleanSupplier isFresh) {}
@@ -84,14 +87,7 @@ public final class LogRead {
   private void fromDisk(Fetched held) {
     List<Page> pages = held.pages().stream().takeWhile(page -> !held.doubts(page)).toList();
     if (query.local()) {
-      if (append(pages)) {
-        proceed(this::readDisk);
-      } else if (pages.isEmpty() && !held.pages().isEmpty()) {
-        fail(
-            "its reporter has forked, and this node's copy of entry " + nextSeq() + " is in doubt");
-      } else {
-        finish();
-      }
+      giveLocally(held, pages);
     } else if (log == self.number() && !hasForked() && append(pages)) {
       proceed(this::readDisk);
     } else if (isOneChain(pages)) {
@@ -99,6 +95,85 @@ public final class LogRead {
     } else {
       pollForTheRest();
     }
+  }
+
+  private void giveLocally(Fetched held, List<Page> undoubted) {
+    List<Page> checked = undoubted.stream().takeWhile(held::vouchesFor).toList();
+    if (undoubted.isEmpty() && !held.pages().isEmpty()) {
+      fail("its reporter has forked, and this node's copy of entry " + nextSeq() + " is in doubt");
+    } else if (undoubted.isEmpty() || undoubted.getFirst().header().firstSeq() > nextSeq()) {
+      finish();
+    } else if (checked.isEmpty()) {
+      giveIfBorneOut(undoubted);
+    } else if (hasForked() && log != self.number()) {
+      giveUnlessDisproved(checked);
+    } else {
+      give(checked);
+    }
+  }
+
+  /** For pages that this disk has on another's word. */
+  private void giveIfBorneOut(List<Page> held) {
+    poll(
+        nextSeq(),
+        entriesIn(held),
+        (poll, pages) -> {
+          int same = countSame(held, pages);
+          if (same > 0) {
+            noteGain(poll);
+            give(held.subList(0, same));
+          } else if (pages.isEmpty()) {
+            retry(poll, () -> giveIfBorneOut(held));
+          } else {
+            failForAnotherBranch();
+          }
+        });
+  }
+
+  /** A witness that missed the last pages before a capture may have followed the thief's. */
+  private void giveUnlessDisproved(List<Page> held) {
+    var witnesses = new LogWitnesses(self.directory(), log, true);
+    var asked = new IntLinkedOpenHashSet(witnesses.seats());
+    asked.add(self.number());
+    poll(
+        witnesses,
+        asked,
+        nextSeq(),
+        entriesIn(held),
+        (poll, _) -> {
+          List<Page> proved = poll.proved();
+          int same = countSame(held, proved);
+          if (same == 0 && !proved.isEmpty()) {
+            failForAnotherBranch();
+          } else {
+            give(held.subList(0, proved.isEmpty() ? held.size() : same));
+          }
+        });
+  }
+
+  private void give(List<Page> held) {
+    if (append(held)) {
+      proceed(this::readDisk);
+    } else {
+      finish();
+    }
+  }
+
+  private void failForAnotherBranch() {
+    fail("its reporter has forked, and the witnesses have another entry " + nextSeq());
+  }
+
+  private int entriesIn(List<Page> pages) {
+    return (int) Math.min(left(), pages.getLast().header().nextSeq() - nextSeq());
+  }
+
+  private static int countSame(List<Page> one, List<Page> other) {
+    int same = 0;
+    while (same < Math.min(one.size(), other.size())
+        && one.get(same).header().equals(other.get(same).header())) {
+      same++;
+    }
+    return same;
   }
 
   /** Whether the vault has every page between these, so that the last one stands for them all. */
@@ -137,37 +212,66 @@ public final class LogRead {
   private void fromPoll(EntryPoll poll, List<Page> pages) {
     boolean gained = append(pages);
     long seq = nextSeq();
-    boolean seemsToEnd = seq >= head.nextSeq() && poll.endsBefore(seq);
+    // With no news to go by, witnesses who all lie could hide the end.
+    boolean seemsToEnd =
+        seq >= head.nextSeq()
+            && (head.number() > 0 || poll.hasAskedEverySeat())
+            && poll.endsBefore(seq);
     if (left() == 0 || (seemsToEnd && sources.isFresh().getAsBoolean())) {
       finish();
     } else if (seemsToEnd) {
       fail("this node is not fresh, so it cannot tell whether there is an entry " + seq);
     } else if (gained) {
-      tries = 0;
-      asksEverySeat = false;
+      noteGain(poll);
       proceed(this::readDisk);
-    } else if (++tries < MOST_TRIES) {
-      // If most were only too busy to answer, asking every seat would make them busier.
-      asksEverySeat |= poll.areFewSilent() || !self.queueing().isOverloaded();
-      slow.clear();
-      proceed(this::pollForTheRest);
     } else {
-      fail(poll.reasonAt(seq));
+      retry(poll, this::pollForTheRest);
     }
   }
 
-  /** Ends early once the witnesses have proved all that one answer can hold. */
+  private void noteGain(EntryPoll poll) {
+    tries = 0;
+    asksEverySeat &= poll.proved().isEmpty();
+  }
+
+  private void retry(EntryPoll poll, Runnable step) {
+    // A large mesh takes many polls to dial.
+    boolean isStillDialling = asksEverySeat && poll.answerCount() > mostAnswers;
+    mostAnswers = Math.max(mostAnswers, poll.answerCount());
+    if (isStillDialling || ++tries < MOST_TRIES) {
+      // If most were only too busy to answer, asking every seat would make them busier.
+      asksEverySeat |= poll.areFewSilent() || !self.queueing().isOverloaded();
+      slow.clear();
+      proceed(step);
+    } else {
+      fail(poll.reasonAt(nextSeq()));
+    }
+  }
+
   private void poll(long fromSeq, int limit, BiConsumer<EntryPoll, List<Page>> then) {
     var witnesses = new LogWitnesses(self.directory(), log, hasForked());
-    IntSet asked = whomToAsk(witnesses);
-    var poll = new EntryPoll(self, sources.forkCheck(), witnesses, asked, fromSeq);
+    poll(witnesses, whomToAsk(witnesses), fromSeq, limit, then);
+  }
+
+  /** Ends early once the witnesses have proved all that one answer can hold. */
+  private void poll(
+      LogWitnesses witnesses,
+      IntSet asked,
+      long fromSeq,
+      int limit,
+      BiConsumer<EntryPoll, List<Page>> then) {
+    boolean isEverySeat =
+        self.roster().seats().stream()
+            .allMatch(seat -> seat.number() == log || asked.contains(seat.number()));
+    var poll = new EntryPoll(self, sources.forkCheck(), witnesses, asked, isEverySeat, fromSeq);
+    hasPolled = true;
     var awaited = new IntOpenHashSet(asked);
     awaited.removeAll(slow);
     for (int peer : asked) {
       Runnable count =
           () -> {
             if (awaited.remove(peer) && awaited.isEmpty()) {
-              then.accept(poll, poll.borneOut());
+              bearOut(poll, pages -> then.accept(poll, pages));
             }
           };
       Consumer<Fetched> take =
@@ -193,8 +297,33 @@ public final class LogRead {
   }
 
   /**
-   * The witnesses can all be liars, and the honest copies at keepers whom only the author knows. So
-   * the sample is asked too, and every seat if the key is suspect or the others had nothing.
+   * Any seat that says it has archived the entries may be the only honest one that had them. It
+   * cannot show the true page, but only the true one leads to the page that it does show.
+   */
+  private void bearOut(EntryPoll poll, Consumer<List<Page>> then) {
+    List<Page> pages = poll.borneOut();
+    var stops = new ArrayList<Page>();
+    int undisputed = pages.size();
+    for (int i = pages.size() - 1; i >= 0; i--) {
+      if (stops.addAll(poll.pagesAfterArchives(pages.get(i)))) {
+        stops.add(pages.get(i));
+        undisputed = i;
+      }
+    }
+    if (stops.isEmpty()) {
+      then.accept(pages);
+      return;
+    }
+    List<Page> before = pages.subList(0, undisputed);
+    List<Integer> holders = poll.holdersOf(pages.get(undisputed));
+    sources
+        .walks()
+        .join(stops, holders, deadlineMillis, isJoined -> then.accept(isJoined ? pages : before));
+  }
+
+  /**
+   * The witnesses can all be liars, and the honest copies at any seats. So the sample is asked too,
+   * and every seat if the key is suspect or the witnesses have proved nothing.
    */
   private IntSet whomToAsk(LogWitnesses witnesses) {
     Reporter author = self.directory().get(log);
@@ -245,7 +374,7 @@ public final class LogRead {
   private void proceed(Runnable step) {
     if (left() == 0) {
       finish();
-    } else if (!query.local() && self.uptimeMillis() >= deadlineMillis) {
+    } else if ((!query.local() || hasPolled) && self.uptimeMillis() >= deadlineMillis) {
       fail("the time ran out at entry " + nextSeq());
     } else {
       step.run();

@@ -3,6 +3,7 @@ package repmesh.core.custody;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -37,6 +38,16 @@ final class LogWitnesses {
   /** Whether their word stands against any other. Above 80 seats they are too few for that. */
   boolean prove(IntPredicate among) {
     return areMost(among) && count(among) > liars;
+  }
+
+  /** The highest page that they prove, where each vouches for those up to some number; or 0. */
+  long provedUpTo(IntToLongFunction vouchesUpTo) {
+    return seats
+        .intStream()
+        .mapToLong(vouchesUpTo)
+        .filter(upTo -> prove(seat -> vouchesUpTo.applyAsLong(seat) >= upTo))
+        .max()
+        .orElse(0);
   }
 
   private long count(IntPredicate among) {

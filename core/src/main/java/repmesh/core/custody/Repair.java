@@ -56,6 +56,7 @@ public final class Repair {
   private final IntSet owed = new IntLinkedOpenHashSet();
 
   private final KeptPages kept;
+  private final CheckedPages checked;
   private final Handover handover;
 
   /** The logs of which it had kept pages when it started, until it has all those again. */
@@ -87,6 +88,7 @@ public final class Repair {
     this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
     this.kept = new KeptPages(self, vault);
+    this.checked = new CheckedPages(self, vault, witness::hasForked);
     this.handover = new Handover(self, vault, fetcher, kept);
     this.toRestore = new IntLinkedOpenHashSet(kept.logs());
   }
@@ -94,6 +96,12 @@ public final class Repair {
   /** Hears of each page that an author leaves with this node. */
   public void witnessed(Header page) {
     kept.add(page);
+    checked.witnessed(page);
+  }
+
+  /** Call it before each tick and each page. A node that was away may have missed the true ones. */
+  public void setReachesAMajority(boolean reaches) {
+    checked.setReachesAMajority(reaches);
   }
 
   /** Hears of each keeper of this node's own pages. */
@@ -188,6 +196,10 @@ public final class Repair {
       branchCheckOf(log).advance(repair.copiesAtEnd());
     }
     repair.setCheckingBranches(!branchCheckOf(log).hasEnded());
+    if (hadAllHeads) {
+      Header head = heads.apply(log);
+      checked.advance(log, isSilent(head) ? 0 : head.number(), repair.copiesAtEnd());
+    }
   }
 
   private boolean isRestored(int log) {

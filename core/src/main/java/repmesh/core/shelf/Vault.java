@@ -28,6 +28,7 @@ public final class Vault {
   private final @Nullable Disk disk;
   private final Int2LongMap archivedElsewhere = new Int2LongOpenHashMap();
   private final Int2LongMap firstMissingAtStart = new Int2LongOpenHashMap();
+  private final Int2LongMap checkedUpTo = new Int2LongOpenHashMap();
   private final Int2LongMap doubtedFrom = new Int2LongOpenHashMap();
 
   /** By log. The next page is most often compared with this one, which then need not be read. */
@@ -46,9 +47,16 @@ public final class Vault {
   }
 
   public void put(Page page) {
-    firstMissingAtStart(page.header().reporter());
-    shelf.put(page.header().reporter(), page.header().number(), ByteWriter.encode(page::write));
-    lastPut.put(page.header().reporter(), page.sealed());
+    int log = page.header().reporter();
+    long number = page.header().number();
+    firstMissingAtStart(log);
+    // A page that was lost comes back on another's word, unless a checked one names it.
+    long checked = checkedUpTo(log);
+    if (number <= checked && (number == checked || has(log, number) || !has(log, number + 1))) {
+      noteChecked(log, number - 1);
+    }
+    shelf.put(log, number, ByteWriter.encode(page::write));
+    lastPut.put(log, page.sealed());
   }
 
   /**
@@ -145,6 +153,37 @@ public final class Vault {
     return number >= 1 && !has(reporter, number) && firstMissing(reporter, number) != number;
   }
 
+  /** The pages up to this one are known to be those that the mesh has under their numbers. */
+  public long checkedUpTo(int reporter) {
+    return checkedUpTo.computeIfAbsent(reporter, (int log) -> load(checkedName(log)));
+  }
+
+  /** The same for pages from that one on. No hash leads across what others have archived. */
+  public long checkedUpTo(int reporter, long from) {
+    return from <= archivedElsewhere(reporter) ? 0 : checkedUpTo(reporter);
+  }
+
+  public void noteChecked(int reporter, long upTo) {
+    checkedUpTo.put(reporter, upTo);
+    if (disk != null) {
+      disk.save(checkedName(reporter), ByteWriter.encode(out -> out.number(upTo)));
+    }
+  }
+
+  /** False for a log that is new here, and on a disk from before there was such a note. */
+  public boolean hasNotedChecked(int reporter) {
+    return disk != null && disk.load(checkedName(reporter)) != null;
+  }
+
+  private static String checkedName(int reporter) {
+    return "checked-" + reporter;
+  }
+
+  private long load(String name) {
+    byte[] saved = disk == null ? null : disk.load(name);
+    return saved == null ? 0 : ByteReader.decode(saved, ByteReader::number);
+  }
+
   /** The pages from this one on may be of a forker's other branch. 0 ends the doubt. */
   public void doubtFrom(int reporter, long number) {
     doubtedFrom.put(reporter, number);
@@ -211,12 +250,7 @@ public final class Vault {
   }
 
   private long archivedElsewhere(int reporter) {
-    if (!archivedElsewhere.containsKey(reporter)) {
-      byte[] saved = disk == null ? null : disk.load(archivedName(reporter));
-      archivedElsewhere.put(
-          reporter, saved == null ? 0 : ByteReader.decode(saved, ByteReader::number));
-    }
-    return archivedElsewhere.get(reporter);
+    return archivedElsewhere.computeIfAbsent(reporter, (int log) -> load(archivedName(log)));
   }
 
   private static String archivedName(int reporter) {

@@ -233,7 +233,7 @@ public final class Probes {
    * False if too few of the sample have answered of late for this node to be in a majority, or if
    * it is too early to tell.
    */
-  boolean mayReachAMajority() {
+  public boolean mayReachAMajority() {
     return self.uptimeMillis() - answeredByMillis(majority.possible())
             <= self.queueing().stretchForAnswer(IN_TOUCH_MILLIS)
         && !isMeshStarting();

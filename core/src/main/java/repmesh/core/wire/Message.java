@@ -67,13 +67,24 @@ public sealed interface Message {
    * Answers a {@link Fetch} with as much as is held and fits. Where an entry that was asked for is
    * not held, the next page that is shows that the log goes on.
    *
-   * @param followsArchived whether the sender has archived the page before the first of these
+   * @param followsArchived whether the sender has archived the page before any of these
    * @param doubtedFrom from this page on, the sender's copy is contested; or 0
+   * @param checkedUpTo up to this page, the sender has its copy on more than another's word
    */
-  record Fetched(long request, List<Page> pages, boolean followsArchived, long doubtedFrom)
+  record Fetched(
+      long request, List<Page> pages, boolean followsArchived, long doubtedFrom, long checkedUpTo)
       implements Message {
+    /** From a sender that vouches for all it has. */
     public Fetched(long request, List<Page> pages) {
-      this(request, pages, false, 0);
+      this(request, pages, false, 0, pages.isEmpty() ? 0 : pages.getLast().header().number());
+    }
+
+    public Fetched with(List<Page> others) {
+      return new Fetched(request, others, followsArchived, doubtedFrom, checkedUpTo);
+    }
+
+    public boolean vouchesFor(Page page) {
+      return page.header().number() <= checkedUpTo && !doubts(page);
     }
 
     public boolean doubts(Page page) {

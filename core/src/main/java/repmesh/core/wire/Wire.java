@@ -65,7 +65,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/14";
+  public static final String PROTOCOL = "repmesh/15";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -136,12 +136,18 @@ public final class Wire {
           new Form<>(
               Fetched.class,
               in ->
-                  new Fetched(in.fixed64(), in.list(MAX_PAGES, Page::read), in.flag(), in.number()),
+                  new Fetched(
+                      in.fixed64(),
+                      in.list(MAX_PAGES, Page::read),
+                      in.flag(),
+                      in.number(),
+                      in.number()),
               (m, out) -> {
                 out.fixed64(m.request());
                 out.list(m.pages(), Page::write);
                 out.flag(m.followsArchived());
                 out.number(m.doubtedFrom());
+                out.number(m.checkedUpTo());
               }),
           new Form<>(
               Follow.class,

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import static repmesh.lab.sim.world.Logbooks.SAID;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +19,7 @@ import repmesh.core.roster.Profile;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Fetched;
 import repmesh.core.wire.Message.Keep;
+import repmesh.lab.sim.world.Network.Way;
 import repmesh.testing.KnownBug;
 
 /** An honest disk can come to hold a captured seat's other branch. No read may give it. */
@@ -91,13 +94,11 @@ class ForgedPagesTest {
   }
 
   @Test
-  @KnownBug("K2-unproved")
   void norOfASeatWhoseForkNobodyHasProvedYet() {
     readsNoForgeryDuringRepair(false);
   }
 
   @Test
-  @KnownBug("C1-local")
   void aLocalReadAtASeatThatLackedThePageGivesNoForgery() {
     var mesh = Logbooks.started(24);
     Machine author = mesh.world().machine(0);
@@ -116,7 +117,6 @@ class ForgedPagesTest {
 
   /** The author and all 16 witnesses lie. */
   @Test
-  @KnownBug("K2-keepers")
   void aWipedKeeperTakesNoOtherBranchWithoutAWarning() {
     var mesh = Logbooks.started(90);
     World world = mesh.world();
@@ -137,7 +137,6 @@ class ForgedPagesTest {
 
   /** The author and all 16 witnesses lie, and no honest keeper is in the reader's sample. */
   @Test
-  @KnownBug("C3-sample")
   void aReadAsksEnoughSeatsToMeetAnHonestHolder() {
     var mesh = Logbooks.started(90, Rules.DEFAULT.with(Profile.scaledDown(40, 10, 1)));
     World world = mesh.world();
@@ -156,7 +155,6 @@ class ForgedPagesTest {
 
   /** The author and 11 witnesses lie. */
   @Test
-  @KnownBug("C2-outvoted")
   void liarsDoNotOutvoteWitnessesThatHaveArchived() {
     var mesh = Logbooks.started(64);
     World world = mesh.world();
@@ -178,7 +176,6 @@ class ForgedPagesTest {
 
   /** The author is honest, and so are seven witnesses, who all show the page. */
   @Test
-  @KnownBug("P3")
   void liarsCannotStopTheReadsOfAnHonestLogBySayingThatTheyHaveArchivedIt() {
     var mesh = Logbooks.started(51);
     World world = mesh.world();
@@ -188,10 +185,191 @@ class ForgedPagesTest {
     List<Page> later = List.of(Logbooks.pageOfEntry(author, 2));
     for (Machine liar : world.witnessesOf(author).subList(0, 9)) {
       liar.tamper((_, message) ->
-          message instanceof Fetched it ? new Fetched(it.request(), later, true, 0) : message);
+          message instanceof Fetched it ? new Fetched(it.request(), later, true, 0, 0) : message);
     }
 
     assertThat(mesh.read(stranger(world, author), author, 1, 1, false)).isEqualTo(TRUTH);
+  }
+
+  /** One liar, who says that it has archived all but the newest page. */
+  @Test
+  void norByNamingAPageThatIsFarOff() {
+    var mesh = Logbooks.started(6);
+    Machine author = mesh.world().machine(0);
+    Machine reader = mesh.world().machine(1);
+    IntStream.rangeClosed(1, 600).forEach(seq -> mesh.acknowledges(author, seq));
+    List<Page> later = List.of(Logbooks.pageOfEntry(author, 600));
+    mesh.world()
+        .machine(5)
+        .tamper((_, message) ->
+            message instanceof Fetched it ? new Fetched(it.request(), later, true, 0, 0) : message);
+    // So that the witnesses prove nothing.
+    for (Machine holder : mesh.world().members().subList(2, 5)) {
+      holder.tamper((_, message) ->
+          message instanceof Fetched it
+              ? new Fetched(it.request(), it.pages(), false, 0, 0)
+              : message);
+    }
+
+    assertThat(mesh.read(reader, author, 1, 600, false))
+        .isEqualTo(new Reading.Entries(1, Collections.nCopies(600, SAID)));
+  }
+
+  /** The author and 15 witnesses lie, and the one that is honest has archived. */
+  @Test
+  void oneSeatThatHasArchivedIsEnoughToStopAForgery() {
+    var mesh = Logbooks.started(84);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    List<Machine> liars = world.witnessesOf(author).subList(0, 15);
+    mesh.acknowledges(author, 1);
+    long page = Logbooks.pageOfEntry(author, 1).header().number();
+    List<Page> branch = mesh.otherBranch(author).subList(0, (int) page);
+    mesh.runFor(5_000);
+    mesh.acknowledges(author, 2);
+    author.kill();
+    world.witnessesOf(author).getLast().disk().archive(author.number(), page + 2);
+    others(world, author, it -> !world.witnessesOf(author).contains(it) && holds(it, author))
+        .forEach(Machine::kill);
+    liars.forEach(it -> plant(branch, it));
+    Machine reader = others(world, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
+
+    assertThat(mesh.read(reader, author, 1, 1, false)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  /** The author and all 16 witnesses lie. They say that the log is empty. */
+  @Test
+  void aReadWithNoNewsAsksEverySeatWhereTheLogEnds() {
+    var mesh = Logbooks.started(90, Rules.DEFAULT.with(Profile.scaledDown(40, 10, 1)));
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    List<Machine> liars = world.witnessesOf(author);
+    List<Machine> keepers = others(world, author, it -> !liars.contains(it) && holds(it, author));
+    Machine reader =
+        others(world, author, it -> !holds(it, author) && samplesNone(world, it, keepers)).get(0);
+    forgetTheNews(mesh, author);
+    for (Machine liar : liars) {
+      liar.tamper((_, message) ->
+          message instanceof Fetched it ? new Fetched(it.request(), List.of()) : message);
+    }
+    assertThat(world.timeline().runUntil(reader::saysFresh, 30_000)).as("set-up").isTrue();
+
+    assertThat(mesh.read(reader, author, 1, 1, false)).isEqualTo(TRUTH);
+  }
+
+  /** One liar. The witness is down while the entry is acknowledged, and starts beside the thief. */
+  @Test
+  void aWitnessThatWasDownDoesNotVouchForTheWayInWhichAThiefGoesOn() {
+    var mesh = Logbooks.started(6);
+    Machine witness = mesh.world().machine(1);
+    witness.kill();
+    mesh.world().network().cut(List.of(witness), Way.BOTH);
+
+    goOnFalsely(mesh, witness, witness::start);
+
+    assertThat(mesh.read(witness, mesh.world().machine(0), 1, 1, true))
+        .isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @Test
+  void norDoesOneThatWasCutOff() {
+    assertThat(readAfterACut(10_000, false)).isInstanceOf(Reading.Unavailable.class);
+  }
+
+  @Test
+  void norOneThatMissedAMomentOnceTheForkIsProved() {
+    assertThat(readAfterACut(0, true)).isNotEqualTo(FORGERY);
+  }
+
+  @Test
+  @KnownBug("C1-moment")
+  void norBeforeItIs() {
+    assertThat(readAfterACut(0, false)).isNotEqualTo(FORGERY);
+  }
+
+  /** The author and all 16 witnesses lie, and the honest keepers are down. */
+  @Test
+  @KnownBug("C3-silenced")
+  void aReadGivesNoForgeryWhileEveryHonestHolderIsDown() {
+    var mesh = Logbooks.started(90);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    List<Machine> liars = world.witnessesOf(author);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    List<Page> branch = mesh.otherBranch(author);
+    liars.forEach(it -> plant(branch, it));
+    others(world, author, it -> !liars.contains(it) && holds(it, author)).forEach(Machine::kill);
+    Machine reader = others(world, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
+
+    assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWitnessShowsWhatItHasWitnessedWithNobodyInReach(boolean isUpgraded) {
+    var mesh = Logbooks.started(6);
+    Machine author = mesh.world().machine(0);
+    Machine witness = mesh.world().machine(1);
+    mesh.acknowledges(author, 1);
+    mesh.runFor(100);
+    mesh.world().members().forEach(Machine::kill);
+    if (isUpgraded) {
+      witness.disk().lose("checked-" + author.number());
+    }
+
+    witness.start();
+
+    assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andWhatItHasRepaired(boolean isSilent) {
+    var mesh = Logbooks.started(6);
+    Machine author = mesh.world().machine(0);
+    Machine witness = mesh.world().machine(1);
+    mesh.acknowledges(author, 1);
+    if (isSilent) {
+      author.kill();
+    }
+    Logbooks.wipe(witness);
+    mesh.runFor(15_000);
+
+    others(mesh.world(), witness, Machine::isRunning).forEach(Machine::kill);
+
+    assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
+  }
+
+  private static Reading readAfterACut(long millis, boolean heals) {
+    var mesh = Logbooks.started(6);
+    Machine witness = mesh.world().machine(1);
+    Runnable heal = mesh.world().network().cut(List.of(witness), Way.BOTH);
+    mesh.runFor(millis);
+    goOnFalsely(mesh, witness, () -> {});
+    if (heals) {
+      heal.run();
+      mesh.runFor(10_000);
+    }
+    return mesh.read(witness, mesh.world().machine(0), 1, 1, true);
+  }
+
+  /** The seat has an entry acknowledged without the witness, and its thief gives that another. */
+  private static void goOnFalsely(Logbooks mesh, Machine witness, Runnable beforeTheGift) {
+    Machine author = mesh.world().machine(0);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    beforeTheGift.run();
+    for (Page page : mesh.otherBranch(author)) {
+      if (page.header().number() > witness.disk().vault().highest(author.number())) {
+        Page next = mesh.after(author, witness, page);
+        witness.call(node -> node.receive(author.number(), new Keep(next)));
+        mesh.runFor(5);
+      }
+    }
+    assertThat(holds(witness, author)).as("set-up").isTrue();
   }
 
   /** The author and three witnesses lie. */
@@ -246,6 +424,10 @@ class ForgedPagesTest {
 
   private static boolean holds(Machine holder, Machine author) {
     return !new Vault(holder.disk()).pagesWithEntries(author.number(), 1, 1).isEmpty();
+  }
+
+  private static boolean holdsAny(Machine holder, Machine author) {
+    return holder.disk().vault().highest(author.number()) > 0;
   }
 
   private static boolean samplesNone(World world, Machine reader, List<Machine> seats) {

@@ -69,16 +69,31 @@ class OldPagesTest {
   }
 
   @Test
-  @KnownBug("C3")
   void oneLyingWitnessCannotMakeACapturedSeatsEntriesUnreadableInALargeMesh() {
+    readsDespiteOneLyingWitness(true);
+  }
+
+  @Test
+  @KnownBug("C3")
+  void norAtASeatThatIsNoWitness() {
+    readsDespiteOneLyingWitness(false);
+  }
+
+  private static void readsDespiteOneLyingWitness(boolean isAtAWitness) {
     var mesh = Logbooks.started(84);
     Machine author = mesh.world().machine(0);
     List<Machine> witnesses = mesh.world().witnessesOf(author);
     mesh.acknowledges(author, 1);
     author.kill();
     mesh.otherBranch(author).forEach(new Vault(witnesses.getFirst().disk())::put);
+    Machine reader =
+        mesh.world().members().stream()
+            .filter(
+                it -> witnesses.contains(it) == isAtAWitness && !it.equals(witnesses.getFirst()))
+            .toList()
+            .getLast();
 
-    assertThat(mesh.read(witnesses.getLast(), author, 1, 1, false))
+    assertThat(mesh.read(reader, author, 1, 1, false))
         .isEqualTo(new Reading.Entries(1, List.of(SAID)));
   }
 

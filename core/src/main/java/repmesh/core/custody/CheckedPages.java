@@ -1,0 +1,123 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Self;
+import repmesh.core.log.Header;
+import repmesh.core.roster.Reporter;
+import repmesh.core.shelf.Vault;
+
+/**
+ * Finds how far this disk has a log on more than another's word. A page is stored on its seal, and
+ * a thief of the key can seal the past again. So a node vouches only for an unbroken run from the
+ * log's start, and for any other page a read must ask the holders, even a local one.
+ *
+ * <pre>
+ * it leads to news that has stood for a while with no fork   checked, and the log is followed
+ * the log is followed, and its author brings the next page   checked at once
+ * the node starts, or is out of reach of most seats          no log is followed
+ * the log is silent, and more name its end than can be liars checked, unless anyone names another
+ * the log has forked                                         only a {@link BranchCheck} goes on
+ * </pre>
+ */
+final class CheckedPages {
+  /** Time for nodes to compare the news, and so to prove a fork in it. */
+  private static final long STANDING_MILLIS = 2_000;
+
+  private final Self self;
+  private final Vault vault;
+  private final IntPredicate hasForked;
+  private final Int2ObjectMap<Progress> byLog = new Int2ObjectOpenHashMap<>();
+  private boolean reachesAMajority;
+
+  private static final class Progress {
+    boolean isFollowed;
+
+    /** A page of the news that the vault led to, or 0; and since when. */
+    long reached;
+
+    long reachedMillis;
+
+    /** The last inventory that was compared, and how far the vault went then. */
+    @Nullable LogCopies copies;
+
+    long comparedUpTo;
+  }
+
+  CheckedPages(Self self, Vault vault, IntPredicate hasForked) {
+    this.self = self;
+    this.vault = vault;
+    this.hasForked = hasForked;
+    for (Reporter reporter : self.directory().reporters()) {
+      int log = reporter.number();
+      // A disk from before the note was kept must still show its pages with nobody in reach.
+      long passed = vault.hasNotedChecked(log) ? 0 : BranchCheck.passedUpTo(self, vault, log);
+      if (passed > 0) {
+        vault.noteChecked(log, passed);
+      }
+    }
+  }
+
+  void setReachesAMajority(boolean reaches) {
+    reachesAMajority = reaches;
+    if (!reaches) {
+      byLog.clear();
+    }
+  }
+
+  /** Hears of each page that an author leaves with this node. */
+  void witnessed(Header page) {
+    int log = page.reporter();
+    Progress progress = byLog.get(log);
+    if (progress != null
+        && progress.isFollowed
+        && page.number() == vault.checkedUpTo(log) + 1
+        && !hasForked.test(log)) {
+      vault.noteChecked(log, page.number());
+    }
+  }
+
+  /**
+   * For a node that has followed every log to the present.
+   *
+   * @param liveHead the last page of news, or 0 if the log is silent
+   * @param copies what the holders of a silent log have
+   */
+  @SuppressWarnings("ReferenceEquality")
+  void advance(int log, long liveHead, @Nullable LogCopies copies) {
+    if (!reachesAMajority || log == self.number() || hasForked.test(log)) {
+      return;
+    }
+    Progress progress = byLog.computeIfAbsent(log, _ -> new Progress());
+    long checked = vault.checkedUpTo(log);
+    if (progress.isFollowed && checked >= vault.highest(log)) {
+      return;
+    }
+    long whole = vault.gapFreeUpTo(log);
+    long now = self.uptimeMillis();
+    if (progress.reached == 0 || whole < progress.reached) {
+      progress.reached = whole >= liveHead ? liveHead : 0;
+      progress.reachedMillis = now;
+    } else if (now - progress.reachedMillis >= self.queueing().stretch(STANDING_MILLIS)) {
+      // Pages beyond the news are on the word of whoever gave them.
+      checkUpTo(log, Math.min(whole, Math.max(progress.reached, liveHead)));
+      progress.isFollowed = true;
+      progress.reached = 0;
+    }
+    if (copies != null
+        && whole > checked
+        && (copies != progress.copies || whole != progress.comparedUpTo)) {
+      progress.copies = copies;
+      progress.comparedUpTo = whole;
+      checkUpTo(log, copies.contradict(vault) ? 0 : Math.min(whole, copies.sharedUpTo(vault)));
+    }
+  }
+
+  private void checkUpTo(int log, long number) {
+    if (number > vault.checkedUpTo(log)) {
+      vault.noteChecked(log, number);
+    }
+  }
+}
