@@ -96,6 +96,11 @@ final class KeptPages {
     return List.copyOf(spans.keySet());
   }
 
+  /** The page that took the span to its end. Any later receipt was for one of the next 128. */
+  static long lastWidenedAt(Span span) {
+    return Math.max(span.from(), span.to() - 2 * PAGES_AHEAD);
+  }
+
   private static boolean isCovered(@Nullable Span span, long number) {
     return span != null && span.from() <= number && bounded(number) + PAGES_AHEAD <= span.to();
   }

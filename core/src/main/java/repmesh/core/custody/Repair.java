@@ -1,5 +1,7 @@
 package repmesh.core.custody;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
@@ -60,7 +62,7 @@ public final class Repair {
   private final Handover handover;
 
   /** The logs of which it had kept pages when it started, until it has all those again. */
-  private final IntSet toRestore;
+  private final Map<Integer, RestoreCheck> toRestore = new TreeMap<>();
 
   /** The directory from which {@link #owed} follows, or null if this node has been out of touch. */
   private @Nullable Directory reviewed;
@@ -90,7 +92,9 @@ public final class Repair {
     this.kept = new KeptPages(self, vault);
     this.checked = new CheckedPages(self, vault, witness::hasForked);
     this.handover = new Handover(self, vault, fetcher, kept);
-    this.toRestore = new IntLinkedOpenHashSet(kept.logs());
+    for (int log : kept.logs()) {
+      toRestore.put(log, new RestoreCheck(self, vault, fetcher, log, requireNonNull(kept.of(log))));
+    }
   }
 
   /** Hears of each page that an author leaves with this node. */
@@ -151,7 +155,7 @@ public final class Repair {
     backfill.tick();
     if (verify.isDue(self.uptimeMillis())) {
       owed.forEach(this::verify);
-      toRestore.removeIf(this::isRestored);
+      toRestore.entrySet().removeIf(it -> isRestored(it.getKey(), it.getValue()));
       if (isRecovered && repairOf(self.number()).isRepaired()) {
         handover.advance();
       }
@@ -179,10 +183,12 @@ public final class Repair {
                 || branchCheckOf(log).isInDoubt()
                 || (log == self.number() && (lacksOnlyItsEnd || handover.isDue())))
         .forEach(shortOfCopies::add);
-    for (int log : toRestore) {
+    for (var entry : toRestore.entrySet()) {
+      int log = entry.getKey();
+      RestoreCheck check = entry.getValue();
       LogRepair repair = owed.contains(log) ? null : repairs.get(log);
-      logsLeft += repair == null || repair.isRepaired() ? 0 : 1;
-      if (repair != null && repair.isShortOfCopies()) {
+      logsLeft += repair == null || (repair.isRepaired() && check.hasEnded()) ? 0 : 1;
+      if (repair != null && (repair.isShortOfCopies() || check.isContested())) {
         shortOfCopies.add(log);
       }
     }
@@ -202,13 +208,20 @@ public final class Repair {
     }
   }
 
-  private boolean isRestored(int log) {
+  private boolean isRestored(int log, RestoreCheck check) {
     LogRepair repair = repairs.get(log);
     if (repair == null) {
       return false;
     }
     repair.verify();
-    return hadAllHeads && repair.isRepaired() && !repair.hasGap() && !repair.isShortOfCopies();
+    if (!hadAllHeads || !repair.isRepaired()) {
+      return false;
+    }
+    check.advance();
+    return check.hasEnded()
+        && !check.isContested()
+        && !repair.hasGap()
+        && !repair.isShortOfCopies();
   }
 
   private boolean isRepaired(int log) {

@@ -132,6 +132,7 @@ class ForgedPagesTest {
     Logbooks.wipe(keeper);
     world.timeline().runUntil(() -> keeper.node().status().repair().repaired(), 30_000);
 
+    assertThat(keeper.node().status().repair().shortOfCopies()).contains(author.number());
     assertThat(mesh.read(keeper, author, 1, 1, true)).isNotEqualTo(FORGERY);
   }
 
