@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import repmesh.core.gossip.ForkCheck;
 import repmesh.core.host.Self;
@@ -30,7 +31,7 @@ public final class ChainWalks {
   private final ForkCheck forkCheck;
 
   /** By log and number, headers that each lead to the next. */
-  private final Int2ObjectLinkedOpenHashMap<TreeMap<Long, Header>> marksByLog =
+  private final Int2ObjectLinkedOpenHashMap<NavigableMap<Long, Header>> marksByLog =
       new Int2ObjectLinkedOpenHashMap<>();
 
   public ChainWalks(Self self, Fetcher fetcher, ForkCheck forkCheck) {
@@ -50,8 +51,8 @@ public final class ChainWalks {
     new Walk(start, stops, new ArrayDeque<>(sources), deadlineMillis, done).goOn();
   }
 
-  private TreeMap<Long, Header> marksFrom(Header start) {
-    TreeMap<Long, Header> marks = marksByLog.getAndMoveToLast(start.reporter());
+  private NavigableMap<Long, Header> marksFrom(Header start) {
+    NavigableMap<Long, Header> marks = marksByLog.getAndMoveToLast(start.reporter());
     if (marks == null || start.number() < marks.firstKey() || start.number() > marks.lastKey()) {
       marks = new TreeMap<>();
       marks.put(start.number(), start);
@@ -66,7 +67,7 @@ public final class ChainWalks {
   private final class Walk {
     private final Deque<SealedHeader> stops;
     private final Deque<Integer> sources;
-    private final TreeMap<Long, Header> marks;
+    private final NavigableMap<Long, Header> marks;
     private final long deadlineMillis;
     private final BooleanConsumer done;
     private Header at;
