@@ -26,6 +26,20 @@ fetches the rest as any keeper would (`Handover`). Its log is named in `short_of
 
 It costs one copy of the span for each retired keeper, sent there and back, and one more small synced write for each 128 pages. Only meshes with keepers, from about 70 seats, do any of it. The wire is unchanged.
 
-**Left.** Only the author knows its keepers. So nobody finds heirs for a log whose own key is dead or retired (`soHasOneOfALogWhoseAuthorIsGone`, expected to fail), nor for pages from before the author had this list.
-Not tried: the author tells each keeper of its fellows. A keeper that keeps its key but loses the list beside it together with its disk is not noticed. An heir is a liar as often as any seat is,
-so in a mesh of thousands the share of liars among a page's keepers grows as honest seats, and no liars, leave for good.
+## An author that is gone
+
+Only the author knows its keepers, so nobody found heirs for a log whose own key was dead or retired.
+
+Such a log now has volunteers (`Volunteer`). Each seat tosses a private coin for it, from its key, so that 40 are expected, and those repair the whole log as its witnesses do. That begins when the log's key is retired,
+or it has been silent for a minute, or for seconds just after any retirement. Nobody needs to know who kept it. A new key tosses anew, so their number stays the same however many seats come and go,
+and liars cannot crowd out an honest one. Under three are honest with odds of 1 in a hundred billion (arithmetic).
+
+Telling each keeper of its fellows was the other way. It needs a signed list, or a liar could make any seat the heir of any log, and liars would still gain on the honest with each heir.
+
+`KeptCopiesTest.soHasOneOfALogWhoseAuthorIsGone` and `andItsEntryOutlivesAllItsKeepers` show it.
+
+It costs 40 more copies of each such log, which at 3,000 seats doubles them, and at 84 is half the mesh. That includes a site that is away for over a minute, and every guest that is quiet. `repaired` waits for them.
+Only meshes with keepers, in which some key has been retired, do any of it. No format changed.
+
+**Left.** While an author lives, nobody finds heirs for its pages from before it had its list, and a keeper that keeps its key but loses the list beside it together with its disk is not noticed.
+An heir is a liar as often as any seat is, so the share of liars among a live log's keepers grows as honest seats, and no liars, leave for good.

@@ -24,10 +24,10 @@ import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.Inventory;
 
 /**
- * Fills the gaps in the logs that this node keeps whole: its own, those it witnesses, and those for
- * which it has stood in for a while. It does the same within its {@link KeptPages}. So a lost disk
- * or a lost node costs no copy for long. It also tells when that is done, since only then may the
- * next disk be replaced.
+ * Fills the gaps in the logs that this node keeps whole: its own, those it witnesses, those of
+ * which it is a {@link Volunteer}, and those for which it has stood in for a while. It does the
+ * same within its {@link KeptPages}. So a lost disk or a lost node costs no copy for long. It also
+ * tells when that is done, since only then may the next disk be replaced.
  */
 public final class Repair {
   /** How long a witness is away before the next in line takes over its history. */
@@ -54,12 +54,16 @@ public final class Repair {
   private final Map<Integer, LogRepair> repairs = new TreeMap<>();
   private final Map<Integer, BranchCheck> branchChecks = new TreeMap<>();
 
-  /** The logs that it is first in line for. Any author can make it a stand-in, so not those. */
+  /**
+   * The logs that it is first in line or a volunteer for. Any author can make it a stand-in, so not
+   * those.
+   */
   private final IntSet owed = new IntLinkedOpenHashSet();
 
   private final KeptPages kept;
   private final CheckedPages checked;
   private final Handover handover;
+  private final Volunteer volunteer;
 
   /** The logs of which it had kept pages when it started, until it has all those again. */
   private final Map<Integer, RestoreCheck> toRestore = new TreeMap<>();
@@ -92,6 +96,7 @@ public final class Repair {
     this.kept = new KeptPages(self, vault);
     this.checked = new CheckedPages(self, vault, witness::hasForked);
     this.handover = new Handover(self, vault, fetcher, kept);
+    this.volunteer = new Volunteer(self);
     for (int log : kept.logs()) {
       toRestore.put(log, new RestoreCheck(self, vault, fetcher, log, requireNonNull(kept.of(log))));
     }
@@ -256,10 +261,12 @@ public final class Repair {
         .filter(self::isLinked)
         .forEach(member -> linkedAtMillis.put(member, now));
     owed.clear();
+    volunteer.noteRoster();
     for (Reporter reporter : reviewed.reporters()) {
       int log = reporter.number();
       boolean isOwed =
           log == self.number()
+              || (hadAllHeads && volunteer.keeps(reporter, heads, this::isSilent))
               || cells.firstInLine(
                       cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
                   == self.number();
