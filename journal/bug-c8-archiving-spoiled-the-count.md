@@ -10,5 +10,15 @@ and more than can be liars, have archived them. It notes that on its disk, and t
 
 **Cost.** A volume with a gap is never archived. That includes what a node holds as a keeper or a passing stand-in. One new named value, `archived-REPORTER`.
 
-**What is left.** Above 80 seats the witnesses never outnumber the liars, so the warning still stays on (`OldPagesTest.soDoesOneWhereTheWitnessesAreTooFew...`, expected to fail).
-Taking the word of most witnesses there would let liars have an honest node give up a log's history without a warning. A volume that an earlier version archived with gaps stays marked.
+## Above 80 seats
+
+There the witnesses never outnumber the liars, so no replaced disk counted again, and the warning came on for good once most were replaced.
+
+A witness now counts as a copy again if most witnesses say that they have archived, and it has asked every seat and fetched all that any gives. That changes only what it claims in an inventory.
+It still looks for those pages, and tells no reader that they are archived: one honest voice would turn the liars' word into a proof. For the same reason, claims never lift the budget for history in such a mesh.
+`OldPagesTest.soDoesOneWhereTheWitnessesAreTooFew...` and `butItTakesTheirWordForNoPageThatASeatStillGives` show it.
+
+**Cost.** Liars who are most of the witnesses can have an honest one counted as a copy of pages that it lacks. They count as more than three themselves, so no warning is lost.
+The budget for history now holds from 76 seats. One more named value, `said-archived-REPORTER`.
+
+**What is left.** A volume that an earlier version archived with gaps stays marked.

@@ -95,7 +95,7 @@ final class CheckedPages {
     if (progress.isFollowed && checked >= vault.highest(log)) {
       return;
     }
-    long whole = vault.gapFreeUpTo(log);
+    long whole = vault.wholeUpTo(log);
     long now = self.uptimeMillis();
     if (progress.reached == 0 || whole < progress.reached) {
       progress.reached = whole >= liveHead ? liveHead : 0;

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import repmesh.core.bytes.Hash;
@@ -72,12 +73,26 @@ final class LogCopies {
 
   /** The highest page up to which the witnesses prove that they have archived the log, or 0. */
   long archivedUpTo() {
+    return areWitnessesTooFew() ? 0 : archivedUpTo(LogWitnesses::prove);
+  }
+
+  /** The same on the word of most witnesses, where they are too few for a proof; or else 0. */
+  long archivedByMostUpTo() {
+    return areWitnessesTooFew() ? archivedUpTo(LogWitnesses::areMost) : 0;
+  }
+
+  /** Then an honest witness may claim pages on the word of liars, and so adds nothing to it. */
+  private boolean areWitnessesTooFew() {
+    return directory.witnessGroups().count() <= directory.roster().liarsAtMost() + 1;
+  }
+
+  private long archivedUpTo(BiPredicate<LogWitnesses, IntPredicate> suffice) {
     var witnesses = new LogWitnesses(directory, author.number(), false);
     return witnesses
         .seats()
         .intStream()
         .mapToLong(this::archivedBy)
-        .filter(upTo -> upTo > 0 && witnesses.prove(seat -> archivedBy(seat) >= upTo))
+        .filter(upTo -> upTo > 0 && suffice.test(witnesses, seat -> archivedBy(seat) >= upTo))
         .max()
         .orElse(0);
   }
@@ -94,7 +109,7 @@ final class LogCopies {
 
   /** Whether an honest seat has the log up to that page, wherever the liars sit. */
   boolean isSurelyHeldUpTo(long number) {
-    return number <= heldUpTo(directory.roster().liarsAtMost() + 1);
+    return !areWitnessesTooFew() && number <= heldUpTo(directory.roster().liarsAtMost() + 1);
   }
 
   /** The seats that say they have the log up to that page. */

@@ -69,6 +69,8 @@ final class LogRepair {
   /** The pages that this node should hold. Only a keeper's are not all. */
   private Span kept = ALL;
 
+  private boolean isWitness;
+
   private boolean isRepaired;
   private int unfinishedSyncs;
   private boolean wasRepaired;
@@ -100,6 +102,9 @@ final class LogRepair {
 
   /** The last inventory was asked about the pages up to this. */
   private long polledUpTo;
+
+  /** In that inventory, most witnesses said that they have archived the pages up to this. */
+  private long archivedByMost;
 
   /** How long this log has waited on the word of its witnesses alone, in all. */
   private long waitedOnWitnessesMillis;
@@ -133,7 +138,8 @@ final class LogRepair {
   }
 
   /** Call it before each review. */
-  void keep(Span pages) {
+  void keep(Span pages, boolean asWitness) {
+    isWitness = asWitness;
     if (pages.from() < kept.from()) {
       unverify();
     }
@@ -224,6 +230,7 @@ final class LogRepair {
 
   /** Says that the log is repaired if it now is. */
   void verify() {
+    countAsACopyIfArchived();
     if (isRepaired || heard < 0 || !(isEndKnown() || hasPolledEnough())) {
       return;
     }
@@ -243,6 +250,23 @@ final class LogRepair {
     boolean leavesPages = hasGap || ranges.stream().anyMatch(this::isBeingFetched);
     if (leavesPages && copies != null && areTooFew(copies)) {
       pollsShortOfCopies = POLLS_TO_WARN;
+    }
+  }
+
+  /**
+   * Where the witnesses are too few to prove that they have archived, a witness that has all that
+   * any seat gives counts as a copy on their word. It goes on looking for the rest.
+   */
+  private void countAsACopyIfArchived() {
+    if (isWitness
+        && copies != null
+        && archivedByMost > vault.gapFreeUpTo(log)
+        && copies.enoughAnswered()
+        && copies.allWereAsked()) {
+      ranges.forEach(range -> range.trim(vault));
+      if (ranges.stream().noneMatch(this::isBeingFetched)) {
+        vault.noteSaidArchived(log, archivedByMost);
+      }
     }
   }
 
@@ -316,6 +340,7 @@ final class LogRepair {
     refusesPages = false;
     copies = found;
     vault.noteArchived(log, found.archivedUpTo());
+    archivedByMost = found.archivedByMostUpTo();
     polledUpTo = upTo;
     if (found.enoughAnswered()) {
       checkEnd(found, heardThen);

@@ -282,7 +282,7 @@ public final class Repair {
         if (head.number() > vault.highest(log)) {
           witness.sealFromNews(log);
         }
-        repairOf(log).keep(pages);
+        repairOf(log).keep(pages, log != self.number() && kept.isInTheRoster(log));
         repairOf(log).review(head, isSilent(head));
       } else if (repairs.containsKey(log)) {
         repairs.remove(log).stop();

@@ -27,6 +27,7 @@ public final class Vault {
   private final Shelf shelf;
   private final @Nullable Disk disk;
   private final Int2LongMap archivedElsewhere = new Int2LongOpenHashMap();
+  private final Int2LongMap saidArchived = new Int2LongOpenHashMap();
   private final Int2LongMap firstMissingAtStart = new Int2LongOpenHashMap();
   private final Int2LongMap checkedUpTo = new Int2LongOpenHashMap();
   private final Int2LongMap doubtedFrom = new Int2LongOpenHashMap();
@@ -194,9 +195,33 @@ public final class Vault {
     return doubtedFrom.get(reporter);
   }
 
-  /** Every page up to this one is held or archived, and none of them is in doubt. */
-  public long gapFreeUpTo(int reporter) {
+  /** Every page up to this one is held or surely archived, and none of them is in doubt. */
+  public long wholeUpTo(int reporter) {
     return beforeDoubt(reporter, firstMissing(reporter, 1) - 1);
+  }
+
+  /** The same, but for pages that are {@linkplain #noteSaidArchived said to be archived}. */
+  public long gapFreeUpTo(int reporter) {
+    return beforeDoubt(reporter, firstMissing(reporter, saidArchived(reporter) + 1) - 1);
+  }
+
+  /**
+   * Most witnesses say so, but they may all lie. It changes only {@link #gapFreeUpTo}: those pages
+   * are still missing, and no reader is told that they are archived.
+   */
+  public void noteSaidArchived(int reporter, long upTo) {
+    if (disk != null && upTo > saidArchived(reporter) && upTo >= firstMissing(reporter, 1)) {
+      saidArchived.put(reporter, upTo);
+      disk.save(saidArchivedName(reporter), ByteWriter.encode(out -> out.number(upTo)));
+    }
+  }
+
+  private long saidArchived(int reporter) {
+    return saidArchived.computeIfAbsent(reporter, (int log) -> load(saidArchivedName(log)));
+  }
+
+  private static String saidArchivedName(int reporter) {
+    return "said-archived-" + reporter;
   }
 
   private long beforeDoubt(int reporter, long number) {

@@ -25,9 +25,26 @@ class OldPagesTest {
   }
 
   @Test
-  @KnownBug("C8")
   void soDoesOneWhereTheWitnessesAreTooFewToOutnumberTheLiars() {
     replaceADiskAfterArchiving(84);
+  }
+
+  @Test
+  void butItTakesTheirWordForNoPageThatASeatStillGives() {
+    var mesh = Logbooks.started(84);
+    Machine author = mesh.world().machine(0);
+    List<Machine> witnesses = mesh.world().witnessesOf(author);
+    Machine wiped = witnesses.getLast();
+    mesh.acknowledges(author, 1);
+    long page = Logbooks.pageOfEntry(author, 1).header().number();
+    mesh.runFor(2_000);
+    witnesses.forEach(it -> it.disk().archive(author.number(), page));
+    author.kill();
+
+    Logbooks.wipe(wiped);
+    mesh.world().timeline().runUntil(() -> wiped.node().status().repair().repaired(), 30_000);
+
+    assertThat(new Vault(wiped.disk()).has(author.number(), page)).isTrue();
   }
 
   @Test
