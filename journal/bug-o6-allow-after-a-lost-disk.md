@@ -14,8 +14,10 @@ that may still drop the network.
 **Cost.** Reading large sets holds up new blocks; this was not measured. In that state BIRD loses all routes that the
 node has not announced again.
 
-**What is left.** The bouncers' protocol can neither list bans nor lift a range of them, so an old ban strictly inside
-the network stays for its lease (O6b, `EnforcerTest.withNoLedgerBouncersAreToldToLiftABanInside...`). Left to try:
-lift each pooled block in the network once the node has it again, which misses local ones and those that have ended. The command says to restart the bouncers, also in the first lease of a new node, which
-looks the same. A network that is put in the config while the disk is lost is freed at BIRD only by `allow add`, or once
+**O6b.** The bouncers' protocol can neither list bans nor lift a range of them, so an old ban strictly inside the network stayed for its lease. Their ledger now has a second copy beside
+the key, and a start reads the newer one (`EnforcerTest.withNoLedgerBouncersAreToldToLiftABanInside...`, `alsoIfTheDataFolderIsAnOldCopy`). That costs a node with bouncers
+a second write of each change, unsynced, and up to 60 bytes beside the key for each ban or recent lift.
+
+**What is left.** If the key's folder is lost too, nothing names the bans: a local one was known to that node alone. No fix exists, and the command says to restart the bouncers,
+also in the first lease of a new node, which looks the same. A network that is put in the config while the disk is lost is freed at BIRD only by `allow add`, or once
 the node is fresh.

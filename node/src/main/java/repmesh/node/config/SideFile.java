@@ -45,6 +45,11 @@ public final class SideFile {
     return new SideFile(keyFile, id + ".kept", false);
   }
 
+  /** A place in the same folder, for a file of another kind. Several keys may share that. */
+  public static Path beside(Path keyFile, String name) {
+    return new SideFile(keyFile, keyFile.getFileName() + "." + name, false).file;
+  }
+
   /** Null if it is missing or damaged. */
   public byte @Nullable [] read() {
     if (Files.notExists(file)) {

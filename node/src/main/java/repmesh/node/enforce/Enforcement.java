@@ -15,6 +15,7 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.Config;
 import repmesh.node.config.Enforcing;
+import repmesh.node.config.SideFile;
 import repmesh.node.enforce.device.Bird;
 import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.CidrList;
@@ -37,9 +38,12 @@ public final class Enforcement implements AutoCloseable {
     long leaseMillis = config.enforcing().leaseMillis();
     var scales = new Weigher.Scales(coreThread, prefix -> core().support(prefix));
     for (Enforcing.Plan plan : config.enforcing().plans()) {
-      var ledger = new Ledger(config.dataDir().resolve("enforced-" + plan.name()));
-      enforcers.add(
-          new Enforcer(plan, device(plan.target(), leaseMillis), ledger, leaseMillis, scales));
+      Device device = device(plan.target(), leaseMillis);
+      String name = "enforced-" + plan.name();
+      var ledger =
+          new Ledger(
+              config.dataDir().resolve(name), SideFile.beside(config.keyFile(), name), device);
+      enforcers.add(new Enforcer(plan, device, ledger, leaseMillis, scales));
     }
   }
 

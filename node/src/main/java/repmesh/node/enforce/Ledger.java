@@ -11,12 +11,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 import repmesh.node.config.TextFile;
+import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
 
@@ -25,7 +29,8 @@ import repmesh.node.logbook.Logbook;
  * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
  * which the node stood behind all of it. {@code shadow;} says that none of it was enforced. Nothing
  * is synced, and a failure stops no enforcing: without a ledger, the next run leaves the device as
- * it is until it can sweep.
+ * it is until it can sweep. A device that cannot be swept has a second copy, which outlasts the
+ * data folder.
  */
 final class Ledger {
   private static final Logbook LOG = Logbook.of(Ledger.class);
@@ -35,7 +40,7 @@ final class Ledger {
   private static final int MOST_LIFTS = 1_000_000;
   private static final String SHADOW = "shadow;";
 
-  private final Path file;
+  private final List<Copy> copies;
 
   /** When each was taken back, oldest first. */
   private final SaltedMap<Prefix, Long> lifts = new SaltedMap<>(SALT);
@@ -43,9 +48,6 @@ final class Ledger {
   private long liftsKeptMillis;
   private boolean shadow;
   private long vouchedMillis;
-  private long lines;
-  private boolean appendable;
-  private long retryAtMillis;
 
   /**
    * @param lifted was taken back lately, which the device may not have seen
@@ -53,8 +55,10 @@ final class Ledger {
    */
   record Legacy(Set<Prefix> held, Set<Prefix> lifted, long vouchedMillis, boolean isMissing) {}
 
-  Ledger(Path file) {
-    this.file = file;
+  /** {@code spare} is outside the data folder. */
+  Ledger(Path file, Path spare, Device device) {
+    this.copies =
+        device.canSweep() ? List.of(new Copy(file)) : List.of(new Copy(file), new Copy(spare));
   }
 
   /**
@@ -69,6 +73,7 @@ final class Ledger {
     boolean isMissing = true;
     var held = new SaltedSet<Prefix>(SALT);
     vouchedMillis = wallMillis;
+    Path file = Collections.max(copies, Comparator.comparingLong(Copy::writtenMillis)).file;
     try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         // A line that was cut short could name a far wider prefix.
@@ -129,44 +134,64 @@ final class Ledger {
     }
     difference.added().forEach(lifts::remove);
     difference.removed().forEach(prefix -> lifts.putAndMoveToLast(prefix, wallMillis));
-    if (Uptime.millis() < retryAtMillis) {
-      return;
+    copies.forEach(copy -> copy.write(difference, all));
+  }
+
+  private final class Copy {
+    private final Path file;
+    private long lines;
+    private boolean appendable;
+    private long retryAtMillis;
+
+    Copy(Path file) {
+      this.file = file;
     }
-    try {
-      if (appendable && lines < 2L * (all.size() + lifts.size()) + SPARE_LINES) {
-        try (Writer out = Files.newBufferedWriter(file, ISO_8859_1, APPEND)) {
-          print(difference.added(), difference.removed(), out);
-        }
-      } else {
-        rewrite(all);
+
+    /** 0 if there is none. */
+    long writtenMillis() {
+      return file.toFile().lastModified();
+    }
+
+    void write(Selection.Difference difference, Collection<Prefix> all) {
+      if (Uptime.millis() < retryAtMillis) {
+        return;
       }
-      appendable = true;
-    } catch (IOException e) {
-      LOG.warn("{}, which a restart needs", TextFile.failure("write", file, e).getMessage());
-      appendable = false;
-      retryAtMillis = Uptime.millis() + RETRY_MILLIS;
+      try {
+        if (appendable && lines < 2L * (all.size() + lifts.size()) + SPARE_LINES) {
+          try (Writer out = Files.newBufferedWriter(file, ISO_8859_1, APPEND)) {
+            print(difference.added(), difference.removed(), out);
+          }
+        } else {
+          rewrite(all);
+        }
+        appendable = true;
+      } catch (IOException e) {
+        LOG.warn("{}, which a restart needs", TextFile.failure("write", file, e).getMessage());
+        appendable = false;
+        retryAtMillis = Uptime.millis() + RETRY_MILLIS;
+      }
     }
-  }
 
-  private void rewrite(Collection<Prefix> held) throws IOException {
-    Path next = file.resolveSibling(file.getFileName() + ".new");
-    lines = 0;
-    try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
-      out.write(shadow ? SHADOW + "\n" : "");
-      print(held, lifts.keySet(), out);
+    private void rewrite(Collection<Prefix> held) throws IOException {
+      Path next = file.resolveSibling(file.getFileName() + ".new");
+      lines = 0;
+      try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
+        out.write(shadow ? SHADOW + "\n" : "");
+        print(held, lifts.keySet(), out);
+      }
+      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
     }
-    Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-  }
 
-  private void print(Collection<Prefix> held, Collection<Prefix> lifted, Writer out)
-      throws IOException {
-    out.write("@" + vouchedMillis + ";\n");
-    for (Prefix prefix : lifted) {
-      out.write("-" + prefix + "@" + lifts.get(prefix) + ";\n");
+    private void print(Collection<Prefix> held, Collection<Prefix> lifted, Writer out)
+        throws IOException {
+      out.write("@" + vouchedMillis + ";\n");
+      for (Prefix prefix : lifted) {
+        out.write("-" + prefix + "@" + lifts.get(prefix) + ";\n");
+      }
+      for (Prefix prefix : held) {
+        out.write("+" + prefix + ";\n");
+      }
+      lines += 1L + held.size() + lifted.size();
     }
-    for (Prefix prefix : held) {
-      out.write("+" + prefix + ";\n");
-    }
-    lines += 1L + held.size() + lifted.size();
   }
 }

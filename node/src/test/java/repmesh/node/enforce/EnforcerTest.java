@@ -29,7 +29,6 @@ import repmesh.core.log.Prefix;
 import repmesh.node.config.Enforcing;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
-import repmesh.testing.KnownBug;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {
@@ -134,7 +133,6 @@ final class EnforcerTest {
   }
 
   @Test
-  @KnownBug("O6b")
   void withNoLedgerBouncersAreToldToLiftABanInsideAnAllowedNetwork() throws InterruptedException {
     device.sweepable = false;
     leaveEnforced(A);
@@ -145,6 +143,20 @@ final class EnforcerTest {
     enforcer.stop();
 
     assertThat(device.held).isEmpty();
+  }
+
+  @Test
+  void alsoIfTheDataFolderIsAnOldCopy() throws InterruptedException, IOException {
+    device.sweepable = false;
+    leaveEnforced(A, B);
+    Files.writeString(folder.resolve("ledger"), "+10.0.2.0/24;\n");
+    assertThat(folder.resolve("ledger").toFile().setLastModified(1_000)).isTrue();
+    Enforcer enforcer = start();
+    List<Prefix> network = List.of(Prefix.parse("10.0.0.0/23"));
+    enforcer.allow(new Allowlist(network), network);
+    enforcer.stop();
+
+    assertThat(device.held).containsOnly(B);
   }
 
   @Test
@@ -279,7 +291,12 @@ final class EnforcerTest {
         new Enforcing.Plan("test", shadow, Set.of(BLOCK, LOCAL), cap, new Enforcing.ToNftables(""));
     var scales = new Weigher.Scales(Runnable::run, prefix -> supports.getOrDefault(prefix, 0.0));
     var enforcer =
-        new Enforcer(plan, device, new Ledger(folder.resolve("ledger")), leaseMillis, scales);
+        new Enforcer(
+            plan,
+            device,
+            new Ledger(folder.resolve("ledger"), folder.resolve("spare"), device),
+            leaseMillis,
+            scales);
     started.add(enforcer);
     enforcer.start();
     return enforcer;
