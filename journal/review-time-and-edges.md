@@ -23,7 +23,7 @@ The outside script for S1 names protocol 13, so it gets no link and passes on an
 | All clocks jump back and forth by 5 s, every 0.3 to 4 s; liars who change their time in each answer at a start | simulator | Held |
 | Six seats restart on wrong clocks in a cut that three liars bridge | simulator | After the cut all have their time and blocks back, but two cannot write: [S3b](bug-s3-clocks-that-step.md), with no lost disk |
 | Ten of 16 restart on wrong clocks, and three of the other six lie | simulator | The mesh goes ahead and its blocks end, as when all start |
-| Three guests send key updates; records of padding; records of one byte | 3 real nodes | Acknowledged in 0.1, 0.1 and at most 0.5 s. The last two are charged to no ration, and take 0.9 of the victim's core. With 24 guests and records of one byte: all of it, and 0.3 s |
+| Three guests send key updates; records of padding; records of one byte | 3 real nodes | Acknowledged in 0.1, 0.1 and at most 0.5 s. The last two are charged to no ration, and take 0.9 of the victim's core. With 24 guests and records of one byte: all of it, and 0.3 s. [Fixed](bug-tiny-tls-records.md) |
 | Commas in a cell; a volume that cannot be opened; a hung enforcer | tests | [E4](bug-e4-commas-shift-the-cells.md), [E5](bug-e5-a-volume-that-cannot-be-opened.md), [E6](bug-e6-a-hung-enforcer.md), fixed |
 | The package under its units and sandbox, with systemd 252 in a container; an upgrade from the last release | 4 real nodes | Held: logs, blocks, the allowlist, nftables and the sensor's unsent verdict all came through, and the config was closed |
 | Back to the old package, and forth | the same | [E7](bug-e7-going-back-a-version.md), fixed |

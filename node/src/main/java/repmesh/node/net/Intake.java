@@ -34,8 +34,9 @@ final class Intake {
     this.traffic = traffic;
   }
 
-  /** Takes all of {@code in}, or throws {@link MalformedException}. */
-  void add(ByteBuf in) {
+  /** Takes all of {@code in}, or throws {@link MalformedException}. Counts the frames it ends. */
+  int add(ByteBuf in) {
+    int ended = 0;
     while (in.isReadable()) {
       if (headerBytes < Outbox.HEADER_BYTES) {
         length = length << 8 | in.readUnsignedByte();
@@ -48,8 +49,10 @@ final class Intake {
         framesOf(Priority.of(content)).add(content);
         count(Outbox.OVERHEAD_BYTES);
         startFrame();
+        ended++;
       }
     }
+    return ended;
   }
 
   boolean hasFrame() {

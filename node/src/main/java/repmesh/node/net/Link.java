@@ -64,6 +64,11 @@ final class Link {
   /** Only a peer that makes TLS itself answer, and does not read, gets this far. */
   private static final WriteBufferWaterMark UNSENT = new WriteBufferWaterMark(0, 4 * WRITE_BYTES);
 
+  /** What opening a TLS record is worth, unless a frame pays for it or it is large. */
+  private static final int RECORD_BYTES = 1_000;
+
+  private static final int LARGE_RECORD_BYTES = 4 << 10;
+
   enum Stage {
     OPENING,
     SECURED,
@@ -110,6 +115,11 @@ final class Link {
   private boolean writing;
   private boolean answered;
   private boolean isPaused;
+  private boolean isInDebt;
+
+  /** What has come and is charged with no frame: padding, and records that end none. */
+  private long overheadBytes;
+
   private long wroteNanos = System.nanoTime();
   private int ageTicks;
   private int waitedTicks;
@@ -191,6 +201,18 @@ final class Link {
     readOnIfThereIsRoom();
   }
 
+  boolean isInDebt() {
+    return isInDebt;
+  }
+
+  /** While its peer cannot pay for what has been read, nothing more is. */
+  void setInDebt(boolean isInDebt) {
+    if (this.isInDebt != isInDebt) {
+      this.isInDebt = isInDebt;
+      setPaused(isPaused);
+    }
+  }
+
   /** The link carried a message of the core's, either way. */
   void used() {
     unusedTicks = 0;
@@ -221,7 +243,7 @@ final class Link {
     quietTicks++;
     unusedTicks++;
     // A peer whose frames wait for their turn is not silent, though its socket is left unread.
-    silentTicks = intake.hasFrame() || isPaused ? 0 : silentTicks + 1;
+    silentTicks = intake.hasFrame() || isPaused || isInDebt ? 0 : silentTicks + 1;
     holdingTicks = intake.bytes() > 0 ? holdingTicks + 1 : 0;
     if (ageTicks % STALE_TICKS == 0 && intake.hasFrame()) {
       intake.dropStale();
@@ -268,7 +290,7 @@ final class Link {
     holdingTicks = intake.hasFrame() ? holdingTicks : 0;
     // An urgent answer must not stay in the socket for a keep-alive that waits its turn.
     if (!intake.hasFrame() || intake.bytes() <= ReadSizes.SMALL_BYTES) {
-      channel.config().setAutoRead(!isPaused);
+      channel.config().setAutoRead(!isPaused && !isInDebt);
     }
   }
 
@@ -277,9 +299,18 @@ final class Link {
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
       traffic.bytesIn += ((ByteBuf) bytes).readableBytes();
+      overheadBytes += ((ByteBuf) bytes).readableBytes();
       answered = true;
       silentTicks = 0;
       context.fireChannelRead(bytes);
+      // The start of a record counts until its end has come, so this can be negative.
+      if (stage == Stage.UP && peer != null) {
+        peer.debtBytes += overheadBytes;
+        overheadBytes = 0;
+        if (peer.mustPay()) {
+          owner.readable(Link.this);
+        }
+      }
     }
 
     @Override
@@ -304,7 +335,10 @@ final class Link {
         if (stage == Stage.CLOSED) {
           return;
         }
-        intake.add((ByteBuf) bytes);
+        int plainBytes = ((ByteBuf) bytes).readableBytes();
+        boolean endsAFrame = intake.add((ByteBuf) bytes) > 0;
+        overheadBytes -= plainBytes;
+        overheadBytes += endsAFrame || plainBytes >= LARGE_RECORD_BYTES ? 0 : RECORD_BYTES;
       } finally {
         ReferenceCountUtil.release(bytes);
       }

@@ -66,6 +66,9 @@ public final class Network implements Links, AutoCloseable {
   /** Waiting for the disk takes no CPU time either, so a slice outlasts its time only so far. */
   private static final int MOST_WAITING_FRAMES = 32;
 
+  /** What a frame that the core does not get is worth, besides its size. */
+  private static final int DROPPED_FRAME_BYTES = 200;
+
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final CoreThread thread;
@@ -280,11 +283,13 @@ public final class Network implements Links, AutoCloseable {
   private void deliver(Peer peer, Link link, byte[] frame) {
     Inbox core = inbox;
     if (frame.length == 0 || core == null) {
+      peer.debtBytes += DROPPED_FRAME_BYTES;
       return;
     }
     traffic.messagesIn++;
     link.used();
     if (!core.admit(peer.number, frame.length)) {
+      peer.debtBytes += DROPPED_FRAME_BYTES + frame.length;
       return;
     }
     Message message;
@@ -296,6 +301,16 @@ public final class Network implements Links, AutoCloseable {
     }
     link.takesUrgentAnswers |= Wire.hasAnUrgentAnswer(message);
     tell(peer, _ -> core.receive(peer.number, message));
+  }
+
+  /** A peer without a ration is not read, or it could keep TLS busy with what is only dropped. */
+  private void collectDebt(Peer peer, Link link) {
+    Inbox core = inbox;
+    int bytes = Math.clamp(peer.debtBytes, 0, Integer.MAX_VALUE / 2);
+    if (peer.mustPay() && core != null && core.admit(peer.number, bytes)) {
+      peer.debtBytes -= bytes;
+    }
+    link.setInDebt(peer.mustPay());
   }
 
   private void tell(Peer peer, Consumer<Inbox> news) {
@@ -348,6 +363,7 @@ public final class Network implements Links, AutoCloseable {
       Peer peer = link.peer;
       if (peer != null && link == peer.link) {
         peer.backlogTicks = peer.outbox.isEmpty() ? 0 : peer.backlogTicks + 1;
+        collectDebt(peer, link);
       }
     }
     sendKeepAlives();
@@ -371,6 +387,9 @@ public final class Network implements Links, AutoCloseable {
     @Override
     public void up(Peer peer) {
       peer.backlogTicks = 0;
+      if (peer.link != null) {
+        collectDebt(peer, peer.link);
+      }
       flushSoon(peer);
       thread.wake();
       tell(peer, core -> core.linkUp(peer.number));
@@ -386,6 +405,9 @@ public final class Network implements Links, AutoCloseable {
     public void readable(Peer peer) {
       if (peer.link != null) {
         paused.read(peer.link);
+        if (!peer.link.isInDebt()) {
+          collectDebt(peer, peer.link);
+        }
       }
       if (peer.link != null && peer.link.hasFrame(Priority.URGENT)) {
         urgentReaders.add(peer.number);

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
  * What is known of one reporter across its links. There is at most one for each in the directory.
  */
 final class Peer {
+  /** An honest peer takes minutes to owe this much. */
+  private static final int CREDIT_BYTES = 64 << 10;
+
   final int number;
 
   /** Frames for its link, or for the link that is being dialled. */
@@ -37,9 +40,16 @@ final class Peer {
   /** Ticks since the outbox was last seen empty. */
   int backlogTicks;
 
+  /** The price of what was read from it and never reached the core. A new link forgives nothing. */
+  long debtBytes;
+
   Peer(int number, Traffic traffic) {
     this.number = number;
     this.outbox = new Outbox(traffic);
+  }
+
+  boolean mustPay() {
+    return debtBytes >= CREDIT_BYTES;
   }
 
   /** How much memory its outbox has tied up, and for how long. */

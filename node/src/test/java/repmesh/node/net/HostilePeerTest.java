@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.wire.Message.NodeSummary;
 import repmesh.core.wire.Message.Probe;
 import repmesh.core.wire.Wire;
@@ -101,6 +103,45 @@ class HostilePeerTest {
     peer.framesUntilClosed();
     assertThat(victim.count("links_closed_for_cause_total")).isOne();
     assertHonestPeerGetsThrough();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tinyRecordsAreChargedToTheRation(boolean areKeepAlives) throws Exception {
+    var charged = new AtomicLong();
+    victim.admits = bytes -> charged.addAndGet(bytes) > 0;
+    RawPeer peer = mesh.linkAs(2, victim);
+
+    if (!areKeepAlives) {
+      peer.write(ByteBuffer.allocate(4).putInt(1 << 20).array());
+    }
+    for (int record = 0; record < 2_000; record++) {
+      peer.write(new byte[areKeepAlives ? 4 : 1]);
+    }
+
+    eventually(() -> charged.get() > 2_000 * 100);
+  }
+
+  @Test
+  void aPeerThatCannotPayForItsRecordsIsNotReadUntilItCan() throws Exception {
+    var refusals = new AtomicLong();
+    victim.admits = _ -> refusals.incrementAndGet() < 0;
+    RawPeer peer = mesh.linkAs(2, victim);
+    byte[] frame = RawPeer.frame(Wire.encode(new NodeSummary(1, new byte[200])));
+    for (byte one : frame) {
+      peer.write(new byte[] {one});
+    }
+    eventually(() -> refusals.get() > 3);
+
+    long readBytes = victim.count("link_received_bytes_total");
+    peer.send(HELLO);
+    long refusedBefore = refusals.get();
+    eventually(() -> refusals.get() > refusedBefore + 2);
+    assertThat(victim.count("link_received_bytes_total")).isEqualTo(readBytes);
+
+    victim.admits = _ -> true;
+    eventually(() -> victim.from(2).contains(HELLO));
+    assertThat(victim.count("links_closed_for_cause_total")).isZero();
   }
 
   @Test
