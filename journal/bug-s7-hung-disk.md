@@ -13,5 +13,9 @@ dies of a bug is a failure until a restart, and the disk's chores and the API's 
 **Cost.** A disk that takes over 5 s for a sync makes the node unready meanwhile. If 64 MiB pile up in that time, the node must be restarted,
 where it used to stop deciding until the disk answered.
 
-**Left.** The core reads old pages on its own thread, and an enforcer writes its ledger on its own, without a sync. A disk on which
-*those* hang still stops them. For the core, `/readyz` then fails after 10 s and `/healthz` after 60 s. An enforcer [shows as broken](bug-e6-a-hung-enforcer.md).
+**Reads.** The core read old pages on its own thread, so a read that hung stopped its blocks too. Other threads now do the reading (`WatchedReads`). After 3 s without progress
+the disk has a failure, and pages read as missing but are not dropped, as with [a volume that cannot be opened](bug-e5-a-volume-that-cannot-be-opened.md). That ends when the read does.
+If it was a named value, the core has taken it for absent, so nothing more is written until a restart. The tests are in `HungDiskTest`. Each read from a file costs a handover between threads.
+
+**Left.** A volume is renamed, once in 4,096 pages, under a lock that the core needs. If just that hangs, `/readyz` fails after 10 s and `/healthz` after 60 s.
+An enforcer writes its ledger on its own thread, and [shows as broken](bug-e6-a-hung-enforcer.md) if that hangs.

@@ -15,6 +15,10 @@ class Drive {
     }
   }
 
+  int read(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+    return file.read(bytes, offset);
+  }
+
   void sync(Path path, FileChannel file) throws IOException {
     file.force(false);
   }

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
 import repmesh.node.logbook.Logbook;
+import repmesh.node.store.WatchedReads.HungException;
 
 /** A node's data folder. It keeps the arrays that it is given, so they must not change. */
 public final class FileDisk implements Disk, AutoCloseable {
@@ -40,6 +41,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Executor coreThread;
   private final Sizes sizes;
   private final JournalFiles files;
+  private final WatchedReads reads;
   private final Journal journal;
   private final Volumes volumes;
   private final Vault vault;
@@ -80,8 +82,9 @@ public final class FileDisk implements Disk, AutoCloseable {
     this.sizes = sizes;
     this.coreThread = coreThread;
     files = new JournalFiles(store);
-    journal = new Journal(dataDir, files, sizes);
-    volumes = new Volumes(store, sizes.volumePages());
+    reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, coreThread);
+    journal = new Journal(dataDir, files, sizes, reads);
+    volumes = new Volumes(store, sizes.volumePages(), reads);
     vault = new Vault(journal, volumes);
     upkeep = new Upkeep(store, files, vault, volumes);
   }
@@ -98,7 +101,14 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   @Override
   public byte @Nullable [] load(String name) {
-    return journal.get(Label.value(name));
+    try {
+      return journal.get(Label.value(name));
+    } catch (HungException _) {
+      // The core takes this for no value, so nothing that it goes on to save may be kept.
+      journal.giveUp(
+          "a read from %s has hung. Mend the disk, and restart the node.".formatted(dataDir));
+      return null;
+    }
   }
 
   @Override
@@ -109,12 +119,16 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public @Nullable String failure() {
     String failure = journal.failure();
+    if (failure == null && reads.isHung()) {
+      return "a read from %s hangs. Mend the disk; the node goes on once it answers"
+          .formatted(dataDir);
+    }
     return failure == null ? volumes.failure() : failure;
   }
 
   @Override
   public boolean mayHidePages() {
-    return volumes.failure() != null;
+    return volumes.failure() != null || reads.isHung();
   }
 
   /**
@@ -160,6 +174,11 @@ public final class FileDisk implements Disk, AutoCloseable {
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       threads.close();
+    }
+    if (reads.isHung()) {
+      // Closing a file waits for its readers.
+      LOG.warn("stopping without closing {}, where a read hangs", dataDir);
+      return;
     }
     files.close();
     attempt(lock::close);

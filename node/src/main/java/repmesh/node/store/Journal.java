@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.table.SaltedMap;
@@ -36,6 +38,7 @@ final class Journal {
   private final Path root;
   private final JournalFiles files;
   private final Sizes sizes;
+  private final WatchedReads reads;
   private final long originNanos = System.nanoTime();
 
   /** Every label that is held. The place is null until the first commit of that label. */
@@ -53,7 +56,8 @@ final class Journal {
   private volatile @Nullable String failure;
   private volatile long committingSinceNanos = NEVER;
 
-  Journal(Path root, JournalFiles files, Sizes sizes) throws IOException {
+  Journal(Path root, JournalFiles files, Sizes sizes, WatchedReads reads) throws IOException {
+    this.reads = reads;
     this.root = root;
     this.files = files;
     this.sizes = sizes;
@@ -82,7 +86,7 @@ final class Journal {
       return waiting.content();
     }
     Place place = places.get(label);
-    byte[] content = place == null ? null : place.file.read(place.offset, label);
+    byte[] content = place == null ? null : read(place, label);
     if (content == null) {
       forget(label);
     }
@@ -246,12 +250,20 @@ final class Journal {
   }
 
   /** Takes nothing more, and has that failure until a restart. */
-  private synchronized void giveUp(String reason) {
+  synchronized void giveUp(String reason) {
     if (!gaveUp) {
       gaveUp = true;
       failure = reason;
       LOG.error("{}", failure);
       notifyAll();
+    }
+  }
+
+  private byte @Nullable [] read(Place place, Label label) {
+    try {
+      return reads.run(_ -> Optional.ofNullable(place.file.read(place.offset, label))).orElse(null);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

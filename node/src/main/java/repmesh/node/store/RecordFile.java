@@ -150,7 +150,7 @@ final class RecordFile implements AutoCloseable {
     try {
       for (int read = 0; read >= 0 && bytes.position() < count; ) {
         bytes.limit(Math.min(count, bytes.position() + CALL_BYTES));
-        read = channel.read(bytes, offset + bytes.position());
+        read = drive.read(channel, bytes, offset + bytes.position());
       }
     } catch (IOException e) {
       LOG.warn("cannot read {} at byte {}: {}", path, offset + bytes.position(), e.getMessage());

@@ -14,4 +14,7 @@ import repmesh.core.host.Shelf;
 record Sizes(
     long journalBytes, int volumePages, long backlogBytes, long retryMillis, long overdueMillis) {
   static final Sizes REAL = new Sizes(16 << 20, Shelf.VOLUME_PAGES, 64 << 20, 1000, 5_000);
+
+  /** The core waits so long for a read at most, and blocks are owed in 10 s. */
+  static final long READ_OVERDUE_MILLIS = 3_000;
 }

@@ -3,9 +3,11 @@ package repmesh.node.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Shelf;
 import repmesh.node.store.Volumes.Volume;
+import repmesh.node.store.WatchedReads.HungException;
 
 /**
  * The pages in the journal and those in volumes, as one shelf. A page joins its volume before it
@@ -30,20 +32,24 @@ final class Vault implements Shelf {
 
   @Override
   public byte @Nullable [] get(int reporter, long number) {
-    byte[] page = journal.get(Label.page(reporter, number));
-    return page != null ? page : volumes.get(reporter, number);
+    try {
+      byte[] page = journal.get(Label.page(reporter, number));
+      return page != null ? page : volumes.get(reporter, number);
+    } catch (HungException _) {
+      return null;
+    }
   }
 
   @Override
   public long highest(int reporter) {
-    return Math.max(journal.highest(reporter), volumes.highest(reporter));
+    return Math.max(journal.highest(reporter), unlessHung(() -> volumes.highest(reporter), 0));
   }
 
   @Override
   public long ceiling(int reporter, long from) {
     long start = Math.max(from, 1);
     long inJournal = journal.ceiling(reporter, start);
-    long inVolumes = inJournal == start ? 0 : volumes.ceiling(reporter, start);
+    long inVolumes = inJournal == start ? 0 : unlessHung(() -> volumes.ceiling(reporter, start), 0);
     return inJournal == 0 || (inVolumes != 0 && inVolumes < inJournal) ? inVolumes : inJournal;
   }
 
@@ -51,7 +57,7 @@ final class Vault implements Shelf {
   public long firstMissing(int reporter, long from) {
     for (long number = Math.max(from, 1); ; ) {
       long notInJournal = journal.firstMissing(reporter, number);
-      number = volumes.firstMissing(reporter, notInJournal);
+      number = unlessHung(() -> volumes.firstMissing(reporter, notInJournal), notInJournal);
       if (number == notInJournal) {
         return number;
       }
@@ -89,6 +95,15 @@ final class Vault implements Shelf {
       volumes.add(volumeOf(pages.getFirst().label()), pages);
       pages.forEach(page -> journal.release(page.label(), from));
       pages.clear();
+    }
+  }
+
+  /** The disk then says that it may hide pages. */
+  private static long unlessHung(LongSupplier search, long ifNone) {
+    try {
+      return search.getAsLong();
+    } catch (HungException _) {
+      return ifNone;
     }
   }
 

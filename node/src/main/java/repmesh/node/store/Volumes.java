@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class Volumes {
   }
 
   private final Store store;
+  private final WatchedReads reads;
   private final Path folder;
   private final int volumePages;
   private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
@@ -46,7 +48,13 @@ final class Volumes {
 
   private volatile @Nullable Unreadable unreadable;
 
+  /** For an archive, which no core waits for. */
   Volumes(Store store, int volumePages) throws IOException {
+    this(store, volumePages, new WatchedReads(Long.MAX_VALUE, Runnable::run));
+  }
+
+  Volumes(Store store, int volumePages, WatchedReads reads) throws IOException {
+    this.reads = reads;
     this.store = store;
     this.volumePages = volumePages;
     folder = store.root().resolve("vault");
@@ -100,9 +108,8 @@ final class Volumes {
       return null;
     }
     byte[] page;
-    try (RecordFile file = open(volume)) {
-      page = file.read(place * Item.ALIGNMENT, Label.page(reporter, number));
-      file.requireOpen();
+    try {
+      page = read(pathOf(volume), place * Item.ALIGNMENT, Label.page(reporter, number));
     } catch (NoSuchFileException _) {
       index(volume, new Places());
       return null;
@@ -247,7 +254,8 @@ final class Volumes {
   }
 
   private synchronized RecordFile openToAdd(Volume volume) throws IOException {
-    return store.open(pathOf(volume), CREATE, WRITE);
+    Path path = pathOf(volume);
+    return reads.run(_ -> store.open(path, CREATE, WRITE));
   }
 
   private synchronized boolean isPresent(Volume volume) {
@@ -298,14 +306,32 @@ final class Volumes {
             volume, pathOf(volume) + " cannot be opened, and the log says why. " + advice);
   }
 
+  private byte @Nullable [] read(Path path, long offset, Label label) throws IOException {
+    Optional<byte[]> found =
+        reads.run(_ -> {
+          try (RecordFile file = store.open(path, READ)) {
+            byte[] page = file.read(offset, label);
+            file.requireOpen();
+            return Optional.ofNullable(page);
+          }
+        });
+    return found.orElse(null);
+  }
+
   /** Null if the file cannot be opened just now, which says nothing about what it holds. */
   private @Nullable Places scan(Volume volume, Path path) {
     var places = new Places();
-    try (RecordFile file = store.open(path, READ)) {
-      file.scan((item, offset) -> {
-        if (volumeOf(item.label().reporter(), item.label().number()).equals(volume)) {
-          places.put(item.label().number(), (int) (offset / Item.ALIGNMENT));
+    try {
+      return reads.run(progress -> {
+        try (RecordFile file = store.open(path, READ)) {
+          file.scan((item, offset) -> {
+            progress.run();
+            if (volumeOf(item.label().reporter(), item.label().number()).equals(volume)) {
+              places.put(item.label().number(), (int) (offset / Item.ALIGNMENT));
+            }
+          });
         }
+        return places;
       });
     } catch (NoSuchFileException _) {
       LOG.warn("{} is gone; its pages count as missing", path);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.node.http.Served.await;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -12,10 +13,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HungDiskTest {
   private static final Sizes SIZES = new Sizes(1 << 20, 8, 256 << 10, 2, 100);
+  private static final Sizes PATIENT = new Sizes(1 << 20, 8, 256 << 10, 2, 60_000);
 
   @TempDir Path folder;
   private final CompletableFuture<Void> answer = new CompletableFuture<>();
@@ -61,6 +65,63 @@ class HungDiskTest {
 
       await("it says so", () -> String.valueOf(disk.failure()).contains("Restart the node"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadThatHangsIsAFailureUntilItEndsAndCostsNoPage(boolean isInAVolume) throws IOException {
+    leaveAPageAndAValue(isInAVolume);
+    try (FileDisk disk = openWithReadsThatHang()) {
+      assertThat(disk.vault().get(1, 1)).isNull();
+      assertThat(disk.vault().firstMissing(1, 1)).isPositive();
+      assertThat(disk.failure()).contains("a read");
+      assertThat(disk.mayHidePages()).isTrue();
+
+      answer.complete(null);
+      await("the disk is well", () -> disk.failure() == null);
+      assertThat(disk.vault().get(1, 1)).containsExactly(7);
+    }
+  }
+
+  @Test
+  void afterAValueCouldNotBeReadNothingIsSavedOverItAndAStopIsNotHeldUp() throws IOException {
+    leaveAPageAndAValue(false);
+    try (FileDisk disk = openWithReadsThatHang()) {
+      assertThat(disk.load("a")).isNull();
+      disk.save("a", new byte[] {9});
+      assertThat(disk.failure()).contains("restart the node");
+    }
+
+    assertThat(DataFolder.readValue(folder, "a")).containsExactly(8);
+  }
+
+  private void leaveAPageAndAValue(boolean isInAVolume) throws IOException {
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
+      disk.vault().put(1, 1, new byte[] {7});
+      disk.save("a", new byte[] {8});
+    }
+    if (isInAVolume) {
+      try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
+        disk.doChores(0);
+      }
+    }
+  }
+
+  private FileDisk openWithReadsThatHang() throws IOException {
+    var isOpen = new AtomicBoolean();
+    var hanging =
+        new Drive() {
+          @Override
+          int read(FileChannel file, ByteBuffer bytes, long offset) throws IOException {
+            if (isOpen.get()) {
+              answer.join();
+            }
+            return super.read(file, bytes, offset);
+          }
+        };
+    FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, hanging);
+    isOpen.set(true);
+    return disk;
   }
 
   private FileDisk open() throws IOException {
