@@ -16,4 +16,8 @@ nothing. A row of the roster has eight places for ever, so retiring a liar does 
 
 **Cost.** One more swap for each 4 MiB. No format changed.
 
-**Left.** The papers are saved as one value of at most 64 MiB. That takes over 5,000 rows of liars, retired ones included (arithmetic).
+**On the disk.** The papers were one value, and above 64 MiB the disk gave up for good. That took over 5,000 rows of liars, retired ones included. `SavedPapers` now
+spreads them over values of under 32 MiB each (`ManyPapersTest.noSavedValueGrows...`). An old folder reads as it is.
+
+**Left.** They cannot be pruned. Any node must serve a retired guest's log, for which it needs the invitation, and must refuse the forgeries of a retired key, for which it needs the proof.
+They grow by about 12 kB for each row at most, and only an operator adds rows.

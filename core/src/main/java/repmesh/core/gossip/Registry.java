@@ -191,7 +191,14 @@ public final class Registry {
   public void save() {
     if (unsaved) {
       unsaved = false;
-      self.disk().save(NAME, Wire.encode(all()));
+      var proofs = new ArrayList<>(forks.values());
+      twinForks.values().forEach(fork -> proofs.add(fork.proof()));
+      SavedPapers.save(
+          self.disk(),
+          roster,
+          List.copyOf(self.directory().invitations()),
+          twinForks.values().stream().map(TwinFork::twin).toList(),
+          proofs);
       self.disk().syncSoon(() -> {});
     }
   }
@@ -296,18 +303,10 @@ public final class Registry {
     listener.spread(news);
   }
 
-  /** Twins come last, so a node that knows neither key takes the one that is known here. */
-  private Papers all() {
-    var invitations = new ArrayList<>(self.directory().invitations());
-    var proofs = new ArrayList<>(forks.values());
-    for (TwinFork fork : twinForks.values()) {
-      invitations.add(fork.twin());
-      proofs.add(fork.proof());
-    }
-    return new Papers(roster, invitations, proofs);
-  }
-
-  /** The same as {@link #all}, in the least parts that a peer can take by themselves. */
+  /**
+   * In the least parts that a peer can take by themselves. Twins come last, so a node that knows
+   * neither key takes the one that is known here.
+   */
   private List<Papers> parts() {
     var parts = new ArrayList<>(List.of(new Papers(roster, List.of(), List.of())));
     self.directory()
