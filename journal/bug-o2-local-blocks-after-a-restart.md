@@ -13,5 +13,10 @@ Enforcers wait for that too (`MeshNode.hasCaughtUp`).
 
 **Cost.** Above 300 seats a start reads the last ten minutes of the node's own log once more. After any start, enforcers take nothing back for up to 10 s longer.
 
-**What is left.** A node that has lost its disk, and cannot get its log back within 10 s of being fresh, lacks its local blocks until it can. To wait longer would hold up lifts.
-`HeldBackPromisesTest.aWipedNodeThatLacksItsLocalBlocksIsNotFresh` is marked for it.
+**A lost disk.** A wiped node that could not fetch its log said `fresh` without its local blocks. Now the last seal beside its key shows it that pages of the last life
+are missing (`LoggedVerdicts`). It says `stale` until it has them, or until they have expired, and takes pooled blocks and lifts meanwhile
+(`HeldBackPromisesTest.aWipedNodeThatLacksItsLocalBlocksIsNotFresh`). The cost: above 300 seats a wiped node is fresh only once it has found the end of its log
+and fetched ten minutes of it. If too few seats answer for that, it is stale for up to ten minutes.
+
+**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway. A disk that lacks nothing but the very last page
+looks like a crash before that page was acknowledged, so the node does not wait for it.

@@ -25,6 +25,7 @@ import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.State;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
+import repmesh.core.gossip.SavedPapers;
 import repmesh.core.host.Chores;
 import repmesh.core.host.Every;
 import repmesh.core.host.Host;
@@ -109,6 +110,7 @@ public final class MeshNode implements Inbox {
   private final UntoldVerdicts untold;
   private final Author author;
   private final OwnVerdicts ownVerdicts;
+  private final LoggedVerdicts loggedVerdicts;
   private final Repair repair;
   private final Inquiries inquiries;
   private final DirectNotices directNotices;
@@ -131,7 +133,7 @@ public final class MeshNode implements Inbox {
       @Nullable Invitation invitation,
       Listener listener) {
     this.listener = listener;
-    byte[] savedPapers = host.disk().load(Registry.NAME);
+    byte[] savedPapers = SavedPapers.load(host.disk());
     Papers papers = Registry.atStart(savedPapers, host.verifier(), roster, invitation);
     Directory directory = Registry.directoryOf(papers, rules.profile(), host.clock().wallMillis());
     var vault = new Vault(host.disk());
@@ -247,9 +249,9 @@ public final class MeshNode implements Inbox {
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     self.know(directory);
     registry.forked().forEach(repair::forked);
-    if (rules.profile().holdsBack(self.roster().seatCount())) {
-      ownVerdicts.restore(vault, self.number(), rules.lifeMillis(), self.nowMillis());
-    }
+    this.loggedVerdicts =
+        new LoggedVerdicts(
+            self, vault, judgement.decisions().local(), rules.lifeMillis(), author.lastSealed());
     Bulletin ownLast = recent.last(self.number());
     long lastRanMillis = ownLast == null ? 0 : ownLast.header().stampMillis();
     self.lastRanAt(lastRanMillis);
@@ -546,6 +548,8 @@ public final class MeshNode implements Inbox {
     probes.tick();
     ownVerdicts.timeWasPutRight(self.takeCorrectionMillis());
     registry.tick();
+    loggedVerdicts.tick(teller.hasRecalled(), gossip.logs().reached(self.number()));
+    freshness.setLacksLocalDecisions(loggedVerdicts.areAnyMissing());
     freshness.tick();
     noteCatchingUp();
     if (freshness.hasComparedPapers()) {

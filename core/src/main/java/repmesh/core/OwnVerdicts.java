@@ -10,10 +10,7 @@ import repmesh.core.custody.Author;
 import repmesh.core.custody.Outcome;
 import repmesh.core.decision.LocalDecisions;
 import repmesh.core.log.Entry;
-import repmesh.core.log.News;
-import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
-import repmesh.core.shelf.Vault;
 
 /**
  * Hands a request to the log, and its verdicts to the node's local decisions, which do not wait for
@@ -40,21 +37,6 @@ final class OwnVerdicts {
   OwnVerdicts(Author author, LocalDecisions local) {
     this.author = author;
     this.local = local;
-  }
-
-  /** The log is read back only with a majority in reach. What is on this disk counts at once. */
-  void restore(Vault vault, int log, long lifeMillis, long nowMillis) {
-    for (long number = vault.highest(log); number > 0; number--) {
-      Page page = vault.get(log, number);
-      if (page == null || page.header().stampMillis() <= nowMillis - lifeMillis) {
-        return;
-      }
-      if (page.header().entryCount() > 0) {
-        for (Entry entry : page.openBody().entries()) {
-          local.logged(News.Item.of(entry), page.header().stampMillis(), nowMillis);
-        }
-      }
-    }
   }
 
   /** What was posted by the wrong time keeps its age. */

@@ -126,6 +126,13 @@ public final class Author {
     return Math.max(0, last.stampMillis() - MOST_AHEAD_MILLIS - self.nowMillis());
   }
 
+  /** By the record beside the key. Null if that has none. */
+  public @Nullable Header lastSealed() {
+    LastSeal record = LastSeal.load(self);
+    SealedHeader seal = record == null ? null : record.seal();
+    return seal == null ? null : seal.header();
+  }
+
   /** The search for the end of this node's log, while it goes on. */
   public Optional<Recovery> recovery() {
     return Optional.ofNullable(recovery);

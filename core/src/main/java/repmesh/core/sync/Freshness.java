@@ -72,6 +72,7 @@ public final class Freshness {
   /** The condition, but never fresh without the assurance, or while the time is in doubt. */
   private Condition shown = Condition.SYNCING;
 
+  private boolean lacksLocalDecisions;
   private @Nullable Roster roster;
 
   /** The uptime up to which this node has held all that there was to decide. */
@@ -129,6 +130,11 @@ public final class Freshness {
    */
   public boolean keepsUp() {
     return condition == Condition.FRESH && self.isSureOfTheTime();
+  }
+
+  /** While it does, the node says stale. It takes blocks and lifts as ever. */
+  public void setLacksLocalDecisions(boolean lacks) {
+    lacksLocalDecisions = lacks;
   }
 
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
@@ -307,7 +313,7 @@ public final class Freshness {
         && !lane.holdsADeniedDecision(self.nowMillis())) {
       firstCaughtUpMillis = Math.min(firstCaughtUpMillis, now);
       if (condition == Condition.STALE
-          || assurance.isRecent()
+          || (assurance.isRecent() && !lacksLocalDecisions)
           || now - firstCaughtUpMillis >= ASSURING_MILLIS) {
         become(Condition.FRESH);
       }
@@ -414,7 +420,8 @@ public final class Freshness {
   private void show() {
     boolean isAssured = shown == Condition.FRESH ? assurance.holds() : assurance.isRecent();
     Condition next =
-        condition == Condition.FRESH && !(isAssured && self.isSureOfTheTime())
+        condition == Condition.FRESH
+                && (lacksLocalDecisions || !(isAssured && self.isSureOfTheTime()))
             ? Condition.STALE
             : condition;
     if (shown != next) {

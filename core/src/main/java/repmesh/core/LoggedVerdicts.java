@@ -1,0 +1,104 @@
+package repmesh.core;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.LocalDecisions;
+import repmesh.core.host.Self;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.shelf.Vault;
+
+/**
+ * Gives a node that starts its local decisions back, from its own log. Its last seal tells it
+ * whether the disk has lost any.
+ */
+final class LoggedVerdicts {
+  private final Self self;
+  private final Vault vault;
+  private final LocalDecisions local;
+  private final long lifeMillis;
+
+  /** The end of the log, for as long as verdicts that may be alive are missing. */
+  private @Nullable Header awaited;
+
+  LoggedVerdicts(
+      Self self, Vault vault, LocalDecisions local, long lifeMillis, @Nullable Header lastSealed) {
+    this.self = self;
+    this.vault = vault;
+    this.local = local;
+    this.lifeMillis = lifeMillis;
+    this.awaited = lastSealed == null || holdsALifeUpTo(lastSealed) ? null : lastSealed;
+    // The log is read back only with a majority in reach. What is on this disk counts at once.
+    if (holdsBack()) {
+      restore();
+    }
+  }
+
+  boolean areAnyMissing() {
+    return awaited != null;
+  }
+
+  /**
+   * @param isReadBack whether the pages that the disk lacked have been fetched
+   * @param followed the last page of this node's log whose news it has
+   */
+  void tick(boolean isReadBack, long followed) {
+    if (awaited == null || !self.knowsTheTime()) {
+      return;
+    }
+    if (isReadBack) {
+      restore();
+    }
+    // The last seal may never have left the node.
+    boolean hasAllAsNews = !holdsBack() && followed >= Math.max(1, awaited.number() - 1);
+    if (isReadBack || hasAllAsNews || awaited.stampMillis() + lifeMillis <= self.nowMillis()) {
+      awaited = null;
+    }
+  }
+
+  private void restore() {
+    long nowMillis = self.nowMillis();
+    for (long number = vault.highest(self.number()); number > 0; number = heldBefore(number)) {
+      Page page = vault.get(self.number(), number);
+      if (page != null && page.header().stampMillis() <= nowMillis - lifeMillis) {
+        return;
+      }
+      if (page != null && page.header().entryCount() > 0) {
+        for (Entry entry : page.openBody().entries()) {
+          local.logged(News.Item.of(entry), page.header().stampMillis(), nowMillis);
+        }
+      }
+    }
+  }
+
+  private long heldBefore(long number) {
+    if (vault.has(self.number(), number - 1)) {
+      return number - 1;
+    }
+    SealedHeader before = vault.before(self.number(), number);
+    return before == null ? 0 : before.header().number();
+  }
+
+  /** It goes by the stamps, since the clock may be wrong. */
+  private boolean holdsALifeUpTo(Header end) {
+    // A crash can come between a seal and its page, which is then not acknowledged.
+    if (end.nextSeq() > 1 && vault.highest(self.number()) == 0) {
+      return false;
+    }
+    Header later = end;
+    while (later.firstSeq() > 1 && later.previousStampMillis() > end.stampMillis() - lifeMillis) {
+      Page page = vault.get(self.number(), later.number() - 1);
+      if (page == null) {
+        return false;
+      }
+      later = page.header();
+    }
+    return true;
+  }
+
+  private boolean holdsBack() {
+    return self.profile().holdsBack(self.roster().seatCount());
+  }
+}
