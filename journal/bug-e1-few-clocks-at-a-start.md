@@ -13,5 +13,13 @@ with those who are silent counted against (`ClockReadings.hasSurelyCome`). Other
 
 **Cost.** After all nodes were down for over a minute, each clock that is over a minute behind, a liar's too, takes one more seat to start the mesh.
 
-**Left.** Wrong clocks that are most of the mesh together with the liars still take it ahead, if few nodes are running. The same few as above can still start it
-behind, though no earlier than its newest stamps, so blocks then last longer by the outage.
+**Left: E1-most.** Wrong clocks that are most of the mesh together with the liars still take it ahead, if all nodes were down
+(`FewWrongClocksTest#norDoLiarsAndWrongClocks*`). No fix exists. Take 16 seats, of which nine start and the others are still down:
+
+- In one world two minutes have passed. Six clocks are a year ahead, and three liars act as honest nodes with such clocks.
+- In the other a year has passed, and all nine are honest and right.
+
+Each of the six has the same disk and the same clock in both, and gets the same messages, so it does the same. In the second world they are a connected majority, which must turn `fresh`,
+and without the blocks that ended a year ago. So they do that in the first. To wait for more seats, or to go on from the stamps, only moves the broken promise to the second world, in which nothing is faulty.
+
+The same few as above can still start the mesh behind, though no earlier than its newest stamps, so blocks then last longer by the outage.

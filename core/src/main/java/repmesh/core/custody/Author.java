@@ -177,7 +177,7 @@ public final class Author {
       return Long.MAX_VALUE;
     }
     // No later page could take back a stamp that is ahead, and one that is behind may never count.
-    if (!self.isSureOfTheTime() || aheadMillis() > 0) {
+    if (!probes.isTheTimeGoodForStamps() || aheadMillis() > 0) {
       return Long.MAX_VALUE;
     }
     boolean hasEntries = outbox.entries() > 0;

@@ -64,6 +64,15 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
     return areMostWithThisNode(keepers().count());
   }
 
+  /** Whether most of the whole sample keep this time, so that no later answer can move it. */
+  boolean doMostAgreeWith(long own) {
+    return areMostWithThisNode(
+        keepers()
+            .filter(it ->
+                it.earliest() <= own + AGREEMENT_MILLIS && it.latest() >= own - AGREEMENT_MILLIS)
+            .count());
+  }
+
   /** Whether a node that starts can have the time from them alone, with no word from any clock. */
   boolean doKeepersSuffice() {
     return areMostWithThisNode(readings.size()) && keepers().count() > 2L * liars;

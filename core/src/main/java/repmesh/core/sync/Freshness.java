@@ -84,6 +84,7 @@ public final class Freshness {
   /** The uptime since which it has been in touch, on one roster, and in one condition. */
   private long steadyMillis;
 
+  private int stepsBackInTime;
   private long progressedMillis;
   private long firstHeardMillis = Long.MAX_VALUE;
   private long firstCaughtUpMillis = Long.MAX_VALUE;
@@ -249,6 +250,10 @@ public final class Freshness {
   }
 
   public void tick() {
+    if (stepsBackInTime != probes.stepsBackInTime()) {
+      stepsBackInTime = probes.stepsBackInTime();
+      catchUpAnew();
+    }
     lapse();
     long now = self.uptimeMillis();
     long answeredMillis = probes.majorityAnsweredMillis();
@@ -348,6 +353,15 @@ public final class Freshness {
     return condition == Condition.FRESH || (counts && !owesALift())
         ? evidence.talliedMillis()
         : LONG_AGO;
+  }
+
+  /** What has ended by a time that was ahead is alive again, and this node has dropped it. */
+  private void catchUpAnew() {
+    currentMillis = LONG_AGO;
+    heardMillis = LONG_AGO;
+    steadyMillis = self.uptimeMillis();
+    evidence.restartPolls();
+    laneSample.restart(probes.sample());
   }
 
   /** Members may have lost their credibility while the node was away, and are believed by it. */

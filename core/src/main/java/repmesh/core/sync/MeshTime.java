@@ -29,9 +29,21 @@ final class MeshTime {
   /** That makes a thousandth, and no oscillator drifts so fast. */
   private static final long SLEW_PERIOD_MILLIS = 2_000;
 
+  /** For so long a time that was borne out is good for stamps. */
+  private static final long BORNE_OUT_MILLIS = 5_000;
+
+  /** Time for all who come back together to answer. Liars can make a node wait that long. */
+  private static final long RETURNING_MILLIS = 3_000;
+
   private final Self self;
   private final Runnable askAgain;
   private long sinceMillis = Lag.LONG_AGO;
+  private long borneOutMillis = Lag.LONG_AGO;
+
+  /** From when on the time is good for stamps, after it had not been borne out for a while. */
+  private long settledMillis;
+
+  private int stepsBack;
   private long slewedMillis;
   private long clockAtStart;
   private boolean warnedOfClock;
@@ -53,6 +65,20 @@ final class MeshTime {
 
   boolean awaitsReadings() {
     return !self.isSureOfTheTime() || step != null;
+  }
+
+  /**
+   * While most seats are out of reach they may be frozen, and this node will then have to go back
+   * to their time. A stamp that it made meanwhile would be ahead.
+   */
+  boolean isGoodForStamps() {
+    long now = self.uptimeMillis();
+    return !awaitsReadings() && now >= settledMillis && !hasLapsed(now);
+  }
+
+  /** How often the time has gone back by more than a slew, since it was known. */
+  int stepsBack() {
+    return stepsBack;
   }
 
   /** An uptime stands still while its machine is suspended. Only the clock shows that. */
@@ -88,7 +114,12 @@ final class MeshTime {
         .flatMapToLong(
             sample -> sample.nearestKeptTo(self.timeAtStart(), !self.isSureOfTheTime()).stream())
         .findFirst()
-        .ifPresent(this::follow);
+        .ifPresent(kept -> {
+          follow(kept);
+          if (!awaitsReadings()) {
+            noteBorneOut(samples);
+          }
+        });
     warnOfClock();
   }
 
@@ -140,10 +171,29 @@ final class MeshTime {
       doubt();
       return;
     }
+    stepsBack += behindMillis < -AGREEMENT_MILLIS ? 1 : 0;
     if (Math.abs(behindMillis) > TRUSTED_ERROR_MILLIS) {
       self.setTimeAtStart(kept);
     }
     self.setDoubtsTheTime(false);
+  }
+
+  private void noteBorneOut(List<ClockReadings> samples) {
+    long now = self.uptimeMillis();
+    if (hasLapsed(now)) {
+      settledMillis = now + RETURNING_MILLIS;
+    }
+    if (now < settledMillis
+        && samples.stream().anyMatch(sample -> sample.doMostAgreeWith(self.timeAtStart()))) {
+      settledMillis = now;
+    }
+    borneOutMillis = now;
+  }
+
+  /** The first time is in doubt until it is borne out, so it needs no wait besides. */
+  private boolean hasLapsed(long now) {
+    return borneOutMillis != Lag.LONG_AGO
+        && now - borneOutMillis > self.queueing().stretchForAnswer(BORNE_OUT_MILLIS);
   }
 
   private void slewTowards(long timeAtStart) {

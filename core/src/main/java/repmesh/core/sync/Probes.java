@@ -132,6 +132,15 @@ public final class Probes {
     time.watchTheClock();
   }
 
+  /** See {@link MeshTime#isGoodForStamps}. */
+  public boolean isTheTimeGoodForStamps() {
+    return time.isGoodForStamps();
+  }
+
+  int stepsBackInTime() {
+    return time.stepsBack();
+  }
+
   public void linkUp(int peer) {
     census.linkUp(peer);
     wideCensus.linkUp(peer);

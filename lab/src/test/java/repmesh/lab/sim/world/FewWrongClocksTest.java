@@ -75,7 +75,6 @@ class FewWrongClocksTest {
   }
 
   @Test
-  @KnownBug("E2")
   void thoseWhoStayedAwakeWhileMostWereFrozenStillWrite() {
     freezeMostFor(120_000);
 
@@ -83,13 +82,36 @@ class FewWrongClocksTest {
   }
 
   @Test
-  @KnownBug("E2")
   void aBlockThatEndedWhileMostWereFrozenIsHeldByAllOrByNone() {
     post(all, Kind.ATTACK, ATTACKER, 100);
     mesh.pass(Rules.DEFAULT.lifeMillis() + Rules.DEFAULT.holdMillis() - 100_000);
     freezeMostFor(200_000);
 
     assertThat(blocking(all, ATTACKER).isEmpty() || freshWithout(all, ATTACKER).isEmpty()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {5_000, 20_000, 200_000, 900_000})
+  void afterMostWereFrozenAllAreFreshAndBlockAndLiftAlike(long frozenMillis) {
+    post(all, Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+    freezeMostFor(frozenMillis);
+    assertThat(all).allMatch(DirectedMesh::isFresh);
+
+    Prefix later = Prefix.parse("198.51.100.0/24");
+    List<Outcome> outcomes = post(mesh.seats(9, 16), Kind.ATTACK, later, 100);
+    post(mesh.seats(9, 16), Kind.CLEAR, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(outcomes).hasSize(7).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(blocking(all, later)).isEqualTo(all);
+    assertThat(blocking(all, ATTACKER)).isEmpty();
+  }
+
+  @Test
+  @KnownBug("E1-most")
+  void norDoLiarsAndWrongClocksThatAreMostOfTheMeshTogether() {
+    thoseWhoStartFirstDoNotTakeTheMeshAhead(3, 6);
   }
 
   /** As a hypervisor does. The machines cannot tell for how long. */
