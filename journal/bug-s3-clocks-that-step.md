@@ -15,7 +15,7 @@ answered 429 for two hours while they said `fresh` and `writable`. Restarts did 
 - A node drafts nothing until most of its sample keep the same time as it does, since nodes that start together can read the clocks on either side of a step.
 - A node whose last stamp is ahead all the same says that it is not writable, and why, and answers 503.
 
-Letting stamps go back would bring the time back too. But fork proofs, the allowance and every search of a log rest on their order.
+Letting stamps go back freely would bring the time back too. But fork proofs, the allowance and every search of a log rest on their order.
 
 **Tests.** `MeshTimeTest`, `WrongClockTest`, `StuckOrTwiceTest#logsGoOn*`, `TimeServiceTest`, `ProbesTest#clocksThatStep*`.
 `ProbesTest#aMajorityThatKeepsSayingSoMovesTheTime` pinned the bug. Its peers now keep the time that they report, and the case of clocks alone has the opposite test.
@@ -28,5 +28,4 @@ On 5 real nodes the first case now keeps its block and takes verdicts throughout
 **Left.**
 
 - If all nodes start on clocks that are ahead, their blocks end. No fix exists: to every node that is an outage of that length.
-- **S3b:** if the nodes that then start first have lost those stamps, or never had them, the mesh takes the clocks' time. It also happens with no lost disk, to seats that restart on wrong clocks in a cut that liars bridge. A seat that returns with such stamps cannot write until that time has come, or it gets a new key
-  (`TimeServiceTest#aSeatWhoseStampsTheMeshHasNotReachedWritesAgain`). Stepping the mesh forward to it would end every block. The fix left to try is a page that may set its log's stamps back.
+- If the nodes that then start first have lost those stamps, or never had them, the mesh takes the clocks' time. A seat that returns with such stamps [sets its log back](bug-s3b-stamps-in-the-future.md).

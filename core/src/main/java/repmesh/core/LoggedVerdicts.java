@@ -1,6 +1,7 @@
 package repmesh.core;
 
 import org.jspecify.annotations.Nullable;
+import repmesh.core.custody.Author;
 import repmesh.core.decision.LocalDecisions;
 import repmesh.core.host.Self;
 import repmesh.core.log.Entry;
@@ -29,7 +30,13 @@ final class LoggedVerdicts {
     this.vault = vault;
     this.local = local;
     this.lifeMillis = lifeMillis;
-    this.awaited = lastSealed == null || holdsALifeUpTo(lastSealed) ? null : lastSealed;
+    // By a clock that is behind, nothing is restored until the log is read back.
+    this.awaited =
+        lastSealed == null
+                || (holdsALifeUpTo(lastSealed)
+                    && !(holdsBack() && Author.isPassedOver(self, lastSealed)))
+            ? null
+            : lastSealed;
     // The log is read back only with a majority in reach. What is on this disk counts at once.
     if (holdsBack()) {
       restore();
@@ -65,7 +72,9 @@ final class LoggedVerdicts {
       if (page != null && page.header().stampMillis() <= nowMillis - lifeMillis) {
         return;
       }
-      if (page != null && page.header().entryCount() > 0) {
+      if (page != null
+          && page.header().entryCount() > 0
+          && !Author.isPassedOver(self, page.header())) {
         for (Entry entry : page.openBody().entries()) {
           local.logged(News.Item.of(entry), page.header().stampMillis(), nowMillis);
         }

@@ -140,6 +140,7 @@ public final class MeshNode implements Inbox {
     this.recent = new RecentNews(vault);
     this.self =
         new Self(host, directory.placeOf(host.signer().key()).number(), directory, listener::warn);
+    vault.heed(self::setBackOf);
     this.registry = new Registry(self, papers, new PapersListener(listener));
     this.judgement = new Judgement(self, rules, registry::digest, listener);
     this.gossip = new Gossip(self, recent, registry, rules.memoryMillis(), this::heard);

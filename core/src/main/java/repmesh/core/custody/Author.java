@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Every;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.Allowance;
@@ -48,6 +49,9 @@ public final class Author {
   /** Followers take a page that is stamped so far ahead, and two nodes' times differ by less. */
   private static final long MOST_AHEAD_MILLIS = 1_000;
 
+  /** A log can be set back only once, so a shorter time is waited out. */
+  private static final long LONGEST_WAIT_MILLIS = 60_000;
+
   private final Self self;
   private final Vault vault;
   private final Fetcher fetcher;
@@ -58,6 +62,7 @@ public final class Author {
   private final Holders holders;
   private final Acknowledgements acknowledgements;
   private final SpotChecks spotChecks;
+  private final Every setBackTries = new Every(1_000);
   private final Outbox outbox = new Outbox();
   private final boolean hasSealedAnotherLog;
 
@@ -121,9 +126,17 @@ public final class Author {
             || self.directory().hasAnotherLog(self.number(), log -> vault.highest(log) > 0));
   }
 
-  /** How long until a page after the last could be followed, since stamps never go back. */
+  /** How long until a page after the last could be followed, unless the log is set back. */
   public long aheadMillis() {
     return Math.max(0, last.stampMillis() - MOST_AHEAD_MILLIS - self.nowMillis());
+  }
+
+  /**
+   * Whether a page of this node's own is passed over, or is so far ahead that it is going to be.
+   */
+  public static boolean isPassedOver(Self self, Header page) {
+    return self.setBackOf(self.number()).passesOver(page.number())
+        || page.stampMillis() > self.nowMillis() + LONGEST_WAIT_MILLIS;
   }
 
   /** By the record beside the key. Null if that has none. */
@@ -176,8 +189,16 @@ public final class Author {
     if (drafting != null || !isWritable() || hasAnotherLog() || probes.isOnAnIsland()) {
       return Long.MAX_VALUE;
     }
-    // No later page could take back a stamp that is ahead, and one that is behind may never count.
-    if (!probes.isTheTimeGoodForStamps() || aheadMillis() > 0) {
+    // Only one stamp that is ahead can be taken back, and one that is behind may never count.
+    if (!probes.isTheTimeGoodForStamps()) {
+      return Long.MAX_VALUE;
+    }
+    if (aheadMillis() > 0) {
+      if (aheadMillis() > LONGEST_WAIT_MILLIS
+          && !last.setBack().exists()
+          && setBackTries.isDue(self.uptimeMillis())) {
+        draftSetBack();
+      }
       return Long.MAX_VALUE;
     }
     boolean hasEntries = outbox.entries() > 0;
@@ -323,6 +344,22 @@ public final class Author {
     self.count("notices_told", news.notices().size());
     self.count("pages_behind", news.owes() == News.Owes.NOTHING ? 0 : 1);
     propose(Batch.page(last, stamp, allowance, body, news), batch.posts());
+  }
+
+  /** It needs the first page that is ahead, which a disk that was lost gets back by repair. */
+  private void draftSetBack() {
+    long stamp = self.nowMillis();
+    Page firstAhead = vault.get(self.number(), vault.lastStampedBy(self.number(), stamp) + 1);
+    if (firstAhead == null || firstAhead.header().previousStampMillis() > stamp) {
+      return;
+    }
+    self.warn("this node's last pages are stamped ahead of the mesh's time; setting its log back");
+    Body body = new Batch(last.nextSeq(), 0).body();
+    keys.drafted(body);
+    News news = telling.tell(body.entries(), stamp, self.uptimeMillis(), 0);
+    propose(
+        Batch.pageThatSetsBack(last, firstAhead.header(), stamp, allowance(), body, news),
+        List.of());
   }
 
   private boolean takeInto(Batch batch, Post post) {

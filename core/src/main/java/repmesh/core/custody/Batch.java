@@ -14,6 +14,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.RequestKey;
+import repmesh.core.log.SetBack;
 
 /** The requests that go into one page. */
 final class Batch {
@@ -49,6 +50,38 @@ final class Batch {
 
   /** The unsigned page that comes after {@code last}. */
   static Page page(Header last, long stampMillis, Allowance allowance, Body body, News news) {
+    return page(last, last, last.setBack(), stampMillis, allowance, body, news);
+  }
+
+  /** The same, but it passes over all pages from {@code firstAhead} on. */
+  static Page pageThatSetsBack(
+      Header last, Header firstAhead, long stampMillis, Allowance allowance, Body body, News news) {
+    var kept =
+        new Header(
+            last.reporter(),
+            0,
+            0,
+            firstAhead.previousStampMillis(),
+            0,
+            0,
+            1,
+            0,
+            Hash.NONE,
+            Hash.NONE,
+            Hash.NONE);
+    var setBack = new SetBack(firstAhead.number() - 1, last.number() + 1);
+    return page(last, kept, setBack, stampMillis, allowance, body, news);
+  }
+
+  /** Its times go on from those of {@code timed}. */
+  private static Page page(
+      Header last,
+      Header timed,
+      SetBack setBack,
+      long stampMillis,
+      Allowance allowance,
+      Body body,
+      News news) {
     byte[] bodyBytes = ByteWriter.encode(body::write);
     byte[] newsBytes = ByteWriter.encode(news::write);
     int entries = body.entries().size();
@@ -56,16 +89,17 @@ final class Batch {
         new Header(
             last.reporter(),
             last.number() + 1,
-            last.stampMillis(),
+            timed.stampMillis(),
             stampMillis,
             allowance.paidUntil(
-                last.paidUntilMillis(), stampMillis, Math.max(entries, news.size())),
-            allowance.quota().usedUntil(last, stampMillis, news),
+                timed.paidUntilMillis(), stampMillis, Math.max(entries, news.size())),
+            allowance.quota().usedUntil(timed, stampMillis, news),
             last.nextSeq(),
             entries,
             last.number() == 0 ? Hash.NONE : last.hash(),
             EntryTree.hashOf(bodyBytes),
-            Hash.of(newsBytes));
+            Hash.of(newsBytes),
+            setBack);
     return new Page(header, newsBytes, bodyBytes, new byte[0]);
   }
 

@@ -180,7 +180,8 @@ final class RequestKeys {
         page.openBody()
             .requests()
             .forEach(request -> pageByKey.putAndMoveToFirst(keyOf(request.key()), unread));
-        if (unreadStampMillis > self.nowMillis() - telling.recallMillis()) {
+        if (unreadStampMillis > self.nowMillis() - telling.recallMillis()
+            && !Author.isPassedOver(self, page.header())) {
           telling.recall(page, self.uptimeMillis());
         }
         unread = page.header().firstSeq() == 1 ? 0 : unread - 1;

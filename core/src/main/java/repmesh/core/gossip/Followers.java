@@ -146,7 +146,8 @@ public final class Followers {
 
   /** After a long silence a follower may have joined, which knows nothing of the log. */
   private static boolean hasARecentPageBefore(Bulletin page) {
-    return page.header().stampMillis() - page.header().previousStampMillis() < SILENCE_MILLIS;
+    return page.header().stampMillis() - page.header().previousStampMillis() < SILENCE_MILLIS
+        && !page.header().setsBack();
   }
 
   /** A follower that cannot keep up misses pages, sees the gap, and pulls at its own pace. */

@@ -15,6 +15,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.Sequel;
+import repmesh.core.log.SetBack;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.RecentNews;
 
@@ -120,7 +121,7 @@ public final class Logs {
   /** The logs whose heads are young enough to matter, and changed after {@code serial}. */
   IntList changedAfter(long serial) {
     IntList changed = tracks.changedAfter(serial, horizonMillis());
-    changed.removeIf((int log) -> !counts(log));
+    changed.removeIf((int log) -> !isOffered(log));
     return changed;
   }
 
@@ -133,9 +134,14 @@ public final class Logs {
     return tracks
         .changedAfter(0, oldest)
         .intStream()
-        .filter(this::counts)
+        .filter(this::isOffered)
         .mapToObj(this::head)
         .toList();
+  }
+
+  /** A node that lacks a head which has been passed over since would wait for it in vain. */
+  private boolean isOffered(int log) {
+    return counts(log) && !self.setBackOf(log).passesOver(reached(log));
   }
 
   /** Counts the changes of heads. */
@@ -156,7 +162,8 @@ public final class Logs {
   /** Takes pages from a peer, or from this node itself if their seal needs no checking. */
   Result offer(Run run, int from) {
     Header last = run.last().header();
-    if (!isFollowed(last.reporter()) || !isTimely(last)) {
+    registry.noteSetBack(run.last().sealed(), from);
+    if (!isFollowed(last.reporter()) || !isTimely(last) || !heedsTheSetBack(last)) {
       return Result.REFUSED;
     }
     Header head = head(last.reporter());
@@ -168,7 +175,7 @@ public final class Logs {
     Run rest = run.from(page -> page.number() > head.number() && page.stampMillis() >= horizon);
     Header next = rest.first();
     if (next.number() > head.number() + 1 && !ForkProof.conflict(head, next)) {
-      if (head.stampMillis() >= horizon || next.previousStampMillis() >= horizon) {
+      if (!skipsNothingAlive(head, next, horizon)) {
         return Result.AFTER_A_GAP;
       }
     } else if (!next.follows(head, tracks.headHash(head.reporter()))) {
@@ -199,9 +206,24 @@ public final class Logs {
         : Result.ILL_FITTING;
   }
 
+  private static boolean skipsNothingAlive(Header head, Header next, long horizonMillis) {
+    SetBack setBack = next.setBack();
+    return (next.setsBack() && head.number() >= setBack.kept())
+        || (next.previousStampMillis() < horizonMillis
+            && (head.stampMillis() < horizonMillis || setBack.passesOver(head.number())));
+  }
+
+  /** A page that is passed over never counts, not even once its time has come. */
+  private boolean heedsTheSetBack(Header page) {
+    SetBack known = self.setBackOf(page.reporter());
+    return page.setBack().equals(page.number() > known.kept() ? known : SetBack.NONE);
+  }
+
   private boolean fits(Run run) {
     for (Bulletin page : run.pages()) {
-      if (!page.header().isInRange() || !isTimely(page.header())) {
+      if (!page.header().isInRange()
+          || !isTimely(page.header())
+          || !heedsTheSetBack(page.header())) {
         return false;
       }
     }
@@ -223,7 +245,9 @@ public final class Logs {
   /** Takes pages whose seal holds, if all are well formed and within the allowance. */
   private Result open(Header head, Run run, int from) {
     var all = new ArrayList<News>(run.pages().size());
-    Header before = head;
+    // What was paid for by a time that was ahead is forgiven, once.
+    Header before =
+        run.first().setBack().equals(head.setBack()) ? head : Header.origin(head.reporter());
     long workBytes = Rations.SIGNATURE_BYTES;
     for (Bulletin page : run.pages()) {
       workBytes += (long) Rations.ITEM_BYTES * News.claimedItems(page.news());

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import repmesh.core.host.Self;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.wire.Message.Papers;
@@ -32,6 +33,7 @@ final class PapersSender {
     SignedRoster roster = null;
     var invitations = new ArrayList<Invitation>();
     var forks = new ArrayList<ForkProof>();
+    var setBacks = new ArrayList<SealedHeader>();
     long bytes = 0;
     int next = nextParts.getOrDefault(peer, 0) % parts.size();
     for (; next < parts.size() && bytes < PIECE_BYTES; next++) {
@@ -40,6 +42,7 @@ final class PapersSender {
       roster = roster == null ? part.roster() : roster;
       invitations.addAll(part.invitations());
       forks.addAll(part.forks());
+      setBacks.addAll(part.setBacks());
     }
     if (next < parts.size()) {
       nextParts.put(peer, next);
@@ -48,7 +51,7 @@ final class PapersSender {
     }
     long items = (long) self.directory().reporters().size() + forks.size();
     self.rations().charge(peer, Math.max(bytes, 200 * items));
-    self.send(peer, new Papers(roster, invitations, forks));
+    self.send(peer, new Papers(roster, invitations, forks, setBacks));
   }
 
   void startOver(int peer) {

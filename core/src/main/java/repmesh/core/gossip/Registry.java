@@ -13,6 +13,9 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.Header;
+import repmesh.core.log.SealedHeader;
+import repmesh.core.log.SetBack;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
@@ -27,7 +30,7 @@ import repmesh.core.wire.Wire;
 
 /**
  * The papers that prove themselves and that every node must hold: the roster, the invitations of
- * guests, and proofs of forks.
+ * guests, proofs of forks, and a page of each log that has a {@link SetBack}.
  */
 public final class Registry {
   /** What the papers are saved as. */
@@ -57,6 +60,7 @@ public final class Registry {
    */
   private final Map<Integer, TwinFork> twinForks = new TreeMap<>();
 
+  private final Map<Integer, SealedHeader> setBacks = new TreeMap<>();
   private SignedRoster roster;
   private long digest;
   private boolean unsaved = true;
@@ -76,6 +80,7 @@ public final class Registry {
         twinForks.put(proof.reporter(), new TwinFork(twin, proof));
       }
     }
+    papers.setBacks().forEach(this::hold);
     this.digest = workOutDigest();
   }
 
@@ -102,7 +107,7 @@ public final class Registry {
       invitation.check(roster.roster(), verifier);
       invitations.addFirst(invitation);
     }
-    return new Papers(roster, invitations, saved.forks());
+    return new Papers(roster, invitations, saved.forks(), saved.setBacks());
   }
 
   /** {@code papers} are from {@link #atStart}. */
@@ -165,6 +170,7 @@ public final class Registry {
           accuseTwin(twin, proof, peer);
         }
       }
+      papers.setBacks().forEach(page -> noteSetBack(page, peer));
     } catch (RefusedException _) {
       self.caughtForging(peer);
     }
@@ -198,7 +204,8 @@ public final class Registry {
           roster,
           List.copyOf(self.directory().invitations()),
           twinForks.values().stream().map(TwinFork::twin).toList(),
-          proofs);
+          proofs,
+          List.copyOf(setBacks.values()));
       self.disk().syncSoon(() -> {});
     }
   }
@@ -230,6 +237,33 @@ public final class Registry {
       self.caughtForging(from, reporter.number());
     }
     return false;
+  }
+
+  /** Takes the set-back that the page shows, if it is new. A second one is a fork. */
+  void noteSetBack(SealedHeader page, int from) {
+    Header header = page.header();
+    if (!header.setBack().exists()
+        || header.setBack().equals(self.setBackOf(header.reporter()))
+        || self.directory().find(header.reporter()) == null
+        || (from != self.number() && !self.rations().hasAny(from))) {
+      return;
+    }
+    SealedHeader known = setBacks.get(header.reporter());
+    if (known != null) {
+      accuse(
+          known.header().number() <= header.number()
+              ? new ForkProof(known, page)
+              : new ForkProof(page, known),
+          from);
+    } else if (self.isGenuine(page, from)) {
+      hold(page);
+      changed(new Papers(null, List.of(), List.of(), List.of(page)));
+    }
+  }
+
+  private void hold(SealedHeader setBack) {
+    setBacks.put(setBack.header().reporter(), setBack);
+    self.know(setBack.header().reporter(), setBack.header().setBack());
   }
 
   private void accuseTwin(Invitation twin, ForkProof proof, int from) {
@@ -316,6 +350,9 @@ public final class Registry {
     for (TwinFork fork : twinForks.values()) {
       parts.add(new Papers(null, List.of(fork.twin()), List.of(fork.proof())));
     }
+    setBacks
+        .values()
+        .forEach(page -> parts.add(new Papers(null, List.of(), List.of(), List.of(page))));
     return parts;
   }
 
@@ -330,6 +367,8 @@ public final class Registry {
                   self.directory().invitations().stream().map(Invitation::number).sorted().toList(),
                   (number, w) -> w.number(number));
               out.list(forked, (reporter, w) -> w.number(reporter));
+              // A guest's place can have two keys, and then no paper of its would suit all nodes.
+              setBacks.keySet().stream().filter(log -> !Reporter.isGuest(log)).forEach(out::number);
             }))
         .a();
   }

@@ -43,7 +43,10 @@ record Run(List<Bulletin> pages, List<Hash> hashes) {
     for (int i = 0; i < sent.size(); i++) {
       Bulletin page = sent.get(i);
       Hash hash = page.header().hash();
-      boolean goesOn = i + 1 < sent.size() && sent.get(i + 1).header().follows(page.header(), hash);
+      boolean goesOn =
+          i + 1 < sent.size()
+              && sent.get(i + 1).header().follows(page.header(), hash)
+              && !sent.get(i + 1).header().setsBack();
       boolean ends =
           !goesOn || page.needsItsSeal() || (page.isSealed() && keepsItsSeal.test(page.header()));
       open.pages.add(ends ? page : page.unsealed());

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.log.ForkProof;
+import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
@@ -36,6 +37,7 @@ public final class SavedPapers {
     Papers first = (Papers) Wire.decode(bytes);
     var invitations = new ArrayList<>(first.invitations());
     var forks = new ArrayList<>(first.forks());
+    var setBacks = new ArrayList<>(first.setBacks());
     int rows = first.roster() == null ? 0 : first.roster().roster().rows().size();
     // Their order counts, and twins come last.
     int at = Math.min(invitations.size(), INVITATIONS_PER_VALUE);
@@ -48,8 +50,9 @@ public final class SavedPapers {
       Papers more = read(disk, FORKS + value);
       invitations.addAll(more.invitations());
       forks.addAll(more.forks());
+      setBacks.addAll(more.setBacks());
     }
-    return Wire.encode(new Papers(first.roster(), invitations, forks));
+    return Wire.encode(new Papers(first.roster(), invitations, forks, setBacks));
   }
 
   /** Each of the {@code twins} goes with one of the forks. */
@@ -58,7 +61,8 @@ public final class SavedPapers {
       SignedRoster roster,
       List<Invitation> invitations,
       List<Invitation> twins,
-      List<ForkProof> forks) {
+      List<ForkProof> forks,
+      List<SealedHeader> setBacks) {
     for (int from = INVITATIONS_PER_VALUE;
         from < invitations.size();
         from += INVITATIONS_PER_VALUE) {
@@ -68,9 +72,15 @@ public final class SavedPapers {
     }
     Map<Integer, Papers> values = new TreeMap<>();
     values.put(
-        0, new Papers(roster, new ArrayList<>(valueFrom(invitations, 0)), new ArrayList<>()));
+        0,
+        new Papers(
+            roster,
+            new ArrayList<>(valueFrom(invitations, 0)),
+            new ArrayList<>(),
+            new ArrayList<>()));
     twins.forEach(twin -> valueOf(values, twin.number()).invitations().add(twin));
     forks.forEach(proof -> valueOf(values, proof.reporter()).forks().add(proof));
+    setBacks.forEach(page -> valueOf(values, page.header().reporter()).setBacks().add(page));
     values.forEach((value, papers) ->
         disk.save(value == 0 ? Registry.NAME : FORKS + value, Wire.encode(papers)));
   }
@@ -85,7 +95,8 @@ public final class SavedPapers {
             ? (reporter - Reporter.FIRST_GUEST) / Reporter.GUESTS_PER_SEAT
             : reporter;
     return values.computeIfAbsent(
-        row / ROWS_PER_VALUE, _ -> new Papers(null, new ArrayList<>(), new ArrayList<>()));
+        row / ROWS_PER_VALUE,
+        _ -> new Papers(null, new ArrayList<>(), new ArrayList<>(), new ArrayList<>()));
   }
 
   private static Papers read(Disk disk, String name) {

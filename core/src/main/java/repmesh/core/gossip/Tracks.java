@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Header;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.SetBack;
 import repmesh.core.roster.Signer;
 
 /**
@@ -34,7 +35,8 @@ final class Tracks {
   private static final int QUOTA_UNTIL = 2;
   private static final int FIRST_SEQ = 3;
   private static final int ENTRY_COUNT = 4;
-  private static final int PREVIOUS_HASH = 5;
+  private static final int SET_BACK = 5;
+  private static final int PREVIOUS_HASH = SET_BACK + 2;
   private static final int ENTRIES_HASH = PREVIOUS_HASH + HASH_LONGS;
   private static final int NEWS_HASH = ENTRIES_HASH + HASH_LONGS;
   private static final int RING = NEWS_HASH + HASH_LONGS;
@@ -81,7 +83,8 @@ final class Tracks {
             (int) details[at + ENTRY_COUNT],
             hashAt(at + PREVIOUS_HASH),
             hashAt(at + ENTRIES_HASH),
-            hashAt(at + NEWS_HASH));
+            hashAt(at + NEWS_HASH),
+            new SetBack(details[at + SET_BACK], details[at + SET_BACK + 1]));
   }
 
   /** Only for a log that has a page. */
@@ -133,6 +136,8 @@ final class Tracks {
     details[at + QUOTA_UNTIL] = head.quotaUntilMillis();
     details[at + FIRST_SEQ] = head.firstSeq();
     details[at + ENTRY_COUNT] = head.entryCount();
+    details[at + SET_BACK] = head.setBack().kept();
+    details[at + SET_BACK + 1] = head.setBack().first();
     put(at + PREVIOUS_HASH, head.previous());
     put(at + ENTRIES_HASH, head.entriesHash());
     put(at + NEWS_HASH, head.newsHash());

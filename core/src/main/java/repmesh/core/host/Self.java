@@ -1,5 +1,7 @@
 package repmesh.core.host;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.SetBack;
 import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Profile;
@@ -34,6 +37,7 @@ public final class Self {
   private final Queueing queueing = new Queueing();
   private final SpareTime spareTime = new SpareTime();
   private final Map<String, long[]> counts = new HashMap<>();
+  private final Int2ObjectMap<SetBack> setBacks = new Int2ObjectOpenHashMap<>();
   private List<Message> toItself = new ArrayList<>();
   private Directory directory;
   private Sample sample = Sample.NOBODY;
@@ -105,6 +109,15 @@ public final class Self {
   public void know(Directory next) {
     directory = next;
     host.links().admit(next);
+  }
+
+  /** As far as this node has heard. */
+  public SetBack setBackOf(int log) {
+    return setBacks.getOrDefault(log, SetBack.NONE);
+  }
+
+  public void know(int log, SetBack setBack) {
+    setBacks.put(log, setBack);
   }
 
   public Disk disk() {

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.log.Page;
+import repmesh.core.log.SetBack;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Found;
 import repmesh.core.wire.Message.Search;
@@ -67,6 +68,11 @@ final class Searcher {
     boolean whole = true;
     if (number == 0) {
       number = vault.lastStampedBy(reporter, search.untilMillis());
+      if (vault.setBackOf(reporter).passesOver(number + 1)) {
+        // A liar must not hide what has been counted, by passing over it later.
+        number =
+            Math.max(number, vault.lastStampedBy(reporter, search.untilMillis(), SetBack.NONE));
+      }
       Page last = vault.get(reporter, number);
       owedBytes += PAGES_TO_FIND_ONE * cost(last);
       whole =
@@ -87,7 +93,8 @@ final class Searcher {
         best = page;
         strongest = said;
       }
-      number = page.header().previousStampMillis() < search.sinceMillis() ? 0 : number - 1;
+      long before = page.header().setsBack() ? page.header().setBack().kept() : number - 1;
+      number = page.header().previousStampMillis() < search.sinceMillis() ? 0 : before;
     }
     return new Found(search.request(), best, number, whole);
   }

@@ -43,14 +43,18 @@ public record ForkProof(SealedHeader first, List<Header> lead, SealedHeader last
 
   /**
    * Two pages at one position, a page that does not follow the one before it, or a later page that
-   * says all before it are older than {@code first} is, or hold fewer entries.
+   * says all before it are older than {@code first} is, or hold fewer entries. Or two that differ
+   * on whether and where the log was set back.
    */
   public static boolean conflict(Header first, Header second) {
     if (first.reporter() != second.reporter()) {
       return false;
     }
     if (second.number() > first.number() + 1) {
-      return second.previousStampMillis() < first.stampMillis()
+      SetBack setBack = second.setBack();
+      return !first.setBack().equals(first.number() >= setBack.first() ? setBack : SetBack.NONE)
+          || (second.previousStampMillis() < first.stampMillis()
+              && !setBack.passesOver(first.number()))
           || second.firstSeq() < first.nextSeq();
     }
     return first.number() == second.number()

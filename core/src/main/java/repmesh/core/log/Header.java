@@ -16,6 +16,7 @@ import repmesh.core.roster.Reporter;
  * @param quotaUntilMillis the same for its {@link Quota}
  * @param firstSeq the number of the page's first entry, or of the next one if it has none
  * @param entriesHash the root of the body's {@link EntryTree}
+ * @param setBack the same on every page from its first on
  */
 public record Header(
     int reporter,
@@ -28,8 +29,40 @@ public record Header(
     int entryCount,
     Hash previous,
     Hash entriesHash,
-    Hash newsHash) {
+    Hash newsHash,
+    SetBack setBack) {
   public static final int MAX_ENTRIES = 10_000;
+
+  /** Added to the count of entries. Other headers keep the bytes that earlier versions signed. */
+  private static final int IS_SET_BACK = MAX_ENTRIES + 1;
+
+  /** Of a log that has never been set back. */
+  public Header(
+      int reporter,
+      long number,
+      long previousStampMillis,
+      long stampMillis,
+      long paidUntilMillis,
+      long quotaUntilMillis,
+      long firstSeq,
+      int entryCount,
+      Hash previous,
+      Hash entriesHash,
+      Hash newsHash) {
+    this(
+        reporter,
+        number,
+        previousStampMillis,
+        stampMillis,
+        paidUntilMillis,
+        quotaUntilMillis,
+        firstSeq,
+        entryCount,
+        previous,
+        entriesHash,
+        newsHash,
+        SetBack.NONE);
+  }
 
   /** What comes before page 1. */
   public static Header origin(int reporter) {
@@ -44,12 +77,19 @@ public record Header(
     return firstSeq + entryCount;
   }
 
+  /** Whether this is the page at which the log's stamps go back. */
+  public boolean setsBack() {
+    return number == setBack.first() && setBack.exists();
+  }
+
   /** Whether this is the page right after {@code before}, whose hash is given. */
   public boolean follows(Header before, Hash beforeHash) {
     return reporter == before.reporter
         && number == before.number + 1
         && previous.equals(beforeHash)
-        && previousStampMillis == before.stampMillis
+        && (setsBack()
+            ? !before.setBack.exists()
+            : previousStampMillis == before.stampMillis && setBack.equals(before.setBack))
         && firstSeq == before.nextSeq();
   }
 
@@ -77,6 +117,14 @@ public record Header(
     long paidUntil = stamp + in.number();
     long quotaUntil = stamp + in.number();
     long firstSeq = in.number();
+    int count = in.upTo(IS_SET_BACK + MAX_ENTRIES);
+    SetBack setBack = SetBack.NONE;
+    if (count >= IS_SET_BACK) {
+      setBack = new SetBack(in.number(), in.number());
+      ByteReader.require(
+          setBack.kept() + 1 < setBack.first() && setBack.first() <= number,
+          "a log is set back over some of its earlier pages");
+    }
     var header =
         new Header(
             reporter,
@@ -86,10 +134,11 @@ public record Header(
             paidUntil,
             quotaUntil,
             firstSeq,
-            in.upTo(MAX_ENTRIES),
+            count % IS_SET_BACK,
             Hash.read(in),
             Hash.read(in),
-            newsHash.apply(in));
+            newsHash.apply(in),
+            setBack);
     ByteReader.require(header.isInRange(), "a page's numbers are from 1, and below 2^48");
     return header;
   }
@@ -102,7 +151,11 @@ public record Header(
     out.number(paidUntilMillis - stampMillis);
     out.number(quotaUntilMillis - stampMillis);
     out.number(firstSeq);
-    out.number(entryCount);
+    out.number(setBack.exists() ? IS_SET_BACK + entryCount : entryCount);
+    if (setBack.exists()) {
+      out.number(setBack.kept());
+      out.number(setBack.first());
+    }
     previous.write(out);
     entriesHash.write(out);
   }

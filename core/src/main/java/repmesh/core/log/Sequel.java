@@ -72,7 +72,8 @@ public record Sequel(
             entryCount,
             beforeHash,
             entriesHash,
-            Hash.of(news));
+            Hash.of(news),
+            before.setBack());
     return new Bulletin(header, news, seal);
   }
 

@@ -10,6 +10,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Rations;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Page;
+import repmesh.core.log.SetBack;
 import repmesh.core.roster.Directory;
 
 /**
@@ -89,7 +90,10 @@ public final class RecentNews {
   public List<Bulletin> run(int reporter, long from, long sinceMillis, int maxBytes) {
     var followed =
         new Source(
-            ring.highest(reporter), n -> ring.ceiling(reporter, n), n -> followed(reporter, n));
+            ring.highest(reporter),
+            n -> ring.ceiling(reporter, n),
+            n -> followed(reporter, n),
+            vault.setBackOf(reporter));
     List<Bulletin> run = followed.run(from, from, sinceMillis, maxBytes);
     return run.isEmpty() ? runInVault(reporter, from, from, from, sinceMillis, maxBytes) : run;
   }
@@ -97,29 +101,44 @@ public final class RecentNews {
   /** As {@link #run}, for a first page that is in the vault from {@code low} to {@code high}. */
   public List<Bulletin> runInVault(
       int reporter, long from, long low, long high, long sinceMillis, int maxBytes) {
-    return new Source(high, n -> vault.ceiling(reporter, n), n -> witnessed(reporter, n))
+    SetBack setBack = vault.setBackOf(reporter);
+    long passedOver =
+        low <= setBack.first() && high > setBack.kept() ? setBack.first() - setBack.kept() : 0;
+    return new Source(
+            high + passedOver,
+            n -> vault.ceiling(reporter, n),
+            n -> witnessed(reporter, n),
+            setBack)
         .run(from, low, sinceMillis, maxBytes);
   }
 
   /** One log, in one place. */
   private record Source(
-      long highest, LongUnaryOperator ceiling, LongFunction<@Nullable Bulletin> pages) {
+      long highest,
+      LongUnaryOperator ceiling,
+      LongFunction<@Nullable Bulletin> pages,
+      SetBack setBack) {
     List<Bulletin> run(long from, long low, long sinceMillis, int maxBytes) {
       long number =
           Bisection.first(
               Math.max(1, Math.max(from, low)),
               highest,
-              ceiling,
+              least -> {
+                long held = ceiling.applyAsLong(least);
+                return setBack.passesOver(held) ? ceiling.applyAsLong(setBack.first()) : held;
+              },
               held -> {
                 Bulletin bulletin = pages.apply(held);
                 return bulletin != null && bulletin.header().stampMillis() >= sinceMillis;
               });
       Bulletin next = pages.apply(number);
-      if (next == null || (number > from && next.header().previousStampMillis() >= sinceMillis)) {
+      if (next == null
+          || (number > setBack.ceiling(from)
+              && next.header().previousStampMillis() >= sinceMillis)) {
         return List.of();
       }
       var run = new ArrayList<Bulletin>();
-      for (int bytes = 0; next != null; next = pages.apply(++number)) {
+      for (int bytes = 0; next != null; next = pages.apply(setBack.ceiling(next.number() + 1))) {
         run.add(next);
         bytes += next.weight();
         if (next.isSealed() && bytes >= maxBytes) {

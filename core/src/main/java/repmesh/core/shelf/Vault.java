@@ -6,8 +6,10 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -18,6 +20,7 @@ import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.SetBack;
 
 /** The whole, sealed pages that this node keeps for good. */
 public final class Vault {
@@ -35,6 +38,7 @@ public final class Vault {
   /** By log. The next page is most often compared with this one, which then need not be read. */
   private final Int2ObjectMap<SealedHeader> lastPut = new Int2ObjectOpenHashMap<>();
 
+  private IntFunction<SetBack> setBacks = _ -> SetBack.NONE;
   private long bytesRead;
 
   public Vault(Disk disk) {
@@ -45,6 +49,17 @@ public final class Vault {
   public Vault(Shelf shelf) {
     this.shelf = shelf;
     this.disk = null;
+  }
+
+  /**
+   * Stamps are in order only without the pages that are passed over, so searches must know those.
+   */
+  public void heed(IntFunction<SetBack> setBacks) {
+    this.setBacks = setBacks;
+  }
+
+  public SetBack setBackOf(int reporter) {
+    return setBacks.apply(reporter);
   }
 
   public void put(Page page) {
@@ -287,6 +302,16 @@ public final class Vault {
    * the highest. It starts from the end of the log, since old volumes are slow to open.
    */
   public long lastStampedBy(int reporter, long millis) {
+    return lastStampedBy(reporter, millis, setBackOf(reporter));
+  }
+
+  /** The same, among the pages that are not passed over by that set-back. */
+  public long lastStampedBy(int reporter, long millis, SetBack setBack) {
+    LongUnaryOperator held =
+        from -> {
+          long number = ceiling(reporter, from);
+          return setBack.passesOver(number) ? ceiling(reporter, setBack.first()) : number;
+        };
     LongPredicate isLater =
         number -> {
           Page page = get(reporter, number);
@@ -294,12 +319,12 @@ public final class Vault {
         };
     long highest = highest(reporter);
     long low = highest;
-    for (long step = 1; low > 1 && isLater.test(ceiling(reporter, low)); step *= 2) {
+    for (long step = 1; low > 1 && isLater.test(held.applyAsLong(low)); step *= 2) {
       low = Math.max(1, low - step);
     }
-    long later =
-        Bisection.first(Math.max(1, low), highest, from -> ceiling(reporter, from), isLater);
-    return later == 0 ? highest : later - 1;
+    long later = Bisection.first(Math.max(1, low), highest, held, isLater);
+    long last = later == 0 ? highest : later - 1;
+    return setBack.passesOver(last) ? setBack.kept() : last;
   }
 
   /** Some of the pages held among the {@code limit} numbers that start at {@code from}. */

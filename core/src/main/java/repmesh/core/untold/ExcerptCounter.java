@@ -35,6 +35,7 @@ final class ExcerptCounter {
         || author.isGuest()
         || author.retired()
         || !counts.test(author.number())
+        || self.setBackOf(author.number()).passesOver(page.number())
         || page.stampMillis() > carriedMillis + AHEAD_MILLIS
         || !excerpt.matchesItsHeader()
         || !excerpt.page().isGenuine(self.directory(), self.verifier())) {

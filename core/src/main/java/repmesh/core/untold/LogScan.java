@@ -117,7 +117,9 @@ final class LogScan {
       Unread range = unread.getFirst();
       Page page = vault.get(log, range.next);
       done += PAGE_ENTRIES + (page == null ? 0 : page.header().entryCount());
-      if (page != null && page.header().stampMillis() >= horizonMillis) {
+      if (page != null
+          && page.header().stampMillis() >= horizonMillis
+          && !vault.setBackOf(log).passesOver(range.next)) {
         read(page, range, nowMillis, found);
       }
       range.next = heldBelow(range.next);

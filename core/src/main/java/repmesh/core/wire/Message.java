@@ -142,8 +142,17 @@ public sealed interface Message {
   }
 
   /** What proves itself, and spreads to everyone. */
-  record Papers(@Nullable SignedRoster roster, List<Invitation> invitations, List<ForkProof> forks)
-      implements Message {}
+  record Papers(
+      @Nullable SignedRoster roster,
+      List<Invitation> invitations,
+      List<ForkProof> forks,
+      List<SealedHeader> setBacks)
+      implements Message {
+    public Papers(
+        @Nullable SignedRoster roster, List<Invitation> invitations, List<ForkProof> forks) {
+      this(roster, invitations, forks, List.of());
+    }
+  }
 
   // Telling: the members of one cell.
 

@@ -190,11 +190,15 @@ public final class Wire {
                   new Papers(
                       in.optional(SignedRoster::read),
                       in.list(MAX_REPORTERS, Invitation::read),
-                      in.list(MAX_REPORTERS, ForkProof::read)),
+                      in.list(MAX_REPORTERS, ForkProof::read),
+                      readSetBacks(in)),
               (m, out) -> {
                 out.optional(m.roster(), SignedRoster::write);
                 out.list(m.invitations(), Invitation::write);
                 out.list(m.forks(), ForkProof::write);
+                if (!m.setBacks().isEmpty()) {
+                  out.list(m.setBacks(), SealedHeader::write);
+                }
               }),
           new Form<>(
               Probe.class, in -> new Probe(in.fixed64()), (m, out) -> out.fixed64(m.nonce())),
@@ -454,5 +458,15 @@ public final class Wire {
       out.u8(head.fingerprint());
       reporter = head.reporter();
     }
+  }
+
+  /** An empty list is left out, as in the papers that earlier versions have saved. */
+  private static List<SealedHeader> readSetBacks(ByteReader in) {
+    if (in.remaining() == 0) {
+      return List.of();
+    }
+    List<SealedHeader> pages = in.list(MAX_REPORTERS, SealedHeader::read);
+    ByteReader.require(!pages.isEmpty(), "an empty list of set-backs is left out");
+    return pages;
   }
 }

@@ -179,7 +179,7 @@ final class StatusRoutes {
     }
     if (status.logAheadMillis() > NOTABLE_CLOCK_ERROR_MILLIS) {
       warnings.add(
-          "This node's last page is stamped %d s ahead of the mesh's time. It takes no verdicts until then, unless its seat gets a new key."
+          "This node's last page is stamped %d s ahead of the mesh's time. It takes no verdicts until then, or until it has set its log back, which a key can do once. After that its seat needs a new key."
               .formatted(status.logAheadMillis() / 1_000));
     }
     if (status.forked().contains(status.self().number())) {

@@ -16,7 +16,6 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.testing.KnownBug;
 
 /** Clocks that are wrong together, while nodes start, stop and sleep. No seat lies. */
 class TimeServiceTest {
@@ -136,7 +135,8 @@ class TimeServiceTest {
 
   @Test
   void aSeatWhoseStampsTheMeshHasNotReachedSaysThatItCannotWrite() {
-    Machine ahead = returnWithStampsThatFewHave();
+    // Too little to spend the one set-back on.
+    Machine ahead = returnWithStampsThatFewHave(75_000);
 
     assertThat(ahead.node().status().writable()).isFalse();
     assertThat(post(List.of(ahead), Kind.ATTACK, LATER, 100))
@@ -145,17 +145,17 @@ class TimeServiceTest {
   }
 
   @Test
-  @KnownBug("S3b")
   void aSeatWhoseStampsTheMeshHasNotReachedWritesAgain() {
-    Machine ahead = returnWithStampsThatFewHave();
+    Machine ahead = returnWithStampsThatFewHave(YEAR_MILLIS);
 
     assertThat(ahead.node().status().writable()).isTrue();
+    assertWritesAndBlocks(LATER);
   }
 
   /** Twelve run on clocks that are ahead. Nine of them lose their disks, and start first. */
-  private Machine returnWithStampsThatFewHave() {
+  private Machine returnWithStampsThatFewHave(long errorMillis) {
     all.forEach(Machine::kill);
-    setClocks(YEAR_MILLIS);
+    setClocks(errorMillis);
     restart(mesh.seats(0, 12));
     all.forEach(Machine::kill);
     setClocks(0);
