@@ -11,4 +11,4 @@ The second is for a mesh that starts together. So many have an honest seat in co
 
 **Cost.** One byte in `Changes` (`repmesh/14`). A large mesh that starts together may widen its lanes. After such a start, liars who claim blocks count as away.
 
-**Left.** The 7 say `stale`, and still lack the block until a fourth holder is back: three that hold it look like three liars. Fetching the signed verdicts would mend that, and was not tried.
+**The rest.** The 7 said `stale`, and still lacked the block until a fourth holder was back. That was [Y2](bug-y2-too-few-holders.md).

@@ -1,10 +1,31 @@
-# Y1: an acknowledged quorum expires untallied. Open
+# Y1: an acknowledged quorum expired untallied
 
-**How it shows.** 7 of 16 seats are away for 12 minutes. Three liars give receipts and do nothing else, so the 6 honest seats that are left acknowledge verdicts, but say `stale` and find no quorum.
-When the others are back, all turn `fresh` without the block, or without the lift, for as long as the hold. The simulator's long outages found it.
+**How it showed.** 7 of 16 seats were away for 12 minutes. Three liars gave receipts and did nothing else, so the 6 honest seats that were left acknowledged verdicts, but said `stale` and found no quorum.
+When the others were back, all turned `fresh` without the block, or without the lift, for as long as the hold. An outage of half a minute is enough, if the quorum's first verdict is about to expire.
 
-**Cause.** A node tallies only with most logs whole, and nothing counts a verdict that is over 11 minutes old. So acknowledging takes less than deciding does.
+**Cause.** Acknowledging takes less than deciding does, and nothing counted a verdict that was over 11 minutes old. [T6](bug-t6-hold-ends-early.md) and [Y2](bug-y2-too-few-holders.md) had the same cause.
 
-**Test.** `FreshButWrongTest.aQuorumThatWasAcknowledgedInALongOutageBlocksOnceThatIsOver`, marked as expected to fail.
+**Fix.** A node knows up to when it has missed no quorum (`CountedUntil`), and is not fresh with a gap after that. If its peers cannot close the gap, it [recounts](../docs/decisions.md#recounts) the sealed pages.
 
-**Not fixed, and not tried.** It takes what [T6](bug-t6-hold-ends-early.md) takes: counting verdicts that are older than the evidence. Or a node that is cut off could go on finding quorums, which would rest on weights that may have fallen.
+| what could steer a recount | why it does not |
+|---|---|
+| Old weights | It runs only while the node tallies, on the same weights |
+| An old roster | Only keys that count now are read. The bar is that of the largest roster since the gap began, and a seat's verdicts count from a life before it joined |
+| Pages that a liar shows to some nodes | A find is only backed with a notice, and is held once that is carried |
+| A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. If more logs fall short of their heads than can be liars', it lifts nothing |
+| Topped-up clears | Accusations are read up to the present, held-back ones too. Clears of the last 10 minutes are left to the tally |
+| Back-dated votes | It reads no time that more members than can be liars have counted, but for the life before the gap. So liars get no quorum that voting during the gap would not have given them |
+
+**Tests.** `FreshButWrongTest.aQuorumThatWasAcknowledgedInALongOutageBlocksOnceThatIsOver`, `RecountTest`. The simulator's long outages may now leave liars in the majority that stays.
+
+**Cost.** `repmesh/15`: two messages, and 7 bytes in `Changes`. A small value on the disk every 10 s.
+After 25 s in which no wide majority was current, as in most restarts of the whole mesh, nodes say `stale` until they have read whole pages of every log: 10 minutes' worth, and the gap, at most a life and a hold.
+That takes up to 512 MiB, beyond which it reads them again for a part of the prefixes at a time. At 3,000 seats and 150 verdicts/s, 10 minutes are over 2 GB for each node and each of several parts, so expect tens of minutes (arithmetic, not run).
+Nodes block and lift meanwhile, and take no confirmations.
+
+**Left.**
+
+- Nobody who was away can tell a vote from the gap from one that a liar has dated into it. Neither is scored ([L17](bug-l17-lies-that-cost-nothing.md)).
+- A quorum is missed if it needs a key that has since been retired, a weight that has since fallen, or the smaller roster of its time. Promise 3 wins there.
+- So is one that needs a page which no witness in reach holds, or which has been archived within the hour.
+- A node that takes its count from fresh peers misses what they missed ([D9](bug-d9-both-sides-fresh.md)).

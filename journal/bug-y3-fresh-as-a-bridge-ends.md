@@ -1,10 +1,13 @@
-# Y3: as a bridged cut ends, nodes are fresh a moment too soon. Open
+# Y3: as a bridged cut ended, nodes were fresh a moment too soon
 
-**How it shows.** Liars bridge a cut in which neither side is wide, and each side acknowledges half a quorum. When the cut ends, nodes say `fresh` before they have found that quorum: for the time that the other side's pages take, and for a lift also the 3 s or more that it waits.
-The simulator's bridged cuts found it.
+**How it showed.** Liars bridged a cut in which neither side was wide, and each side acknowledged half a quorum. When the cut ended, nodes said `fresh` before they had found that quorum: for the time that the other side's pages took, and for a lift also the 3 s or more that it waits.
 
-**Cause.** `Assurance` compares decisions with a wide majority, and nobody has made this one yet. It does not wait for the logs of the seats that are back.
+**Cause.** `Assurance` compared decisions with a wide majority, and nobody had made this one yet. It did not wait for the logs of the seats that were back.
 
-**Test.** `FreshButWrongTest.whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides`, marked as expected to fail.
+**Fix.** `WideCatchUp`: without enough assured members, a node also asks each member for its heads. It is assured once it has the pages of a wide majority, has reviewed them, and has made the lifts and blocks that it then waited for.
 
-**Not fixed, and not tried.** Without enough assured members, a node could wait for a poll of heads that a wide majority has answered, and for the lifts that it then owes.
+**Test.** `FreshButWrongTest.whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides`. The simulator's referee no longer excuses a fresh node after a bridged cut.
+
+**Cost.** One more poll of heads when a mesh starts together or a wide majority returns, and the wait for those lifts. A member that has pages of a few logs which cannot be pulled costs 1.5 to 5 s.
+
+**Left.** By reading: a bridged cut that ends after 7 to 9.5 s breaks nobody's assurance, and a lift that takes both sides may then be up to 3 s late.

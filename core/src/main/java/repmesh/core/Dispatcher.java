@@ -7,6 +7,7 @@ import repmesh.core.custody.Witness;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
 import repmesh.core.inquiry.Inquiries;
+import repmesh.core.recount.Recounts;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
 import repmesh.core.telling.CellExchange;
@@ -25,6 +26,7 @@ record Dispatcher(
     Fetcher fetcher,
     Repair repair,
     Inquiries inquiries,
+    Recounts recounts,
     Gossip gossip,
     Registry registry,
     Probes probes,
@@ -51,6 +53,8 @@ record Dispatcher(
       case Message.Inventory inventory -> repair.inventory(peer, inventory);
       case Message.Search search -> inquiries.search(peer, search);
       case Message.Found found -> inquiries.found(peer, found);
+      case Message.AskStretch ask -> recounts.serve(peer, ask);
+      case Message.Stretch stretch -> recounts.take(peer, stretch);
       case Message.Follow follow -> gossip.follow(peer, follow);
       case Message.Relay relay -> gossip.relay(peer, relay);
       case Message.Pull pull -> gossip.pull(peer, pull);

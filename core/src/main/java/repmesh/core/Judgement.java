@@ -31,6 +31,7 @@ public final class Judgement implements Tallier {
   private static final int CHECKPOINT_BYTES_PER_MILLI = 10;
 
   private final Self self;
+  private final Rules rules;
   private final LongSupplier papersDigest;
   private final DecisionEngine decisions;
   private final Trust trust;
@@ -43,6 +44,7 @@ public final class Judgement implements Tallier {
   public Judgement(
       Self self, Rules rules, LongSupplier papersDigest, DecisionEngine.Listener listener) {
     this.self = self;
+    this.rules = rules;
     this.papersDigest = papersDigest;
     this.decisions =
         new DecisionEngine(rules, self.roster(), self.number(), self.random(), listener);
@@ -170,6 +172,11 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public Rules rules() {
+    return rules;
+  }
+
+  @Override
   public Scales scales() {
     return decisions.scales();
   }
@@ -204,6 +211,11 @@ public final class Judgement implements Tallier {
   @Override
   public long owedForMillis() {
     return self.nowMillis() - Math.min(self.nowMillis(), decisions.owedSinceMillis());
+  }
+
+  @Override
+  public boolean hasWaitedFor(long millis) {
+    return decisions.owedSinceMillis() <= self.nowMillis() - millis;
   }
 
   @Override

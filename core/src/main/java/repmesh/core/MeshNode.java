@@ -40,6 +40,7 @@ import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.recount.Recounts;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Domain;
 import repmesh.core.roster.Invitation;
@@ -217,6 +218,7 @@ public final class MeshNode implements Inbox {
             judgement.decisions(),
             judgement.trust()::weights,
             gossip.logs()::head);
+    var recounts = new Recounts(self, rules, vault, gossip, judgement.decisions(), freshness);
     this.directNotices = new DirectNotices(self, judgement.decisions(), gossip.logs()::stampMillis);
     this.dispatcher =
         new Dispatcher(
@@ -225,6 +227,7 @@ public final class MeshNode implements Inbox {
             fetcher,
             repair,
             inquiries,
+            recounts,
             gossip,
             registry,
             probes,
@@ -242,6 +245,7 @@ public final class MeshNode implements Inbox {
                 gossip::tick,
                 fetcher::tick,
                 inquiries::tick,
+                recounts::tick,
                 this::tickTelling,
                 author::tick,
                 directNotices::tick,
@@ -364,9 +368,9 @@ public final class MeshNode implements Inbox {
     return hasCaughtUp;
   }
 
-  /** See {@link Freshness#keepsUp}. */
+  /** Whether it {@link Freshness#keepsUp}, and has nothing to recount with the seats it reaches. */
   public boolean keepsUp() {
-    return freshness.keepsUp();
+    return freshness.keepsUp() && !freshness.counted().hasAGapWithinReach();
   }
 
   /** A node can be fresh by its sample's word, and still lack evidence. */
@@ -530,6 +534,7 @@ public final class MeshNode implements Inbox {
   private void heard(Header page, News news) {
     judgement.count(page, news);
     untold.heard(page, news);
+    freshness.counted().heard(page);
   }
 
   private void witnessed(Page page) {
@@ -563,7 +568,7 @@ public final class MeshNode implements Inbox {
       return;
     }
     long now = self.uptimeMillis();
-    if (keepsUp()) {
+    if (freshness.keepsUp()) {
       firstFreshMillis = Math.min(firstFreshMillis, now);
     }
     if (now >= firstFreshMillis

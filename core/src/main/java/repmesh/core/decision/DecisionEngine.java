@@ -153,6 +153,22 @@ public final class DecisionEngine implements Evidence, Demand {
     }
   }
 
+  /**
+   * Takes quorums that a recount has found, and tells whether they would make a difference here. If
+   * so it backs the one that leads. Other nodes may not be able to read the same pages, so it is
+   * held only once it is carried.
+   */
+  public boolean backIfLacking(Quorums found, long nowMillis) {
+    if (!times.isAhead(found, table.get(found.prefix()), nowMillis)) {
+      return false;
+    }
+    Topic topic = agreement.heard().topic(found.prefix(), found.leader());
+    if (agreement.heard().count(topic).own() < found.leadingMillis()) {
+      agreement.own().want(topic, found.leadingMillis(), nowMillis);
+    }
+    return true;
+  }
+
   /** Takes the roster in force, which may be the same as before. */
   public void admit(Roster roster, long nowMillis) {
     Seats seatsBefore = scales.seats();

@@ -248,6 +248,18 @@ public final class DecisionLane {
         (feed.settled().isAssured() ? feed.settled() : PeerFeed.Progress.NONE).currentMillis());
   }
 
+  /** The mesh time up to which an honest member, all of whose rows are here, has missed nothing. */
+  public long countedMillis() {
+    return byMoreThanTheLiars(feed -> feed.settled().countedMillis());
+  }
+
+  /** Whether more members than liars are likely to be have yet to say what their recounts find. */
+  public boolean areManyRecounting() {
+    long sinceMillis = uptimeMillis - HoldTimes.ROUND_MILLIS - periodMillis(false);
+    return feeds.values().stream().filter(feed -> feed.isRecounting(sinceMillis)).count()
+        > Math.min(members.liarsAtMost(), members.size() / 3);
+  }
+
   /** The uptime up to which it holds all that each of so many members held. */
   public long settledWithMillis(int count) {
     var settled = new LongArrayList(feeds.size());

@@ -18,9 +18,10 @@ final class PeerFeed {
    * @param readMillis every change that the peer had made by then has been read
    * @param currentMillis the peer said that those were all that there was to decide until then
    * @param isAssured it said that it knows this of the whole mesh, and of the whole past
+   * @param countedMillis the mesh time up to which it said that it has missed no quorum
    */
-  record Progress(long readMillis, long currentMillis, boolean isAssured) {
-    static final Progress NONE = new Progress(LONG_AGO, LONG_AGO, false);
+  record Progress(long readMillis, long currentMillis, boolean isAssured, long countedMillis) {
+    static final Progress NONE = new Progress(LONG_AGO, LONG_AGO, false, 0);
   }
 
   final int seat;
@@ -46,6 +47,7 @@ final class PeerFeed {
   private long askedMillis = LONG_AGO;
   private long sentMillis = LONG_AGO;
   private boolean isBusy;
+  private boolean isRecounting;
 
   /** How many of its waits to be borne out have ended in vain, since it last kept up. */
   private int rewinds;
@@ -67,6 +69,11 @@ final class PeerFeed {
   /** In mesh time: from when the peer would have learned of any quorum. */
   long informedSinceMillis() {
     return informedSinceMillis;
+  }
+
+  /** Whether it has said since that uptime that its recount has yet to end. */
+  boolean isRecounting(long sinceMillis) {
+    return isRecounting && progress.readMillis() >= sinceMillis;
   }
 
   /** Whether a reading of several answers is under way. */
@@ -142,7 +149,11 @@ final class PeerFeed {
     if (cursor.resumeAfter() == null) {
       nextSerial = next.serial();
       nextProgress =
-          new Progress(askedMillis, askedMillis - answer.lagMillis(), answer.isAssured());
+          new Progress(
+              askedMillis,
+              askedMillis - answer.lagMillis(),
+              answer.isAssured(),
+              answer.countedMillis());
     }
     if (next.resumeAfter() == null) {
       progress = nextProgress;
@@ -151,6 +162,7 @@ final class PeerFeed {
     this.isBusy = isBusy || isReading() || next.resumeAfter() != null;
     cursor = new Cursor(next.epoch(), serial, next.resumeAfter());
     informedSinceMillis = answer.informedSinceMillis();
+    isRecounting = answer.isRecounting();
 
     open = null;
   }

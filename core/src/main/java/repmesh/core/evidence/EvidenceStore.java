@@ -65,8 +65,14 @@ public final class EvidenceStore {
 
   /** The listener may call {@link #isWatched}, and nothing else here. */
   public EvidenceStore(Rules rules, Scales scales, Salt salt, WatchListener listener) {
+    this(rules, rules.memoryMillis(), scales, salt, listener);
+  }
+
+  /** With another memory than that of the rules. Its watches then mean nothing. */
+  public EvidenceStore(
+      Rules rules, long memoryMillis, Scales scales, Salt salt, WatchListener listener) {
     this.rules = rules;
-    this.memoryMillis = rules.memoryMillis();
+    this.memoryMillis = memoryMillis;
     this.scales = scales;
     this.listener = listener;
     verdicts = new VerdictList(rules.lifeMillis());

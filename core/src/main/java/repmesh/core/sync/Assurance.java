@@ -17,7 +17,8 @@ import repmesh.core.quorum.Sample;
  * <p>A node stays assured while a {@link Majority#wide} majority has answered it directly within
  * the time in which a block is owed, and it has been current within 30 s. After a break it must
  * also hold all that is held by more assured members than can be liars, or else by a wide majority,
- * which has an honest seat in common with any that decided without it.
+ * which has an honest seat in common with any that decided without it, and have {@link WideCatchUp
+ * counted their pages}. Either way it must have no gap in what it has {@link CountedUntil counted}.
  */
 final class Assurance {
   /** What was decided beyond a cut is owed here within the promised time. */
@@ -26,13 +27,18 @@ final class Assurance {
   private final Self self;
   private final Probes probes;
   private final DecisionLane lane;
+  private final CountedUntil counted;
+  private final WideCatchUp catchUp;
   private long assuredMillis = LONG_AGO;
   private long answeredMillis = LONG_AGO;
   private boolean lacksMembers;
   private Sample members = Sample.NOBODY;
   private int wideMembers = Integer.MAX_VALUE;
 
-  Assurance(Self self, Probes probes, DecisionLane lane) {
+  Assurance(
+      Self self, Probes probes, DecisionLane lane, CountedUntil counted, WideCatchUp catchUp) {
+    this.catchUp = catchUp;
+    this.counted = counted;
     this.self = self;
     this.probes = probes;
     this.lane = lane;
@@ -42,17 +48,26 @@ final class Assurance {
   void measure(long currentMillis) {
     long recentMillis = self.uptimeMillis() - MOST_LAG_MILLIS;
     long inTouchMillis = Math.min(currentMillis, probes.wideMajorityAnsweredMillis());
-    boolean isInTouch = inTouchMillis >= recentMillis;
-    if (holds() || (isInTouch && comparedMillis() >= recentMillis)) {
+    boolean isInTouch = inTouchMillis >= recentMillis && !counted.hasAGap();
+    boolean reachesMost = probes.wideMajorityAnsweredMillis() >= recentMillis;
+    if (holds() || (reachesMost && hasCompared(recentMillis) && isInTouch)) {
       assuredMillis = Math.max(assuredMillis, inTouchMillis);
       answeredMillis = Math.max(answeredMillis, probes.wideMajorityAnsweredMillis());
     }
-    lacksMembers = isInTouch && !holds();
+    lacksMembers =
+        isInTouch
+            && !holds()
+            && !(catchUp.hasAllPages() && lane.settledWithMillis(wideMembers()) >= recentMillis);
+    if (holds() || !reachesMost) {
+      catchUp.stop();
+    }
   }
 
   boolean holds() {
     long now = self.uptimeMillis();
-    return now - assuredMillis < AWAY_MILLIS && now - answeredMillis < SILENCE_MILLIS;
+    return now - assuredMillis < AWAY_MILLIS
+        && now - answeredMillis < SILENCE_MILLIS
+        && !counted.hasAGap();
   }
 
   /** Whether it has been borne out so lately that the node may turn fresh on it. */
@@ -65,13 +80,19 @@ final class Assurance {
     return lacksMembers;
   }
 
+  private boolean hasCompared(long sinceMillis) {
+    return lane.assuredMillis() >= sinceMillis
+        || (lane.settledWithMillis(wideMembers()) >= sinceMillis
+            && catchUp.advance(members, wideMembers));
+  }
+
   @SuppressWarnings("ReferenceEquality")
-  private long comparedMillis() {
+  private int wideMembers() {
     if (members != lane.members()) {
       members = lane.members();
       wideMembers =
           Majority.wide(members, self.roster().seatCount(), self.reporter().isSeated()).sure();
     }
-    return Math.max(lane.assuredMillis(), lane.settledWithMillis(wideMembers));
+    return wideMembers;
   }
 }

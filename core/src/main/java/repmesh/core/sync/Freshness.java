@@ -47,11 +47,11 @@ public final class Freshness {
    */
   private static final long REJOINING_MILLIS = 2_000;
 
-  /** How long a node that has caught up stays syncing, so as not to say stale for an instant. */
+  /** How long a node that has caught up waits to be assured, before it runs as if it were. */
   private static final long ASSURING_MILLIS = 3_000;
 
   /** Of the room that a lag leaves for late logs, what a wait that is known here does not need. */
-  private static final long KNOWN_WAIT_MILLIS = 1_500;
+  static final long KNOWN_WAIT_MILLIS = 1_500;
 
   /** What looking through the table for one answer is worth, at the most. */
   private static final int SCAN_BYTES = 16_384;
@@ -64,6 +64,8 @@ public final class Freshness {
   private final LaneSample laneSample;
   private final SilentSeats silentSeats;
   private final EvidenceLag evidence;
+  private final CountedUntil counted;
+  private final WideCatchUp catchUp;
   private final Assurance assurance;
   private final Consumer<Condition> onChange;
   private final long startedMillis;
@@ -109,7 +111,9 @@ public final class Freshness {
     this.laneSample = new LaneSample(self, lane);
     this.silentSeats = new SilentSeats(self, gossip, probes, rounds);
     this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, rounds, tallier);
-    this.assurance = new Assurance(self, probes, lane);
+    this.counted = new CountedUntil(self, tallier.rules(), lane);
+    this.catchUp = new WideCatchUp(self, gossip, tallier);
+    this.assurance = new Assurance(self, probes, lane, counted, catchUp);
     this.startedMillis = self.uptimeMillis();
     this.steadyMillis = startedMillis;
     this.progressedMillis = startedMillis;
@@ -118,6 +122,10 @@ public final class Freshness {
   /** This node's answer to {@link AskSummary.Subject#HEADS}. */
   public static byte[] heads(Logs logs) {
     return MissingPages.heads(logs);
+  }
+
+  public CountedUntil counted() {
+    return counted;
   }
 
   public Condition condition() {
@@ -136,6 +144,11 @@ public final class Freshness {
   /** While it does, the node says stale. It takes blocks and lifts as ever. */
   public void setLacksLocalDecisions(boolean lacks) {
     lacksLocalDecisions = lacks;
+  }
+
+  /** Whether it has just held all that there was to decide, with the seats that it reaches. */
+  public boolean isPrompt() {
+    return self.uptimeMillis() - currentMillis <= FRESH_LAG_MILLIS;
   }
 
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
@@ -201,6 +214,7 @@ public final class Freshness {
 
   public void summary(int peer, NodeSummary summary) {
     evidence.take(peer, summary);
+    catchUp.take(peer, summary);
   }
 
   /**
@@ -224,7 +238,8 @@ public final class Freshness {
             || ask.cursor().epoch() != answer.next().epoch()
             || answer.next().serial() - ask.cursor().serial() > DecisionLane.limitOf(ask);
     self.rations().charge(peer, answer.rows().length + (mayHaveScanned ? SCAN_BYTES : 0));
-    self.send(peer, answer.withAssurance(assurance.holds()));
+    self.send(
+        peer, answer.withAssurance(assurance.holds(), counted.millis(), counted.isRecounting()));
     if (self.directory().get(peer).isSeated()) {
       lane.hearLone(peer, ask, self.nowMillis());
     }
@@ -307,6 +322,7 @@ public final class Freshness {
     }
     currentMillis = Math.min(currentMillis, now - tallier.owedForMillis());
     tallier.setOwedFor(Math.min(now - heardMillis, AWAY_MILLIS) - KNOWN_WAIT_MILLIS);
+    counted.measure(currentMillis, probes.wideMajorityAnsweredMillis());
     assurance.measure(currentMillis);
     laneSample.setLacksAssurance(assurance.lacksMembers());
     if (condition != Condition.FRESH
@@ -317,7 +333,7 @@ public final class Freshness {
         && !owesALift()
         && !lane.holdsADeniedDecision(self.nowMillis())) {
       firstCaughtUpMillis = Math.min(firstCaughtUpMillis, now);
-      if (condition == Condition.STALE
+      if ((condition == Condition.STALE && !counted.isWide())
           || (assurance.isRecent() && !lacksLocalDecisions)
           || now - firstCaughtUpMillis >= ASSURING_MILLIS) {
         become(Condition.FRESH);
@@ -425,6 +441,7 @@ public final class Freshness {
       firstFreshMillis = Math.min(firstFreshMillis, self.nowMillis());
     } else if (condition == Condition.FRESH) {
       steadyMillis = self.uptimeMillis();
+      firstCaughtUpMillis = Long.MAX_VALUE;
     }
     condition = next;
     tallier.setFresh(next == Condition.FRESH);

@@ -2,6 +2,7 @@ package repmesh.core.sync;
 
 import java.util.BitSet;
 import java.util.List;
+import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scales;
 
 /** What weighs the evidence, as far as the code that keeps it current needs to know. */
@@ -22,6 +23,8 @@ public interface Tallier {
 
   /** For a node that has missed nothing. Left alone, nodes' weights drift apart. */
   void alignCredibility(List<byte[]> snapshots, int liarsAtMost);
+
+  Rules rules();
 
   /** What each seat's word weighs. */
   Scales scales();
@@ -46,6 +49,9 @@ public interface Tallier {
 
   /** For how long the oldest block or lift that the tally waits for may have been owed, or 0. */
   long owedForMillis();
+
+  /** Whether it waits for one that may have been owed for so long. The time may be negative. */
+  boolean hasWaitedFor(long millis);
 
   void setFresh(boolean fresh);
 

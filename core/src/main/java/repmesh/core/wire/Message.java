@@ -3,6 +3,7 @@ package repmesh.core.wire;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
@@ -257,6 +258,8 @@ public sealed interface Message {
    * @param informedSinceMillis from when it would have learned of any quorum
    * @param isAssured whether it also knows that nothing was decided out of its reach or in its
    *     absence
+   * @param countedMillis the mesh time up to which it holds every quorum that was ever complete
+   * @param isRecounting whether it has yet to say what it finds in the pages since then
    */
   record Changes(
       long request,
@@ -264,20 +267,62 @@ public sealed interface Message {
       byte[] rows,
       long lagMillis,
       long informedSinceMillis,
-      boolean isAssured)
+      boolean isAssured,
+      long countedMillis,
+      boolean isRecounting)
       implements Message {
     public Changes(
         long request, Cursor next, byte[] rows, long lagMillis, long informedSinceMillis) {
       this(request, next, rows, lagMillis, informedSinceMillis, true);
     }
 
-    public Changes withAssurance(boolean isAssured) {
-      return new Changes(request, next, rows, lagMillis, informedSinceMillis, isAssured);
+    public Changes(
+        long request,
+        Cursor next,
+        byte[] rows,
+        long lagMillis,
+        long informedSinceMillis,
+        boolean isAssured) {
+      this(
+          request,
+          next,
+          rows,
+          lagMillis,
+          informedSinceMillis,
+          isAssured,
+          ByteReader.MAX_NUMBER,
+          false);
+    }
+
+    public Changes withAssurance(boolean isAssured, long countedMillis, boolean isRecounting) {
+      return new Changes(
+          request,
+          next,
+          rows,
+          lagMillis,
+          informedSinceMillis,
+          isAssured,
+          countedMillis,
+          isRecounting);
     }
   }
 
   /** From a seat that writes no page to carry them, while too few others do. */
   record Notices(List<Notice> notices) implements Message {}
+
+  // Recount: a node that has a gap, and the holders of the logs.
+
+  /**
+   * Asks for up to {@code limit} pages in a row from page {@code fromPage}, or if that is 0, from
+   * the first of {@code sinceMillis} or later. The first page after {@code untilMillis} is the
+   * last.
+   */
+  record AskStretch(
+      long request, int reporter, long fromPage, long sinceMillis, long untilMillis, int limit)
+      implements Message {}
+
+  /** Answers an {@link AskStretch} with as much as is held and fits. */
+  record Stretch(long request, List<Page> pages) implements Message {}
 
   // Inquiry: a node that is asked why, and the witnesses of the logs.
 

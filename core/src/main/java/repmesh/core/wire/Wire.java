@@ -30,6 +30,7 @@ import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
+import repmesh.core.wire.Message.AskStretch;
 import repmesh.core.wire.Message.AskSummary;
 import repmesh.core.wire.Message.AskTail;
 import repmesh.core.wire.Message.Changes;
@@ -60,6 +61,7 @@ import repmesh.core.wire.Message.Pulled;
 import repmesh.core.wire.Message.Relay;
 import repmesh.core.wire.Message.Seal;
 import repmesh.core.wire.Message.Search;
+import repmesh.core.wire.Message.Stretch;
 import repmesh.core.wire.Message.Tail;
 
 /** Turns messages into frames and back. */
@@ -319,6 +321,8 @@ public final class Wire {
                       in.bytes(),
                       in.number(),
                       in.number(),
+                      in.flag(),
+                      in.number(),
                       in.flag()),
               (m, out) -> {
                 out.fixed64(m.request());
@@ -327,6 +331,8 @@ public final class Wire {
                 out.number(m.lagMillis());
                 out.number(m.informedSinceMillis());
                 out.flag(m.isAssured());
+                out.number(m.countedMillis());
+                out.flag(m.isRecounting());
               }),
           new Form<>(
               Excerpts.class,
@@ -335,7 +341,32 @@ public final class Wire {
           new Form<>(
               Notices.class,
               in -> new Notices(Notice.readAll(in)),
-              (m, out) -> Notice.writeAll(m.notices(), out)));
+              (m, out) -> Notice.writeAll(m.notices(), out)),
+          new Form<>(
+              AskStretch.class,
+              in ->
+                  new AskStretch(
+                      in.fixed64(),
+                      Reporter.readNumber(in),
+                      in.number(),
+                      in.number(),
+                      in.number(),
+                      in.integer()),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.number(m.reporter());
+                out.number(m.fromPage());
+                out.number(m.sinceMillis());
+                out.number(m.untilMillis());
+                out.number(m.limit());
+              }),
+          new Form<>(
+              Stretch.class,
+              in -> new Stretch(in.fixed64(), in.list(MAX_PAGES, Page::read)),
+              (m, out) -> {
+                out.fixed64(m.request());
+                out.list(m.pages(), Page::write);
+              }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
 
@@ -349,6 +380,8 @@ public final class Wire {
           Fetched.class,
           AskInventory.class,
           Search.class,
+          AskStretch.class,
+          Stretch.class,
           Excerpts.class,
           Pull.class,
           Pulled.class,

@@ -126,7 +126,9 @@ final class Samples {
         new Message.AskSummary(-5, Message.AskSummary.Subject.CREDIBILITY, 6),
         new Message.NodeSummary(-5, new byte[] {1, 2, 3}),
         new Message.Search(-6, 7, V4, true, 1_000, 2_000, 300),
-        new Message.Found(-6, page, 299, true));
+        new Message.Found(-6, page, 299, true),
+        new Message.AskStretch(-7, 7, 300, 1_000, 2_000, 256),
+        new Message.Stretch(-7, List.of(page)));
   }
 
   private static Page page(long stampMillis) {

@@ -135,6 +135,8 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Inventory _,
           Message.Search _,
           Message.Found _,
+          Message.AskStretch _,
+          Message.Stretch _,
           Message.Pulled _,
           Message.Papers _,
           Message.Echo _,

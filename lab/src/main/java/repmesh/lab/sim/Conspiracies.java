@@ -197,14 +197,13 @@ final class Conspiracies {
     List<Machine> west = honest.subList(east.size(), honest.size());
     world.note("the liars bridge " + east + " and " + west);
     orderAll("bridge " + words(east, Machine::number));
-    long beganMillis = world.nowMillis();
     Runnable heal = world.network().separate(east, west);
     pass(random.nextInt(35_000));
     run.stories().attack(west);
     pass(random.nextInt(DUE_MILLIS, 2 * DUE_MILLIS));
     orderAll("desist");
     heal.run();
-    run.referee().bridgeEnded(beganMillis);
+    run.referee().worldChanged();
   }
 
   /**

@@ -189,8 +189,6 @@ final class Episodes {
     var seats = new ArrayList<>(world.seats());
     Collections.shuffle(seats, random);
     int most = (seats.size() - 1) / 2;
-    // Unless honest seats are a majority, what they acknowledge may expire untallied (Y1).
-    seats.sort(Comparator.comparing(Machine::isHonest));
     List<Machine> first = seats.subList(0, most);
     List<Machine> rest = seats.subList(most, seats.size());
     Prefix lifted = run.stories().attack(world.honestMembers());
@@ -208,9 +206,9 @@ final class Episodes {
       int liarsAtMost = (seats.size() - 1) / 5;
       int holders = Math.max(liarsAtMost, rest.size() - most);
       takeAway(rest.subList(holders, rest.size()), secondMillis);
-      run.referee().lackHolders(holders <= liarsAtMost ? first : List.of());
+      run.referee().worldChanged();
       world.timeline().runFor(secondMillis);
-      run.referee().lackHolders(List.of());
+      run.referee().worldChanged();
     }
     world.timeline().runUntil(disruptions::areOver, Integer.MAX_VALUE);
   }

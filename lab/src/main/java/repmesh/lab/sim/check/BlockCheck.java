@@ -89,7 +89,10 @@ final class BlockCheck implements Watcher {
     reference.prefixes().forEach(prefix -> checkAgreed(prefix, connected));
   }
 
-  /** In a bare majority a node says stale where it would turn fresh, and owes as much. */
+  /**
+   * In a bare majority a node says stale where it would turn fresh, and owes as much. But it cannot
+   * tell that a bridged cut has just ended, and may have caught up with its own side alone.
+   */
   private void checkThoseThatKeepUpAgain() {
     for (Machine machine : world.honestMembers()) {
       if (!machine.keepsUp()) {
@@ -97,7 +100,8 @@ final class BlockCheck implements Watcher {
       } else if (!Objects.equals(
               keepingUp.put(machine, machine.startedMillis()), machine.startedMillis())
           && machine.node().condition() != Condition.FRESH
-          && reach.connectedMillis(machine) > 0) {
+          && reach.connectedMillis(machine) > 0
+          && !reach.wasJustBridged(machine)) {
         checkCaughtUp(machine);
       }
     }

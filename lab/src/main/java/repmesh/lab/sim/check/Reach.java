@@ -32,8 +32,8 @@ final class Reach {
   private final Map<Machine, Long> widelyInTouchMillis = new HashMap<>();
   private final Map<List<Machine>, Long> lastApartMillis = new HashMap<>();
   private final Map<Machine, Steady> steadiness = new HashMap<>();
+  private final Map<Machine, Long> bridgedMillis = new HashMap<>();
   private final Set<Machine> everFresh = new HashSet<>();
-  private List<Machine> lackingHolders = List.of();
 
   private record Steady(List<Machine> holders, SeatsInForce seats, long sinceMillis) {}
 
@@ -91,6 +91,12 @@ final class Reach {
     return lengths[most];
   }
 
+  /** Whether, within 10 s, liars have made a majority of its side of a cut and of the other too. */
+  boolean wasJustBridged(Machine machine) {
+    return bridgedMillis.getOrDefault(machine, Long.MIN_VALUE)
+        > world.nowMillis() - BlockCheck.PROMISED_MILLIS;
+  }
+
   /** An agreement takes 2f + 1 seats, and one that has never caught up takes no part. */
   boolean tooFewHaveEverCaughtUp() {
     return world.seats().stream().filter(everFresh::contains).count()
@@ -104,10 +110,6 @@ final class Reach {
     return lastApartMillis.getOrDefault(List.of(machine, seat), -1L) < sinceMillis;
   }
 
-  void lackHolders(List<Machine> machines) {
-    lackingHolders = machines;
-  }
-
   void measure() {
     List<Machine> seats = world.everSeated();
     List<Machine> present = world.listedSeats().stream().filter(this::isPresent).toList();
@@ -116,7 +118,6 @@ final class Reach {
     for (Machine machine : world.honestMembers()) {
       List<Machine> reached = present.stream().filter(seat -> canLink(machine, seat)).toList();
       if (machine.isRunning()
-          && !lackingHolders.contains(machine)
           && areMost(reached, newest)
           && areMost(reached, rosters.at(machine))
           && !reachesOnlyNewcomers(machine, reached, newest)) {
@@ -151,6 +152,23 @@ final class Reach {
       }
       widelyInTouchMillis.merge(machine, world.nowMillis() - narrowMillis, Math::max);
       inTouchMillis.merge(machine, world.nowMillis() - cutOffMillis, Math::max);
+    }
+    measureBridges(newest);
+  }
+
+  private void measureBridges(SeatsInForce newest) {
+    List<Machine> up = world.seats().stream().filter(Machine::isUp).toList();
+    List<Machine> heldUpByLiars =
+        world.honestMembers().stream()
+            .filter(it -> it.isUp() && !connectedSince.containsKey(it))
+            .filter(it -> areMost(up.stream().filter(seat -> reaches(it, seat)).toList(), newest))
+            .toList();
+    for (Machine machine : heldUpByLiars) {
+      List<Machine> side = up.stream().filter(it -> it.isHonest() && reaches(machine, it)).toList();
+      if (heldUpByLiars.stream()
+          .anyMatch(it -> side.stream().noneMatch(seat -> reaches(it, seat)))) {
+        bridgedMillis.put(machine, world.nowMillis());
+      }
     }
   }
 

@@ -80,22 +80,6 @@ public final class Referee {
     holds.misled(machine, prefix);
   }
 
-  /**
-   * These nodes were away for longer than evidence is kept, and no more seats are left to attest
-   * what they missed than can be liars (Y2). Until the next call, they are held only to what they
-   * say when fresh.
-   */
-  public void lackHolders(List<Machine> machines) {
-    reach.lackHolders(machines);
-    worldChanged();
-  }
-
-  /** What was acknowledged since liars began to bridge a cut is due anew. */
-  public void bridgeEnded(long beganMillis) {
-    verdictReach.bridgeEnded(beganMillis);
-    worldChanged();
-  }
-
   /** Whether every honest node runs, is fresh, can write and has the newest roster. */
   public boolean isSettled() {
     return unsettled().isEmpty();

@@ -1,6 +1,5 @@
 package repmesh.lab.sim.check;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,6 @@ final class VerdictReach implements Clients.Listener {
   private final RosterHistory rosters;
   private final Reach reach;
   private final Map<Request, Stored> spreading = new HashMap<>();
-  private final List<Request> acknowledged = new ArrayList<>();
   private final Map<Request, Long> delayedUntilMillis = new HashMap<>();
 
   VerdictReach(World world, RosterHistory rosters, Reach reach) {
@@ -72,23 +70,12 @@ final class VerdictReach implements Clients.Listener {
             seats.stream()
                 .filter(it -> it.isHonest() && it.isRunning() && world.network().joins(author, it))
                 .toList();
-        acknowledged.add(request);
         spreading.put(request, new Stored(seats, reached, onAnIsland, new HashMap<>()));
         if (onAnIsland) {
           delayedUntilMillis.put(request, NOT_YET);
         }
       }
     };
-  }
-
-  /**
-   * The sides of a cut that liars have bridged meet again. They find the quorums that take both
-   * only now, and may say fresh a moment before (Y3).
-   */
-  void bridgeEnded(long beganMillis) {
-    acknowledged.stream()
-        .filter(request -> request.acknowledgedMillis() >= beganMillis)
-        .forEach(request -> delayedUntilMillis.merge(request, world.nowMillis(), Math::max));
   }
 
   void measure() {

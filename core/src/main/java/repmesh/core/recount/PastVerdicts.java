@@ -1,0 +1,137 @@
+package repmesh.core.recount;
+
+import static repmesh.core.evidence.Stance.ATTACK;
+import static repmesh.core.evidence.Stance.CLEAR;
+import static repmesh.core.evidence.Stance.NEVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.Quorums;
+import repmesh.core.evidence.EvidenceStore;
+import repmesh.core.evidence.PrefixEvidence;
+import repmesh.core.evidence.Stance;
+import repmesh.core.log.Header;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
+import repmesh.core.table.Salt;
+
+/** The verdicts of a recount, for one slice of the prefixes. Its time stands still. */
+final class PastVerdicts {
+  /**
+   * Which verdicts count, in mesh time.
+   *
+   * @param firstMillis the oldest time of a quorum that may have been missed
+   * @param lastMillis the latest such time
+   * @param endMillis when the recount began. Verdicts until then may complete one, or outdo it
+   * @param seats the bar is the threshold of so many, which are no fewer than count now
+   */
+  record Span(long firstMillis, long lastMillis, long endMillis, int seats) {}
+
+  /** The prefixes whose hashes are from {@code low} on, and under {@code low + width}. */
+  record Slice(int low, int width) {
+    static final Slice ALL = new Slice(0, 1 << 16);
+
+    Slice firstHalf() {
+      return new Slice(low, width / 2);
+    }
+
+    Slice next() {
+      return new Slice(low + width, width);
+    }
+
+    boolean isLast() {
+      return low + width == ALL.width;
+    }
+
+    private boolean has(long hash) {
+      int place = (int) (hash >>> 48);
+      return place >= low && place < low + width;
+    }
+  }
+
+  private final Span span;
+  private final Slice slice;
+  private final Scales scales;
+  private final Salt salt;
+  private final boolean holdsBack;
+  private final EvidenceStore store;
+  private boolean isEmpty = true;
+  private int nextShard;
+
+  PastVerdicts(Rules rules, Scales scales, Salt salt, Span span, Slice slice) {
+    this.span = span;
+    this.slice = slice;
+    this.scales = scales;
+    this.salt = salt;
+    this.holdsBack = rules.profile().holdsBack(span.seats);
+    this.store =
+        new EvidenceStore(rules, span.endMillis - span.firstMillis, scales, salt, (_, _) -> {});
+  }
+
+  /** Pages up to the span's {@code lastMillis} come first. Later ones add no other prefix. */
+  void count(Page page) {
+    Header header = page.header();
+    try {
+      List<News.Item> told = News.decode(page.news()).items();
+      told.forEach(item -> count(header, item));
+      if (holdsBack) {
+        page.openBody().entries().stream()
+            .filter(entry -> entry.kind() == Kind.ATTACK)
+            .forEach(entry -> count(header, News.Item.of(entry)));
+      }
+    } catch (MalformedException _) {
+      // A liar has sealed nonsense.
+    }
+  }
+
+  boolean isEmpty() {
+    return isEmpty;
+  }
+
+  long bytes() {
+    return store.bytes();
+  }
+
+  boolean hasMoreToWeigh() {
+    return nextShard < store.shardCount();
+  }
+
+  /** The quorums of some more prefixes, on the weights of the present. */
+  List<Quorums> weighSome(boolean mayLift) {
+    var prefixes = new ArrayList<Prefix>();
+    store.forEachReaching(nextShard++, scales.leastBound(), prefixes::add);
+    long bar = Math.ceilDiv(scales.seats().threshold() * span.seats, scales.seats().count());
+    var found = new ArrayList<Quorums>();
+    for (Prefix prefix : prefixes) {
+      PrefixEvidence verdicts = store.read(prefix, span.endMillis);
+      long attackMillis = verdicts.quorumMillis(ATTACK, scales.current(), bar, NEVER);
+      // Later clears are left to the tally, which lets their accusers answer.
+      long clearMillis =
+          Math.min(span.lastMillis, verdicts.quorumMillis(CLEAR, scales.current(), bar, NEVER));
+      if (ATTACK.wins(attackMillis, clearMillis) || (mayLift && clearMillis != NEVER)) {
+        found.add(new Quorums(prefix, attackMillis, clearMillis, NEVER));
+      }
+    }
+    return found;
+  }
+
+  private void count(Header page, News.Item item) {
+    Prefix prefix = item.prefix();
+    long stampMillis = page.stampMillis() - item.ageMillis();
+    if (item.kind() != Kind.CONFIRM_ATTACK
+        && item.confidence() > 0
+        && stampMillis >= span.firstMillis
+        && slice.has(salt.mix(prefix.hash(salt), 1))
+        && (page.stampMillis() <= span.lastMillis
+            || store.bound(prefix, ATTACK) + store.bound(prefix, CLEAR) > 0)) {
+      Stance stance = Stance.of(item.kind() == Kind.ATTACK);
+      store.add(prefix, stance, page.reporter(), item.confidence(), stampMillis, span.endMillis);
+      isEmpty = false;
+    }
+  }
+}

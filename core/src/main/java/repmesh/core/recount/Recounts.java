@@ -1,0 +1,130 @@
+package repmesh.core.recount;
+
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.DecisionEngine;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Self;
+import repmesh.core.log.Page;
+import repmesh.core.quorum.Rules;
+import repmesh.core.recount.PastVerdicts.Span;
+import repmesh.core.shelf.Vault;
+import repmesh.core.sync.CountedUntil;
+import repmesh.core.sync.Freshness;
+import repmesh.core.wire.Message.AskStretch;
+import repmesh.core.wire.Message.Stretch;
+
+/**
+ * Runs a {@link Recount} while this seat has a gap that its peers cannot close, and serves theirs.
+ *
+ * <p>It runs only while the node tallies, which takes a majority, the newest roster and the weights
+ * of the present. So it weighs old verdicts just as the tally weighs new ones.
+ */
+public final class Recounts {
+  private static final long MOST_BYTES = 512 << 20;
+
+  /** What it is worth to find the page with a given stamp. */
+  private static final int SEARCH_BYTES = 8_192;
+
+  private final Self self;
+  private final Rules rules;
+  private final Vault vault;
+  private final Gossip gossip;
+  private final DecisionEngine decisions;
+  private final Freshness freshness;
+  private final CountedUntil counted;
+  private @Nullable Recount recount;
+  private boolean isWide;
+
+  /** The mesh time at which the node last tallied. */
+  private long talliedMillis;
+
+  public Recounts(
+      Self self,
+      Rules rules,
+      Vault vault,
+      Gossip gossip,
+      DecisionEngine decisions,
+      Freshness freshness) {
+    this.self = self;
+    this.rules = rules;
+    this.vault = vault;
+    this.gossip = gossip;
+    this.decisions = decisions;
+    this.freshness = freshness;
+    this.counted = freshness.counted();
+  }
+
+  public void serve(int peer, AskStretch ask) {
+    if (!self.mayServe(peer)) {
+      return;
+    }
+    long number = ask.fromPage();
+    if (number == 0) {
+      number = vault.lastStampedBy(ask.reporter(), ask.sinceMillis() - 1) + 1;
+    }
+    var pages = new ArrayList<Page>();
+    long bytes = 0;
+    for (Page page;
+        pages.size() < ask.limit()
+            && !Vault.isFull(pages.size(), bytes)
+            && (pages.isEmpty() || pages.getLast().header().stampMillis() <= ask.untilMillis())
+            && (page = vault.get(ask.reporter(), number++)) != null; ) {
+      pages.add(page);
+      bytes += page.weight();
+    }
+    if (peer != self.number()) {
+      self.rations().charge(peer, bytes + (ask.fromPage() == 0 ? SEARCH_BYTES : 0));
+    }
+    self.send(peer, new Stretch(ask.request(), pages));
+  }
+
+  public void take(int peer, Stretch answer) {
+    if (recount != null && tallies()) {
+      recount.take(peer, answer);
+    }
+  }
+
+  public void tick() {
+    // A recount speaks only for the seats that it has had in reach all along.
+    if (recount != null
+        && (!counted.wantsARecount()
+            || isWide != counted.isWide()
+            || recount.isUnderOtherSeats()
+            || counted.hasAGapAfter(talliedMillis))) {
+      recount = null;
+    }
+    // A mesh that cannot keep up with the present gets no work on the past.
+    if (tallies() && counted.wantsARecount() && (recount != null || freshness.isPrompt())) {
+      talliedMillis = self.nowMillis();
+      advance(recount == null ? begin() : recount);
+    } else if (recount != null) {
+      recount.pause();
+    }
+    counted.setHasSentNotices(recount != null && recount.hasCounted());
+  }
+
+  private boolean tallies() {
+    return decisions.scales().isCurrent() && self.isSureOfTheTime() && self.reporter().isSeated();
+  }
+
+  private Recount begin() {
+    self.count("recounts");
+    isWide = counted.isWide();
+    var span =
+        new Span(
+            counted.firstMissedMillis(),
+            counted.lastMissedMillis(),
+            self.nowMillis(),
+            counted.mostSeats());
+    return new Recount(self, rules, gossip, decisions, span, MOST_BYTES);
+  }
+
+  private void advance(Recount running) {
+    running.tick();
+    if (running.isOver()) {
+      counted.recounted(isWide);
+    }
+    recount = running.isOver() ? null : running;
+  }
+}

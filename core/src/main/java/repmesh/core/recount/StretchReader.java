@@ -1,0 +1,229 @@
+package repmesh.core.recount;
+
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.gossip.Gossip;
+import repmesh.core.host.Self;
+import repmesh.core.log.Allowance;
+import repmesh.core.log.Header;
+import repmesh.core.log.News;
+import repmesh.core.log.Page;
+import repmesh.core.roster.Cells;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.AskStretch;
+import repmesh.core.wire.Message.Stretch;
+
+/**
+ * Reads the pages of one log between two stamps, as one chain. So a holder can leave out nothing
+ * but the end.
+ *
+ * <p>It stays with a holder whose answers are full. After any other answer it asks all holders for
+ * the next page, and goes on with one that has it. If none has, the log ends there.
+ */
+final class StretchReader {
+  private static final long TIMEOUT_MILLIS = 1_000;
+
+  /** Enough to dial a node that is up. */
+  private static final long UNLINKED_TIMEOUT_MILLIS = 400;
+
+  /** A busy holder drops questions. But liars may be most of the holders, and never answer. */
+  private static final int MOST_SILENT_ROUNDS = 3;
+
+  /** Longer than the gap between heartbeats. */
+  private static final long ALIVE_MILLIS = 3_000;
+
+  private static final int NOBODY = -1;
+
+  private final Self self;
+  private final Gossip gossip;
+  private final int log;
+  private final long sinceMillis;
+  private final long untilMillis;
+  private final Consumer<Page> reader;
+  private final IntSet holders = new IntLinkedOpenHashSet();
+  private final IntSet awaited = new IntOpenHashSet();
+
+  /** Those whose pages have ended too soon. A liar must not get to hand them out one by one. */
+  private final IntSet passedOver = new IntOpenHashSet();
+
+  private @Nullable Header last;
+  private @Nullable AskStretch question;
+  private int holder;
+  private boolean asksAll;
+  private boolean hasGotFurther;
+  private long askedMillis;
+  private int silentRounds;
+  private boolean isOver;
+
+  StretchReader(
+      Self self,
+      Gossip gossip,
+      int log,
+      long sinceMillis,
+      long untilMillis,
+      Consumer<Page> reader) {
+    this.self = self;
+    this.gossip = gossip;
+    this.log = log;
+    this.sinceMillis = sinceMillis;
+    this.untilMillis = untilMillis;
+    this.reader = reader;
+    Cells cells = self.directory().witnessGroups();
+    holder = cells.witness(self.witnessGroup(), log);
+    for (int cell = 0; cell < cells.count(); cell++) {
+      holders.add(cells.witness(cell, log));
+    }
+    holders.add(log);
+    holders.add(self.number());
+  }
+
+  int log() {
+    return log;
+  }
+
+  boolean isOver() {
+    return isOver;
+  }
+
+  /** Whether the log is known to go on beyond what could be read of the stretch. */
+  boolean fellShort() {
+    Header head = gossip.logs().head(log);
+    return last == null
+        ? head.stampMillis() >= sinceMillis
+        : last.stampMillis() <= untilMillis && last.number() < head.number();
+  }
+
+  /** Asks the next question, if the last one has been answered or has waited long enough. */
+  void advance() {
+    long now = self.uptimeMillis();
+    if (question != null) {
+      long patienceMillis =
+          awaited.intStream().anyMatch(self::isLinked) ? TIMEOUT_MILLIS : UNLINKED_TIMEOUT_MILLIS;
+      if (!awaited.isEmpty() && now - askedMillis < self.queueing().stretch(patienceMillis)) {
+        return;
+      }
+      endRound();
+    }
+    isOver |= !gossip.logs().counts(log);
+    if (!isOver) {
+      ask(now);
+    }
+  }
+
+  /** Forgets the open question. */
+  void askAgain() {
+    question = null;
+  }
+
+  void take(int peer, Stretch answer) {
+    AskStretch asked = question;
+    if (asked == null || asked.request() != answer.request() || !awaited.remove(peer)) {
+      return;
+    }
+    List<Page> pages = answer.pages().subList(0, Math.min(answer.pages().size(), asked.limit()));
+    if (asksAll && hasGotFurther) {
+      // Another was quicker with the same page.
+      if (!pages.isEmpty() && !passedOver.contains(peer)) {
+        goOnWith(peer);
+      }
+      return;
+    }
+    List<Page> next = chainAmong(pages);
+    boolean isGenuine = !next.isEmpty() && self.isGenuine(next.getLast().sealed(), peer);
+    if (isGenuine) {
+      gossip.forkCheck().check(List.of(next.getLast()));
+      for (Page page : next) {
+        self.rations().refund(peer, page.weight());
+        if (page.header().stampMillis() <= untilMillis) {
+          reader.accept(page);
+        }
+      }
+      last = next.getLast().header();
+      hasGotFurther = true;
+      holder = peer;
+      isOver = hasAll();
+    }
+    if (asksAll ? isGenuine && !passedOver.contains(peer) : isGenuine && Vault.isFull(next)) {
+      goOnWith(peer);
+    } else if (!asksAll) {
+      passOver();
+    }
+  }
+
+  private void goOnWith(int peer) {
+    holder = peer;
+    question = null;
+  }
+
+  private void passOver() {
+    passedOver.add(holder);
+    goOnWith(NOBODY);
+  }
+
+  private void endRound() {
+    if (!asksAll) {
+      passOver();
+    } else if (!hasGotFurther) {
+      long silent = awaited.intStream().filter(self::isLinked).count();
+      boolean haveMostAnswered = holders.size() - awaited.size() > silent;
+      isOver = haveMostAnswered || ++silentRounds >= MOST_SILENT_ROUNDS;
+    }
+    question = null;
+  }
+
+  private void ask(long now) {
+    asksAll = holder == NOBODY;
+    hasGotFurther = false;
+    askedMillis = now;
+    var next =
+        new AskStretch(
+            self.random().nextLong(),
+            log,
+            last == null ? 0 : last.number() + 1,
+            sinceMillis,
+            untilMillis,
+            asksAll ? 1 : Vault.MAX_RUN_PAGES);
+    question = next;
+    awaited.clear();
+    awaited.addAll(asksAll ? holders : IntSet.of(holder));
+    (asksAll ? holders : IntSet.of(holder)).forEach((int peer) -> self.send(peer, next));
+  }
+
+  /** Only a log that is alive here is known to end at its head. */
+  private boolean hasAll() {
+    Header head = gossip.logs().head(log);
+    return last != null
+        && (last.stampMillis() > untilMillis
+            || (last.number() >= head.number()
+                && head.stampMillis() >= self.nowMillis() - ALIVE_MILLIS));
+  }
+
+  /** The first pages, as far as they go on from the last one and keep to the allowance. */
+  private List<Page> chainAmong(List<Page> pages) {
+    var chain = new ArrayList<Page>();
+    Header before = last;
+    for (Page page : pages) {
+      Header header = page.header();
+      boolean isNext =
+          before == null
+              ? header.reporter() == log
+                  && header.stampMillis() >= sinceMillis
+                  && (header.number() == 1 || header.previousStampMillis() < sinceMillis)
+              : header.follows(before, before.hash());
+      int items = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
+      if (!isNext
+          || !Allowance.toRead(self.roster(), header)
+              .admits(before == null ? Header.origin(log) : before, header, items)) {
+        break;
+      }
+      chain.add(page);
+      before = header;
+    }
+    return chain;
+  }
+}
