@@ -163,8 +163,12 @@ public final class Author {
     Header newest = drafting == null ? last : drafting.draft().header();
     long waitMillis =
         allowance().waitMillis(newest, self.nowMillis(), outbox.entries() + entries.size());
-    if (refuseUnlessFresh(post)) {
+    if (post.confirms() && !isFresh()) {
+      RequestKey asked = post.key();
+      boolean mayAppear = earlierTryMayAppear(asked);
       withdrawConfirmations();
+      // An earlier try waits out a doubt of the time.
+      post.answer(new Outcome.NotFresh(mayAppear || (asked != null && outbox.has(asked))));
     } else if (failure != null) {
       post.answer(new Outcome.NotDurable("this node's disk has failed: " + failure));
     } else if (hasAnotherLog()) {
