@@ -4,11 +4,11 @@
 
 **Cause.** It could not be told from a node that was catching up, and showed its table only once it had.
 
-**Fix, in part.** A node that no majority has answered, and that has links to only a minority 10 s after its start, turns `stale`. If its last page vouches for its clock, it then shows its saved blocks too.
+**Fix.** A node that no majority has answered, and that has links to only a minority 10 s after its start, turns `stale`. It then shows its saved blocks too.
+If its last page is over a minute old, nothing vouches for its clock. It then shows a copy, which it does not save, and reads the disk again once it is sure of the time. So a clock that is ahead ends no block for good.
 
 **Tests.** `StartWhileCutOffTest`.
 
 **Cost.** A saved block may have been lifted meanwhile, as at any stale node. In a mesh whose nodes start over 10 s apart, the first say `stale` where they said `syncing`.
 
-**Left.** It needs those 10 s to find that it is cut off. And if its last page is over a minute old, it still shows no saved block (`itShowsItsSavedBlocksAfterALongerCutToo`, marked): a clock that is ahead
-would end them all, on the disk too. Its enforcers keep what they had. Ending holds by the last stamp plus the uptime, which is never ahead, should mend that. It was not tried.
+**Left.** It needs those 10 s to find that it is cut off. It cannot tell a clock that is hours ahead from hours of being down, and shows no block then. Its enforcers keep what they had.

@@ -41,6 +41,9 @@ public final class Judgement implements Tallier {
   private Weights weights;
   private boolean learns;
 
+  /** Whether the table goes by a clock that nothing vouches for, and so is not to be saved. */
+  private boolean showsAnUnsavedCopy;
+
   public Judgement(
       Self self, Rules rules, LongSupplier papersDigest, DecisionEngine.Listener listener) {
     this.self = self;
@@ -98,7 +101,8 @@ public final class Judgement implements Tallier {
 
   void beginTick() {
     // By a wrong clock, saved blocks would expire and credibility would fade.
-    if (self.knowsTheTimeRoughly()) {
+    if (showsAnUnsavedCopy ? self.isSureOfTheTime() : self.knowsTheTimeRoughly()) {
+      showsAnUnsavedCopy = false;
       if (savedDecisions == null) {
         savedDecisions = decisions.restore(self.disk(), self.nowMillis());
       }
@@ -230,6 +234,10 @@ public final class Judgement implements Tallier {
 
   @Override
   public void open() {
+    if (savedDecisions == null && !self.knowsTheTimeRoughly() && !showsAnUnsavedCopy) {
+      showsAnUnsavedCopy = true;
+      decisions.copySaved(self.disk(), self.nowMillis());
+    }
     decisions.open(self.nowMillis());
   }
 

@@ -328,6 +328,14 @@ public final class DecisionEngine implements Evidence, Demand {
     return checkpoint;
   }
 
+  /** Only to be shown. A {@link #restore} brings back the rows that a wrong clock has ended. */
+  public void copySaved(Disk disk, long nowMillis) {
+    new DecisionCheckpoint(disk, table, scales, salt)
+        .load()
+        .rows()
+        .forEach(saved -> table.merge(saved, nowMillis));
+  }
+
   public DecisionLane lane() {
     return lane;
   }

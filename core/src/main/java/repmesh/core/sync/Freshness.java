@@ -342,10 +342,7 @@ public final class Freshness {
     show();
     if (condition != Condition.FRESH && hasStartedCutOff(answeredMillis, now)) {
       become(Condition.STALE);
-      // By a clock that nothing vouches for, the blocks on its disk might all seem to have ended.
-      if (self.knowsTheTimeRoughly()) {
-        tallier.open();
-      }
+      tallier.open();
     }
     firstHeardMillis = isAway ? firstHeardMillis : Math.min(firstHeardMillis, now);
     if (condition == Condition.SYNCING && now - PROMISED_MILLIS >= firstHeardMillis) {

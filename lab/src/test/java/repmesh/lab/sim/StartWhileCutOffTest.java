@@ -16,7 +16,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.lab.sim.world.Machine;
 import repmesh.lab.sim.world.Network.Way;
-import repmesh.testing.KnownBug;
 
 /** Promise 4, for a node that restarts in the middle of a cut. */
 class StartWhileCutOffTest {
@@ -62,13 +61,39 @@ class StartWhileCutOffTest {
 
   /** Its last page is over a minute old, so nothing vouches for its clock. */
   @Test
-  @KnownBug("L18")
   void itShowsItsSavedBlocksAfterALongerCutToo() {
     mesh.runFor(60_000);
     RunningMesh.restart(alone);
 
     mesh.runFor(30_000);
 
+    assertThat(blocks(alone, BLOCKED)).isTrue();
+  }
+
+  @Test
+  void aClockThatIsADayAheadEndsNoBlockOnItsDisk() {
+    mesh.runFor(60_000);
+    alone.setClockError(86_400_000);
+    RunningMesh.restart(alone);
+    mesh.runFor(30_000);
+
+    alone.setClockError(0);
+    RunningMesh.restart(alone);
+    mesh.runFor(10_100);
+
+    assertThat(blocks(alone, BLOCKED)).isTrue();
+  }
+
+  @Test
+  void whatAWrongClockHasEndedIsBackBeforeItIsFresh() {
+    mesh.runFor(60_000);
+    alone.setClockError(86_400_000);
+    RunningMesh.restart(alone);
+    mesh.runFor(30_000);
+
+    heal.run();
+
+    assertThat(mesh.world().timeline().runUntil(() -> isFresh(alone), 10_000)).isTrue();
     assertThat(blocks(alone, BLOCKED)).isTrue();
   }
 }
