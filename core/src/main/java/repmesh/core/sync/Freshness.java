@@ -83,6 +83,9 @@ public final class Freshness {
   /** The same, but for what it knows of and waits for. */
   private long heardMillis = LONG_AGO;
 
+  /** The uptime from which a wait counts that comes to light now. */
+  private long unowedMillis = LONG_AGO;
+
   /** The uptime since which it has been in touch, on one roster, and in one condition. */
   private long steadyMillis;
 
@@ -318,10 +321,13 @@ public final class Freshness {
       long byEither = Math.max(lane.currentMillis(), talliedMillis());
       long inTouchUntilMillis = answeredMillis + Lag.CUT_OFF_MILLIS;
       heardMillis = Math.max(heardMillis, Math.min(byEither, inTouchUntilMillis));
+      // Members that wait for the same have used that room already.
+      long unowed = Math.max(lane.currentMillis(), talliedMillis() + KNOWN_WAIT_MILLIS);
+      unowedMillis = Math.max(unowedMillis, Math.min(unowed, heardMillis + KNOWN_WAIT_MILLIS));
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
     currentMillis = Math.min(currentMillis, now - tallier.owedForMillis());
-    tallier.setOwedFor(Math.min(now - heardMillis, AWAY_MILLIS) - KNOWN_WAIT_MILLIS);
+    tallier.setOwedFor(Math.min(now - unowedMillis, AWAY_MILLIS));
     counted.measure(currentMillis, probes.wideMajorityAnsweredMillis());
     assurance.measure(currentMillis);
     laneSample.setLacksAssurance(assurance.lacksMembers());

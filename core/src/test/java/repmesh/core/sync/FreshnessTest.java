@@ -163,6 +163,22 @@ class FreshnessTest {
     assertThat(said).containsExactly(FRESH, STALE, FRESH);
   }
 
+  /** Its peers may have known of the lift, and have then taken that room for themselves. */
+  @Test
+  void aLiftThatWaitsCountsFromWhenTheLaneWasLastCurrentAndNoLater() {
+    peersLagMillis = 500;
+    hearPeersFor(3_000, 0);
+    assertThat(stateAfterAnAccusation()).isEqualTo(State.BLOCK);
+    hearPeersFor(6_000, 4_000);
+
+    var clear = new News(List.of(new News.Item(Kind.CLEAR, PREFIX, 100)), List.of());
+    judgement.decisions().count(2, node.self.nowMillis(), clear, node.self.nowMillis());
+    hearPeersFor(4_000, 4_000);
+
+    assertThat(state()).isEqualTo(State.BLOCK);
+    assertThat(freshness.status().lagMillis()).isGreaterThanOrEqualTo(4_500);
+  }
+
   @Test
   void evenWithItsPeersAsLateItFindsNoQuorumOnWeightsHalfAMinuteOld() {
     hearPeersFor(3_000, 0);
