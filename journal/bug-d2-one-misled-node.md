@@ -14,7 +14,21 @@ A first version allowed 5 s for hearing of a join, and on real nodes (`check.py 
 **Cost.** Protocol `repmesh/14`: 8 bytes in a question, 10 in a list of notices. Old pages and old checkpoints are still read. Around a change, a lane can wait 2 s for a member, and an agreement starts again.
 An inherited block that under 40% hold does not spread by the lane.
 
-**Left.** A node that is cut off with most of its old roster is still steered itself ([L16](bug-l16-steered-in-a-minority.md)).
-Misled nodes and liars who together are 40% of the seats are believed. So is a node that retired keys steer within 5 s of its last answers from most members. A row's rise is dated by the node's own clock, so one whose clock was set back to before a join does not mark it.
-An inherited renewal of a block that others hold too is never withdrawn, so that node holds it longer.
-`OneMisledNodeTest#norDoesABlockThatFourNodes*` and `#norDoesARenewal*` show the first and the last of these, marked as expected to fail. Liars choose the time of such a renewal, so it can be any time ahead.
+## The rests
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| Four misled nodes and three liars of 16 spread a false block to all | More than 2*b* holders were believed, but any number can be misled | A node that was there believes inherited rows only from a wide majority. One that was away takes them from fewer, and keeps the mark. A new seat does not while an older one in reach lacks the row | `OneMisledNodeTest#norDoesABlockThatFour*`, `#norOneThatMoreTook*` |
+| Six misled nodes kept theirs, or fewer if it was dated back | Too few could deny it | A row that began after the change goes once more than *b* current members lack it | the same |
+| A made-up renewal lasted a day | Members that held the block denied nothing | The row takes the time that they bear out | `#norDoesARenewal*` |
+| A clock that was set back left rows unmarked | Rises were dated by it | Steps of the time are added to those dates | `OtherSeatsTest#whatANodeTookWhile*` |
+| What retired keys did in the last 5 s was unmarked | An allowance for hearing of the change | It is gone | `OtherSeatsTest#whatRetiredKeys*` |
+| A restart long after a retirement marked every row | The seats were saved only with a changed row | They are saved when they change | `OtherSeatsTest#aRowThatWasSavedBefore*` |
+
+**Cost.** No format changes. Rows that rose in the second before a retirement are inherited for a moment. If all founders hear late of new seats, a block that they made meanwhile
+still reaches those (`#aBlockThatAllMade*`). But it is withdrawn if it is no quorum of the new seats, under 60% hold it, and a founder in reach says that it lacks it.
+That run and the four misled nodes look the same to a new seat: seven hold the block and three do not. Promise 3 wins.
+
+**Left.** If most honest seats were misled, their block is the mesh's: see [L16](bug-l16-steered-in-a-minority.md).
+Nodes that were away for the row, and new seats that reach no seat which knew better, count as misled too. A lift does not say when it began, so one that liars date back passes for missed at nodes that have started since.
+A node that is steered under a clock that is set back, and restarts before that is put right, does not mark the rows.

@@ -14,4 +14,9 @@ A wiped node starts with every seat in full credit, so a node that was away read
 
 **Left.** A node with no weights takes its peers' median. If only a bare majority answers and most of those lie, it gets their weights. No rule can mend that: it sees just what it would if they were honest, and the others slandered them.
 A starved node that goes by the lane alone uses the last weights that it had.
-`DiscreditedSeatsTest#norCanLiarsSteerAWipedNode*` shows the first, marked as expected to fail. What that node took stays after it has the right weights, and that part could be mended.
+`DiscreditedSeatsTest#norWhileItHearsOnlyThose` shows the first, marked as expected to fail. A rule that took the lowest weights in that case would let three slanderers stop all blocks at such a node.
+
+## The node kept what it had taken. Fixed
+
+More than *b* holders ended all doubt of a row, by the weights of that moment. Now [the doubt goes on](bug-w3-copied-lone-block.md). Once the node has the right weights, the row vouches for nothing, and it is withdrawn
+when most deny it (`#norCanLiarsSteerAWipedNode*`). Until that poll, the node's word counts as that of one more captured seat.

@@ -11,7 +11,7 @@
 **Cost.** A quorum that one node found long ago, on weights that have fallen since, can no longer spread.
 
 **What it uncovered.** A block that one node had made with a forker's vote used to spread after a restart, and is now withdrawn. In seed 46 of 7 nodes, that node turned fresh with it first, since members deny only once they
-have been current since its start. A node without a tally is now not fresh while most members lack one of its lone rows (`DecisionLaneTest#aSavedBlockThatMostMembersLack*`). Unless its evidence could carry the row, it also gives the members that have yet to answer half a second (`DecisionCheckpointTest#theFirstFewAnswers*`). A row that only later answers deny is still withdrawn at a fresh node, since members that are down cannot be waited for.
+have been current since its start. A node without a tally is now not fresh while most members lack one of its lone rows (`DecisionLaneTest#aSavedBlockThatMostMembersLack*`). Unless its evidence could carry the row, it also gives the members that have yet to answer half a second (`DecisionCheckpointTest#theFirstFewAnswers*`). A row that only later answers deny is still withdrawn at a fresh node, if they come from members that [were out of reach](bug-late-answers-at-a-start.md).
 
 **Left.** Those 20 to 35 s. Without them a liar could split the mesh by giving one node its vote and then forking. In that time it can do only what it could have done just before.
 `DiscreditedSeatsTest#norCanLiarsWhoHaveOnlyJustBeenSunk` shows it, marked as expected to fail.

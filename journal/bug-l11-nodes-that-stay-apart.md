@@ -17,13 +17,12 @@ The tests of the rest are in `TwoFacedLiarsTest`.
 
 **Left.** A node that restarts replays only 11 minutes of notices, and a busy seat's newer ones push out its older.
 
-## Liars bear out a block at its few holders (L11-attested). Not tried
+## Liars bear out a block at its few holders (L11-attested). Fixed
 
 Two nodes make a block in the instant before seats join. The liars attest it to those two, who then count four holders and stop checking it, and deny it to the rest.
-They stay apart until it expires. `aBlockThatTwoNodesMadeAsSeatsJoinedSpreadsOrIsWithdrawn`.
+They stayed apart until it expires. `aBlockThatTwoNodesMadeAsSeatsJoinedSpreadsOrIsWithdrawn`.
 
-**To try.** Go on checking a row until more than 2*b* members hold it, and withdraw it if most deny it meanwhile. That must cover rows taken from the lane too, which is every row of a catch-up,
-and it gives liars a say in withdrawing a block that more than *b* hold. So it needs an argument for promise 3 first.
+**Fix.** That of [W3](bug-w3-copied-lone-block.md): the doubt goes on until more than 2*b* hold the row.
 
 ## Half the seats cannot deny it. No fix is possible
 

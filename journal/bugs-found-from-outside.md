@@ -178,7 +178,7 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **Five of seven seats cannot write by themselves after all have crashed.** They [could fork](bug-five-of-seven.md) if they did. An operator can [vouch for their disks](recovery-quorum.md).
 - **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
 - **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bug-d7-vote-at-one-node.md), unless half the sample is away.
-- **A block that a few nodes made as the roster changed can stay with them alone,** if liars bear it out or half the seats cannot deny it ([L11](bug-l11-nodes-that-stay-apart.md)).
+- **A block that a few nodes made as the roster changed can stay with them alone,** if half the seats cannot deny it ([L11](bug-l11-nodes-that-stay-apart.md)).
 - **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats. So can a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
 - **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bug-l12-blocks-that-few-hold.md)).
 - **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bug-l20-attacks-that-few-see.md)).

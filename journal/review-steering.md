@@ -6,7 +6,7 @@ The fixes of D1 to D4, D7 to D9, D11, D12 and L18 were read and attacked by some
 |---|---|
 | a made-up block under a made-up lift, on an old roster | [W1](bug-w1-block-under-a-lift.md), fixed |
 | false heads from four seats with 8% of all credibility | [W2](bug-w2-heads-by-the-head.md), fixed |
-| a lone block, attested to one more node | [W3](bug-w3-copied-lone-block.md), open |
+| a lone block, attested to one more node | [W3](bug-w3-copied-lone-block.md), fixed since |
 | an unshared vote at three nodes in an outage | [W4](bug-w4-lone-vote-in-an-outage.md), fixed |
 | growth that two founders learn of late (a seed) | [W5](bug-w5-stranded-inheritance.md), fixed |
 | a node cut off with three liars as the mesh grows | [L16](bug-l16-steered-in-a-minority.md), fixed in part |

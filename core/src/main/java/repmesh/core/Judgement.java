@@ -79,6 +79,7 @@ public final class Judgement implements Tallier {
   void directoryChanged() {
     trust.admit(self.directory());
     reweigh();
+    decisions.noteTheTime(self.uptimeMillis(), self.nowMillis());
     decisions.admit(self.roster(), self.nowMillis());
   }
 
@@ -100,6 +101,7 @@ public final class Judgement implements Tallier {
   }
 
   void beginTick() {
+    decisions.noteTheTime(self.uptimeMillis(), self.nowMillis());
     // By a wrong clock, saved blocks would expire and credibility would fade.
     if (showsAnUnsavedCopy ? self.isSureOfTheTime() : self.knowsTheTimeRoughly()) {
       showsAnUnsavedCopy = false;

@@ -5,15 +5,16 @@ import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.WeighedTimes;
+import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 
@@ -28,15 +29,31 @@ final class Attestations {
    */
   private static final long FORESIGHT_MILLIS = 30_000;
 
-  /** {@code afterSerial} is the cursor from which the row would be read again. */
-  private record Attestation(PeerFeed feed, Quorums row, long afterSerial) {}
+  /**
+   * {@code afterSerial} is the cursor from which the row would be read again. {@code wasMissed}: it
+   * may be from a time when this node was away.
+   */
+  private record Attestation(PeerFeed feed, Quorums row, long afterSerial, boolean wasMissed) {}
 
   private final HoldTimes times;
+  private final DecisionTable table;
+  private final int ownSeat;
+  private final IntPredicate isLinked;
   private final SaltedMap<Prefix, List<Attestation>> byPrefix;
+  private long awayUntilMillis = Long.MAX_VALUE;
 
-  Attestations(HoldTimes times, Salt salt) {
+  Attestations(
+      HoldTimes times, DecisionTable table, int ownSeat, IntPredicate isLinked, Salt salt) {
+    this.ownSeat = ownSeat;
+    this.isLinked = isLinked;
     this.times = times;
+    this.table = table;
     this.byPrefix = new SaltedMap<>(salt);
+  }
+
+  /** That this node lacks a row from before then says nothing against it. */
+  void setAwayUntil(long millis) {
+    awayUntilMillis = millis;
   }
 
   /** Notes a peer's row in place of its last one, and tells whether it is ahead of this node's. */
@@ -51,7 +68,7 @@ final class Attestations {
     }
     if (isAhead) {
       all = all != null ? all : byPrefix.computeIfAbsent(row.prefix(), _ -> new ArrayList<>(2));
-      all.add(new Attestation(feed, row, feed.serial()));
+      all.add(new Attestation(feed, row, feed.serial(), row.beganMillis() < awayUntilMillis));
       feed.attested++;
       noteDifference(all.getLast(), held, nowMillis);
     } else if (all != null && all.isEmpty()) {
@@ -63,23 +80,68 @@ final class Attestations {
   /**
    * The latest state that more credibility attests than liars can have, if there is one.
    *
-   * <p>A peer attests only the quorum that leads at it. Were the two times merged apart, liars
-   * could second the honest peers' overtaken clears, and keep quiet about the newer attack.
+   * <p>A node that was there to find a quorum believes inherited rows only from a wide majority.
+   * One that was away takes them from fewer, and then inherits them itself.
    */
   @Nullable Quorums attested(Prefix prefix, LaneBars bars) {
     List<Attestation> all = byPrefix.get(prefix);
     if (all == null || all.size() <= bars.members().liarsAtMost()) {
       return null;
     }
-    long attack = latest(bars, all, row -> row.blocks() ? row.attackMillis() : NEVER);
-    long clear = latest(bars, all, row -> row.blocks() ? NEVER : row.clearMillis());
+    Quorums sure = attested(prefix, bars, all, bars.wideMajority());
+    if (all.stream().noneMatch(one -> one.row.isInherited()) || !mayInherit(all, bars)) {
+      return sure;
+    }
+    Quorums held = attested(prefix, bars, all, 1);
+    return held == null
+            || held.hasTheLeaderOf(table.get(prefix))
+            || (sure != null && sure.hasTheLeaderOf(held))
+        ? sure
+        : held.inherited(true);
+  }
+
+  /**
+   * A new seat was away for all that its elders decided. What began after it had joined, it
+   * inherits only if no elder in reach lacks it, since one that does may have gone by the right
+   * seats.
+   */
+  private boolean mayInherit(List<Attestation> all, LaneBars bars) {
+    int liars = bars.members().liarsAtMost();
+    if (all.stream().filter(Attestation::wasMissed).count() <= liars) {
+      return false;
+    }
+    List<Reporter> rows = bars.scales().seats().roster().rows();
+    long joinedMillis = ownSeat < rows.size() ? rows.get(ownSeat).countsFromMillis() : 0;
+    long beforeMillis = joinedMillis - HoldTimes.ROUND_MILLIS;
+    if (all.stream().filter(one -> one.row.blocks() && one.row.sinceMillis() < beforeMillis).count()
+        > liars) {
+      return true;
+    }
+    var holders = IntOpenHashSet.toSet(all.stream().mapToInt(one -> one.feed.seat));
+    return bars.members()
+        .seats()
+        .intStream()
+        .filter(seat -> seat < rows.size() && rows.get(seat).countsFromMillis() < joinedMillis)
+        .allMatch(seat -> holders.contains(seat) || !isLinked.test(seat));
+  }
+
+  /**
+   * A peer attests only the quorum that leads at it. Were the two times merged apart, liars could
+   * second the honest peers' overtaken clears, and keep quiet about the newer attack.
+   *
+   * @param heirs how many members it takes, if their rows are inherited
+   */
+  private static @Nullable Quorums attested(
+      Prefix prefix, LaneBars bars, List<Attestation> all, int heirs) {
+    long attack = latest(bars, all, heirs, row -> row.blocks() ? row.attackMillis() : NEVER);
+    long clear = latest(bars, all, heirs, row -> row.blocks() ? NEVER : row.clearMillis());
     if (ATTACK.wins(attack, clear)) {
-      long overtaken = Math.min(attack, latest(bars, all, Quorums::clearMillis));
+      long overtaken = Math.min(attack, latest(bars, all, heirs, Quorums::clearMillis));
       // The most that a liar can make of this is that the block began here and now.
       long since = all.stream().mapToLong(one -> one.row.sinceMillis()).max().orElse(NEVER);
       return new Quorums(prefix, attack, overtaken, since);
     }
-    long overtaken = Math.min(clear - 1, latest(bars, all, Quorums::attackMillis));
+    long overtaken = Math.min(clear - 1, latest(bars, all, heirs, Quorums::attackMillis));
     return clear == NEVER ? null : new Quorums(prefix, overtaken, clear, NEVER);
   }
 
@@ -87,12 +149,12 @@ final class Attestations {
     return byPrefix.keySet();
   }
 
-  /** The seats that vouch for the same stance as leads in this row. */
-  IntSet holdersOf(Quorums held) {
-    var holders = new IntOpenHashSet(2);
+  /** The seats that hold the same stance as leads in this row. */
+  RowHolders holdersOf(Quorums held) {
+    var holders = new RowHolders();
     for (Attestation one : byPrefix.getOrDefault(held.prefix(), List.of())) {
-      if (one.row.hasTheLeaderOf(held) && !one.row.isInherited()) {
-        holders.add(one.feed.seat);
+      if (one.row.hasTheLeaderOf(held)) {
+        holders.add(one.feed.seat, one.row);
       }
     }
     return holders;
@@ -111,7 +173,7 @@ final class Attestations {
   }
 
   /** Forgets the rows whose hold is over, and looks for the holds that are about to end here. */
-  void sweep(DecisionTable table, long nowMillis) {
+  void sweep(long nowMillis) {
     forget(one -> times.isEnding(one.row, nowMillis));
     byPrefix.forEach((prefix, all) -> {
       Quorums held = table.get(prefix);
@@ -164,16 +226,19 @@ final class Attestations {
   }
 
   /** An inherited row vouches for nothing, unless more hold it than can have been misled. */
-  private static long latest(LaneBars bars, List<Attestation> all, ToLongFunction<Quorums> time) {
+  private static long latest(
+      LaneBars bars, List<Attestation> all, int heirs, ToLongFunction<Quorums> time) {
     var vouched = new WeighedTimes();
     var held = new WeighedTimes();
+    var heads = new WeighedTimes();
     for (Attestation one : all) {
       int weight = bars.wordOf(one.feed.seat);
       vouched.add(time.applyAsLong(one.row), one.row.isInherited() ? 0 : weight);
       held.add(time.applyAsLong(one.row), weight);
+      heads.add(time.applyAsLong(one.row), 1);
     }
     return Math.max(
         vouched.latestWith(bars.beyondLiars(), NEVER),
-        held.latestWith(bars.beyondTheMisled(), NEVER));
+        Math.min(held.latestWith(bars.beyondTheMisled(), NEVER), heads.latestWith(heirs, NEVER)));
   }
 }

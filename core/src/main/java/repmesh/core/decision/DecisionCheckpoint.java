@@ -38,6 +38,7 @@ public final class DecisionCheckpoint {
   private final Salt salt;
   private long number;
   private long savedSerial;
+  private long savedSeats;
 
   /** The serial of the newest base that is known to be on the disk. */
   private long baseSerial;
@@ -82,10 +83,12 @@ public final class DecisionCheckpoint {
       savedSerial = Math.min(savedSerial, baseSerial);
       return 0;
     }
-    if (serial == savedSerial) {
+    // Rows that were last saved under other seats would all be inherited after a restart.
+    if (serial == savedSerial && (serial == 0 || savedSeats == scales.seats().digest())) {
       return 0;
     }
     savedSerial = serial;
+    savedSeats = scales.seats().digest();
     boolean isBase = bytesUntilNextBase <= 0;
     List<Quorums> rows =
         table.changedAfter(isBase ? 0 : baseSerial, null, Integer.MAX_VALUE).rows();

@@ -52,9 +52,6 @@ public final class DecisionEngine implements Evidence, Demand {
   /** How long before a change of roster a quorum may have been found, and not yet have spread. */
   private static final long SPREADING_MILLIS = 30_000;
 
-  /** Time for a node that is in touch to hear of a change of seats. */
-  private static final long HEARING_MILLIS = 5_000;
-
   /** A node that knew of a change beforehand makes it within this. */
   private static final long ON_TIME_MILLIS = 1_000;
 
@@ -95,6 +92,15 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** When the node last ran, until it is fresh again. */
   private long lastRanMillis;
+
+  /** When the node started, by the time that it last had. */
+  private long startedMillis = Long.MAX_VALUE;
+
+  /** When its last catch-up ended. */
+  private long awayUntilMillis = NOT_DUE;
+
+  /** When the last seats that it went by for too long ceased to be in force, if that is known. */
+  private long oldSeatsEndedMillis = NOT_DUE;
 
   public DecisionEngine(
       Rules rules, Roster roster, int ownSeat, RandomGenerator random, Listener listener) {
@@ -169,6 +175,15 @@ public final class DecisionEngine implements Evidence, Demand {
     return true;
   }
 
+  /** Comes before each tick and each roster, so that a step of the time is noticed. */
+  public void noteTheTime(long uptimeMillis, long nowMillis) {
+    long startMillis = nowMillis - uptimeMillis;
+    if (startMillis - ON_TIME_MILLIS > startedMillis) {
+      table.timeStepped(startMillis - startedMillis);
+    }
+    startedMillis = startMillis;
+  }
+
   /** Takes the roster in force, which may be the same as before. */
   public void admit(Roster roster, long nowMillis) {
     Seats seatsBefore = scales.seats();
@@ -194,6 +209,8 @@ public final class DecisionEngine implements Evidence, Demand {
   /** A node that was away has its peers' weights. Until now, sunk liars may have had their old. */
   public void caughtUpOnWeights(long nowMillis) {
     scales.forgetThePast(nowMillis);
+    awayUntilMillis = isFresh ? awayUntilMillis : NOT_DUE;
+    lane.setAwayUntil(awayUntilMillis);
     agreeAnew(nowMillis);
   }
 
@@ -263,6 +280,8 @@ public final class DecisionEngine implements Evidence, Demand {
     ownTally.setWaitsToLift(fresh);
     if (fresh) {
       lastRanMillis = 0;
+      awayUntilMillis = Math.min(awayUntilMillis, nowMillis);
+      lane.setAwayUntil(awayUntilMillis);
       open(nowMillis);
     }
     states.useLog();
@@ -316,7 +335,7 @@ public final class DecisionEngine implements Evidence, Demand {
     DecisionCheckpoint.Contents contents = checkpoint.load();
     for (Quorums saved : contents.rows()) {
       table.merge(saved, Math.min(nowMillis, saved.leadingMillis() + times.rules().lifeMillis()));
-      table.mayHaveRisenAt(saved.prefix(), contents.savedMillis());
+      table.wasSavedAt(saved, contents.savedMillis());
       if (saved.leadingMillis() < nowMillis - times.rules().memoryMillis()
           && !saved.isInherited()) {
         lane.trust(saved.prefix());
@@ -566,7 +585,9 @@ public final class DecisionEngine implements Evidence, Demand {
         return dueMillis;
       }
     }
-    table.merge(attested, nowMillis);
+    // Or liars could pass a block off as one that others were away for.
+    table.merge(
+        isFresh ? attested.sinceAtLeast(nowMillis - HoldTimes.ROUND_MILLIS) : attested, nowMillis);
     return NOT_DUE;
   }
 
@@ -615,9 +636,7 @@ public final class DecisionEngine implements Evidence, Demand {
    */
   private void inherit(BitSet before, long stoodMillis, long nowMillis) {
     Seats seats = scales.seats();
-    boolean mayHaveMissedARetirement =
-        !before.stream().allMatch(seats::has) && nowMillis - stoodMillis > HEARING_MILLIS;
-    long changedMillis = mayHaveMissedARetirement ? stoodMillis : NOT_DUE;
+    long changedMillis = before.stream().allMatch(seats::has) ? NOT_DUE : stoodMillis;
     var known = new BitSet();
     List<Reporter> rows = seats.roster().rows();
     before.stream()
@@ -633,6 +652,7 @@ public final class DecisionEngine implements Evidence, Demand {
       long marginMillis = nowMillis - changedMillis > ON_TIME_MILLIS ? HoldTimes.AHEAD_MILLIS : 0;
       table.inheritSince(changedMillis - marginMillis, nowMillis).forEach(lane::doubt);
     }
+    oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;
   }
 
   /** Forgets what this node was about to back, and weighs the notices again. */
@@ -668,6 +688,16 @@ public final class DecisionEngine implements Evidence, Demand {
 
   private final class LaneOwner implements DecisionLane.Owner {
     @Override
+    public int seat() {
+      return ownSeat;
+    }
+
+    @Override
+    public boolean beganUnderOldSeats(Quorums held) {
+      return held.isInherited() && table.hasLedOnlySince(held.prefix(), oldSeatsEndedMillis);
+    }
+
+    @Override
     public void attested(Quorums quorums, long nowMillis) {
       adopt(quorums, nowMillis);
     }
@@ -702,7 +732,21 @@ public final class DecisionEngine implements Evidence, Demand {
 
     @Override
     public void withdraw(Prefix prefix, long nowMillis) {
+      // Most members lack the notices that carried it here, or they would have held it too.
+      Quorums held = table.get(prefix);
+      if (agreement.carried(prefix).millisOf(held.leader()) >= held.leadingMillis()) {
+        agreement.heard().forget(agreement.heard().topic(prefix, held.leader()));
+      }
       table.withdraw(prefix, nowMillis);
+    }
+
+    @Override
+    public void dateBack(Prefix prefix, long quorumMillis, long nowMillis) {
+      table.dateBack(prefix, quorumMillis, nowMillis);
+      WarmPrefix warm = reviews.find(prefix);
+      if (warm != null) {
+        reviews.reviewSoon(warm, nowMillis);
+      }
     }
   }
 }

@@ -3,9 +3,9 @@ package repmesh.core.decision;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -85,6 +85,7 @@ public final class DecisionLane {
   private final Every check = new Every(CHECK_MILLIS);
   private final Every sweep = new Every(SWEEP_MILLIS);
   private Sample members = Sample.NOBODY;
+  private IntPredicate isLinked = _ -> false;
   private byte[] shown = {};
   private long uptimeMillis;
   private long queueingMillis;
@@ -106,8 +107,10 @@ public final class DecisionLane {
     this.owner = owner;
     this.salt = salt;
     this.random = random;
-    this.attestations = new Attestations(times, salt);
-    this.lone = new LoneDecisions(times, table, owner, this::take, salt);
+    this.attestations =
+        new Attestations(times, table, owner.seat(), seat -> isLinked.test(seat), salt);
+    this.lone =
+        new LoneDecisions(times, table, owner, this::take, seat -> isLinked.test(seat), salt);
   }
 
   /** Starts from cursor 0 with a new sample, as after a change of the roster. */
@@ -139,7 +142,7 @@ public final class DecisionLane {
   public void ask(Sender sender, boolean hurries, long uptimeMillis, long nowMillis) {
     this.uptimeMillis = uptimeMillis;
     if (sweep.isDue(uptimeMillis)) {
-      attestations.sweep(table, nowMillis);
+      attestations.sweep(nowMillis);
       // Those who attest a state may have come to weigh enough.
       allAttested().forEach(attested -> owner.attested(attested, nowMillis));
       adoptedLately -= Math.ceilDiv(adoptedLately, 8);
@@ -179,6 +182,11 @@ public final class DecisionLane {
   /** Unless it hurries, the lane asks no faster than a busy mesh answers. */
   public void setQueueing(long millis) {
     queueingMillis = millis;
+  }
+
+  /** Names the seats that are in reach, whose answers are worth waiting for. */
+  public void setLinked(IntPredicate isLinked) {
+    this.isLinked = isLinked;
   }
 
   public void linkUp(int peer) {
@@ -327,9 +335,9 @@ public final class DecisionLane {
     return uptimeMillis - lone.deniedByMostMillis() <= CHECK_MILLIS;
   }
 
-  /** Whether too few members have borne the decision out, so that it may yet be withdrawn. */
+  /** Whether no honest member is known to hold the decision, or one opposes it. */
   boolean isLone(Prefix prefix) {
-    return lone.has(prefix);
+    return lone.isLone(prefix);
   }
 
   /** The latest state of the prefix that enough members attest and this node lacks, if any. */
@@ -363,11 +371,11 @@ public final class DecisionLane {
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {
       lone.leaderChanged(after.prefix());
-      IntSet holders = attestations.holdersOf(after);
-      if (after.isEmpty() || bars().reach(holders, bars().beyondLiars())) {
+      RowHolders holders = attestations.holdersOf(after);
+      if (after.isEmpty() || (!after.isInherited() && holders.willSpreadIt(bars(), owner.seat()))) {
         lone.remove(after.prefix());
       } else {
-        lone.add(after.prefix(), holders, uptimeMillis);
+        lone.add(after.prefix(), holders, holders.vouch(bars()), uptimeMillis);
       }
     }
     attestations.decided(after, nowMillis);
@@ -375,7 +383,12 @@ public final class DecisionLane {
 
   /** The decision is to be borne out again, by members that have yet to be read. */
   void doubt(Prefix prefix) {
-    lone.add(prefix, new IntOpenHashSet(2), uptimeMillis);
+    lone.add(prefix, new RowHolders(), false, uptimeMillis);
+  }
+
+  /** Until when the node may have missed decisions, in mesh time. */
+  void setAwayUntil(long millis) {
+    attestations.setAwayUntil(millis);
   }
 
   /** The decision is too old for anyone to check. */

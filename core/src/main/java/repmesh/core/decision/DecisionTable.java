@@ -42,7 +42,7 @@ final class DecisionTable {
     /** When the stance that leads took the lead here. */
     long ledSinceMillis;
 
-    /** When one of its times last rose here. */
+    /** When one of its times last rose here, less the {@link #steppedMillis} of then. */
     long raisedMillis;
 
     /** A row that is withdrawn stays until then, so that its readers hear of that. */
@@ -62,6 +62,9 @@ final class DecisionTable {
   private final TreeMap<Prefix, Row> byPrefix = new TreeMap<>();
   private final TimerQueue<Row> timers = new TimerQueue<>();
   private long serial;
+
+  /** How far the time has stepped forward in all. What was dated before a step was dated early. */
+  private long steppedMillis;
 
   DecisionTable(HoldTimes times, Salt salt, Listener listener) {
     this.times = times;
@@ -100,16 +103,27 @@ final class DecisionTable {
   /** Marks the rows that have risen here at that time or later as inherited, and returns them. */
   List<Prefix> inheritSince(long millis, long nowMillis) {
     List<Prefix> prefixes =
-        prefixesOf(row -> row.raisedMillis >= millis || row.quorums.isInherited());
+        prefixesOf(row -> row.raisedMillis + steppedMillis >= millis || row.quorums.isInherited());
     prefixes.forEach(prefix -> setInherited(prefix, true, nowMillis));
     return prefixes;
   }
 
-  /** A row from the disk may have risen at any time until it was saved. */
-  void mayHaveRisenAt(Prefix prefix, long millis) {
+  void timeStepped(long millis) {
+    steppedMillis += millis;
+  }
+
+  /** Whether the stance that leads took the lead here at that time or later. */
+  boolean hasLedOnlySince(Prefix prefix, long millis) {
     Row row = byChange.get(prefix);
+    return row != null && row.ledSinceMillis >= millis;
+  }
+
+  /** A row from the disk may have risen at any time until it was saved. */
+  void wasSavedAt(Quorums saved, long millis) {
+    Row row = byChange.get(saved.prefix());
     if (row != null) {
-      row.raisedMillis = Math.max(row.raisedMillis, millis);
+      row.ledSinceMillis = saved.beganMillis();
+      row.raisedMillis = Math.max(row.raisedMillis, millis - steppedMillis);
     }
   }
 
@@ -135,6 +149,18 @@ final class DecisionTable {
       replace(held, NEVER, held.clearMillis(), NEVER, false, nowMillis);
     } else if (!held.isEmpty()) {
       replace(held, unlessExpired(held, ATTACK, nowMillis), NEVER, nowMillis, false, nowMillis);
+    }
+  }
+
+  /** Puts a time that members bear out in place of the one that leads in an inherited row. */
+  void dateBack(Prefix prefix, long quorumMillis, long nowMillis) {
+    Quorums held = get(prefix);
+    long rivalMillis = held.millisOf(held.leader().rival());
+    rivalMillis = held.leader().wins(quorumMillis, rivalMillis) ? rivalMillis : NEVER;
+    if (held.blocks()) {
+      replace(held, quorumMillis, rivalMillis, NEVER, false, nowMillis);
+    } else {
+      replace(held, rivalMillis, quorumMillis, NEVER, false, nowMillis);
     }
   }
 
@@ -243,7 +269,7 @@ final class DecisionTable {
             ATTACK.wins(attackMillis, clearMillis) ? blockedMillis : NEVER,
             isInherited);
     row.quorums = after;
-    row.raisedMillis = nowMillis;
+    row.raisedMillis = nowMillis - steppedMillis;
     if (!after.hasTheLeaderOf(before)) {
       row.ledSinceMillis = nowMillis;
     }

@@ -5,10 +5,10 @@ import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.IntPredicate;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.WeighedTimes;
 import repmesh.core.table.Salt;
@@ -22,6 +22,10 @@ import repmesh.core.table.SaltedMap;
  * reaches the floor. If it does not, it can never spread: it was made in the instant of a change of
  * roster, or with a liar's vote that a power loss has taken. Once most peers deny it, it is
  * withdrawn.
+ *
+ * <p>More holders than can be liars show only that one honest node has held a row. So the doubt
+ * goes on until the honest holders are enough to spread it, and a row that was taken on members'
+ * word vouches for nothing once that word is gone.
  *
  * <p>A row that was borne out is in doubt again for as long as members that cannot all be liars
  * hold the other stance. This node then has a later quorum than they, which spreads or goes in the
@@ -44,31 +48,36 @@ final class LoneDecisions {
   private static final int MOST_CHECKED = 16_000;
 
   private static final class Lone {
-    /** The members at which the same stance leads. */
-    final IntSet holders;
-
-    /** Those of them that bear the row out. If it is inherited, that takes its time too. */
-    final IntSet bearers;
-
-    /** Those of the bearers whose own rows are not inherited. */
-    final IntSet vouchers;
-
+    final RowHolders holders;
     final long decidedMillis;
     long deniedMillis = NOT_DUE;
+
+    /** Since when members have borne out the stance of an inherited row, but not its time. */
+    long overdatedMillis = NOT_DUE;
+
+    /** Whether members vouched for it as it was made, so that it may rest on their word alone. */
+    boolean wasTaken;
+
+    boolean wasVouched;
 
     /** Whether it is here only for being opposed. The members that hold it are then not known. */
     boolean wasBorneOut;
 
-    Lone(IntSet holders, long decidedMillis) {
+    Lone(RowHolders holders, boolean isVouched, long decidedMillis) {
       this.holders = holders;
-      this.bearers = new IntOpenHashSet(holders);
-      this.vouchers = new IntOpenHashSet(holders);
+      this.wasTaken = isVouched;
+      this.wasVouched = isVouched;
       this.decidedMillis = decidedMillis;
     }
   }
 
   /** What this class needs of the node's other parts. */
   interface Owner {
+    int seat();
+
+    /** Whether the row is inherited, and is known not to have been there before the change. */
+    boolean beganUnderOldSeats(Quorums held);
+
     /** Whether the evidence that is here could make other nodes back the quorum that leads. */
     boolean couldCarry(Quorums held, long nowMillis);
 
@@ -82,6 +91,9 @@ final class LoneDecisions {
     boolean mayBeHalfSaved(Quorums held);
 
     void withdraw(Prefix prefix, long nowMillis);
+
+    /** The quorum that leads in an inherited row is no later than this. */
+    void dateBack(Prefix prefix, long quorumMillis, long nowMillis);
   }
 
   /** Takes a member's row as if it had just come. */
@@ -95,6 +107,7 @@ final class LoneDecisions {
   private final SaltedMap<Prefix, Lone> lone;
   private final OpposingRows opposing;
   private final Reader reader;
+  private final IntPredicate isLinked;
   private int denied;
 
   /** Whether the last check met one that most members may lack, though they may not deny it yet. */
@@ -103,7 +116,14 @@ final class LoneDecisions {
   private long firstReadMillis = NOT_DUE;
   private long deniedByMostMillis = PeerFeed.Progress.NONE.readMillis();
 
-  LoneDecisions(HoldTimes times, DecisionTable table, Owner owner, Reader reader, Salt salt) {
+  LoneDecisions(
+      HoldTimes times,
+      DecisionTable table,
+      Owner owner,
+      Reader reader,
+      IntPredicate isLinked,
+      Salt salt) {
+    this.isLinked = isLinked;
     this.reader = reader;
     this.opposing = new OpposingRows(salt);
     this.times = times;
@@ -112,13 +132,15 @@ final class LoneDecisions {
     this.lone = new SaltedMap<>(salt);
   }
 
-  void add(Prefix prefix, IntSet holders, long uptimeMillis) {
+  void add(Prefix prefix, RowHolders holders, boolean isVouched, long uptimeMillis) {
     remove(prefix);
-    lone.put(prefix, new Lone(holders, uptimeMillis));
+    lone.put(prefix, new Lone(holders, isVouched, uptimeMillis));
   }
 
-  boolean has(Prefix prefix) {
-    return !lone.isEmpty() && lone.containsKey(prefix);
+  /** Whether no honest member is known to hold the row, or one opposes it. */
+  boolean isLone(Prefix prefix) {
+    Lone one = lone.isEmpty() ? null : lone.get(prefix);
+    return one != null && (!one.wasVouched || one.wasBorneOut);
   }
 
   void remove(Prefix prefix) {
@@ -143,17 +165,20 @@ final class LoneDecisions {
     } else {
       opposing.add(seat, theirs);
       if (one == null && isOpposed(held.prefix(), bars)) {
-        one = new Lone(new IntOpenHashSet(2), uptimeMillis);
+        one = new Lone(new RowHolders(), false, uptimeMillis);
         one.wasBorneOut = !held.isInherited();
         lone.put(held.prefix(), one);
       }
     }
     if (one != null) {
-      boolean holds = theirs.hasTheLeaderOf(held);
-      boolean bears = holds && !(held.isInherited() && times.isAhead(held, theirs, nowMillis));
-      set(one.holders, seat, holds);
-      set(one.bearers, seat, bears);
-      set(one.vouchers, seat, bears && !theirs.isInherited());
+      if (theirs.hasTheLeaderOf(held)) {
+        one.holders.add(seat, theirs);
+      } else if (one.wasVouched && !theirs.isEmpty() && times.isAhead(theirs, held, nowMillis)) {
+        // A newer quorum says nothing against this one, and has a wait of its own to go through.
+        one.holders.add(seat, held.inherited(true));
+      } else {
+        one.holders.remove(seat);
+      }
       settle(held.prefix(), one, bars, nowMillis);
     }
   }
@@ -161,8 +186,10 @@ final class LoneDecisions {
   /** The peers that were counted are no longer the sample. */
   void forgetHolders() {
     opposing.clear();
-    lone.values()
-        .forEach(one -> List.of(one.holders, one.bearers, one.vouchers).forEach(IntSet::clear));
+    for (Lone one : lone.values()) {
+      one.holders.clear();
+      one.wasTaken = false;
+    }
   }
 
   /** Whether one is about to be withdrawn, unless it spreads. */
@@ -183,28 +210,33 @@ final class LoneDecisions {
       Collection<PeerFeed> feeds, LaneBars bars, long uptimeMillis, long nowMillis) {
     int liarsAtMost = bars.members().liarsAtMost();
     var shown = new ArrayList<Quorums>();
-    long awaited = awaitedAmong(feeds, uptimeMillis);
+    boolean isEarly = isJustAfterTheFirstAnswer(feeds, uptimeMillis);
     isOneLacked = false;
     for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
         left > 0 && !lone.isEmpty();
         left--) {
       Prefix prefix = lone.firstKey();
       Lone one = lone.getAndMoveToLast(prefix);
-      Quorums held = table.get(prefix);
-      if (uptimeMillis - one.decidedMillis > times.rules().memoryMillis()) {
+      // Only what this node has found by itself can be too old to check.
+      if (uptimeMillis - one.decidedMillis > times.rules().memoryMillis()
+          && (one.wasBorneOut || !(one.wasTaken || table.get(prefix).isInherited()))) {
         remove(prefix);
         continue;
       }
+      dateBackIfDue(prefix, one, bars, uptimeMillis, nowMillis);
       if (settle(prefix, one, bars, nowMillis)) {
         continue;
       }
+      Quorums held = table.get(prefix);
       int answering = 0;
       int deniers = 0;
       int lacking = 0;
+      int awaited = 0;
       long denying = 0;
       for (PeerFeed feed : feeds) {
         answering += feed.progress().readMillis() >= one.decidedMillis ? 1 : 0;
-        lacking += !one.wasBorneOut && lacks(feed, one, held) ? 1 : 0;
+        lacking += !one.wasBorneOut && !one.wasVouched && lacks(feed, one, held) ? 1 : 0;
+        awaited += isAwaited(feed, one, isEarly) ? 1 : 0;
         if (denies(feed, one, held)) {
           deniers++;
           denying += bars.wordOf(feed.seat);
@@ -219,9 +251,10 @@ final class LoneDecisions {
       int enough =
           owner.mayBeHalfSaved(held) ? liarsAtMost : Math.max(liarsAtMost, jury(feeds, held) / 2);
       boolean isDenied =
-          deniers > liarsAtMost
-              && denying >= bars.beyondLiars()
-              && (deniers > enough || owner.restsOnALogLeftOut(held, nowMillis))
+          (isRefused(feeds, one, held, bars)
+                  || (deniers > liarsAtMost
+                      && denying >= bars.beyondLiars()
+                      && (deniers > enough || owner.restsOnALogLeftOut(held, nowMillis))))
               && !owner.couldCarry(withTheirRival(held, bars), nowMillis);
       boolean mayBeDenied =
           (!owner.tallies() && lacking > enough)
@@ -250,29 +283,54 @@ final class LoneDecisions {
     return shown;
   }
 
-  /** How many members have yet to be read, in the moment after the first was. */
-  private long awaitedAmong(Collection<PeerFeed> feeds, long uptimeMillis) {
-    long unread =
-        feeds.stream().filter(feed -> feed.progress().equals(PeerFeed.Progress.NONE)).count();
-    firstReadMillis = unread == feeds.size() ? NOT_DUE : Math.min(firstReadMillis, uptimeMillis);
-    return uptimeMillis - GRACE_MILLIS < firstReadMillis ? unread : 0;
+  private boolean isJustAfterTheFirstAnswer(Collection<PeerFeed> feeds, long uptimeMillis) {
+    boolean isAnyRead =
+        feeds.stream().anyMatch(feed -> !feed.progress().equals(PeerFeed.Progress.NONE));
+    firstReadMillis = isAnyRead ? Math.min(firstReadMillis, uptimeMillis) : NOT_DUE;
+    return uptimeMillis - GRACE_MILLIS < firstReadMillis;
+  }
+
+  /** One that is in reach is waited for however late it is. Others may be down for good. */
+  private boolean isAwaited(PeerFeed feed, Lone one, boolean isEarly) {
+    return (isEarly && feed.progress().equals(PeerFeed.Progress.NONE))
+        || (feed.progress().readMillis() < one.decidedMillis && isLinked.test(feed.seat));
   }
 
   /** Lets go of the decision if it is borne out and unopposed, and tells whether it has. */
   private boolean settle(Prefix prefix, Lone one, LaneBars bars, long nowMillis) {
-    boolean isBorneOut =
-        one.wasBorneOut
-            || bars.reach(one.vouchers, bars.beyondLiars())
-            || bars.reach(one.bearers, bars.beyondTheMisled());
-    if (!isBorneOut) {
-      return false;
+    Quorums held = table.get(prefix);
+    if (!one.wasBorneOut) {
+      boolean isVouched =
+          held.isInherited()
+              ? one.holders.borneMillis(bars) >= held.leadingMillis() - HoldTimes.TOLERANCE_MILLIS
+              : one.holders.vouch(bars);
+      one.wasVouched |= isVouched;
+      if (isVouched) {
+        table.setInherited(prefix, false, nowMillis);
+      } else if (one.wasTaken && one.holders.borneMillis(bars) == NEVER) {
+        table.setInherited(prefix, true, nowMillis);
+      }
+      one.wasBorneOut = isVouched && one.holders.willSpreadIt(bars, owner.seat());
     }
-    one.wasBorneOut = true;
-    table.setInherited(prefix, false, nowMillis);
-    if (!isOpposed(prefix, bars)) {
+    if (one.wasBorneOut && !isOpposed(prefix, bars)) {
       remove(prefix);
+      return true;
     }
-    return !has(prefix);
+    return false;
+  }
+
+  /** Liars may have renewed a real block under other seats, for as long as they liked. */
+  private void dateBackIfDue(
+      Prefix prefix, Lone one, LaneBars bars, long uptimeMillis, long nowMillis) {
+    Quorums held = table.get(prefix);
+    long borneMillis = held.isInherited() ? one.holders.borneMillis(bars) : NEVER;
+    long leastMillis = held.leadingMillis() - HoldTimes.TOLERANCE_MILLIS;
+    boolean isOverdated =
+        borneMillis != NEVER && borneMillis < leastMillis && one.holders.areMostBefore(leastMillis);
+    one.overdatedMillis = isOverdated ? Math.min(one.overdatedMillis, uptimeMillis) : NOT_DUE;
+    if (isOverdated && uptimeMillis - one.overdatedMillis >= DENIED_MILLIS) {
+      owner.dateBack(prefix, borneMillis, nowMillis);
+    }
   }
 
   /** To spread, the quorum must outdo the one that its opponents hold, which this node may lack. */
@@ -293,6 +351,21 @@ final class LoneDecisions {
     return bars.reach(opposing.of(prefix).keySet(), bars.beyondLiars());
   }
 
+  /**
+   * The seats in force never made the row, and an honest node that is current by them has not taken
+   * it. However many hold it, it will then not reach that node. Its date may be the liars' choice.
+   */
+  private boolean isRefused(Collection<PeerFeed> feeds, Lone one, Quorums held, LaneBars bars) {
+    return owner.beganUnderOldSeats(held)
+        && bars.reach(
+            IntOpenHashSet.toSet(
+                feeds.stream()
+                    .filter(feed -> feed.progress().currentMillis() >= one.decidedMillis)
+                    .mapToInt(feed -> feed.seat)
+                    .filter(seat -> !one.holders.has(seat))),
+            bars.beyondLiars());
+  }
+
   /** An inherited row cannot spread from a few, so those who came too late to deny it abstain. */
   private static int jury(Collection<PeerFeed> feeds, Quorums held) {
     int jury = feeds.size();
@@ -308,20 +381,13 @@ final class LoneDecisions {
   private static boolean lacks(PeerFeed feed, Lone one, Quorums held) {
     return feed.progress().readMillis() >= one.decidedMillis
         && feed.informedSinceMillis() <= held.leadingMillis()
-        && !one.holders.contains(feed.seat);
-  }
-
-  private static void set(IntSet seats, int seat, boolean isIn) {
-    if (isIn) {
-      seats.add(seat);
-    } else {
-      seats.remove(seat);
-    }
+        && !one.holders.has(feed.seat);
   }
 
   /**
    * That it lacks a quorum means nothing from a node that was not there to learn of it. Nor does it
-   * from one that is behind, unless this node can see for itself that the votes are not there.
+   * from one that is behind, unless this node can see for itself that the votes are not there, and
+   * knows of no honest member that holds the row.
    */
   private boolean denies(PeerFeed feed, Lone one, Quorums held) {
     PeerFeed.Progress progress = feed.progress();
@@ -330,8 +396,9 @@ final class LoneDecisions {
           && feed.informedSinceMillis() <= held.leadingMillis()
           && opposing.of(held.prefix()).containsKey(feed.seat);
     }
-    return (owner.tallies() ? progress.readMillis() : progress.currentMillis()) >= one.decidedMillis
+    boolean needsItCurrent = one.wasVouched || !owner.tallies();
+    return (needsItCurrent ? progress.currentMillis() : progress.readMillis()) >= one.decidedMillis
         && feed.informedSinceMillis() <= held.leadingMillis()
-        && !one.holders.contains(feed.seat);
+        && !one.holders.has(feed.seat);
   }
 }

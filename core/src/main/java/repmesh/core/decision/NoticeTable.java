@@ -126,6 +126,14 @@ final class NoticeTable {
     });
   }
 
+  /** Drops every notice on the topic. */
+  void forget(Topic topic) {
+    Int2LongMap times = byTopic.remove(topic);
+    if (times != null) {
+      times.keySet().forEach((int seat) -> bySeat.get(seat).remove(topic));
+    }
+  }
+
   private void forget(int seat, Topic topic) {
     Int2LongMap times = timesOf(topic);
     times.remove(seat);

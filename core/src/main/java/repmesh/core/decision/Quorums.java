@@ -30,6 +30,15 @@ public record Quorums(
     return new Quorums(prefix, attackMillis, clearMillis, sinceMillis, is);
   }
 
+  Quorums sinceAtLeast(long millis) {
+    return new Quorums(
+        prefix,
+        attackMillis,
+        clearMillis,
+        sinceMillis == NEVER ? NEVER : Math.max(sinceMillis, millis),
+        isInherited);
+  }
+
   static Quorums none(Prefix prefix) {
     return new Quorums(prefix, NEVER, NEVER, NEVER);
   }
@@ -40,6 +49,11 @@ public record Quorums(
 
   long leadingMillis() {
     return Math.max(attackMillis, clearMillis);
+  }
+
+  /** When the stance that leads took the lead, as far as the row shows. */
+  long beganMillis() {
+    return blocks() ? sinceMillis : clearMillis;
   }
 
   boolean leads(Stance stance) {

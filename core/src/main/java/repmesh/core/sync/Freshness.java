@@ -110,6 +110,7 @@ public final class Freshness {
     this.probes = probes;
     this.tallier = tallier;
     this.lane = lane;
+    lane.setLinked(self::isLinked);
     this.onChange = onChange;
     this.laneSample = new LaneSample(self, lane);
     this.silentSeats = new SilentSeats(self, gossip, probes, rounds);

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.Disk;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
@@ -128,6 +129,22 @@ class DecisionCheckpointTest {
     }
 
     assertThat(after.engine.lane().holdsADeniedDecision(after.nowMillis)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoTheyIfTheOthersAreInReachAndSecondsLate(boolean areInReach) {
+    blockAndSave(0, 1);
+    after.engine.restore(disk, START_MILLIS);
+    after.engine.lane().restart(Sample.draw(TestNode.roster(10), 0, 9, new SplittableRandom(1)));
+    after.engine.lane().setLinked(peer -> areInReach || peer <= 3);
+    TestNode empty = TestNode.open(Rules.DEFAULT, 10);
+    for (int tick = 0; tick < 100; tick++) {
+      after.pass(TestNode.TICK_MILLIS);
+      after.read(peer -> peer <= 3 ? empty : null);
+    }
+
+    assertThat(after.engine.lane().holdsADeniedDecision(after.nowMillis)).isEqualTo(areInReach);
   }
 
   @Test

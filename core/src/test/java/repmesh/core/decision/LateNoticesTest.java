@@ -13,7 +13,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Notice;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Roster;
-import repmesh.testing.KnownBug;
 
 /** One honest seat has backed a quorum of 20.5%. The three liars give their notices much later. */
 class LateNoticesTest {
@@ -50,7 +49,6 @@ class LateNoticesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "L11-restarts", cases = "true")
   void theySplitNobodyThoughTheLiarsBearOutTheBlock(boolean mostHaveRestarted) {
     for (int seat = 4; mostHaveRestarted && seat < HONEST; seat++) {
       restart(seat);

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.MemoryDisk;
 import repmesh.core.log.Notice;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.Cursor;
@@ -83,6 +84,59 @@ class OtherSeatsTest {
 
     assertThat(mesh.nodes).allMatch(node -> node.history().getLast() == State.BLOCK);
     assertThat(mesh.nodes).noneMatch(node -> rowsOf(node).getFirst().isInherited());
+  }
+
+  /** The last answers under the old seats are a second old. */
+  @Test
+  void whatRetiredKeysBringAboutJustBeforeANodeHearsOfItSpreadsNowhere() {
+    mesh.pass(5_000);
+    TestNode late = mesh.nodes.getFirst();
+    mesh.nodes.stream().skip(1).forEach(node -> mesh.admit(node, AFTER));
+    var lie = new Notice(PREFIX, true, mesh.nowMillis);
+    IntStream.range(60, 102).forEach(seat -> late.hear(seat, lie));
+    mesh.pass(200);
+    assertThat(mesh.blocking()).isOne();
+
+    mesh.admit(late, AFTER);
+
+    assertThat(rowsOf(late)).singleElement().matches(Quorums::isInherited);
+    mesh.pass(10_000);
+    assertThat(mesh.blocking()).isZero();
+  }
+
+  @Test
+  void whatANodeTookWhileItsClockWasSetBackToBeforeAJoinIsInherited() {
+    TestNode node = TestNode.open(Rules.DEFAULT, 10);
+    Roster grown = TestNode.roster(10);
+    for (Reporter added : TestNode.roster(16).rows().subList(10, 16)) {
+      var applicant = new Roster.Applicant(added.key(), added.name(), added.site(), "host:1");
+      grown = grown.add(applicant, node.nowMillis + 60_000);
+    }
+    node.engine.noteTheTime(0, node.nowMillis);
+    node.tell(ATTACK, 0, 3);
+
+    node.nowMillis += 120_000;
+    node.engine.noteTheTime(1_000, node.nowMillis);
+    node.engine.admit(grown, node.nowMillis);
+
+    assertThat(rowsOf(node)).singleElement().matches(Quorums::isInherited);
+  }
+
+  @Test
+  void aRowThatWasSavedBeforeARetirementIsNotInheritedAtTheNextStart() {
+    TestNode node = mesh.nodes.getFirst();
+    var disk = new MemoryDisk();
+    DecisionCheckpoint checkpoint = node.engine.restore(disk, node.nowMillis);
+    mesh.tell(ATTACK, 0, 30);
+    mesh.pass(20_000);
+    checkpoint.save(node.nowMillis);
+    mesh.admit(node, AFTER);
+    checkpoint.save(node.nowMillis);
+
+    var restarted = new TestNode(Rules.DEFAULT, AFTER, 0, 1);
+    restarted.engine.restore(disk, node.nowMillis);
+
+    assertThat(rowsOf(restarted)).singleElement().matches(row -> !row.isInherited());
   }
 
   private static List<Quorums> rowsOf(TestNode node) {

@@ -14,7 +14,6 @@ import repmesh.core.log.Notice;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
-import repmesh.testing.KnownBug;
 
 /** The last three seats lie, and say one thing to the first two nodes and another to the rest. */
 class TwoFacedLiarsTest {
@@ -46,7 +45,6 @@ class TwoFacedLiarsTest {
   /** Two nodes have the votes just before four seats join, and the others just after. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @KnownBug(value = "L11-attested", cases = "true")
   void aBlockThatTwoNodesMadeAsSeatsJoinedSpreadsOrIsWithdrawn(boolean liarsAttestIt) {
     var mesh = new TestMesh(RULES, 16, HONEST, 1, _ -> TestNode.fullWeights(20));
     mesh.pass(5_000);
