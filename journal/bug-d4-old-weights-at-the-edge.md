@@ -13,5 +13,15 @@
 **What it uncovered.** A block that one node had made with a forker's vote used to spread after a restart, and is now withdrawn. In seed 46 of 7 nodes, that node turned fresh with it first, since members deny only once they
 have been current since its start. A node without a tally is now not fresh while most members lack one of its lone rows (`DecisionLaneTest#aSavedBlockThatMostMembersLack*`). Unless its evidence could carry the row, it also gives the members that have yet to answer half a second (`DecisionCheckpointTest#theFirstFewAnswers*`). A row that only later answers deny is still withdrawn at a fresh node, if they come from members that [were out of reach](bug-late-answers-at-a-start.md).
 
-**Left.** Those 20 to 35 s. Without them a liar could split the mesh by giving one node its vote and then forking. In that time it can do only what it could have done just before.
-`DiscreditedSeatsTest#norCanLiarsWhoHaveOnlyJustBeenSunk` shows it, marked as expected to fail.
+## The last 20 to 35 s. Fixed
+
+**How it showed.** Liars who had sunk five seconds before lifted a block with one weak honest clear.
+
+**Fix.** Old weights go only with old verdicts. A claim is judged by the highest weights since the last verdict of its stance, by its stamp or its arrival, whichever is later.
+The past is kept to the instant of each fall. A node that had the fall later than the others waits only 3 s beyond its lag for their notices, and then withdraws.
+
+**Tests.** `DiscreditedSeatsTest#norCanLiarsWhoHaveOnlyJustBeenSunk`, `EdgeAgreementTest#liarsWhoHaveJust*` and `#aBlockOnVotesThatCameAfterTheFall*`.
+
+**Cost.** A quorum that a few nodes found just before a fall of over a point is withdrawn, and no longer spreads, if the prefix gets another verdict meanwhile.
+
+**Left.** For 20 s a forker is taken to have voted on prefixes whose verdicts are all from before the proof. That gives liars nothing: they could have cast those very votes a moment earlier, in full credit.

@@ -511,6 +511,9 @@ public final class DecisionEngine implements Evidence, Demand {
       }
     }
     WarmPrefix warm = reviews.counted(item.prefix(), stance, seat, confidence, bound, nowMillis);
+    if (warm != null && seats.has(seat)) {
+      warm.heard(stance, nowMillis);
+    }
     if (warm != null
         && stance == ATTACK
         && warm.held.blocks()
@@ -716,7 +719,7 @@ public final class DecisionEngine implements Evidence, Demand {
     public boolean restsOnALogLeftOut(Quorums held, long nowMillis) {
       return scales.leavesOutAny()
           && agreement.reachesTheFloor(
-              held, evidence.read(held.prefix(), nowMillis), agreement.scaleOthersMayUse(nowMillis))
+              held, evidence.read(held.prefix(), nowMillis), agreement.scaleToWaitOn(nowMillis))
           && !couldCarry(held, nowMillis);
     }
 

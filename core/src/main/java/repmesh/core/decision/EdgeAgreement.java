@@ -36,6 +36,9 @@ final class EdgeAgreement {
   /** How old the weights behind a new quorum may be by the time that it is backed. */
   private static final long WEIGHTS_LAG_MILLIS = 20_000;
 
+  /** Others may have had a fall sooner, and not back it. So a lone quorum waits only this long. */
+  private static final long WAIT_MILLIS = 3_000;
+
   private final HoldTimes times;
   private final int ownSeat;
   private final Scales scales;
@@ -92,12 +95,18 @@ final class EdgeAgreement {
     return scales.highestSince(nowMillis - WEIGHTS_LAG_MILLIS);
   }
 
+  /** The weights by which this node still expects others to back a quorum of its own. */
+  Scale scaleToWaitOn(long nowMillis) {
+    long millis = WAIT_MILLIS + scales.lagMillis() + scales.lateLogMillis();
+    return scales.highestSince(nowMillis - Math.min(millis, WEIGHTS_LAG_MILLIS));
+  }
+
   /** Whether other nodes could come to back the quorum that leads here. */
   boolean couldCarry(Quorums held, PrefixEvidence evidence, long nowMillis) {
     Seats seats = scales.seats();
     // Nobody hears the claim of a node without a seat, so the seats must get there by themselves.
     return seats.has(ownSeat)
-        ? reachesTheFloor(held, evidence, scales.lessThoseLeftOut(scaleOthersMayUse(nowMillis)))
+        ? reachesTheFloor(held, evidence, scales.lessThoseLeftOut(scaleToWaitOn(nowMillis)))
         : reaches(seats.beyondDoubt(), held, evidence, scales.current());
   }
 
@@ -122,8 +131,8 @@ final class EdgeAgreement {
     if (!scales.seats().has(ownSeat)) {
       return NOT_DUE;
     }
-    Side attack = side(warm, ATTACK, evidence, scale);
-    Side clear = side(warm, CLEAR, evidence, scale);
+    Side attack = side(warm, ATTACK, evidence, nowMillis);
+    Side clear = side(warm, CLEAR, evidence, nowMillis);
     boolean isBehind =
         Math.min(askMillis(attack, clear, nowMillis), askMillis(clear, attack, nowMillis))
             <= nowMillis;
@@ -133,7 +142,7 @@ final class EdgeAgreement {
         back(warm, clear, attack, evidence, nowMillis));
   }
 
-  private Side side(WarmPrefix warm, Stance stance, PrefixEvidence evidence, Scale scale) {
+  private Side side(WarmPrefix warm, Stance stance, PrefixEvidence evidence, long nowMillis) {
     Topic topic = heard.topic(warm.prefix, stance);
     NoticeTable.Count notices = heard.count(topic);
     warm.claim(stance, notices.latest());
@@ -143,11 +152,24 @@ final class EdgeAgreement {
     long vouchable = warm.held.isInherited() ? NEVER : held;
     long floor = scales.seats().floor();
     long reached =
-        claimed > vouchable ? evidence.quorumMillis(stance, scale, floor, vouchable) : NEVER;
+        claimed > vouchable
+            ? evidence.quorumMillis(
+                stance, scaleOfItsVerdicts(warm, stance, evidence, nowMillis), floor, vouchable)
+            : NEVER;
     long plausible = Math.min(claimed, Math.max(vouchable, reached));
     warm.setOverclaimed(stance, claimed > plausible);
     long waiting = stance == CLEAR ? warm.waitingClearMillis : NEVER;
     return new Side(topic, notices, held, vouchable, plausible, waiting);
+  }
+
+  /**
+   * Old weights go only with old verdicts. A seat that has fallen counts in full only where the
+   * verdicts were all here before it fell, so that they were a quorum here too.
+   */
+  private Scale scaleOfItsVerdicts(
+      WarmPrefix warm, Stance stance, PrefixEvidence evidence, long nowMillis) {
+    long wholeMillis = Math.max(warm.heardMillis(stance), evidence.newestMillis(stance));
+    return scales.highestSince(Math.max(wholeMillis - 1, nowMillis - WEIGHTS_LAG_MILLIS));
   }
 
   private long back(

@@ -57,6 +57,9 @@ final class WarmPrefix extends TimerQueue.Timer {
 
   final Renewal renewal;
 
+  /** For each stance: when a seat's verdict last came. Its stamp may be a lie. */
+  private final long[] heardMillis = {NEVER, NEVER};
+
   private long claimedAttackMillis = NEVER;
   private long claimedClearMillis = NEVER;
 
@@ -80,6 +83,14 @@ final class WarmPrefix extends TimerQueue.Timer {
     } else {
       claimedClearMillis = Math.max(claimedClearMillis, quorumMillis);
     }
+  }
+
+  long heardMillis(Stance stance) {
+    return heardMillis[stance.ordinal()];
+  }
+
+  void heard(Stance stance, long nowMillis) {
+    heardMillis[stance.ordinal()] = nowMillis;
   }
 
   boolean isOverclaimed(Stance stance) {

@@ -90,6 +90,15 @@ public final class PrefixEvidence {
     return NEVER;
   }
 
+  /** The stamp of the newest verdict of a seat, or {@link Stance#NEVER}. */
+  public long newestMillis(Stance stance) {
+    long newest = NEVER;
+    for (int i = start(stance), end = end(stance); i < end; i++) {
+      newest = scales.seats().has(reporter(i)) ? Math.max(newest, millis(i)) : newest;
+    }
+    return newest;
+  }
+
   /** How many sites have a live accuser of some weight. */
   public int liveSites() {
     return countLiveSites(Integer.MAX_VALUE);

@@ -15,8 +15,10 @@ import repmesh.core.trust.Weights;
  * the seats of the roster in force have any, since the bars are of that roster.
  */
 public final class Scales {
-  /** How finely the past is kept. */
+  /** How finely the past is kept. Of late, each fall begins a period too. */
   private static final long PERIOD_MILLIS = 15_000;
+
+  private static final long NO_PERIOD = Long.MIN_VALUE / 2;
 
   private final Rules rules;
   private final BitSet forkers = new BitSet();
@@ -30,8 +32,13 @@ public final class Scales {
   private Scale current = new Scale(new int[0], 0);
   private Scale heads = current;
   private long rise;
+
+  /** When the last period began that no fall did. */
+  private long periodMillis = NO_PERIOD;
+
   private boolean isCurrent;
   private long lagMillis;
+  private long tickMillis;
   private long lateLogMillis;
 
   /** A table that still holds the weights down. */
@@ -40,10 +47,12 @@ public final class Scales {
   /** The highest weight of each seat, from the start of a period until now. */
   private static final class Period {
     final long startMillis;
+    final boolean beganWithAFall;
     int[] highest;
     @Nullable Scale scale;
 
-    Period(long startMillis, int[] highest) {
+    Period(long startMillis, boolean beganWithAFall, int[] highest) {
+      this.beganWithAFall = beganWithAFall;
       this.startMillis = startMillis;
       this.highest = highest;
     }
@@ -116,6 +125,7 @@ public final class Scales {
   /** The tables until now were never those of the mesh. */
   public void forgetThePast(long nowMillis) {
     periods.clear();
+    periodMillis = NO_PERIOD;
     startPeriod(nowMillis);
   }
 
@@ -144,6 +154,7 @@ public final class Scales {
   }
 
   public void tick(long nowMillis) {
+    tickMillis = nowMillis;
     if (replaced.removeIf(table -> Math.abs(nowMillis - table.atMillis) >= Weights.RISE_MILLIS)) {
       update();
     }
@@ -218,10 +229,15 @@ public final class Scales {
   }
 
   private void startPeriod(long nowMillis) {
-    if (periods.isEmpty() || Math.abs(nowMillis - periods.getLast().startMillis) >= PERIOD_MILLIS) {
-      periods.addLast(new Period(nowMillis, newest.clone()));
+    if (Math.abs(nowMillis - periodMillis) < PERIOD_MILLIS) {
+      return;
     }
-    while (periods.size() > rules.memoryMillis() / PERIOD_MILLIS + 2) {
+    periodMillis = nowMillis;
+    periods.removeIf(period ->
+        period.beganWithAFall && Math.abs(nowMillis - period.startMillis) > 2 * PERIOD_MILLIS);
+    periods.addLast(new Period(nowMillis, false, newest.clone()));
+    while (periods.stream().filter(period -> !period.beganWithAFall).count()
+        > rules.memoryMillis() / PERIOD_MILLIS + 2) {
       periods.removeFirst();
     }
   }
@@ -250,6 +266,12 @@ public final class Scales {
         period.highest[seat] = seats.has(seat) ? Math.max(period.highest[seat], newest[seat]) : 0;
       }
       period.scale = null;
+    }
+    if (!periods.isEmpty() && !Arrays.equals(periods.getLast().highest, newest)) {
+      if (periods.getLast().beganWithAFall && periods.getLast().startMillis == tickMillis) {
+        periods.removeLast();
+      }
+      periods.addLast(new Period(tickMillis, true, newest.clone()));
     }
   }
 }

@@ -109,6 +109,45 @@ class EdgeAgreementTest {
   }
 
   @Test
+  void liarsWhoHaveJustSunkGainNothingByDatingTheirVotesBack() {
+    mesh.tell(ATTACK, 0, 1);
+    mesh.pass(1_000);
+    sinkTheLiarsAt(mesh.nodes);
+    mesh.pass(100);
+    mesh.nodes.forEach(node -> node.tell(ATTACK, PREFIX, HONEST, 100, START_MILLIS));
+    mesh.publish(99, new Notice(PREFIX, true, START_MILLIS));
+    mesh.pass(10_000);
+
+    assertThat(mesh.nodes).noneMatch(node -> node.history().contains(State.BLOCK));
+  }
+
+  @Test
+  void liarsWhoHaveJustForkedAddNothingToALaterVerdict() {
+    IntStream.range(HONEST, 100).forEach(mesh::proveFork);
+    mesh.pass(100);
+    mesh.tell(ATTACK, 0, 1);
+    mesh.pass(500);
+    mesh.claim(true, mesh.nowMillis - 500, _ -> true);
+    mesh.pass(10_000);
+
+    assertThat(mesh.nodes).noneMatch(node -> node.history().contains(State.BLOCK));
+  }
+
+  @Test
+  void aBlockOnVotesThatCameAfterTheFallAtAllOtherNodesIsWithdrawnInTime() {
+    sinkTheLiarsAt(mesh.nodes.subList(1, HONEST));
+    mesh.pass(100);
+    mesh.tell(ATTACK, HONEST - 2, 100);
+    mesh.pass(500);
+    assertThat(mesh.blocking()).isOne();
+    sinkTheLiarsAt(mesh.nodes.subList(0, 1));
+    mesh.pass(30_000);
+
+    assertThat(mesh.blocking()).isZero();
+    assertThat(mesh.longestSplitMillis).isLessThan(10_000);
+  }
+
+  @Test
   void aBlockThatOneNodeMadeJustBeforeTheMeshGrewIsWithdrawn() {
     List<TestNode> others = mesh.nodes.subList(1, HONEST);
     others.forEach(node -> node.engine.stopTally());
@@ -382,6 +421,12 @@ class EdgeAgreementTest {
     int[] weights = TestNode.fullWeights(100);
     Arrays.fill(weights, 0, 19, 0);
     return weights;
+  }
+
+  private static void sinkTheLiarsAt(List<TestNode> nodes) {
+    int[] weights = TestNode.fullWeights(100);
+    Arrays.fill(weights, HONEST, 100, 0);
+    nodes.forEach(node -> node.reweigh(weights));
   }
 
   private static void say(TestNode to, int seat, boolean isNotice, long quorumMillis) {
