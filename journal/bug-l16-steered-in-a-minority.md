@@ -10,5 +10,18 @@
 
 **Cost.** The nodes of a minority no longer pass decisions among themselves by the lane.
 
-**Left.** The first 8 s of a cut, which matter only if seats count that soon after they are published. And a node that is cut off with most of its old roster is steered, and says `fresh`, until it is back
-(`#norIsOneThatIsCutOffWithMost*`, marked as expected to fail). It cannot know of the new seats, unless a roster needed the word of most of the old ones before it counts.
+## Fresh on the old roster as the cut ended. Fixed
+
+On real nodes, a rebuilt node said `fresh` for 3 s with the liars' blocks. Liars had answered its polls, and the first honest echoes made up a wide majority before any honest seat had sent the roster.
+An echo now names its sender's roster, and one with a newer roster counts toward no wide majority (`FreshnessTest#theEchoesOfSeatsWithANewerRoster*`).
+It costs a byte or two in `Echo` (`repmesh/15`). A node that lacks a roster for 9.5 s after 40% of the seats have it says `stale`.
+
+## Cut off with most of the old roster. No fix is possible
+
+Such a node is steered, and may say `fresh`, until it is back (`#norIsOneThatIsCutOffWithMost*`, marked as expected to fail). Take two runs, each with six of ten founders cut off, of whom three accuse a prefix.
+
+- In one, no new roster exists and the three are honest. Their verdicts are acknowledged, and are 30%. The node reaches a majority, so promise 2 has it block.
+- In the other, six seats have joined beyond the cut and the three are captured. They are 19%, so promise 3 forbids the block.
+
+The node gets the same messages in both. Nor does it help to let a roster count only once most old seats have it: in the second run the old roster would then stay in force, and the liars be 30% of it at every node.
+The same goes for a mesh in which most honest seats have yet to hear of a roster, and for the first 8 s of any cut. So publish seats well before they count.

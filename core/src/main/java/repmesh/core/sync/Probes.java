@@ -74,6 +74,10 @@ public final class Probes {
 
     long dueMillis;
     long answeredMillis = Long.MIN_VALUE / 2;
+
+    /** The same, for as long as it had no newer roster than this node. */
+    long assuredMillis = Long.MIN_VALUE / 2;
+
     long tripMillis;
     long linkedMillis;
     @Nullable Reading reading;
@@ -101,12 +105,17 @@ public final class Probes {
             probe.nonce(),
             Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER),
             self.knowsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0,
-            self.lastStampMillis()));
+            self.lastStampMillis(),
+            self.roster().version()));
   }
 
   public void echo(int peer, Echo echo) {
     census.echo(peer, echo);
-    wideCensus.echo(peer, echo);
+    // A seat with a newer roster assures this node of nothing, least of all that it has the newest.
+    boolean assures = echo.rosterVersion() <= self.roster().version();
+    if (assures) {
+      wideCensus.echo(peer, echo);
+    }
     Contact contact = allContacts.get(peer);
     if (contact == null || !contact.askedAtByNonce.containsKey(echo.nonce())) {
       return;
@@ -115,6 +124,7 @@ public final class Probes {
     long asked = contact.askedAtByNonce.remove(echo.nonce());
     newcomerMillis = contact.answeredMillis < startedMillis ? now : newcomerMillis;
     contact.answeredMillis = Math.max(contact.answeredMillis, asked);
+    contact.assuredMillis = assures ? contact.answeredMillis : contact.assuredMillis;
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
     // A probe that waited for a dial says nothing of load.
     contact.tripMillis = asked >= contact.linkedMillis ? now - asked : 0;
@@ -235,7 +245,10 @@ public final class Probes {
 
   /** The same of a {@link Majority#wide} majority. */
   long wideMajorityAnsweredMillis() {
-    return Math.max(answeredByMillis(wideMajority.sure()), wideCensus.sureMillis());
+    var times = new LongArrayList(contacts.size());
+    contacts.values().forEach(contact -> times.add(contact.assuredMillis));
+    return Math.max(
+        Draws.highestBut(wideMajority.sure() - 1, times, Lag.LONG_AGO), wideCensus.sureMillis());
   }
 
   /**

@@ -188,8 +188,14 @@ public sealed interface Message {
    *
    * @param meshMillis 0 unless the node knows the mesh's time
    * @param stampMillis of the last page of its own that the node had as it started, or 0
+   * @param rosterVersion of the node's roster
    */
-  record Echo(long nonce, long wallMillis, long meshMillis, long stampMillis) implements Message {
+  record Echo(long nonce, long wallMillis, long meshMillis, long stampMillis, long rosterVersion)
+      implements Message {
+    public Echo(long nonce, long wallMillis, long meshMillis, long stampMillis) {
+      this(nonce, wallMillis, meshMillis, stampMillis, 0);
+    }
+
     public Echo(long nonce, long wallMillis, long meshMillis) {
       this(nonce, wallMillis, meshMillis, 0);
     }

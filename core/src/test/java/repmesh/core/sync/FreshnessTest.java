@@ -40,6 +40,7 @@ class FreshnessTest {
   private Freshness freshness;
   private int peersRoundsLeft;
   private int laneQuestions;
+  private long peersRosterVersion;
   private long peersLagMillis = Integer.MAX_VALUE;
 
   @BeforeEach
@@ -104,6 +105,18 @@ class FreshnessTest {
     peersLagMillis = 500;
     hearPeersFor(2_000, 0);
     assertThat(said).containsExactly(FRESH);
+  }
+
+  /** Liars answer its polls, and honest seats its probes, before any has sent it the roster. */
+  @Test
+  void theEchoesOfSeatsWithANewerRosterMakeNoNodeFresh() {
+    peersRosterVersion = node.self.roster().version() + 1;
+    hearPeersFor(10_000, 0);
+    assertThat(said).doesNotContain(FRESH);
+
+    peersRosterVersion--;
+    hearPeersFor(2_000, 0);
+    assertThat(freshness.condition()).isEqualTo(FRESH);
   }
 
   @Test
@@ -342,7 +355,8 @@ class FreshnessTest {
 
   private void answer(int peer, Message question) {
     if (question instanceof Message.Probe probe) {
-      probes.echo(peer, new Message.Echo(probe.nonce(), node.wallMillis(), 0));
+      probes.echo(
+          peer, new Message.Echo(probe.nonce(), node.wallMillis(), 0, 0, peersRosterVersion));
     } else if (question instanceof Message.AskSummary ask) {
       freshness.summary(peer, new Message.NodeSummary(ask.request(), new byte[1]));
     } else if (question instanceof Message.AskChanges ask) {
