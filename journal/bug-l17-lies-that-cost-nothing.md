@@ -1,6 +1,6 @@
 # L17: lies that cost nothing, and bait that sinks honest seats
 
-Four cases, all in `UnpaidLiesTest`. None lets liars block or lift. One is fixed.
+Four cases, all in `UnpaidLiesTest`. None lets liars block or lift. Two are fixed.
 
 ## A shared mistake repaid older lies. Fixed
 
@@ -17,12 +17,16 @@ The arena's tables are from before this change. Its study `fooled` still passes 
 
 **Left.** With *f* seats sunk, the *f* most fooled still owe what they got wrong beyond the next, and that much comes off everyone.
 
-## A vote dated a life back is never scored (L17-dated). Not tried
+## A vote dated a life back is never scored (L17-dated). Fixed
 
-It makes a quorum with new votes, and has left the evidence a minute later, before the confirmations come. `aVoteThatTipsAPrefixIsScoredWhateverItsDate`.
+It made a quorum with new votes, and had left the evidence a minute later, before the confirmations came. `aVoteThatTipsAPrefixIsScoredWhateverItsDate`.
 
-**To try.** When a node finds a quorum, it keeps the accusers whose votes are about to go for one more life, and scores them in the minute of the quorum's newest vote.
-A node that restarts cannot replay those, and must go by the counts that it adopts from its peers. The risk is that nodes' weights then differ by more than agreement allows.
+**Fix.** When a fresh node blocks or lifts a prefix, it keeps the verdicts on it that are over five minutes old (`OldVotes`). They are judged by their stamps, and scored in the minute five minutes after those,
+which is the same at every node. So every vote that tips a prefix can be caught for about five minutes at least. `DiscreditedSeatsTest#liarsWhoTipPrefixes*` shows it in a mesh.
+
+**Cost.** One more reading of a prefix's evidence for each block and lift, and at most 524,288 kept verdicts, about 20 MB. Honest verdicts that are that old answer for the block too. No format changes.
+
+**Left.** A node that restarts in between, or was not fresh, lacks those votes. It has the debt from its peers, as for any claim that it has missed.
 
 ## Liars pay nothing for lies that a fooled seat shares (L17-shared). No fix is possible
 

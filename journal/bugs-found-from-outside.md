@@ -183,7 +183,7 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bug-l12-blocks-that-few-hold.md)).
 - **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bug-l20-attacks-that-few-see.md)).
 - **No run has shown the promises at 3,000 real nodes** ([L19](bug-l19-not-shown-at-scale.md)).
-- **A vote dated a verdict life back can tip a prefix and is never scored.** Liars also pay nothing for lies that enough fooled seats share, and aimed bait sinks honest seats ([L17](bug-l17-lies-that-cost-nothing.md)).
+- **Liars pay nothing for lies that enough fooled seats share,** and aimed bait sinks honest seats ([L17](bug-l17-lies-that-cost-nothing.md)).
 - **Seats that count before they have caught up lack older blocks and debts,** if the honest seats that hold those are under a fifth of the grown mesh. [No rule can mend that](bug-l12-blocks-that-few-hold.md): so few may all be liars
   who made the block up, and promise 3 wins. `RosterInForceTest` shows the line, at 5 seats that become 25 or 26.
 - **The lift that a replay once reported was never reproduced,** in [76 simulated runs](bug-lift-in-a-replay.md). A narrower case of it is mended.

@@ -52,6 +52,7 @@ public final class Judgement implements Tallier {
     this.decisions =
         new DecisionEngine(rules, self.roster(), self.number(), self.random(), listener);
     this.trust = new Trust(self.directory(), decisions, Salt.draw(self.random()));
+    decisions.onTipped(trust::tipped);
     byte[] learned = self.disk().load(CREDIBILITY);
     if (learned != null) {
       trust.restore(learned);

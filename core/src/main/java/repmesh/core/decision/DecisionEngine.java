@@ -85,6 +85,7 @@ public final class DecisionEngine implements Evidence, Demand {
 
   private Consumer<Prefix> onWanted = _ -> {};
   private Consumer<Prefix> onContested = _ -> {};
+  private Consumer<Prefix> onTipped = _ -> {};
   private boolean isFresh;
 
   /** The present as of the last call, for the calls that do not give it. */
@@ -442,6 +443,13 @@ public final class DecisionEngine implements Evidence, Demand {
     onContested = listener;
   }
 
+  /**
+   * Names who hears of each block and lift while the node is fresh. It must not call the engine.
+   */
+  public void onTipped(Consumer<Prefix> listener) {
+    onTipped = listener;
+  }
+
   /** Whether the prefix is blocked, and clears may be a quorum at some node. */
   public boolean isContestedBlock(Prefix prefix) {
     WarmPrefix warm = reviews.find(prefix);
@@ -683,6 +691,9 @@ public final class DecisionEngine implements Evidence, Demand {
     lane.decided(before, after, nowMillis);
     reviews.decided(before, after, nowMillis);
     states.decided(before, after);
+    if (isFresh && !after.isEmpty() && after.blocks() != before.blocks()) {
+      onTipped.accept(after.prefix());
+    }
   }
 
   private void watchFlipped(Prefix prefix, boolean watched) {

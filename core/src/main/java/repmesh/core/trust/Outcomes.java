@@ -50,14 +50,15 @@ final class Outcomes {
      * A claim that one quorum bore out is not wrong because another saw the prefix change. Tells
      * whether it is wrong.
      */
-    boolean judge(int seat, boolean attack, long stampMillis, Marks.Findings findings) {
+    boolean judge(
+        int seat, boolean attack, long stampMillis, long scoredMillis, Marks.Findings findings) {
       long backedMillis = attack ? attackMillis : benignMillis;
       long deniedMillis = attack ? benignMillis : attackMillis;
       if (stampMillis <= backedMillis) {
-        findings.add(seat, attack, stampMillis, false);
+        findings.add(seat, attack, scoredMillis, false);
       } else if (stampMillis > backedMillis + SLACK_MILLIS
           && stampMillis <= deniedMillis + SLACK_MILLIS) {
-        findings.add(seat, attack, stampMillis, true);
+        findings.add(seat, attack, scoredMillis, true);
         return true;
       }
       return false;
@@ -78,6 +79,7 @@ final class Outcomes {
 
   private final Docket docket;
   private final Evidence evidence;
+  private final OldVotes oldVotes;
   private final Ledger verdicts;
   private final Ledger confirmations;
   private final SaltedSet<Prefix> waiting;
@@ -94,6 +96,7 @@ final class Outcomes {
     this.cases = new SaltedMap<>(salt);
     this.docket = docket;
     this.evidence = evidence;
+    this.oldVotes = new OldVotes(evidence, salt);
     this.verdicts = verdicts;
     this.confirmations = confirmations;
   }
@@ -103,6 +106,10 @@ final class Outcomes {
     if (Confirmers.count(docket.confirmers(prefix)) > say.liarsAtMost()) {
       waiting.add(prefix);
     }
+  }
+
+  void tipped(Prefix prefix) {
+    oldVotes.tipped(prefix);
   }
 
   /** After a catch-up, any confirmation may have come before the verdicts that it judges. */
@@ -123,6 +130,7 @@ final class Outcomes {
 
   void tick(Say say, long nowMillis) {
     work = 0;
+    oldVotes.tick(nowMillis);
     rehear(say, nowMillis);
     waiting.addAll(resting);
     resting.clear();
@@ -178,13 +186,18 @@ final class Outcomes {
         prefix,
         (seat, attack, confidence, stampMillis) -> {
           work++;
-          if (confidence > 0 && quorums.judge(seat, attack, stampMillis, ofVerdicts)) {
+          if (confidence > 0 && quorums.judge(seat, attack, stampMillis, stampMillis, ofVerdicts)) {
             Mistake last = lastMistakes.get(seat);
             if (last == null || last.stampMillis() < stampMillis) {
               lastMistakes.put(seat, new Mistake(prefix, attack, stampMillis));
             }
           }
         });
+    for (OldVotes.Vote vote : oldVotes.on(prefix)) {
+      work++;
+      long scoredMillis = vote.stampMillis() + OldVotes.SHIFT_MILLIS;
+      quorums.judge(vote.seat(), vote.attack(), vote.stampMillis(), scoredMillis, ofVerdicts);
+    }
     heard.verdicts.enter(ofVerdicts, verdicts);
     var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis), isOld);
     for (int i = 0; i < count; i++) {

@@ -9,6 +9,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
+import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
@@ -118,6 +119,11 @@ public final class Trust {
         opinions.confirmed(seat, item.prefix(), attack, stampMillis, nowMillis);
       }
     }
+  }
+
+  /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
+  public void tipped(Prefix prefix) {
+    outcomes.tipped(prefix);
   }
 
   /** From now on the reporter's weight is 0. Its seat has its record back under a new key. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.log.Kind.ATTACK;
 import static repmesh.core.log.Kind.CONFIRM_BENIGN;
 
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.testing.KnownBug;
 
@@ -17,19 +19,33 @@ class UnpaidLiesTest {
   /** Up to a life old, the liars' votes make a quorum with those of two fooled seats. */
   @ParameterizedTest
   @ValueSource(longs = {0, 595_000})
-  @KnownBug(value = "L17-dated", cases = "595000")
   void aVoteThatTipsAPrefixIsScoredWhateverItsDate(long ageMillis) {
     assertThat(ageMillis).isLessThan(Rules.DEFAULT.lifeMillis());
     node.tellAll(0, 2, ATTACK, 0, 100);
     for (int liar = 17; liar < 20; liar++) {
       node.hear(new Observer.Told(liar, node.nowMillis - ageMillis, ATTACK, 0, 100));
     }
+    IntStream.range(0, 100).forEach(n -> node.trust.tipped(Prefix.v4(n << 8, 24)));
     node.passMinutes(2);
 
     node.tellAll(4, 12, CONFIRM_BENIGN, 0, 100);
     node.passSeconds(2);
 
     assertThat(node.trust.conduct(19).wrongLately()).isEqualTo(100);
+  }
+
+  @Test
+  void anOldVoteThatIsScoredInItsOwnMinuteIsNotScoredAgain() {
+    node.hear(new Observer.Told(19, node.nowMillis - 400_000, ATTACK, 0, 1));
+    node.trust.tipped(Prefix.v4(0, 24));
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 1);
+    node.passMinutes(3);
+    assertThat(node.trust.conduct(19).wrongLately()).isOne();
+    double errors = node.trust.conduct(19).errors();
+
+    node.passMinutes(4);
+
+    assertThat(node.trust.conduct(19).errors()).isLessThanOrEqualTo(errors);
   }
 
   @Test
