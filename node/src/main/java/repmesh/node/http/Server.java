@@ -1,6 +1,7 @@
 package repmesh.node.http;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,7 @@ final class Server implements Executor, AutoCloseable {
       new MultiThreadIoEventLoopGroup(
           1, new DefaultThreadFactory("api", true), NioIoHandler.newFactory());
   private final EventLoop loop = group.next();
+  private final List<Channel> listeners = new CopyOnWriteArrayList<>();
   private final Set<Connection> connections = new LinkedHashSet<>();
 
   /** Those over TLS that have shown no token. Each can tie up an answer by not reading it. */
@@ -91,6 +94,7 @@ final class Server implements Executor, AutoCloseable {
               .formatted(address.getHostString(), address.getPort(), bound.cause().getMessage()),
           bound.cause());
     }
+    listeners.add(bound.channel());
     return (InetSocketAddress) bound.channel().localAddress();
   }
 
@@ -123,7 +127,12 @@ final class Server implements Executor, AutoCloseable {
 
   @Override
   public void close() {
-    group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+    // On its own thread, which is then not in the middle of accepting, and never accepts again.
+    execute(() -> {
+      listeners.forEach(Channel::close);
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    });
+    group.terminationFuture().awaitUninterruptibly(2, TimeUnit.SECONDS);
   }
 
   private void accept(
