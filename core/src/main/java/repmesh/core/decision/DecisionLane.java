@@ -15,9 +15,12 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.host.Every;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Draws;
+import repmesh.core.quorum.InformedQuorum;
 import repmesh.core.quorum.Sample;
 import repmesh.core.quorum.Scales;
 import repmesh.core.quorum.WeighedTimes;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
@@ -273,6 +276,28 @@ public final class DecisionLane {
     var settled = new LongArrayList(feeds.size());
     feeds.values().forEach(feed -> settled.add(feed.settled().readMillis()));
     return Draws.highestBut(count - 1, settled, PeerFeed.Progress.NONE.readMillis());
+  }
+
+  /**
+   * Whether a seat from before a recent growth has held a state since that uptime that this node
+   * lacks, and too few such seats are level with it to show that one to be a liar. Those that have
+   * joined since may all lack what was decided before.
+   */
+  public boolean mayLackWhatOlderSeatsHold(Reporter own, long sinceMillis, long nowMillis) {
+    Roster roster = scales.seats().roster();
+    IntPredicate isOlder =
+        seat -> {
+          Reporter row = roster.rows().get(seat);
+          return row.isFounder() || times.hasExpired(row.countsFromMillis(), nowMillis);
+        };
+    IntPredicate isLevel = seat -> feeds.get(seat).settled().readMillis() >= sinceMillis;
+    return members
+            .seats()
+            .intStream()
+            .filter(isOlder)
+            .anyMatch(seat -> hasRead(seat, sinceMillis) && !isLevel.test(seat))
+        && !InformedQuorum.isReached(
+            roster, members, own, isLevel, isLevel.and(isOlder).and(this::isInformed));
   }
 
   /** The uptime up to which it holds all that an honest member held, current or not. */

@@ -83,6 +83,7 @@ final class Assurance {
   private boolean hasCompared(long sinceMillis) {
     return lane.assuredMillis() >= sinceMillis
         || (lane.settledWithMillis(wideMembers()) >= sinceMillis
+            && !lane.mayLackWhatOlderSeatsHold(self.reporter(), sinceMillis, self.nowMillis())
             && catchUp.advance(members, wideMembers));
   }
 

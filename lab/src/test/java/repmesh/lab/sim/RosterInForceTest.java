@@ -253,7 +253,8 @@ class RosterInForceTest {
     added.forEach(Machine::start);
     pass(world, PROMISED_MILLIS);
 
-    assertThat(added).allMatch(RunningMesh::isFresh);
+    assertThat(added.stream().filter(RunningMesh::isFresh)).hasSize(taking);
+    assertThat(added).allMatch(Machine::keepsUp);
     assertThat(blocking(added, ATTACKER)).isEqualTo(taking);
   }
 
