@@ -18,9 +18,24 @@ at 3,000 seats they would have spoken for accusers that none of them holds. It n
 6,000 beside the 630 clears (model). A node keeps two bits a seat for each. Such a prefix is not quiet for up to 10 minutes. Holders read the logs that do not answer.
 The format of `news` and `LastPage` grew (`repmesh/14`). Older pages are still valid.
 
-**What is left.**
+## Witnesses answered for pages that they lacked
 
-- The answer for held logs is wrong if most of a log's answering witnesses lie or lack the page (`SilentReportersTest.norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince`, marked). It matters only for accusers that are dead or do not answer.
+**How it showed.** The accusers were dead, only a paused keeper held their last pages, and liars lifted the block.
+
+**Fix.** A witness hears every header, so it knows when it lacks a page with untold entries. Its answer names such logs, and it answers again once it has fetched and read them.
+A log that most of its answering witnesses lack counts as a certain accuser, in place of what it has told. That is overlooked once no more seats than can be liars have failed to answer,
+or liars could stop lifts by sealing pages that nobody gets. An honest page is then missed only if all its holders, the private keepers too, are among those seats or lie.
+A node that is stale only because it waits goes on with repair, since it may be waiting for that.
+
+**Tests.** In `SilentReportersTest`: `norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince`, `aLiftWaitsForPagesThatTheWitnessesLackAndComesIfTheyHoldNoAccusation`, and the guard `pagesThatLiarsHideHoldUpNoLiftByThemselves`.
+
+**Cost.** An answer can list logs (`repmesh/15`). Older pages are still valid. While liars and absent seats together are over 20%, liars who hide pages can hold up a lift that they could have outdone by accusing,
+and **every node says `stale` for that long**, up to a life. No node can tell them from dead accusers whose holders are away, and promise 3 comes first.
+
+## What is left
+
+- The answer for held logs is wrong if most of a log's answering witnesses lie (`ContestsTest.witnessesThatLieDoNotOutvoteOneThatLacksThePages`, marked). It takes captures that are aimed at the logs of dead accusers.
+  To let a minority of witnesses object would let liars object for every dead log, and so stop all lifts whenever they and the dead are 20%. Only more witnesses, or secret ones, would help. That was not tried.
 - [Five more ways](review-held-back.md) were found by attacking this fix.
 - It shows that the accusations are in the news, not that this node has them. For that there are still only the waits, as in a small mesh.
 - A lift that the sample attests needs no answers if this node lacks its clears, or holds the block alone, since none would come. An honest node has then made it.

@@ -2,12 +2,15 @@ package repmesh.core.decision;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
+import java.util.stream.Stream;
 import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Prefix;
@@ -30,6 +33,9 @@ public final class AnswerTable {
     /** Those that came before the evidence, or have none. The seat's quota bounds them. */
     final Int2ObjectMap<LongSet> bySeat = new Int2ObjectOpenHashMap<>();
 
+    /** By seat, the logs that each of its answers has left out. Its quota bounds them too. */
+    final Long2ObjectMap<Int2ObjectMap<IntList>> lacked = new Long2ObjectOpenHashMap<>();
+
     /** How many seats have answered for the logs that they hold. */
     final Long2IntOpenHashMap holders = new Long2IntOpenHashMap();
   }
@@ -46,9 +52,18 @@ public final class AnswerTable {
   void add(int seat, ContestAnswer answer, long stampMillis, boolean isWarm) {
     long number = termOf(answer.prefix(), stampMillis);
     if (has(number, seat, answer)) {
+      IntList before = lackedIn(number, seat, answer);
+      if (!before.isEmpty()) {
+        before.removeIf((int log) -> !answer.lacked().contains(log));
+      }
       return;
     }
     Term term = terms.computeIfAbsent(number, _ -> new Term());
+    if (!answer.lacked().isEmpty()) {
+      term.lacked
+          .computeIfAbsent(keyOf(answer), _ -> new Int2ObjectOpenHashMap<>(2))
+          .put(seat, new IntArrayList(answer.lacked()));
+    }
     if (answer.scope() == Scope.HELD_LOGS) {
       term.holders.addTo(keyOf(answer), 1);
     }
@@ -68,6 +83,24 @@ public final class AnswerTable {
   /** Whether it has given the answer in the present term. */
   public boolean isRenewed(int seat, ContestAnswer answer, long nowMillis) {
     return has(termOf(answer.prefix(), nowMillis), seat, answer);
+  }
+
+  /** Whether the seat's answers that hold, if any, all leave that log out. */
+  public boolean leavesOut(int seat, ContestAnswer answer, int log, long nowMillis) {
+    long present = termOf(answer.prefix(), nowMillis);
+    for (long number = present - 1; number <= present; number++) {
+      if (has(number, seat, answer) && !lackedIn(number, seat, answer).contains(log)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether any seat has left a log out, in the terms that hold. */
+  public boolean isAnyLeftOut(ContestAnswer answer, long nowMillis) {
+    long present = termOf(answer.prefix(), nowMillis);
+    return Stream.of(terms.get(present - 1), terms.get(present))
+        .anyMatch(term -> term != null && term.lacked.containsKey(keyOf(answer)));
   }
 
   /** The most seats that have answered for their held logs in one of the terms that hold. */
@@ -118,6 +151,12 @@ public final class AnswerTable {
     BitSet seats = term.ofWarmPrefixes.get(key);
     return (seats != null && seats.get(seat))
         || term.bySeat.getOrDefault(seat, LongSet.of()).contains(key);
+  }
+
+  private IntList lackedIn(long number, int seat, ContestAnswer answer) {
+    Term term = terms.get(number);
+    Int2ObjectMap<IntList> bySeat = term == null ? null : term.lacked.get(keyOf(answer));
+    return bySeat == null ? IntList.of() : bySeat.getOrDefault(seat, IntList.of());
   }
 
   private long termOf(Prefix prefix, long millis) {

@@ -6,9 +6,9 @@ import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.ContestAnswer;
@@ -129,7 +129,7 @@ final class OwnTally {
       return dueMillis;
     }
     BitSet own = seatsThatAnswered(prefix, Scope.OWN_LOG, nowMillis);
-    if (areSpokenFor(own, seatsThatAnswered(prefix, Scope.HELD_LOGS, nowMillis), harmless)) {
+    if (areSpokenFor(prefix, own, clearMillis, evidence, nowMillis)) {
       return dueMillis;
     }
     return answeredMillis.length - own.cardinality() <= harmless
@@ -211,26 +211,49 @@ final class OwnTally {
   }
 
   /**
-   * Whether all but so many of the logs that have not answered have been told for. It takes as many
-   * holders as a round of telling does. But those who answer first are those who hold no such log,
-   * so it also takes most of the witnesses of each that have answered at all.
+   * Whether the logs that have neither answered nor been told for cannot outdo the clears. It takes
+   * as many holders as a round of telling does. But those who answer first are those who hold no
+   * such log, so it also takes most of the witnesses of each that have answered at all.
+   *
+   * <p>A witness does not speak for a log of which it lacks pages. Liars can seal pages that nobody
+   * gets, so that is overlooked once those who have not answered could all be liars.
    */
-  private boolean areSpokenFor(BitSet own, BitSet holders, long harmless) {
-    if (holders.cardinality() <= 2 * scales.seats().liarsAtMost()) {
+  private boolean areSpokenFor(
+      Prefix prefix, BitSet own, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    BitSet holders = seatsThatAnswered(prefix, Scope.HELD_LOGS, nowMillis);
+    int liars = scales.seats().liarsAtMost();
+    if (holders.cardinality() <= 2 * liars) {
       return false;
     }
-    return IntStream.range(0, scales.seats().limit())
-            .filter(log -> counts(log) && !own.get(log))
-            .filter(log -> !areMostThrough(witnessesOf.apply(log), own, holders))
-            .limit(harmless + 1)
-            .count()
-        <= harmless;
-  }
-
-  private static boolean areMostThrough(IntList witnesses, BitSet own, BitSet holders) {
-    long through = witnesses.intStream().filter(holders::get).count();
-    long atWork = witnesses.intStream().filter(seat -> own.get(seat) && !holders.get(seat)).count();
-    return atWork == 0 || through > atWork;
+    var answer = new ContestAnswer(prefix, Scope.HELD_LOGS);
+    boolean mindsLacked =
+        answeredMillis.length - holders.cardinality() > liars
+            && answers.isAnyLeftOut(answer, nowMillis);
+    int[] weights = Arrays.copyOf(scales.current().bySeat(), scales.seats().limit());
+    long assumed = scales.current().granted();
+    for (int log = 0; log < scales.seats().limit(); log++) {
+      if (!counts(log) || own.get(log)) {
+        continue;
+      }
+      int through = 0;
+      int atWork = 0;
+      for (int seat : witnessesOf.apply(log)) {
+        if (holders.get(seat)
+            && !(mindsLacked && answers.leavesOut(seat, answer, log, nowMillis))) {
+          through++;
+        } else if (holders.get(seat) || own.get(seat)) {
+          atWork++;
+        }
+      }
+      if (atWork > 0 && through <= Math.min(atWork, liars)) {
+        // In place of what it has told, or liars would count twice.
+        assumed += (long) Weights.FULL * Entry.CERTAIN;
+        weights[log] = 0;
+      }
+    }
+    return assumed == scales.current().granted()
+        || evidence.since(ATTACK, new Scale(weights, assumed), clearMillis)
+            < scales.seats().floor();
   }
 
   private BitSet seatsThatAnswered(Prefix prefix, Scope scope, long nowMillis) {

@@ -73,7 +73,10 @@ public record News(
 
   /** What it counts as against its author's allowance. */
   public int size() {
-    int size = items.size() + notices.size() + answers.size();
+    int size = items.size() + notices.size();
+    for (ContestAnswer answer : answers) {
+      size += answer.size();
+    }
     for (Excerpt excerpt : excerpts) {
       size += excerpt.size();
     }

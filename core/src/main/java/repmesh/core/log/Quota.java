@@ -25,7 +25,10 @@ public record Quota(double unitMillis, long burstMillis) {
 
   /** The state after a page with this news. */
   public long usedUntil(Header before, long stampMillis, News news) {
-    int units = MOST_UNITS * news.answers().size();
+    int units = 0;
+    for (ContestAnswer answer : news.answers()) {
+      units += MOST_UNITS * answer.size();
+    }
     for (News.Item item : news.items()) {
       units += item.prefix().v6() ? MOST_UNITS : 1;
     }

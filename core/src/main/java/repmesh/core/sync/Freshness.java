@@ -155,6 +155,15 @@ public final class Freshness {
     return self.uptimeMillis() - currentMillis <= FRESH_LAG_MILLIS;
   }
 
+  /**
+   * Whether it is level with the news, and waits for a lift. That may be for pages that it lacks.
+   */
+  public boolean waitsOnlyForALift() {
+    return self.isSureOfTheTime()
+        && self.uptimeMillis() - evidence.talliedMillis() < MOST_LAG_MILLIS
+        && owesALift();
+  }
+
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
   public boolean hasWholeEvidence() {
     lapse();

@@ -27,8 +27,10 @@ import repmesh.core.telling.Teller;
  * held logs  each has answered or has been told for, and no newer quorum outdoes the clears here
  * </pre>
  *
- * <p>A held log that does not answer is silent, whatever else it writes. An answer is owed until
- * this node has heard it in its own log, so neither a withdrawn draft nor a restart loses it.
+ * <p>A held log that does not answer is silent, whatever else it writes. A witness that lacks some
+ * of such a log's pages says so, and answers again once it has told for those too. An answer is
+ * owed until this node has heard it in its own log, so neither a withdrawn draft nor a restart
+ * loses it.
  */
 final class Contests {
   private static final long NOT_YET = Long.MAX_VALUE;
@@ -41,11 +43,17 @@ final class Contests {
     /** The held logs that have not answered. */
     @Nullable IntList unanswered;
 
+    /** They are to be read after this: the contest began, or pages that were lacked came. */
+    long readFromMillis;
+
     /** When all that they owe had been found, and queued. */
     long queuedMillis = NOT_YET;
 
     /** Those whose accusations of the prefix have been put before all else that they owe. */
     final IntSet putFirst = new IntArraySet();
+
+    /** Those of which this witness lacked pages at that time. */
+    final IntList lacked = new IntArrayList();
 
     boolean areHeldLogsTold;
     boolean owesForOwnLog;
@@ -55,6 +63,7 @@ final class Contests {
       this.forOwnLog = new ContestAnswer(prefix, Scope.OWN_LOG);
       this.forHeldLogs = new ContestAnswer(prefix, Scope.HELD_LOGS);
       this.sinceMillis = sinceMillis;
+      this.readFromMillis = sinceMillis;
     }
 
     Prefix prefix() {
@@ -111,12 +120,16 @@ final class Contests {
   /** At most so many, for the page whose own news have just been chosen. */
   List<ContestAnswer> take(int room) {
     var taken = new ArrayList<ContestAnswer>();
+    int left = room;
     for (Contest contest : hasAnswers ? open.values() : List.<Contest>of()) {
-      if (taken.size() < room && contest.owesForOwnLog && teller.tellsAllOf(contest.prefix())) {
+      if (left > 0 && contest.owesForOwnLog && teller.tellsAllOf(contest.prefix())) {
         taken.add(contest.forOwnLog);
+        left--;
       }
-      if (taken.size() < room && mayAnswerForHeldLogs(contest)) {
-        taken.add(contest.forHeldLogs);
+      if (left > contest.lacked.size() && mayAnswerForHeldLogs(contest)) {
+        taken.add(
+            new ContestAnswer(contest.prefix(), Scope.HELD_LOGS, List.copyOf(contest.lacked)));
+        left -= taken.getLast().size();
       }
     }
     hasAnswers = false;
@@ -127,7 +140,7 @@ final class Contests {
   List<Prefix> unwritten(int most) {
     List<Prefix> some =
         open.values().stream()
-            .filter(this::mayAnswerForHeldLogs)
+            .filter(contest -> mayAnswerForHeldLogs(contest) && contest.lacked.isEmpty())
             .limit(most)
             .map(Contest::prefix)
             .toList();
@@ -138,6 +151,7 @@ final class Contests {
   private boolean mayAnswerForHeldLogs(Contest contest) {
     return contest.owesForHeldLogs
         && contest.areHeldLogsTold
+        && contest.lacked.size() <= ContestAnswer.MOST_LACKED
         && !decisions.outdoesItsClears(contest.prefix());
   }
 
@@ -152,7 +166,8 @@ final class Contests {
     }
     contest.owesForOwnLog = owes(contest.forOwnLog, lasts);
     contest.owesForHeldLogs = owes(contest.forHeldLogs, lasts);
-    if (!lasts && !contest.owesForOwnLog && !contest.owesForHeldLogs) {
+    contest.owesForHeldLogs |= mayNowSpeakForMore(contest);
+    if (!lasts && !contest.owesForOwnLog && !contest.owesForHeldLogs && contest.lacked.isEmpty()) {
       return false;
     }
     hasAnswers |= contest.owesForOwnLog && teller.wantAllOf(prefix, self.uptimeMillis());
@@ -173,9 +188,18 @@ final class Contests {
     if (unanswered == null || !contest.owesForHeldLogs) {
       return;
     }
+    if (contest.lacked.intStream().anyMatch(log -> !proxy.lacksEntries(log))) {
+      contest.lacked.removeIf((int log) -> !proxy.lacksEntries(log));
+      contest.readFromMillis = self.nowMillis();
+      contest.queuedMillis = NOT_YET;
+      contest.areHeldLogsTold = false;
+      contest.putFirst.clear();
+    }
     if (contest.queuedMillis == NOT_YET
-        && unanswered.intStream().allMatch(log -> proxy.hasQueued(log, contest.sinceMillis))) {
+        && unanswered.intStream().allMatch(log -> proxy.hasQueued(log, contest.readFromMillis))) {
       contest.queuedMillis = self.nowMillis();
+      contest.lacked.clear();
+      unanswered.intStream().filter(proxy::lacksEntries).forEach(contest.lacked::add);
     }
     if (contest.queuedMillis != NOT_YET && !contest.areHeldLogsTold) {
       contest.areHeldLogsTold =
@@ -206,6 +230,19 @@ final class Contests {
       }
     }
     return found;
+  }
+
+  /** Whether its answers so far leave out a log that is still unanswered, and is now whole here. */
+  private boolean mayNowSpeakForMore(Contest contest) {
+    IntList unanswered = contest.unanswered;
+    long now = self.nowMillis();
+    return unanswered != null
+        && decisions.answers().isAnyLeftOut(contest.forHeldLogs, now)
+        && unanswered
+            .intStream()
+            .anyMatch(log ->
+                decisions.answers().leavesOut(self.number(), contest.forHeldLogs, log, now)
+                    && !proxy.lacksEntries(log));
   }
 
   private boolean owes(ContestAnswer answer, boolean lasts) {

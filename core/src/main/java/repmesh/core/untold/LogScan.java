@@ -38,6 +38,8 @@ final class LogScan {
   /** Of each kind. */
   private static final int CHIEF_ACCUSATIONS = 3;
 
+  private static final int MOST_GAPS = 64;
+
   private static final Comparator<Key> ORDER =
       Comparator.comparingLong(Key::page)
           .thenComparingInt(Key::part)
@@ -52,6 +54,11 @@ final class LogScan {
   private final Salt salt;
   private final AccusationIndex index = new AccusationIndex();
   private final ArrayDeque<Unread> unread = new ArrayDeque<>();
+  private final List<Gap> gaps = new ArrayList<>();
+
+  /** The stamp of the newest gap that found no room, or 0. */
+  private long unlistedGapMillis;
+
   private long highest;
   private long readEntries;
   private long readUntilMillis;
@@ -72,6 +79,9 @@ final class LogScan {
     }
   }
 
+  /** Pages with entries are missing between two others. The last of them has that stamp. */
+  private record Gap(long below, long above, long stampMillis) {}
+
   /** What tells one {@link Owed} from another while they are gathered. */
   private record Key(long page, int part, long dueMillis, boolean urgent, boolean wanted) {}
 
@@ -83,8 +93,11 @@ final class LogScan {
     this.salt = salt;
   }
 
-  /** The vault has the log up to that page. */
+  /** The vault has the log up to that page. Also takes in what has since come into its gaps. */
   void extendTo(long number) {
+    gaps.removeIf(gap ->
+        vault.ceiling(log, gap.below + 1) < gap.above
+            && unread.add(new Unread(gap.below, gap.above, true)));
     if (number > highest) {
       unread.addFirst(new Unread(highest, number, true));
       highest = number;
@@ -105,6 +118,13 @@ final class LogScan {
     }
   }
 
+  /** Whether entries up to that page are missing, or were when it last looked. */
+  boolean lacksEntries(long upToNumber) {
+    return (upToNumber > highest && vault.firstMissing(log, highest + 1) <= upToNumber)
+        || !gaps.isEmpty()
+        || unlistedGapMillis > 0;
+  }
+
   boolean hasUnread() {
     return !unread.isEmpty();
   }
@@ -123,6 +143,9 @@ final class LogScan {
         read(page, range, nowMillis, found);
       }
       range.next = heldBelow(range.next);
+      if (range.isNew && page != null && page.header().previousStampMillis() >= horizonMillis) {
+        noteGap(Math.max(range.next, range.floor), page.header());
+      }
       if (range.next <= range.floor
           || (page != null && page.header().previousStampMillis() < horizonMillis)) {
         unread.removeFirst();
@@ -165,7 +188,24 @@ final class LogScan {
   /** Tells whether anything is left. */
   boolean forgetBefore(long horizonMillis) {
     index.forgetBefore(horizonMillis);
-    return hasUnread() || !index.isEmpty();
+    gaps.removeIf(gap -> gap.stampMillis < horizonMillis);
+    unlistedGapMillis = unlistedGapMillis < horizonMillis ? 0 : unlistedGapMillis;
+    return hasUnread() || !index.isEmpty() || lacksEntries(0);
+  }
+
+  private void noteGap(long below, Header above) {
+    if (below + 1 == above.number()) {
+      return;
+    }
+    Page before = below == 0 ? null : vault.get(log, below);
+    if (above.firstSeq() == (before == null ? 1 : before.header().nextSeq())) {
+      return;
+    }
+    if (gaps.size() < MOST_GAPS) {
+      gaps.add(new Gap(below, above.number(), above.previousStampMillis()));
+    } else {
+      unlistedGapMillis = Math.max(unlistedGapMillis, above.previousStampMillis());
+    }
   }
 
   private void read(Page page, Unread range, long nowMillis, Map<Key, BitSet> found) {

@@ -9,7 +9,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import repmesh.core.host.Every;
 import repmesh.core.host.Queueing;
 import repmesh.core.host.Self;
@@ -19,7 +18,6 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
-import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
 import repmesh.core.table.Salt;
@@ -46,6 +44,7 @@ final class ProxyTeller {
   private final long memoryMillis;
   private final Salt salt;
   private final SilentLogs silent;
+  private final WitnessTable witnesses;
   private final Int2ObjectLinkedOpenHashMap<HeldLog> held = new Int2ObjectLinkedOpenHashMap<>();
   private final ArrayDeque<Prefix> wanted = new ArrayDeque<>();
   private final Every survey = new Every(SURVEY_MILLIS);
@@ -78,6 +77,7 @@ final class ProxyTeller {
   ProxyTeller(Self self, Vault vault, Needs needs, IntPredicate counts, long memoryMillis) {
     this.counts = counts;
     this.silent = new SilentLogs(self::isLinked);
+    this.witnesses = new WitnessTable(self);
     this.self = self;
     this.vault = vault;
     this.needs = needs;
@@ -159,12 +159,23 @@ final class ProxyTeller {
             .noneMatch(log -> log.queue.owesFrom(queuedMillis, allowance(), now));
   }
 
-  /** The other seats of which this node may hold a page that still matters. */
+  /** The other seats of which this node may hold a page that still matters, or should. */
   IntList heldLogs() {
     return IntArrayList.toList(
         self.roster().seats().stream()
             .mapToInt(Reporter::number)
-            .filter(log -> log != self.number() && counts.test(log) && holdsARecentPage(log)));
+            .filter(log -> log != self.number() && counts.test(log))
+            .filter(log -> holdsARecentPage(log) || lacksEntries(log)));
+  }
+
+  /** Whether it witnesses the log, and lacks pages that may hold something untold. */
+  boolean lacksEntries(int log) {
+    long number = silent.lastUntoldPage(log, horizonMillis());
+    if (number == 0 || !counts.test(log) || !witnesses.isWitnessedHere(log)) {
+      return false;
+    }
+    HeldLog silentLog = held.get(log);
+    return silentLog == null ? !vault.has(log, number) : silentLog.scan.lacksEntries(number);
   }
 
   /** These held logs are silent from those times on, whatever they write. */
@@ -236,9 +247,7 @@ final class ProxyTeller {
   }
 
   IntList witnessesOf(int log) {
-    Cells cells = self.directory().witnessGroups();
-    return IntArrayList.toList(
-        IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, log)));
+    return witnesses.witnessesOf(log);
   }
 
   Salt salt() {
@@ -257,6 +266,7 @@ final class ProxyTeller {
             !self.directory().get(log.getIntKey()).isSeated()
                 || !counts.test(log.getIntKey())
                 || (!log.getValue().scan.forgetBefore(horizonMillis())
+                    && silent.lastUntoldPage(log.getIntKey(), horizonMillis()) == 0
                     && log.getValue().queue.isEmpty()
                     && log.getValue().contested.isEmpty()));
     for (Reporter seat : self.roster().seats()) {

@@ -22,6 +22,10 @@ final class SilentLogs {
   /** By log, the stamp of the last page that left nothing of its cell's bound to others. */
   private final Int2LongMap checkedMillis = new Int2LongOpenHashMap();
 
+  // By log, the number and the stamp of the last page whose news left out some of its entries.
+  private final Int2LongMap untoldPage = new Int2LongOpenHashMap();
+  private final Int2LongMap untoldMillis = new Int2LongOpenHashMap();
+
   /** By held log, since when it has left a contest unanswered. */
   private Int2LongMap unansweredMillis = Int2LongMaps.EMPTY_MAP;
 
@@ -36,12 +40,21 @@ final class SilentLogs {
   }
 
   void heard(Header page, News news) {
+    if (page.entryCount() > 0 && page.entryCount() > toldAtOnce(news)) {
+      untoldPage.mergeLong(page.reporter(), page.number(), Math::max);
+      untoldMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
+    }
     if (news.owes() == News.Owes.NOTHING) {
       spokeMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
     if (news.owes() != News.Owes.ANYTHING) {
       checkedMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
+  }
+
+  /** The number of the log's last page that left entries untold, or 0 if it is older than that. */
+  long lastUntoldPage(int log, long horizonMillis) {
+    return untoldMillis.get(log) >= horizonMillis ? untoldPage.get(log) : 0;
   }
 
   /**
@@ -139,6 +152,14 @@ final class SilentLogs {
 
   private long patienceMillisWith(int log) {
     return patienceMillis + (linkedGraceMillis > 0 && isLinked.test(log) ? linkedGraceMillis : 0);
+  }
+
+  private static int toldAtOnce(News news) {
+    int told = 0;
+    for (News.Item item : news.items()) {
+      told += item.ageMillis() == 0 ? 1 : 0;
+    }
+    return told;
   }
 
   private static long draw(int seat, long part) {

@@ -266,9 +266,8 @@ class SilentReportersTest {
     assertThat(live).allMatch(SilentReportersTest::blocks);
   }
 
-  /** The witnesses answer for logs whose last page they lack. */
+  /** The witnesses have heard of those pages, and must not answer for them. */
   @Test
-  @KnownBug("T1")
   void norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince() {
     accuse(live);
     assertAllBlockInTime();
@@ -284,6 +283,50 @@ class SilentReportersTest {
     runFor(8_000);
 
     assertThat(live.subList(0, 6)).allMatch(SilentReportersTest::blocks);
+  }
+
+  /** No more logs are in doubt than can be liars'. The witnesses have the pages after the gap. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLiftWaitsForPagesThatTheWitnessesLackAndComesIfTheyHoldNoAccusation(boolean accuses) {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(5_000);
+    post(live.subList(0, 2), CLEAR);
+    runFor(2_000);
+    Machine keeper = live.getLast();
+    List<Entry> entries = List.of(accuses ? ACCUSATION : accusation(Prefix.v4(11 << 24, 32), 1));
+    ghosts(2).forEach(ghost -> log(ghost, entries, News.NONE, List.of(keeper)));
+    keeper.pause();
+    ghosts(2).forEach(ghost -> log(ghost, List.of(), News.NONE, live.subList(0, 15)));
+    accuse(live.subList(6, 10));
+    runFor(5_000);
+
+    post(live.subList(2, 6), CLEAR);
+    world.timeline().runUntil(() -> !blocks(live.getFirst()), 15_000);
+    assertThat(live.subList(0, 15)).allMatch(it -> blocks(it) && !it.saysFresh());
+
+    keeper.resume();
+    runFor(25_000);
+    assertThat(live).allMatch(it -> it.saysFresh() && blocks(it) == accuses);
+  }
+
+  /** Four liars accuse, and seal a page each that nobody gets. That makes them no more. */
+  @Test
+  void pagesThatLiarsHideHoldUpNoLiftByThemselves() {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(5_000);
+    post(live.subList(0, 2), CLEAR);
+    runFor(2_000);
+    var told = new News(List.of(News.Item.of(ACCUSATION)), List.of());
+    ghosts(4).forEach(liar -> log(liar, amongOthers(ACCUSATION), told, List.of()));
+    runFor(5_000);
+
+    post(live.subList(2, 6), CLEAR);
+    runFor(10_000);
+
+    assertThat(live).noneMatch(SilentReportersTest::blocks);
   }
 
   /** Their last page is from after the clears, and still has no answer. */
