@@ -10,5 +10,17 @@
 
 **Cost.** Above 300 seats, nodes agree on clears at the edge of the threshold up to 3 s later, also where nothing is blocked.
 
-**What is left. Open.** That one node does not block until the quiet accusations are told, and does not count the wait as lag (`andItBlocksUntilThenOrKnowsThatItIsBehind`, marked).
-To make it block first would bring back, at every node that returns, each block that was made and lifted while it was away.
+## That node said `fresh` without the block
+
+**Cause.** Clears that find no block lead at once, with no answer. The node then lacked the block until the quiet accusations were told, and did not count that as a wait.
+
+**Fix.** A node remembers that clears came to lead unanswered. Once it has the evidence of a block too, it counts the time until the answers as lag, as a node that holds the block does
+(`OwnTally.reviewUnanswered`). Every node then reviews the prefix, so that the answers are given. A node that returns has the lift from its sample before it tallies, and waits for nothing.
+
+**Tests.** `ContestsTest.andItBlocksUntilThenOrKnowsThatItIsBehind` and `ifTheBlockComesMuchLaterItKnowsThatItIsBehindUntilTheAnswers`.
+
+**Cost.** Such a node is stale if the answers take over 8 s.
+
+**Tried, and undone.** To let clears that come first wait 3 s, so that the node blocks. Every node then blocked for seconds on quorums that were complete only after newer clears (scaled seeds 63 and 83).
+
+**By reading.** Until the answers, that node still shows its peers a row in which the clears lead. A peer that has those clears waits for the answers all the same.

@@ -564,6 +564,7 @@ public final class DecisionEngine implements Evidence, Demand {
         warm.held.blocks()
             ? scales.rise() + ownTally.renewalShortfall(warm.held, verdicts)
             : Long.MAX_VALUE;
+    dueMillis = Math.min(dueMillis, ownTally.reviewUnanswered(warm, verdicts, nowMillis));
     return Math.min(
         Math.min(dueMillis, reviewContest(warm, nowMillis)),
         Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));

@@ -91,6 +91,8 @@ final class OwnTally {
     warm.overtakenMillis = wouldLift ? Math.min(warm.overtakenMillis, nowMillis) : NOT_DUE;
     warm.overtakingMillis = clearMillis;
     boolean waits = wouldLift && nowMillis < liftMillis(warm, evidence, nowMillis);
+    warm.leadsUnanswered |=
+        held.isEmpty() && accusersMayBeQuiet() && CLEAR.wins(clearMillis, attackMillis);
     warm.waitingClearMillis = waits ? clearMillis : NEVER;
     return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
   }
@@ -108,6 +110,28 @@ final class OwnTally {
         answeredMillis(
             warm.prefix, warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
         Math.min(warm.overtakenMillis, warm.liftOwedMillis) + contestMillis);
+  }
+
+  /**
+   * Clears that led here first may have been topped up against a block that others hold, and that
+   * its quiet accusers are about to renew. Returns when to look again, for as long as that may be.
+   */
+  long reviewUnanswered(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
+    Quorums held = warm.held;
+    warm.mayLackABlock = false;
+    warm.leadsUnanswered &= !held.blocks();
+    if (!warm.leadsUnanswered
+        || !held.leads(CLEAR)
+        || evidence.since(ATTACK, scales.heads(), 0) < scales.leastBound()
+        || evidence.since(CLEAR, scales.heads(), 0) < scales.leastBound()) {
+      return NOT_DUE;
+    }
+    warm.doubtedMillis = Math.min(warm.doubtedMillis, nowMillis);
+    long dueMillis =
+        answeredMillis(warm.prefix, warm.doubtedMillis, held.clearMillis(), evidence, nowMillis);
+    warm.mayLackABlock = nowMillis < dueMillis;
+    warm.leadsUnanswered = warm.mayLackABlock;
+    return warm.mayLackABlock ? dueMillis : NOT_DUE;
   }
 
   boolean accusersMayBeQuiet() {

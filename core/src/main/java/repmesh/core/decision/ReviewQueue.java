@@ -110,6 +110,10 @@ final class ReviewQueue {
     if (isNew && (warm.held.leads(stance) || warm.held.blocks())) {
       timers.hasten(warm, nowMillis);
     }
+    if (stance == ATTACK && bound - confidence < scales.leastBound() && warm.held.leads(CLEAR)) {
+      // It may be blocked elsewhere, so the clears want an answer.
+      reviewSoon(warm, nowMillis);
+    }
     if (!warm.held.leads(stance)) {
       // The verdicts that brought the bound this far were not taken off the shortfall.
       boolean wasCold = isNew || bound - confidence < scales.leastBound();
@@ -197,6 +201,13 @@ final class ReviewQueue {
     WarmPrefix warm = warmPrefixes.get(after.prefix());
     if (warm != null) {
       warm.held = after;
+      // The peers that it has these clears from knew of no block either.
+      warm.leadsUnanswered |=
+          before.isEmpty()
+              && scales.isCurrent()
+              && after.leads(CLEAR)
+              && after.attackMillis() == NEVER
+              && times.rules().profile().holdsBack(scales.seats().count());
       if (!after.hasTheLeaderOf(before)) {
         warm.overtakenMillis = NOT_DUE;
         warm.liftAttestedMillis = NOT_DUE;
@@ -300,8 +311,9 @@ final class ReviewQueue {
     long dueMillis = reviewer.review(warm, verdicts, nowMillis);
     boolean waits =
         scales.isCurrent()
-            && warm.held.blocks()
-            && (warm.waitingClearMillis != NEVER || warm.liftAttestedMillis != NOT_DUE);
+            && (warm.held.blocks()
+                ? warm.waitingClearMillis != NEVER || warm.liftAttestedMillis != NOT_DUE
+                : warm.mayLackABlock);
     warm.liftOwedMillis = waits ? Math.min(warm.liftOwedMillis, owedFromMillis) : NOT_DUE;
     if (waits) {
       waitingLifts.put(warm.prefix, warm);

@@ -40,6 +40,15 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** Since when they have overtaken it at the threshold, by this node's own weights. */
   long overtakenMillis = NOT_DUE;
 
+  /** Whether they came to lead here with no block to lift, and so with no answer. */
+  boolean leadsUnanswered;
+
+  /** Whether that has since turned out to matter, and the answers are awaited. */
+  boolean mayLackABlock;
+
+  /** When it first did. */
+  long doubtedMillis = NOT_DUE;
+
   /** The time of their quorum. */
   long overtakingMillis = NEVER;
 
