@@ -11,7 +11,14 @@ spoken for since could block it (`AwaitedAccusers`). A seat counts as spoken for
 
 **Cost.** In a slow mesh, one seat that stops makes every node stale for some seconds if a prefix lacks just one seat. Liars can arrange both. In a mesh at ease it only raises `lag_ms`.
 
-**What is left.**
+## The block was late
 
-- **The block is as late as it was.** The patience is what keeps a [late mesh](late-mesh.md) from drowning in excerpts, and shortening it has not been tried at that size.
-- Freshness does not wait for the third wave, nor for the last seconds of dead seats on a prefix that looks cold ([H6](bug-h6-fresh-without-the-last-seconds.md), with a marked test for each of these two points).
+**Fix.** The stretched waits keep a [late mesh](late-mesh.md) from drowning in excerpts. A budget does that as well. So each holder has a few **early turns**, in which it goes as soon as it would in a mesh at ease:
+8 at once, and 20 a second for the whole mesh. Beyond those it waits as before. A node that is short of CPU takes none.
+
+**Test.** `SilentReportersTest.alsoInTimeInASlowMesh`.
+
+**Cost.** A slow mesh carries up to 20 more excerpts a second, after a burst of 8 for each seat, and its holders begin to read a slow log sooner. This has not been measured on a late mesh of hundreds.
+
+**What is left. Open.** What the early turns do not cover is as late as it was (`alsoIfTheirLastSecondsAreMoreThanAHolderMayPassOnEarly`, marked). Nodes [say `stale`](bug-h6-fresh-without-the-last-seconds.md) meanwhile.
+In a slow mesh, liars can use the early turns up with logs of their own.

@@ -171,7 +171,7 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 ## Not mended
 
 - **330 real nodes with half a core each break promise 2** when some machines are slow and a site fails: late blocks and lifts, and returning nodes that say `fresh` too soon ([the run](late-mesh.md#measured)).
-- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late,** after 10.5 to 14 s, at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
+- **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late if they have left many,** at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
 - **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile. Seed 1119 [was not reproduced](bug-l8-late-after-a-stall-or-a-start.md), and a directed test takes 8 to 9 s.
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
 - **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([more](bug-lane-flood.md)).

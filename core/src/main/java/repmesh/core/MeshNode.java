@@ -207,7 +207,7 @@ public final class MeshNode implements Inbox {
             fetcher,
             witness,
             gossip.logs()::head,
-            () -> freshness.keepsUp() || freshness.waitsOnlyForALift(),
+            () -> freshness.keepsUp() || freshness.onlyWaits(),
             freshness::hasWholeEvidence);
     author.onKept(repair::given);
     this.inquiries =

@@ -11,11 +11,14 @@ import repmesh.core.table.SaltedMap;
 /**
  * The prefixes that have just turned warm, until every seat has told what it held back of them or
  * has been spoken for. One of them may be owed a block for as long as the other seats could make
- * it.
+ * it. So may a prefix that looks cold, until the last seconds of silent seats have been told.
  */
 final class AwaitedAccusers {
   /** A mesh that has not told for its silent logs by then is stale for that reason. */
   private static final long LONGEST_WAIT_MILLIS = 30_000;
+
+  /** Of the room that a lag leaves for late logs, what a time that is known does not need. */
+  private static final long KNOWN_MILLIS = 1_500;
 
   private record Warmed(long atMillis, long owedMillis) {}
 
@@ -23,6 +26,7 @@ final class AwaitedAccusers {
   private final SaltedMap<Prefix, Warmed> warmed;
 
   private long owedMillis = NOT_DUE;
+  private long uncheckedMillis = NOT_DUE;
 
   AwaitedAccusers(Salt salt) {
     this.warmed = new SaltedMap<>(salt);
@@ -50,8 +54,12 @@ final class AwaitedAccusers {
     }
   }
 
+  void setUncheckedFrom(long millis) {
+    uncheckedMillis = millis == NOT_DUE ? NOT_DUE : millis + KNOWN_MILLIS;
+  }
+
   /** From when a block may have been owed, as of the last review. */
   long owedMillis() {
-    return owedMillis;
+    return Math.min(owedMillis, uncheckedMillis);
   }
 }

@@ -250,6 +250,11 @@ public final class DecisionEngine implements Evidence, Demand {
     awaited.review(ascendingMillis, this::headroom, lastMillis);
   }
 
+  /** From when silent seats may have left a block untold whose prefix looks cold, or no limit. */
+  public void setUncheckedFrom(long millis) {
+    awaited.setUncheckedFrom(millis);
+  }
+
   /** Names the witnesses of each log. */
   public void setWitnesses(IntFunction<IntList> witnessesOf) {
     ownTally.setWitnesses(witnessesOf);

@@ -14,6 +14,8 @@ import repmesh.core.table.Salted;
  * @param owes what it may still owe the mesh, of what was due {@link #SETTLE_MILLIS} ago
  * @param roundsLeft of those in which it tells what is due, each time that its tally starts
  * @param answers to clears that contest a block. They count as of the end of this page
+ * @param isPrompt whether all that may block is told, of the logs that it holds and that a mesh at
+ *     ease would take for silent
  */
 public record News(
     List<Item> items,
@@ -21,7 +23,8 @@ public record News(
     List<Excerpt> excerpts,
     Owes owes,
     int roundsLeft,
-    List<ContestAnswer> answers) {
+    List<ContestAnswer> answers,
+    boolean isPrompt) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
@@ -37,6 +40,8 @@ public record News(
   /** Added to the state if answers follow, so that pages from before there were any stay valid. */
   private static final int HAS_ANSWERS = OWES.size() * (TELLING_ROUNDS + 1);
 
+  private static final int IS_PROMPT = 2 * HAS_ANSWERS;
+
   /** What a reporter leaves to the holders of its log. */
   public enum Owes {
     NOTHING,
@@ -46,7 +51,7 @@ public record News(
   }
 
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), Owes.NOTHING, 0, List.of());
+    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), false);
   }
 
   /**
@@ -84,19 +89,23 @@ public record News(
   }
 
   public News owing(Owes untold) {
-    return new News(items, notices, excerpts, untold, roundsLeft, answers);
+    return new News(items, notices, excerpts, untold, roundsLeft, answers, isPrompt);
   }
 
   public News withRoundsLeft(int rounds) {
-    return new News(items, notices, excerpts, owes, rounds, answers);
+    return new News(items, notices, excerpts, owes, rounds, answers, isPrompt);
   }
 
   public News carrying(List<Excerpt> passedOn) {
-    return new News(items, notices, passedOn, owes, roundsLeft, answers);
+    return new News(items, notices, passedOn, owes, roundsLeft, answers, isPrompt);
   }
 
   public News answering(List<ContestAnswer> given) {
-    return new News(items, notices, excerpts, owes, roundsLeft, given);
+    return new News(items, notices, excerpts, owes, roundsLeft, given, isPrompt);
+  }
+
+  public News prompt(boolean is) {
+    return new News(items, notices, excerpts, owes, roundsLeft, answers, is);
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -126,14 +135,21 @@ public record News(
   private static News readAfter(List<Item> items, ByteReader in) {
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
-    int code = in.upTo(2 * HAS_ANSWERS - 1);
+    int flagged = in.upTo(2 * IS_PROMPT - 1);
+    int code = flagged % IS_PROMPT;
     List<ContestAnswer> answers =
         code < HAS_ANSWERS ? List.of() : in.list(MAX_ITEMS, ContestAnswer::read);
     ByteReader.require(
         code < HAS_ANSWERS || !answers.isEmpty(), "answers are announced, and none follow");
     int state = code % HAS_ANSWERS;
     return new News(
-        items, notices, excerpts, OWES.get(state % OWES.size()), state / OWES.size(), answers);
+        items,
+        notices,
+        excerpts,
+        OWES.get(state % OWES.size()),
+        state / OWES.size(),
+        answers,
+        flagged >= IS_PROMPT);
   }
 
   public void write(ByteWriter out) {
@@ -147,7 +163,8 @@ public record News(
     out.number(
         (long) OWES.size() * roundsLeft
             + OWES.indexOf(owes)
-            + (answers.isEmpty() ? 0 : HAS_ANSWERS));
+            + (answers.isEmpty() ? 0 : HAS_ANSWERS)
+            + (isPrompt ? IS_PROMPT : 0));
     if (!answers.isEmpty()) {
       out.list(answers, ContestAnswer::write);
     }

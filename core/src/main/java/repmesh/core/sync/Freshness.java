@@ -156,12 +156,13 @@ public final class Freshness {
   }
 
   /**
-   * Whether it is level with the news, and waits for a lift. That may be for pages that it lacks.
+   * Whether it is level with the news, and waits for a block or a lift. That may be for pages that
+   * it lacks.
    */
-  public boolean waitsOnlyForALift() {
+  public boolean onlyWaits() {
     return self.isSureOfTheTime()
         && self.uptimeMillis() - evidence.talliedMillis() < MOST_LAG_MILLIS
-        && owesALift();
+        && tallier.owedForMillis() > 0;
   }
 
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */

@@ -72,7 +72,8 @@ final class SilentSeats {
               ask.askedMillis(),
               stampMillis,
               rounds.left(),
-              rounds.unwrittenAnswers(LastPage.MOST_ANSWERS)));
+              rounds.unwrittenAnswers(LastPage.MOST_ANSWERS),
+              rounds.isPrompt()));
     }
   }
 
@@ -89,6 +90,7 @@ final class SilentSeats {
       long meshMillis = self.nowMillis() - (self.uptimeMillis() - asked);
       rounds.heard(peer, last.roundsLeft(), meshMillis);
       rounds.heardAnswers(peer, last.answered(), meshMillis);
+      rounds.heardPromptness(peer, last.isPrompt(), meshMillis);
     }
     answers.put(peer, new Answer(asked, last.stampMillis(), whole));
   }

@@ -6,9 +6,11 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import repmesh.core.host.Self;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Draws;
 import repmesh.core.roster.Reporter;
@@ -37,7 +39,14 @@ public final class TellingRounds {
     void answered(int seat, Prefix prefix, long millis);
   }
 
+  /** Hears what a page of the seat would have said at that time ({@link News#isPrompt}). */
+  public interface PromptnessListener {
+    void heard(int seat, boolean isPrompt, long millis);
+  }
+
   private final Self self;
+  private BooleanSupplier isPrompt = () -> false;
+  private PromptnessListener promptnessListener = (_, _, _) -> {};
   private IntFunction<List<Prefix>> unwrittenAnswers = _ -> List.of();
   private AnswerListener answerListener = (_, _, _) -> {};
 
@@ -59,6 +68,20 @@ public final class TellingRounds {
   public void relayAnswers(IntFunction<List<Prefix>> own, AnswerListener listener) {
     unwrittenAnswers = own;
     answerListener = listener;
+  }
+
+  /** It says there too whether it is prompt. */
+  public void relayPromptness(BooleanSupplier own, PromptnessListener listener) {
+    isPrompt = own;
+    promptnessListener = listener;
+  }
+
+  boolean isPrompt() {
+    return isPrompt.getAsBoolean();
+  }
+
+  void heardPromptness(int seat, boolean is, long millis) {
+    promptnessListener.heard(seat, is, millis);
   }
 
   List<Prefix> unwrittenAnswers(int most) {

@@ -148,11 +148,13 @@ final class ExcerptQueue {
         // The mesh waits for this, and a reporter that speaks again may see no reason to tell it.
         leftMillis = Math.min(leftMillis, turn.sinceMillis + silent.waveMillis());
       }
+      int wave = place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2;
       long turnMillis =
           Math.max(turn.sinceMillis, leftMillis)
               + (owed.urgent() || hurries ? 0 : RENEWAL_MILLIS)
-              + silent.waveMillis() * (place == 0 ? 0 : place <= SECOND_WAVE_HOLDERS ? 1 : 2);
-      if (nowMillis >= turnMillis || (hurries && !isItsOwnToTell(owed, nowMillis))) {
+              + silent.waveMillis() * wave;
+      long earlyMillis = earlyMillis(turn, wave, turnMillis);
+      if (nowMillis >= earlyMillis || (hurries && !isItsOwnToTell(owed, nowMillis))) {
         Page page = vault.get(log, owed.page());
         done +=
             ASK_WORK * owed.offsets().cardinality()
@@ -161,14 +163,33 @@ final class ExcerptQueue {
           continue;
         }
       }
-      if (nowMillis < turnMillis) {
-        // Those ahead in line may turn out to have died with the reporter.
-        waiting.add(turn.at(Math.min(turnMillis, nowMillis + SilentLogs.WAVE_MILLIS / 2), place));
-      } else {
+      if (nowMillis >= turnMillis
+          || (nowMillis >= earlyMillis && silent.earlyTurns().take(nowMillis))) {
         ready.add(turn.at(nowMillis, place));
+      } else {
+        // Those ahead in line may turn out to have died with the reporter.
+        long nextMillis = nowMillis < earlyMillis ? earlyMillis : turnMillis;
+        waiting.add(turn.at(Math.min(nextMillis, nowMillis + SilentLogs.WAVE_MILLIS / 2), place));
       }
     }
     return done;
+  }
+
+  /** The turn in a mesh at ease, if that is worth one of the {@link EarlyTurns}. */
+  private long earlyMillis(Turn turn, int wave, long turnMillis) {
+    long millis =
+        Math.max(turn.sinceMillis, silent.earlyLeftFromMillis(log, turn.owed))
+            + SilentLogs.WAVE_MILLIS * wave;
+    boolean isWorthIt = turn.owed.urgent() && millis <= turnMillis - SilentLogs.WAVE_MILLIS;
+    return isWorthIt && silent.earlyTurns().hasTime() ? millis : turnMillis;
+  }
+
+  /** Whether all that may block is told, of what is left to the holders by now. */
+  boolean isPrompt(long nowMillis) {
+    return !hasDropped
+        && Stream.concat(ready.stream(), waiting.stream())
+            .noneMatch(turn ->
+                turn.owed.urgent() && nowMillis >= silent.earlyLeftFromMillis(log, turn.owed));
   }
 
   boolean canPassOn(Allowance allowance, long nowMillis) {

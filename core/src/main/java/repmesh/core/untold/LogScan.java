@@ -125,6 +125,11 @@ final class LogScan {
         || unlistedGapMillis > 0;
   }
 
+  /** Whether it has read each page at least once. */
+  boolean hasReadAll() {
+    return unread.stream().noneMatch(range -> range.isNew);
+  }
+
   boolean hasUnread() {
     return !unread.isEmpty();
   }

@@ -31,7 +31,7 @@ final class ProxyTeller {
   /** In entries read: about 10 ms of a tick, which the logs share in turns. */
   private static final int TICK_WORK = 49_152;
 
-  private static final long SURVEY_MILLIS = 200;
+  private static final long SURVEY_MILLIS = SilentLogs.NOTICING_MILLIS / 2;
   private static final int TURN_WORK = 2_048;
   private static final int LOOKUPS_PER_TICK = 16_384;
   private static final int MOST_WANTED = 1 << 17;
@@ -59,6 +59,11 @@ final class ProxyTeller {
   private boolean hasExcerpts;
   private long surveyedMillis;
 
+  /** Whether the last survey found all that the silent logs may owe to be here, and read it. */
+  private boolean hasSurveyedAll;
+
+  private boolean hasLookedUpAll;
+
   /** When all that was due by the last round had been found, and queued. */
   private long queuedMillis;
 
@@ -71,6 +76,10 @@ final class ProxyTeller {
       IntList witnesses, LogScan scan, ExcerptQueue queue, ExcerptQueue contested) {
     ExcerptQueue first() {
       return contested.hasBacklog() ? contested : queue;
+    }
+
+    boolean isPrompt(long nowMillis) {
+      return scan.hasReadAll() && queue.isPrompt(nowMillis);
     }
   }
 
@@ -88,6 +97,10 @@ final class ProxyTeller {
   /** A page of any log has been followed. */
   void heard(Header page, News news) {
     silent.heard(page, news);
+  }
+
+  void heardPromptness(int seat, boolean isPrompt, long millis) {
+    silent.heardPromptness(seat, isPrompt, millis);
   }
 
   /** Reporters must now tell their accusations of the prefix. Calls nothing back. */
@@ -108,6 +121,10 @@ final class ProxyTeller {
     // An outage slows drafts too, and must not delay a lift.
     silent.expectAnswersWithin(queueing.stretchForAnswer(UntoldVerdicts.LATE_MILLIS));
     silent.setLateness(queueing.slowPeerMillis() + queueing.newsGraceMillis());
+    silent.expectEarlyEvery(pace().heartbeatMillis(), queueing.stretchForAnswer(0));
+    silent
+        .earlyTurns()
+        .set(self.profile().loadOf(self.roster().seatCount()), !self.spareTime().isStarved());
     if (!needs.isCurrent() || !self.reporter().isSeated()) {
       return;
     }
@@ -115,6 +132,7 @@ final class ProxyTeller {
       findSilentLogs();
     }
     lookUpWanted();
+    hasLookedUpAll = wanted.isEmpty();
     work(hurries);
     for (HeldLog log : held.values()) {
       hasExcerpts |= log.first().canPassOn(allowance(), self.nowMillis());
@@ -126,9 +144,39 @@ final class ProxyTeller {
     return self.roster().seats().stream()
         .mapToInt(Reporter::number)
         .filter(counts)
-        .mapToLong(log -> silent.answeredMillis(log, holdersMillis))
+        .mapToLong(log -> silent.answeredMillis(log, holdersMillis, witnesses))
         .sorted()
         .toArray();
+  }
+
+  /**
+   * From when the last seconds of silent logs may hide a block, or no limit. Every cold prefix
+   * lacks a point without them, so that takes more than a point's worth of logs.
+   */
+  long uncheckedFromMillis(long holdersMillis) {
+    long now = self.nowMillis();
+    return self.roster().seats().stream()
+        .mapToInt(Reporter::number)
+        .filter(counts)
+        .mapToLong(log -> silent.uncheckedFromMillis(log, holdersMillis, witnesses, now))
+        .filter(millis -> millis != Long.MAX_VALUE)
+        .sorted()
+        .skip(self.roster().seatCount() / 100)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** See {@link News#isPrompt}. For a page whose excerpts have been taken. */
+  boolean isPrompt() {
+    long now = self.nowMillis();
+    return self.profile().holdsBack(self.roster().seatCount())
+        && needs.hasWeighedTheNews()
+        && now - surveyedMillis <= SilentLogs.NOTICING_MILLIS
+        && hasSurveyedAll
+        && hasLookedUpAll
+        && held.int2ObjectEntrySet().stream()
+            .filter(log -> now >= silent.earlySilentFromMillis(log.getIntKey()))
+            .allMatch(log -> log.getValue().isPrompt(now));
   }
 
   /** Whether this node, whose last page this is, is as silent as most seats. */
@@ -269,10 +317,14 @@ final class ProxyTeller {
                     && silent.lastUntoldPage(log.getIntKey(), horizonMillis()) == 0
                     && log.getValue().queue.isEmpty()
                     && log.getValue().contested.isEmpty()));
+    boolean isEarly = silent.earlyTurns().hasTime();
+    IntPredicate isSilent =
+        log -> now >= (isEarly ? silent.earlySilentFromMillis(log) : silent.silentFromMillis(log));
+    hasSurveyedAll = isEarly;
     for (Reporter seat : self.roster().seats()) {
       int log = seat.number();
-      if (log != self.number() && now >= silent.silentFromMillis(log) && counts.test(log)) {
-        if (holdsARecentPage(log) && now >= silent.silentFromMillis(log)) {
+      if (log != self.number() && isSilent.test(log) && counts.test(log)) {
+        if (holdsARecentPage(log) && isSilent.test(log)) {
           HeldLog silentLog = held.computeIfAbsent(log, _ -> hold(log));
           silentLog.scan.extendTo(vault.highest(log));
           readUpToMillis.put(log, now);
@@ -280,6 +332,7 @@ final class ProxyTeller {
             silentLog.scan.rereadInTime(self.random(), SURVEY_MILLIS, now);
           }
         }
+        hasSurveyedAll &= !lacksEntries(log);
       }
     }
   }

@@ -12,9 +12,15 @@ import repmesh.core.log.News;
 /**
  * Which reporters no longer speak for themselves, and whose turn it is to speak for them. To be
  * dead, cut off, unable to write, behind with telling or deaf to clears is all the same here.
+ *
+ * <p>Each wait stretches in a slow mesh. Its <i>early</i> form does not, and is for {@link
+ * EarlyTurns}. A page is <i>prompt</i> if its author has nothing left to tell even by those.
  */
 final class SilentLogs {
   static final long WAVE_MILLIS = 1_000;
+
+  /** Time for a holder to notice that a log is silent, or that a prefix is wanted. */
+  static final long NOTICING_MILLIS = 400;
 
   /** By log, the stamp of the last page that was not behind. */
   private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
@@ -26,10 +32,17 @@ final class SilentLogs {
   private final Int2LongMap untoldPage = new Int2LongOpenHashMap();
   private final Int2LongMap untoldMillis = new Int2LongOpenHashMap();
 
+  // By seat, when it last said whether it is prompt, and when it last was.
+  private final Int2LongMap saidMillis = new Int2LongOpenHashMap();
+  private final Int2LongMap promptMillis = new Int2LongOpenHashMap();
+
   /** By held log, since when it has left a contest unanswered. */
   private Int2LongMap unansweredMillis = Int2LongMaps.EMPTY_MAP;
 
   private final IntPredicate isLinked;
+  private final EarlyTurns earlyTurns = new EarlyTurns();
+  private long earlyPatienceMillis;
+  private long routeMillis;
   private long patienceMillis;
   private long linkedGraceMillis;
   private long latenessMillis;
@@ -44,11 +57,19 @@ final class SilentLogs {
       untoldPage.mergeLong(page.reporter(), page.number(), Math::max);
       untoldMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
+    heardPromptness(page.reporter(), news.isPrompt(), page.stampMillis());
     if (news.owes() == News.Owes.NOTHING) {
       spokeMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
     if (news.owes() != News.Owes.ANYTHING) {
       checkedMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
+    }
+  }
+
+  void heardPromptness(int seat, boolean isPrompt, long millis) {
+    saidMillis.mergeLong(seat, millis, Math::max);
+    if (isPrompt) {
+      promptMillis.mergeLong(seat, millis, Math::max);
     }
   }
 
@@ -65,6 +86,20 @@ final class SilentLogs {
   void expectEvery(long gapMillis, long linkedGraceMillis) {
     this.linkedGraceMillis = linkedGraceMillis;
     patienceMillis = gapMillis + UntoldVerdicts.LATE_MILLIS;
+  }
+
+  /**
+   * The same in a mesh at ease.
+   *
+   * @param routeMillis what slow links add, for a reporter that has one
+   */
+  void expectEarlyEvery(long gapMillis, long routeMillis) {
+    this.routeMillis = routeMillis;
+    earlyPatienceMillis = gapMillis + UntoldVerdicts.LATE_MILLIS;
+  }
+
+  EarlyTurns earlyTurns() {
+    return earlyTurns;
   }
 
   /** Pages now take so much longer than usual to be sealed and heard everywhere. */
@@ -103,16 +138,79 @@ final class SilentLogs {
     return owed.wanted() ? silentFromMillis(log) : checkedMillis.get(log) + patienceMillisWith(log);
   }
 
+  long earlySilentFromMillis(int log) {
+    long stoppedMillis = spokeMillis.get(log) + earlyPatienceMillisWith(log);
+    return unansweredMillis.containsKey(log)
+        ? Math.min(stoppedMillis, unansweredMillis.get(log) + UntoldVerdicts.LATE_MILLIS)
+        : stoppedMillis;
+  }
+
+  long earlyLeftFromMillis(int log, Owed owed) {
+    return owed.wanted()
+        ? earlySilentFromMillis(log)
+        : checkedMillis.get(log) + earlyPatienceMillisWith(log);
+  }
+
   /**
    * Up to when the log has told what was due, by itself or through its holders.
    *
    * @param holdersMillis up to when enough holders have told for the logs that are silent
    */
-  long answeredMillis(int log, long holdersMillis) {
+  long answeredMillis(int log, long holdersMillis, WitnessTable witnesses) {
+    long ownMillis = spokeMillis.get(log);
     // The second wave has then not only begun, but has been heard.
-    return holdersMillis >= stoppedFromMillis(log) + waveMillis() + latenessMillis
-        ? holdersMillis - latenessMillis
-        : spokeMillis.get(log);
+    long byWaiting =
+        holdersMillis >= stoppedFromMillis(log) + waveMillis() + latenessMillis
+            ? holdersMillis - latenessMillis
+            : ownMillis;
+    return byWaiting >= holdersMillis - NOTICING_MILLIS
+        ? byWaiting
+        : Math.max(
+            byWaiting, promptMillis(log, ownMillis, holdersMillis, witnesses) - NOTICING_MILLIS);
+  }
+
+  /**
+   * From when a silent log may have left accusations that no cell's bound covers, which its holders
+   * have yet to tell. No limit if it has none.
+   */
+  long uncheckedFromMillis(int log, long holdersMillis, WitnessTable witnesses, long nowMillis) {
+    long ownMillis = checkedMillis.get(log);
+    long lastMillis = untoldMillis.get(log);
+    if (lastMillis == 0
+        || hasChecked(log, lastMillis)
+        || nowMillis < ownMillis + earlyPatienceMillis + routeMillis) {
+      return Long.MAX_VALUE;
+    }
+    // The last wave has then been heard.
+    long byWaiting = holdersMillis - 2 * waveMillis() - latenessMillis;
+    long toldMillis = byWaiting >= ownMillis + patienceMillisWith(log) ? byWaiting : 0;
+    if (toldMillis <= lastMillis) {
+      toldMillis = Math.max(toldMillis, promptMillis(log, ownMillis, holdersMillis, witnesses));
+    }
+    return toldMillis > lastMillis ? Long.MAX_VALUE : Math.max(ownMillis, toldMillis);
+  }
+
+  /**
+   * When most of the log's witnesses that still speak were last prompt, if that was after the log
+   * had fallen silent for them. Else 0.
+   */
+  private long promptMillis(int log, long ownMillis, long holdersMillis, WitnessTable witnesses) {
+    long silentMillis = ownMillis + earlyPatienceMillis + routeMillis + NOTICING_MILLIS;
+    if (holdersMillis < silentMillis) {
+      return 0;
+    }
+    long[] ascending =
+        witnesses
+            .witnessesOf(log)
+            .intStream()
+            .filter(seat ->
+                seat != log
+                    && saidMillis.get(seat) + earlyPatienceMillis + routeMillis > holdersMillis)
+            .mapToLong(promptMillis::get)
+            .sorted()
+            .toArray();
+    long millis = ascending.length == 0 ? 0 : ascending[(ascending.length - 1) / 2];
+    return millis >= silentMillis ? Math.min(millis, holdersMillis) : 0;
   }
 
   boolean isOverdue(long stampMillis, long nowMillis) {
@@ -148,6 +246,10 @@ final class SilentLogs {
     return wanted
         ? Math.min(spokeMillis.get(log), unansweredMillis.getOrDefault(log, Long.MAX_VALUE))
         : checkedMillis.get(log);
+  }
+
+  private long earlyPatienceMillisWith(int log) {
+    return earlyPatienceMillis + (routeMillis > 0 && isLinked.test(log) ? routeMillis : 0);
   }
 
   private long patienceMillisWith(int log) {

@@ -35,6 +35,7 @@ public final class UntoldVerdicts {
   private final Self self;
   private final Needs needs;
   private final TellingRounds rounds;
+  private final DecisionEngine decisions;
   private final ExcerptCounter counter;
   private final RecentExcerpts recent;
   private final ProxyTeller proxy;
@@ -42,9 +43,13 @@ public final class UntoldVerdicts {
   private final EarlyExcerpts early = new EarlyExcerpts();
   private final Contests contests;
   private final Every reviewContests = new Every(100);
-  private final Every measure = new Every(250);
+  private final Every measure = new Every(200);
   private Header ownHead;
   private boolean floods;
+
+  /** As of the last measure, since any peer may ask. */
+  private boolean wasPrompt;
+
   private long pageAtMillis;
   private long carriedAtMillis = Long.MIN_VALUE / 2;
 
@@ -61,6 +66,7 @@ public final class UntoldVerdicts {
     this.self = self;
     this.needs = needs;
     this.rounds = rounds;
+    this.decisions = decisions;
     this.ownHead = Header.origin(self.number());
     this.counter = new ExcerptCounter(self, counts, needs);
     this.recent = new RecentExcerpts(self.random());
@@ -69,6 +75,7 @@ public final class UntoldVerdicts {
     this.contests = new Contests(self, decisions, teller, proxy, proxy.salt());
     decisions.setWitnesses(proxy::witnessesOf);
     decisions.onContested(contests::contested);
+    rounds.relayPromptness(() -> wasPrompt, proxy::heardPromptness);
     rounds.relayAnswers(contests::unwritten, decisions::answeredDirectly);
   }
 
@@ -113,8 +120,11 @@ public final class UntoldVerdicts {
     }
     if (measure.isDue(self.uptimeMillis())) {
       long toldMillis = rounds.toldMillis();
+      wasPrompt = proxy.isPrompt();
       needs.setAnsweredUntil(
           toldMillis == Long.MAX_VALUE ? new long[0] : proxy.answeredMillis(toldMillis));
+      decisions.setUncheckedFrom(
+          toldMillis == Long.MAX_VALUE ? Long.MAX_VALUE : proxy.uncheckedFromMillis(toldMillis));
     }
     if (needs.hasWeighedTheNews()) {
       rounds.advance(dueMillis -> !canPassOn() || proxy.hasToldAll(dueMillis));
@@ -159,6 +169,11 @@ public final class UntoldVerdicts {
 
   /** Adds excerpts to the news of this node's next page, which may be of that size at most. */
   News addTo(News own, int room) {
+    News news = fill(own, room);
+    return news.prompt(proxy.isPrompt());
+  }
+
+  private News fill(News own, int room) {
     News news = own.withRoundsLeft(rounds.left());
     pageAtMillis = self.uptimeMillis();
     if (dueMillis() == Long.MAX_VALUE) {

@@ -206,15 +206,16 @@ public sealed interface Message {
 
   /**
    * Answers an {@link AskLastPage} with the stamp of the sender's last page, or 0, and with what a
-   * page would now say of its rounds of telling.
+   * page would now say of its rounds of telling and of the logs that it holds.
    */
-  record LastPage(long askedMillis, long stampMillis, int roundsLeft, List<Prefix> answered)
+  record LastPage(
+      long askedMillis, long stampMillis, int roundsLeft, List<Prefix> answered, boolean isPrompt)
       implements Message {
     /** Of the contests that the sender has answered for its held logs, but in no page. */
     public static final int MOST_ANSWERS = 256;
 
     public LastPage(long askedMillis, long stampMillis, int roundsLeft) {
-      this(askedMillis, stampMillis, roundsLeft, List.of());
+      this(askedMillis, stampMillis, roundsLeft, List.of(), false);
     }
   }
 

@@ -284,12 +284,14 @@ public final class Wire {
                       in.number(),
                       in.number(),
                       in.upTo(News.TELLING_ROUNDS),
-                      in.list(LastPage.MOST_ANSWERS, Prefix::read)),
+                      in.list(LastPage.MOST_ANSWERS, Prefix::read),
+                      in.flag()),
               (m, out) -> {
                 out.number(m.askedMillis());
                 out.number(m.stampMillis());
                 out.number(m.roundsLeft());
                 out.list(m.answered(), Prefix::write);
+                out.flag(m.isPrompt());
               }),
           new Form<>(
               DraftCopy.class,

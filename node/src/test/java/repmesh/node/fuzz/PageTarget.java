@@ -75,7 +75,8 @@ final class PageTarget implements Target {
                         news.excerpts(),
                         news.owes(),
                         news.roundsLeft(),
-                        news.answers())
+                        news.answers(),
+                        news.isPrompt())
                     ::write))
         .isEqualTo(input);
     assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
@@ -90,7 +91,8 @@ final class PageTarget implements Target {
         news.excerpts(),
         news.owes(),
         news.roundsLeft(),
-        news.answers());
+        news.answers(),
+        news.isPrompt());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */

@@ -78,7 +78,6 @@ class SilentReportersTest {
   }
 
   @Test
-  @KnownBug("T5")
   void alsoInTimeInASlowMesh() {
     aQuorumDiesUntoldInASlowMesh();
 
@@ -87,7 +86,6 @@ class SilentReportersTest {
 
   /** The prefix looks cold, so no node knows that it waits for anything. */
   @Test
-  @KnownBug("H6")
   void orElseNoNodeIsFresh() {
     aQuorumDiesUntoldInASlowMesh();
 
@@ -96,9 +94,43 @@ class SilentReportersTest {
     assertThat(live).noneMatch(it -> it.saysFresh() && !blocks(it));
   }
 
+  @Test
+  @KnownBug("T5")
+  void alsoIfTheirLastSecondsAreMoreThanAHolderMayPassOnEarly() {
+    aQuorumDiesInABurstInASlowMesh();
+
+    assertAllBlockInTime();
+  }
+
+  @Test
+  void andThenNoNodeIsFreshWithoutTheBlock() {
+    aQuorumDiesInABurstInASlowMesh();
+
+    runFor(10_000);
+    world
+        .timeline()
+        .runUntil(() -> live.stream().anyMatch(it -> it.saysFresh() && !blocks(it)), 30_000);
+
+    assertThat(live).allMatch(it -> it.saysFresh() && blocks(it));
+  }
+
+  /** The keeper cannot write, so no holder can be quick enough. */
+  @Test
+  void norWhileTheLastSecondsOfTheDeadMayStillBeOnTheirWay() {
+    aQuorumDiesUntoldInASlowMesh();
+    List<Machine> keepers = ghosts(6).stream().map(this::keeperOf).distinct().toList();
+    keepers.forEach(it -> it.disk().setFull(true));
+
+    runFor(10_000);
+    assertThat(live).noneMatch(it -> it.saysFresh() && !blocks(it));
+
+    keepers.forEach(it -> it.disk().setFull(false));
+    runFor(30_000);
+    assertThat(live).allMatch(it -> it.saysFresh() && blocks(it));
+  }
+
   /** They have left nothing untold, but the prefix lacks so few. */
   @Test
-  @KnownBug("V3")
   void seatsThatStopMakeNoHealthyNodeStale() {
     world.network().setSlower(500);
     heartbeats(ghosts(6), 30, News.NONE);
@@ -430,6 +462,44 @@ class SilentReportersTest {
     assertAllBlockInTime();
   }
 
+  /** They go on with it. But they cannot give a decoy the support of five seats. */
+  @Test
+  void norWhileTheyKeepAtIt() {
+    assertAllBlockWhileColludersWarmDecoys(1);
+  }
+
+  /** The attack has no more told support than their decoys, so no holder can tell them apart. */
+  @Test
+  @KnownBug("L9-colluders")
+  void norIfTheAttackLacksSeveralOfTheDead() {
+    assertAllBlockWhileColludersWarmDecoys(4);
+  }
+
+  private void assertAllBlockWhileColludersWarmDecoys(int deadAccusers) {
+    List<Machine> accusers = ghosts(deadAccusers);
+    var decoys = new ArrayList<News.Item>();
+    accusers.forEach(it -> log(it, List.of(ACCUSATION), News.NONE, List.of(soleHolderOf(it))));
+    for (int page = 0; page < 2_400; page++) {
+      Entry cold = accusation(Prefix.v4(11 << 24 | page, 32), 70);
+      decoys.add(News.Item.of(cold));
+      accusers.forEach(it -> log(it, List.of(cold), News.NONE, List.of(keeperOf(it))));
+      runFor(6);
+    }
+    heartbeats(accusers, 8, News.NONE);
+    List<Machine> liars = ghosts(GHOSTS).subList(5, GHOSTS);
+    liars.forEach(it -> log(it, List.of(), new News(decoys.subList(0, 2_000), List.of()), live));
+    runFor(10_000);
+
+    accuse(live.subList(0, 6 - deadAccusers));
+    for (int from = 2_000; from < decoys.size(); from += 2) {
+      var more = new News(decoys.subList(from, from + 2), List.of());
+      liars.forEach(it -> log(it, List.of(), more, live));
+      runFor(50);
+    }
+
+    assertThat(live).allMatch(SilentReportersTest::blocks);
+  }
+
   /** A trickle always has something waiting for its turn, and a flood empties the buckets. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2_000})
@@ -547,6 +617,15 @@ class SilentReportersTest {
     world.network().setSlower(500);
     heartbeats(ghosts(6), 30, News.NONE);
     ghosts(6).forEach(it -> log(it, List.of(ACCUSATION), News.NONE, List.of(keeperOf(it))));
+  }
+
+  private void aQuorumDiesInABurstInASlowMesh() {
+    world.network().setSlower(500);
+    heartbeats(ghosts(6), 30, News.NONE);
+    for (int page = 0; page <= 40; page++) {
+      Entry entry = page == 20 ? ACCUSATION : accusation(Prefix.v4(11 << 24 | page, 32), 1);
+      ghosts(6).forEach(it -> log(it, List.of(entry), News.NONE, List.of(keeperOf(it))));
+    }
   }
 
   private void show(Machine victim, Excerpt... excerpts) {
