@@ -18,6 +18,9 @@ public record Quota(double unitMillis, long burstMillis) {
   /** What clients may not use, since accusations that were acknowledged may yet have to be told. */
   private static final double RESERVE = 0.25;
 
+  /** Of the rate, what answers to clears may take once half of the burst is spent. */
+  private static final int ANSWERS_DIVISOR = 4;
+
   /** One of so many equal parts of a seat's share. */
   static Quota shareOf(int seats, int divisor) {
     return new Quota(divisor * seats / MESH_UNITS_PER_MILLI, divisor * BURST_MILLIS);
@@ -51,6 +54,13 @@ public record Quota(double unitMillis, long burstMillis) {
   /** How many new entries may be taken, since all of them may be told. It can be negative. */
   int clientRoom(Header before, long nowMillis) {
     return verdictsIn(unspentMillis(before, nowMillis) - (long) (RESERVE * burstMillis));
+  }
+
+  /** How many answers a page stamped now may give. Liars can call for any number. */
+  public int answerRoom(Header before, long nowMillis) {
+    return Math.max(
+        verdictsIn(unspentMillis(before, nowMillis) - burstMillis / 2),
+        verdictsIn(Math.min(nowMillis - before.stampMillis(), burstMillis) / ANSWERS_DIVISOR));
   }
 
   /** How long it takes for the room to grow by one. */

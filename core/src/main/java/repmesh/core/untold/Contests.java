@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntArraySet;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.DecisionEngine;
@@ -117,11 +118,21 @@ final class Contests {
     return waitsForExcerpts;
   }
 
-  /** At most so many, for the page whose own news have just been chosen. */
-  List<ContestAnswer> take(int room) {
+  /**
+   * For the page whose own news have just been chosen. Those that a lift waits for go first.
+   *
+   * @param room their size at the most
+   * @param enough no more are taken once they have this size
+   */
+  List<ContestAnswer> take(int room, int enough) {
     var taken = new ArrayList<ContestAnswer>();
     int left = room;
-    for (Contest contest : hasAnswers ? open.values() : List.<Contest>of()) {
+    var inTurn = new ArrayList<>(hasAnswers ? open.values() : List.<Contest>of());
+    inTurn.sort(Comparator.comparing(contest -> decisions.outdoesItsClears(contest.prefix())));
+    for (Contest contest : inTurn) {
+      if (room - left >= enough) {
+        break;
+      }
       if (left > 0 && contest.owesForOwnLog && teller.tellsAllOf(contest.prefix())) {
         taken.add(contest.forOwnLog);
         left--;

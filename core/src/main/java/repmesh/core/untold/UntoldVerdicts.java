@@ -180,13 +180,16 @@ public final class UntoldVerdicts {
       return news;
     }
     carriedAtMillis = pageAtMillis;
-    int clientRoom =
-        Allowance.toWrite(self.roster(), self.number()).clientRoom(ownHead, self.nowMillis());
+    Allowance allowance = Allowance.toWrite(self.roster(), self.number());
+    int clientRoom = allowance.clientRoom(ownHead, self.nowMillis());
     int share = Math.min((room - news.size()) * 3 / 4, Math.max(LEAST_SHARE, clientRoom));
     var excerpts = new ArrayList<>(recent.take(share, pageAtMillis));
     excerpts.addAll(proxy.take(share - News.NONE.carrying(excerpts).size()));
     self.count("excerpts_carried", excerpts.size());
-    List<ContestAnswer> answers = contests.take(share - News.NONE.carrying(excerpts).size());
+    List<ContestAnswer> answers =
+        contests.take(
+            share - News.NONE.carrying(excerpts).size(),
+            allowance.quota().answerRoom(ownHead, self.nowMillis()));
     self.count("contests_answered", answers.size());
     return news.carrying(excerpts).answering(answers);
   }
