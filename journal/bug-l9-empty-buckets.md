@@ -17,13 +17,18 @@ They leave the log one holder, since the buckets of a mesh of 25 are too large f
 
 **Left.** A verdict that is itself among those last seconds, on a prefix that nothing else makes warm, still waits its turn.
 
-## Colluders empty the bucket (L9-colluders). Tried, and failed
+## Colluders empty the bucket (L9-colluders). Fixed in part
 
-They accuse all that the dead seat had left untold, which makes it all wanted. `norForThePrefixesThatColludersHaveMadeWarm` still fails with the order and the reserve above, since the decoys qualify for both.
-To go by nearness to the threshold would not help: liars alone take a decoy to 19%, and a real attack may show 9%.
+**How it showed.** They accused all that the dead seat had left untold, which made it all wanted. A real attack's verdict queued behind the decoys.
 
-**To try.** Let the newest wanted prefix go first, so that a past flood costs nothing, and prefer those whose told support is more than liars can give. Neither beats liars who keep at it.
-Only a cheaper excerpt would, such as one proof for all of a log's verdicts on the wanted prefixes.
+**Fix.** Of what is wanted, the newest goes first, so a past flood holds nothing up. And a prefix whose told support is more than liars can give is *near*: it passes all the rest, and has half a burst more.
+
+**Tests.** `norForThePrefixesThatColludersHaveMadeWarm` and `norWhileTheyKeepAtIt`.
+
+**Cost.** A holder may carry twice the burst for one log at once, and looks a prefix up again as it comes near. The rate is as before.
+
+**Left. Open.** An attack with no more told support than liars can give looks just like their decoys, so no order helps it while they keep at it (`norIfTheAttackLacksSeveralOfTheDead`, marked).
+Liars with all their 20% can also make a decoy near, if one honest seat accuses it. Only a cheaper excerpt would mend these, such as one proof for all of a log's verdicts on the wanted prefixes.
 
 ## While most seats cannot write. Not tried
 

@@ -179,7 +179,7 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
 - **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bug-d7-vote-at-one-node.md), unless half the sample is away.
 - **A block that a few nodes made as the roster changed can stay with them alone,** if half the seats cannot deny it ([L11](bug-l11-nodes-that-stay-apart.md)).
-- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats. So can a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
+- **Colluders can empty a dead seat's bucket of excerpts,** and so make a block late above 300 seats, if it shows under 20% without the dead. So can a mesh in which most seats cannot write ([L9](bug-l9-empty-buckets.md)).
 - **A restarted node drops a block that it alone holds,** if a liar's deciding vote is on no disk ([L12](bug-l12-blocks-that-few-hold.md)).
 - **An attack that few sites see is not blocked everywhere,** and above 300 seats a slow one is not even watched ([L20](bug-l20-attacks-that-few-see.md)).
 - **No run has shown the promises at 3,000 real nodes** ([L19](bug-l19-not-shown-at-scale.md)).

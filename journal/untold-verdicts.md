@@ -68,7 +68,7 @@ spare; with honest holders it is about 5 s (model).
 |---|---|
 | reading | 49,000 entries a tick, so 2 s for 22 logs, newest pages first. After that, about 5,000 a second for each log |
 | index | 16 MB for 22 honest logs, and at most 16 MB or so for any one log |
-| one holder, for one log | 130 lone excerpts at once, then one in 4 s. Renewals get a quarter of the burst, and a prefix near the threshold half as much again |
+| one holder, for one log | 130 lone excerpts at once, then one in 4 s. Renewals get a quarter of the burst, a warm prefix half as much again, and one near the threshold twice |
 | all holders, for 1,200 logs | 7,000 to 10,000 lone excerpts a second for as long as it lasts: 3 to 4 MB/s and 0.3 core at each node |
 | while all logs speak | one stamp noted for each page, and a look at 3,000 stamps five times a second |
 

@@ -35,6 +35,11 @@ record EngineNeeds(Self self, Rules rules, DecisionEngine decisions, Teller tell
   }
 
   @Override
+  public boolean isNear(Prefix prefix) {
+    return decisions.isNear(prefix);
+  }
+
+  @Override
   public boolean isBlocked(Prefix prefix) {
     return decisions.headroom(prefix) == Demand.BLOCKED && !decisions.mayBeContested(prefix);
   }

@@ -86,6 +86,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private Consumer<Prefix> onWanted = _ -> {};
   private Consumer<Prefix> onContested = _ -> {};
   private Consumer<Prefix> onTipped = _ -> {};
+  private Consumer<Prefix> onNear = _ -> {};
   private boolean isFresh;
 
   /** The present as of the last call, for the calls that do not give it. */
@@ -455,6 +456,17 @@ public final class DecisionEngine implements Evidence, Demand {
     onTipped = listener;
   }
 
+  /** Names who hears when a prefix comes to be {@link #isNear}. It must not call the engine. */
+  public void onNear(Consumer<Prefix> listener) {
+    onNear = listener;
+  }
+
+  /** Whether the prefix is not blocked, and more have accused it than can be liars. */
+  public boolean isNear(Prefix prefix) {
+    return evidence.bound(prefix, ATTACK) > scales.seats().liarsAtMost() * Entry.CERTAIN
+        && !table.get(prefix).blocks();
+  }
+
   /** Whether the prefix is blocked, and clears may be a quorum at some node. */
   public boolean isContestedBlock(Prefix prefix) {
     WarmPrefix warm = reviews.find(prefix);
@@ -522,6 +534,10 @@ public final class DecisionEngine implements Evidence, Demand {
       if (scales.isCurrent() && ownTally.accusersMayBeQuiet()) {
         awaited.warmed(item.prefix(), reviews.owedFromMillis(), nowMillis);
       }
+    }
+    int liarsBound = seats.liarsAtMost() * Entry.CERTAIN;
+    if (stance == ATTACK && bound > liarsBound && bound - confidence <= liarsBound) {
+      onNear.accept(item.prefix());
     }
     WarmPrefix warm = reviews.counted(item.prefix(), stance, seat, confidence, bound, nowMillis);
     if (warm != null && seats.has(seat)) {

@@ -48,12 +48,16 @@ final class ExcerptQueue {
       new PriorityQueue<>(
           Comparator.comparingLong(Turn::lookAtMillis).thenComparingLong(turn -> turn.owed.page()));
 
-  /** When holders are short of tokens, each begins with what the others leave until later. */
+  /**
+   * When holders are short of tokens, each begins with what the others leave until later. Of that
+   * the newest goes first, so that a past flood holds nothing up.
+   */
   private final PriorityQueue<Turn> ready =
       new PriorityQueue<>(
           Comparator.comparingInt((Turn turn) -> -quartersFor(turn.owed))
               .thenComparingInt(Turn::place)
-              .thenComparingLong(Turn::sinceMillis));
+              .thenComparingLong(
+                  turn -> turn.owed.wanted() ? -turn.sinceMillis : turn.sinceMillis));
 
   private long paidUntilMillis;
   private boolean hasBucket = true;
@@ -86,9 +90,16 @@ final class ExcerptQueue {
 
   /** False if there is no room. */
   boolean add(Owed owed, long nowMillis) {
-    boolean hasRoom = waiting.size() + ready.size() < (owed.urgent() ? MOST_OWED : MOST_OWED / 2);
+    boolean hasRoom = waiting.size() + ready.size() < roomFor(owed);
     hasDropped |= !hasRoom;
     return hasRoom && waiting.add(new Turn(owed, nowMillis, nowMillis, 0));
+  }
+
+  private static int roomFor(Owed owed) {
+    if (!owed.urgent()) {
+      return MOST_OWED / 2;
+    }
+    return owed.near() ? MOST_OWED + MOST_OWED / 4 : MOST_OWED;
   }
 
   /** Whether the log may owe more than {@link #owesSinceMillis} says. */
@@ -201,11 +212,15 @@ final class ExcerptQueue {
 
   /**
    * How much of the burst it may use. A hold leaves most for the last seconds of the log, and those
-   * leave some for a prefix that is near the threshold.
+   * leave some for a prefix that is warm. Liars can warm any, so those leave some for one that is
+   * near.
    */
   private static int quartersFor(Owed owed) {
     if (!owed.urgent()) {
       return 1;
+    }
+    if (owed.near()) {
+      return 8;
     }
     return owed.wanted() ? 6 : 4;
   }

@@ -45,7 +45,8 @@ final class LogScan {
           .thenComparingInt(Key::part)
           .thenComparingLong(Key::dueMillis)
           .thenComparing(Key::urgent)
-          .thenComparing(Key::wanted);
+          .thenComparing(Key::wanted)
+          .thenComparing(Key::near);
 
   private final int log;
   private final Vault vault;
@@ -83,7 +84,8 @@ final class LogScan {
   private record Gap(long below, long above, long stampMillis) {}
 
   /** What tells one {@link Owed} from another while they are gathered. */
-  private record Key(long page, int part, long dueMillis, boolean urgent, boolean wanted) {}
+  private record Key(
+      long page, int part, long dueMillis, boolean urgent, boolean wanted, boolean near) {}
 
   LogScan(int log, Vault vault, SilentLogs silent, Needs needs, Salt salt) {
     this.log = log;
@@ -167,7 +169,7 @@ final class LogScan {
     var found = new TreeMap<Key, BitSet>(ORDER);
     for (Prefix prefix : prefixes) {
       for (AccusationIndex.Place place : index.find(prefix.hash(salt))) {
-        note(found, place.page(), place.offset(), nowMillis, !needs.isBlocked(prefix), true);
+        note(found, place.page(), place.offset(), nowMillis, prefix, true);
       }
     }
     handOn(found, owe);
@@ -182,7 +184,7 @@ final class LogScan {
     var found = new TreeMap<Key, BitSet>(ORDER);
     for (int i = 0; i < places.size(); i++) {
       if (i < CHIEF_ACCUSATIONS || i >= places.size() - CHIEF_ACCUSATIONS) {
-        note(found, places.get(i).page(), places.get(i).offset(), nowMillis, true, true);
+        note(found, places.get(i).page(), places.get(i).offset(), nowMillis, prefix, true);
       }
     }
     var chief = new ArrayList<Owed>();
@@ -232,7 +234,7 @@ final class LogScan {
       if ((wanted || (!settled && !needs.isBlocked(prefix)))
           && needs.wouldAdd(prefix, log, entry.confidence(), header.stampMillis())) {
         long dueMillis = wanted ? nowMillis : header.stampMillis();
-        note(found, header.number(), offset, dueMillis, !needs.isBlocked(prefix), wanted);
+        note(found, header.number(), offset, dueMillis, prefix, wanted);
       }
     }
     if (range.isNew) {
@@ -255,19 +257,21 @@ final class LogScan {
     return low;
   }
 
-  private static void note(
+  private void note(
       Map<Key, BitSet> found,
       long page,
       int offset,
       long dueMillis,
-      boolean urgent,
+      Prefix prefix,
       boolean wanted) {
-    var key = new Key(page, offset / Owed.PART_ENTRIES, dueMillis, urgent, wanted);
+    boolean urgent = !needs.isBlocked(prefix);
+    boolean near = urgent && wanted && needs.isNear(prefix);
+    var key = new Key(page, offset / Owed.PART_ENTRIES, dueMillis, urgent, wanted, near);
     found.computeIfAbsent(key, _ -> new BitSet()).set(offset);
   }
 
   private static void handOn(Map<Key, BitSet> found, Consumer<Owed> owe) {
     found.forEach((key, offsets) ->
-        owe.accept(new Owed(key.page, offsets, key.dueMillis, key.urgent, key.wanted)));
+        owe.accept(new Owed(key.page, offsets, key.dueMillis, key.urgent, key.wanted, key.near)));
   }
 }

@@ -18,6 +18,9 @@ public interface Needs {
   /** Whether a reporter would tell its accusations of the prefix now. */
   boolean isWanted(Prefix prefix);
 
+  /** Whether it is not blocked, and its told support is more than liars can give. */
+  boolean isNear(Prefix prefix);
+
   /** Whether the prefix is blocked and uncontested, so that accusations only lengthen its hold. */
   boolean isBlocked(Prefix prefix);
 

@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import repmesh.core.host.Every;
 import repmesh.core.host.Queueing;
 import repmesh.core.host.Self;
@@ -47,6 +48,7 @@ final class ProxyTeller {
   private final WitnessTable witnesses;
   private final Int2ObjectLinkedOpenHashMap<HeldLog> held = new Int2ObjectLinkedOpenHashMap<>();
   private final ArrayDeque<Prefix> wanted = new ArrayDeque<>();
+  private final ArrayDeque<Prefix> near = new ArrayDeque<>();
   private final Every survey = new Every(SURVEY_MILLIS);
 
   // For each log, the number and the stamp of the last page held when it was last looked at.
@@ -110,6 +112,13 @@ final class ProxyTeller {
     }
   }
 
+  /** What is queued of the prefix must now pass whatever liars have made wanted. */
+  void near(Prefix prefix) {
+    if (!held.isEmpty() && near.size() < MOST_WANTED) {
+      near.add(prefix);
+    }
+  }
+
   /** {@code hurries} while the mesh waits for this node to have told all. */
   void tick(boolean hurries) {
     hasExcerpts = false;
@@ -131,7 +140,9 @@ final class ProxyTeller {
     if (survey.isDue(self.uptimeMillis())) {
       findSilentLogs();
     }
-    lookUpWanted();
+    near.removeIf(prefix -> !needs.isNear(prefix));
+    lookUp(near, log -> !log.queue.isEmpty());
+    lookUp(wanted, _ -> true);
     hasLookedUpAll = wanted.isEmpty();
     work(hurries);
     for (HeldLog log : held.values()) {
@@ -360,15 +371,15 @@ final class ProxyTeller {
         new ExcerptQueue(log, self.number(), vault, silent, needs).withoutABucket());
   }
 
-  private void lookUpWanted() {
+  private void lookUp(ArrayDeque<Prefix> prefixes, Predicate<HeldLog> among) {
     var batch = new ArrayList<Prefix>();
-    while (!wanted.isEmpty() && batch.size() * held.size() < LOOKUPS_PER_TICK) {
-      batch.add(wanted.removeFirst());
+    while (!prefixes.isEmpty() && batch.size() * held.size() < LOOKUPS_PER_TICK) {
+      batch.add(prefixes.removeFirst());
     }
     if (!batch.isEmpty()) {
-      for (HeldLog log : held.values()) {
-        log.scan.wanted(batch, self.nowMillis(), owed -> owe(log, owed));
-      }
+      held.values().stream()
+          .filter(among)
+          .forEach(log -> log.scan.wanted(batch, self.nowMillis(), owed -> owe(log, owed)));
     }
   }
 

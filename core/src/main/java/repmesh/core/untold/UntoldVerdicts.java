@@ -74,6 +74,7 @@ public final class UntoldVerdicts {
     this.flood = new ExcerptFlood(self, counter, needs);
     this.contests = new Contests(self, decisions, teller, proxy, proxy.salt());
     decisions.setWitnesses(proxy::witnessesOf);
+    decisions.onNear(proxy::near);
     decisions.onContested(contests::contested);
     rounds.relayPromptness(() -> wasPrompt, proxy::heardPromptness);
     rounds.relayAnswers(contests::unwritten, decisions::answeredDirectly);

@@ -78,6 +78,11 @@ class ExcerptQueueTest {
     }
 
     @Override
+    public boolean isNear(Prefix prefix) {
+      return false;
+    }
+
+    @Override
     public boolean isBlocked(Prefix prefix) {
       return false;
     }

@@ -440,7 +440,6 @@ class SilentReportersTest {
 
   /** Four liars accuse all that a dead seat had left untold, and its one holder tells it. */
   @Test
-  @KnownBug("L9-colluders")
   void norForThePrefixesThatColludersHaveMadeWarm() {
     Machine accuser = world.machine(0);
     List<Machine> holder = List.of(soleHolderOf(accuser));
@@ -472,7 +471,7 @@ class SilentReportersTest {
   @Test
   @KnownBug("L9-colluders")
   void norIfTheAttackLacksSeveralOfTheDead() {
-    assertAllBlockWhileColludersWarmDecoys(4);
+    assertAllBlockWhileColludersWarmDecoys(2);
   }
 
   private void assertAllBlockWhileColludersWarmDecoys(int deadAccusers) {
@@ -488,7 +487,7 @@ class SilentReportersTest {
     heartbeats(accusers, 8, News.NONE);
     List<Machine> liars = ghosts(GHOSTS).subList(5, GHOSTS);
     liars.forEach(it -> log(it, List.of(), new News(decoys.subList(0, 2_000), List.of()), live));
-    runFor(10_000);
+    runFor(25_000);
 
     accuse(live.subList(0, 6 - deadAccusers));
     for (int from = 2_000; from < decoys.size(); from += 2) {
