@@ -6,8 +6,10 @@ import static repmesh.core.decision.TestNode.START_MILLIS;
 import static repmesh.core.log.Kind.ATTACK;
 import static repmesh.core.log.Kind.CLEAR;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,6 +21,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
+import repmesh.testing.KnownBug;
 
 /** Clears against a block whose accusers may be quiet. Of 100 seats, 19 can be liars. */
 class ContestsTest {
@@ -102,6 +105,27 @@ class ContestsTest {
     answer(late, Scope.HELD_LOGS, HONEST);
     late.pass(2_000);
     assertThat(late.engine.owedSinceMillis()).isGreaterThan(late.nowMillis);
+  }
+
+  /** Seats 0 to 20 are dead. Two of their three witnesses lie, and the third lacks their pages. */
+  @Test
+  @KnownBug("T1")
+  void witnessesThatLieDoNotOutvoteOneThatLacksThePages() {
+    TestNode node = TestNode.open(RULES, SEATS);
+    node.tell(ATTACK, 0, 21);
+    node.pass(1_000);
+    node.engine.setAnsweredUntil(new long[SEATS]);
+    node.engine.setWitnesses(_ -> IntList.of(21, 97, 98));
+
+    node.tell(CLEAR, HONEST - 3, SEATS - 1);
+    for (int seat = 21; seat < SEATS; seat++) {
+      List<Integer> lacked = IntStream.range(0, seat == 21 ? 21 : 0).boxed().toList();
+      var answer = new ContestAnswer(PREFIX, Scope.HELD_LOGS, lacked);
+      node.engine.count(seat, node.nowMillis, News.NONE.answering(List.of(answer)), node.nowMillis);
+    }
+    node.pass(10_000);
+
+    assertThat(node.heard()).isEqualTo(State.BLOCK);
   }
 
   /** Every seat would have to answer, for as many blocks as liars can clear. */
