@@ -5,7 +5,7 @@
 **Cause.** A log's stamps never went back, and nobody follows a page from the future. To step the mesh forward would end every block.
 
 **Fix.** A seat whose last page is over a minute ahead writes a page with a `SetBack`, which passes over the pages that are ahead. They stay in the chain, so their entries keep their
-numbers, can be read, and answer retries. Their news counts nowhere, and searches by time leave them out.
+numbers, can be read, and answer retries. Their news counts nowhere, and searches by time and recounts leave them out.
 
 A liar can do the same, and no node can tell its pages from those of an honest seat whose time has come at last. So:
 

@@ -18,10 +18,10 @@ The outside script for S1 names protocol 13, so it gets no link and passes on an
 | attack | on | result |
 |---|---|---|
 | Few wrong clocks, with and without liars, as all start | simulator | [E1](bug-e1-few-clocks-at-a-start.md), fixed |
-| Most machines frozen | simulator | [E2](bug-e2-most-machines-frozen.md), open |
+| Most machines frozen | simulator | [E2](bug-e2-most-machines-frozen.md), fixed |
 | A verdict before the time is known | simulator | [E3](bug-e3-local-block-by-a-wrong-clock.md), fixed |
 | All clocks jump back and forth by 5 s, every 0.3 to 4 s; liars who change their time in each answer at a start | simulator | Held |
-| Six seats restart on wrong clocks in a cut that three liars bridge | simulator | After the cut all have their time and blocks back, but two cannot write: [S3b](bug-s3-clocks-that-step.md), with no lost disk |
+| Six seats restart on wrong clocks in a cut that three liars bridge | simulator | After the cut all have their time and blocks back, but two cannot write: [S3b](bug-s3b-stamps-in-the-future.md), with no lost disk |
 | Ten of 16 restart on wrong clocks, and three of the other six lie | simulator | The mesh goes ahead and its blocks end, as when all start |
 | Three guests send key updates; records of padding; records of one byte | 3 real nodes | Acknowledged in 0.1, 0.1 and at most 0.5 s. The last two are charged to no ration, and take 0.9 of the victim's core. With 24 guests and records of one byte: all of it, and 0.3 s. [Fixed](bug-tiny-tls-records.md) |
 | Commas in a cell; a volume that cannot be opened; a hung enforcer | tests | [E4](bug-e4-commas-shift-the-cells.md), [E5](bug-e5-a-volume-that-cannot-be-opened.md), [E6](bug-e6-a-hung-enforcer.md), fixed |

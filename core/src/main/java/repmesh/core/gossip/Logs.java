@@ -215,8 +215,7 @@ public final class Logs {
 
   /** A page that is passed over never counts, not even once its time has come. */
   private boolean heedsTheSetBack(Header page) {
-    SetBack known = self.setBackOf(page.reporter());
-    return page.setBack().equals(page.number() > known.kept() ? known : SetBack.NONE);
+    return self.setBackOf(page.reporter()).isHeededBy(page);
   }
 
   private boolean fits(Run run) {

@@ -21,6 +21,11 @@ public record SetBack(long kept, long first) {
     return number > kept && number < first;
   }
 
+  /** Whether the page is neither passed over, nor of a log that was set back elsewhere. */
+  public boolean isHeededBy(Header page) {
+    return page.setBack().equals(page.number() > kept ? this : NONE);
+  }
+
   /** The lowest page, from that one on, that is not passed over. */
   public long ceiling(long number) {
     return passesOver(number) ? first : number;

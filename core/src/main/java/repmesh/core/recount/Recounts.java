@@ -6,6 +6,7 @@ import repmesh.core.decision.DecisionEngine;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Self;
 import repmesh.core.log.Page;
+import repmesh.core.log.SetBack;
 import repmesh.core.quorum.Rules;
 import repmesh.core.recount.PastVerdicts.Span;
 import repmesh.core.shelf.Vault;
@@ -63,12 +64,15 @@ public final class Recounts {
     if (number == 0) {
       number = vault.lastStampedBy(ask.reporter(), ask.sinceMillis() - 1) + 1;
     }
+    SetBack setBack = vault.setBackOf(ask.reporter());
+    number = setBack.ceiling(number);
     var pages = new ArrayList<Page>();
     long bytes = 0;
     for (Page page;
         pages.size() < ask.limit()
             && !Vault.isFull(pages.size(), bytes)
             && (pages.isEmpty() || pages.getLast().header().stampMillis() <= ask.untilMillis())
+            && !setBack.passesOver(number)
             && (page = vault.get(ask.reporter(), number++)) != null; ) {
       pages.add(page);
       bytes += page.weight();

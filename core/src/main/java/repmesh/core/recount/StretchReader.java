@@ -13,6 +13,7 @@ import repmesh.core.log.Allowance;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
+import repmesh.core.log.SetBack;
 import repmesh.core.roster.Cells;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.AskStretch;
@@ -206,6 +207,7 @@ final class StretchReader {
   /** The first pages, as far as they go on from the last one and keep to the allowance. */
   private List<Page> chainAmong(List<Page> pages) {
     var chain = new ArrayList<Page>();
+    SetBack setBack = self.setBackOf(log);
     Header before = last;
     for (Page page : pages) {
       Header header = page.header();
@@ -214,11 +216,20 @@ final class StretchReader {
               ? header.reporter() == log
                   && header.stampMillis() >= sinceMillis
                   && (header.number() == 1 || header.previousStampMillis() < sinceMillis)
-              : header.follows(before, before.hash());
+              : header.follows(before, before.hash())
+                  // No hash ties it to the kept page, so its seal cannot vouch for that.
+                  || (chain.isEmpty()
+                      && header.reporter() == log
+                      && header.setsBack()
+                      && before.number() == setBack.kept());
       int items = Allowance.itemsIn(News.claimedItems(page.news()), page.news().length);
       if (!isNext
+          || !setBack.isHeededBy(header)
           || !Allowance.toRead(self.roster(), header)
-              .admits(before == null ? Header.origin(log) : before, header, items)) {
+              .admits(
+                  before == null || header.setsBack() ? Header.origin(log) : before,
+                  header,
+                  items)) {
         break;
       }
       chain.add(page);

@@ -75,6 +75,37 @@ class SetBackTest {
   }
 
   @Test
+  void aRecountAfterAnOutageReadsOnBeyondThePagesThatArePassedOver() {
+    DirectedMesh mesh = DirectedMesh.started(16);
+    List<Machine> all = mesh.seats(0, 16);
+    all.forEach(Machine::kill);
+    List<Runnable> restores = mesh.seats(3, 12).stream().map(it -> it.disk().backUp()).toList();
+    start(mesh, mesh.seats(0, 12), YEAR_MILLIS);
+    all.forEach(Machine::kill);
+    restores.forEach(Runnable::run);
+    start(mesh, mesh.seats(3, 16), 0);
+    start(mesh, mesh.seats(0, 3), 0);
+
+    List<Machine> away = mesh.seats(9, 16);
+    away.forEach(Machine::kill);
+    for (Machine liar : mesh.seats(6, 9)) {
+      liar.tamper((_, message) ->
+          switch (message) {
+            case Message.Hold _, Message.LastPage _, Message.Changes _ -> null;
+            default -> message;
+          });
+    }
+    mesh.pass(40_000);
+    List<Outcome> accused = post(mesh.seats(0, 4), Kind.ATTACK, AFTER, 100);
+    mesh.pass(720_000);
+    assertThat(accused).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    away.forEach(Machine::start);
+    mesh.pass(60_000);
+
+    assertThat(DirectedMesh.blocking(away, AFTER)).isEqualTo(away);
+  }
+
+  @Test
   void aPageThatWasPassedOverCountsNowhereWhenItsTimeHasComeNotEvenAtAWipedNode() {
     DirectedMesh mesh = DirectedMesh.of(6);
     mesh.start(mesh.seats(0, 5));
