@@ -11,4 +11,16 @@ While requests wait for it, their 503 says so.
 
 **Cost.** An hour of each log stays on the disk.
 
-**What is left.** If a page is lost at every seat that answers and another seat is silent, keyed requests still wait, for up to an hour: that seat may have it. The status does not show this. `StuckOrTwiceTest` has it as a known bug. Only the lost page could tell a new key from a retry, so going on at once could log a request twice.
+## A page that only a silent seat may have
+
+Keyed requests still waited, for up to an hour, if a page was lost at every seat that answers and another seat was silent. Only that page could tell a new key from a retry.
+
+The node now keeps a fingerprint of each key that it remembers beside its own key, with the hash of the page up to which that is whole (`KeyDigest`). Once the read-back has reached that page, a request whose key is not among them goes on.
+A retry still waits for its page. So a wiped node also takes new keys before it has fetched its last hour.
+
+`StuckOrTwiceTest.aRequestWithANewKeyDoesNotWait...` and the two tests after it show that.
+
+It costs a third file, `last-seal/ID.keys`, of 4 bytes a key and at most 1 MB. It is replaced every 2 s while entries are logged, or more seldom so as to write at most 10 kB/s of keys. No request waits for it. The wire is unchanged.
+
+**What is left.** The same wait, if the missing page is from after the last digest, so from the last 2 to 100 s (`butANewKeyDoesNot`, expected to fail). The status does not show this. It also befalls one new key in 17,000 at worst, whose fingerprint is an old one's.
+Without some record of that page's keys no rule can do better, since it would log a retry twice. Not tried: syncing them with each seal, which is one more sync for every page.

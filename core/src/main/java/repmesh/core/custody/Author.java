@@ -367,9 +367,10 @@ public final class Author {
   }
 
   private boolean takeInto(Batch batch, Post post) {
+    RequestKey key = post.key();
     return refuseUnlessFresh(post)
         || keys.answerAsRetry(post, acknowledgements)
-        || ((post.key() == null || keys.isComplete()) && batch.add(post));
+        || ((key == null || keys.knowsAbout(key)) && batch.add(post));
   }
 
   private boolean isFresh() {

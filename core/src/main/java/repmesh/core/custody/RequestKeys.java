@@ -6,6 +6,8 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
 import repmesh.core.host.Self;
 import repmesh.core.log.Body;
 import repmesh.core.log.Header;
@@ -26,6 +28,11 @@ final class RequestKeys {
 
   /** How long seats that do not answer are waited for, if all the others lack a page. */
   private static final long SILENT_SEATS_MILLIS = 3_600_000;
+
+  /** The digest is written whole, so a longer one is written more seldom. */
+  private static final int DIGEST_BYTES_PER_MILLI = 10;
+
+  private static final long LEAST_DIGEST_MILLIS = 2_000;
 
   private static final int PAGES_PER_STEP = 256;
 
@@ -67,6 +74,18 @@ final class RequestKeys {
    */
   private long lostFrom = Long.MAX_VALUE;
 
+  /** The hash of the page {@link #unread}, unless pages have been passed over. */
+  private Hash unreadHash;
+
+  private final @Nullable KeyDigest digest;
+
+  /** Whether the digest has the keys of all the pages that are unread. */
+  private boolean hasReachedDigest;
+
+  private Header last;
+  private long digestedNextSeq;
+  private long digestDueMillis;
+
   private int attempt;
   private boolean fetching;
   private long patienceMillis = FIRST_PATIENCE_MILLIS;
@@ -87,6 +106,14 @@ final class RequestKeys {
     this.unread = last.number();
     this.unreadStampMillis = last.stampMillis();
     this.unreadNextSeq = last.nextSeq();
+    this.unreadHash = last.hash();
+    this.last = last;
+    this.digest = unread == 0 ? null : KeyDigest.read(self.besideKey().requestKeys().load());
+  }
+
+  /** Whether {@link #pageOf} would know the key if it were in the log. */
+  boolean knowsAbout(RequestKey key) {
+    return isComplete() || (hasReachedDigest && digest != null && !digest.mayHave(key));
   }
 
   boolean isComplete() {
@@ -145,6 +172,7 @@ final class RequestKeys {
   void sealed(Page page) {
     isPastEarlierLives = hasDrafted;
     drafted.clear();
+    last = page.header();
     page.openBody()
         .requests()
         .forEach(
@@ -159,11 +187,28 @@ final class RequestKeys {
     if (isComplete() || unreadStampMillis <= self.nowMillis() - telling.recallMillis()) {
       telling.recalledAll();
     }
+    saveDigestIfDue();
+  }
+
+  private void saveDigestIfDue() {
+    if (!isComplete()
+        || last.nextSeq() <= Math.max(1, digestedNextSeq)
+        || self.uptimeMillis() < digestDueMillis) {
+      return;
+    }
+    byte[] bytes = KeyDigest.encode(last, salt, pageByKey.keySet());
+    long restMillis = Math.max(LEAST_DIGEST_MILLIS, bytes.length / DIGEST_BYTES_PER_MILLI);
+    digestedNextSeq = last.nextSeq();
+    digestDueMillis = Long.MAX_VALUE;
+    self.besideKey()
+        .requestKeys()
+        .save(bytes, () -> digestDueMillis = self.uptimeMillis() + restMillis);
   }
 
   private void readSomePages() {
     for (int step = 0; step < PAGES_PER_STEP && unread > 0; step++) {
       Page page = vault.get(self.number(), unread);
+      hasReachedDigest |= digest != null && digest.endsAt(unreadHash);
       if (readBackMillis >= KeyWindow.MILLIS
           || pageByKey.size() >= MAX_KEYS
           || (page == null && vault.isArchived(self.number(), unread))) {
@@ -188,6 +233,7 @@ final class RequestKeys {
         unreadStampMillis = page.header().previousStampMillis();
         readBackMillis += KeyWindow.millisOf(page.header());
         unreadNextSeq = page.header().firstSeq();
+        unreadHash = page.header().previous();
       }
     }
   }

@@ -5,10 +5,11 @@ package repmesh.core.host;
  *
  * @param lastSeal is made with the key, empty
  * @param keptPages for which pages of other logs the node has given receipts
+ * @param requestKeys which idempotency keys its own log has
  */
-public record BesideKey(SideRecord lastSeal, SideRecord keptPages) {
+public record BesideKey(SideRecord lastSeal, SideRecord keptPages, SideRecord requestKeys) {
   /** For a new key that ends with its process. */
   public static BesideKey inMemory() {
-    return new BesideKey(new MemorySideRecord(), new MemorySideRecord());
+    return new BesideKey(new MemorySideRecord(), new MemorySideRecord(), new MemorySideRecord());
   }
 }

@@ -50,6 +50,10 @@ public final class SideFile {
     return new SideFile(keyFile, keyFile.getFileName() + "." + name, false).file;
   }
 
+  public static SideFile ofRequestKeys(Path keyFile, Key id) {
+    return new SideFile(keyFile, id + ".keys", false);
+  }
+
   /** Null if it is missing or damaged. */
   public byte @Nullable [] read() {
     if (Files.notExists(file)) {
