@@ -73,6 +73,7 @@ final class MissingPages {
   private long pulledMillis = Long.MIN_VALUE / 2;
   private long lookedMillis;
   private boolean wasStuck;
+  private boolean lacksOnlyStalledLogs;
 
   // Time spent on the last few logs: in this catch-up, of that in vain, and since the last poll.
   private long waitedMillis;
@@ -100,6 +101,7 @@ final class MissingPages {
     answers.forEach((peer, answer) -> note(peer, answer, byLog));
     noteStalls();
     targets.clear();
+    lacksOnlyStalledLogs = false;
     beyondLiars = scales.seats().beyondLiarsAmong(liarsAtMost);
     byLog.forEach((log, heads) -> {
       heads.sort(Comparator.comparingLong(Head::number).reversed());
@@ -183,12 +185,14 @@ final class MissingPages {
     return logs;
   }
 
-  /** For a catch-up. If only such logs are left, the wait for a first page of them is over. */
+  /**
+   * For a catch-up, before each {@link #pull}. If only such logs are left, the wait for a first
+   * page of them is over. That spends none of the budget, since the next poll may show an honest
+   * log.
+   */
   void recallStalls() {
-    if (!targets.isEmpty()
-        && targets.keySet().intStream().allMatch(log -> stalledMillis(log) > MOST_IDLE_MILLIS)) {
-      idleMillis = MOST_IDLE_MILLIS;
-    }
+    lacksOnlyStalledLogs =
+        targets.keySet().intStream().allMatch(log -> stalledMillis(log) > MOST_IDLE_MILLIS);
   }
 
   /** The time between two polls may have passed in a cut, so it takes several to give a log up. */
@@ -226,7 +230,7 @@ final class MissingPages {
     waitedMillis += tickMillis;
     waitedSincePollMillis += tickMillis;
     idleMillis += now - pulledMillis > answerMillis ? tickMillis : 0;
-    if ((waitedMillis >= MOST_WAIT_MILLIS || idleMillis >= MOST_IDLE_MILLIS)
+    if ((waitedMillis >= MOST_WAIT_MILLIS || idleMillis >= MOST_IDLE_MILLIS || lacksOnlyStalledLogs)
         && waitedSincePollMillis >= Math.min(answerMillis, Lag.FRESH_LAG_MILLIS)) {
       targets.forEach((log, target) -> unreached.put(log, target.number()));
       targets.clear();

@@ -89,7 +89,23 @@ class MissingPagesTest {
     assertThat(catchUpMillisAfter(3, 7_000)).isGreaterThanOrEqualTo(8_000);
   }
 
+  /** Liars decide which logs a poll shows, where few honest nodes have them or have answered. */
+  @Test
+  void aLogThatHasStoodDoesNotUseUpTheWaitForAnother() {
+    MissingPages missing = pullInVain(5, 4_000);
+    missing.renewBudget();
+    assertThat(pollMillis(missing, 1)).isLessThan(2_000);
+
+    assertThat(pollMillis(missing, 2)).isGreaterThanOrEqualTo(6_000);
+  }
+
   private long catchUpMillisAfter(int polls, long gapMillis) {
+    MissingPages missing = pullInVain(polls, gapMillis);
+    missing.renewBudget();
+    return pollMillis(missing, 1);
+  }
+
+  private MissingPages pullInVain(int polls, long gapMillis) {
     var missing = new MissingPages(node.self, node.gossip, scales());
     for (int poll = 0; poll < polls; poll++) {
       missing.renewBudget();
@@ -99,9 +115,12 @@ class MissingPagesTest {
         node.uptimeMillis += 50;
       }
     }
+    return missing;
+  }
+
+  private long pollMillis(MissingPages missing, int log) {
     long startMillis = node.uptimeMillis;
-    missing.renewBudget();
-    missing.expect(claims(5, 1), 1);
+    missing.expect(claims(5, log), 1);
     for (missing.recallStalls(); !missing.pull(); missing.recallStalls()) {
       node.uptimeMillis += 50;
     }
