@@ -19,5 +19,5 @@ They replace `FailingSeedsTest`, whose seeds any change of `core` sends another 
 
 **Cost.** None measured.
 
-**Left.** A node that has restarted, or has polled under four times since the liar began, still spends D1's budget once: 8 s, or 24 s if pages trickle in. It says `stale` meanwhile unless its sample is current.
+**Left.** A node that has restarted, or has polled under four times since the liar began, still spends D1's budget once ([F1](bug-f1-a-log-seconded-after-a-cut.md)): 8 s, or 24 s if pages trickle in. It says `stale` meanwhile unless its sample is current.
 It cannot tell that log from an honest one with the accusations that outdo a lift, and promise 3 comes first.
