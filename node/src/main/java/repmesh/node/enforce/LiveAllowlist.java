@@ -1,14 +1,19 @@
 package repmesh.node.enforce;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
@@ -28,12 +33,26 @@ public final class LiveAllowlist {
 
   private static final int LOOKS_PER_SAVE = 8;
 
+  /** How long the answer to an addition waits for the disk. */
+  private static final long SAVE_MILLIS = 3_000;
+
   private final Map<Prefix, Allowed> unsaved = new TreeMap<>();
   private final List<Allowed> fixed;
   private final AllowlistFile file;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("allowlist").factory());
+
+  /**
+   * Takes the changes in order, and never touches the disk, since that may hang as well as fail.
+   */
+  private final ExecutorService reception =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("allow").factory());
+
+  /** Additions that are in force, and wait for {@link #thread}. Guarded by this, as the next is. */
+  private final List<Allowed> queued = new ArrayList<>();
+
+  private List<Allowed> settled;
   private Consumer<List<Prefix>> apply = _ -> {};
   private String readVersion;
   private String seenVersion;
@@ -41,6 +60,7 @@ public final class LiveAllowlist {
   private long looks;
   private volatile List<Allowed> entries;
   private volatile @Nullable String saveProblem;
+  private volatile Future<?> overdueSave = CompletableFuture.completedFuture(true);
   private volatile @Nullable String problem;
 
   /** Throws {@link ConfigException} if the file is bad, since there is no last good list yet. */
@@ -50,7 +70,8 @@ public final class LiveAllowlist {
     readVersion = file.version();
     seenVersion = readVersion;
     inFile = file.read();
-    entries = all();
+    settled = all();
+    entries = settled;
   }
 
   /** Throws {@link ConfigException} if a node could not start with this file. */
@@ -69,27 +90,26 @@ public final class LiveAllowlist {
 
   /** Why some networks would not outlive a restart, or null if all would. */
   public @Nullable String saveProblem() {
-    return saveProblem;
+    return overdueSave.isDone() ? saveProblem : "the disk does not answer";
   }
 
   /** Completes once the network is in the core: with true if it is on disk too. */
   public CompletableFuture<Boolean> add(Prefix network, String note) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          if (unsaved.size() >= AllowlistFile.MOST_LINES) {
-            throw new ConfigException(String.valueOf(saveProblem));
-          }
-          unsaved.put(network, new Allowed(network, note, false));
-          // Before the disk is touched, since that may hang as well as fail.
-          publish();
-          save();
-          LOG.info("{} is on the allowlist", network);
-          if (saveProblem != null) {
-            LOG.warn("the allowlist is in force, but not saved: {}", saveProblem);
-          }
-          return saveProblem == null;
-        },
-        thread);
+    var entry = new Allowed(network, note, false);
+    return inTurn(() -> {
+      enqueue(entry);
+      LOG.info("{} is on the allowlist", network);
+      var saved = CompletableFuture.supplyAsync(() -> keep(entry), thread);
+      return saved
+          .thenApply(Optional::of)
+          .completeOnTimeout(Optional.empty(), SAVE_MILLIS, TimeUnit.MILLISECONDS)
+          .thenApply(answer -> {
+            if (answer.isEmpty()) {
+              overdueSave = saved;
+            }
+            return answer.orElse(false);
+          });
+    });
   }
 
   /**
@@ -97,26 +117,10 @@ public final class LiveAllowlist {
    * false if exactly that network was not listed.
    */
   public CompletableFuture<Boolean> remove(Prefix network) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          List<Allowed> lines = unsaved.containsKey(network) ? inFile : file.read();
-          boolean listed = lines.stream().anyMatch(line -> line.network().equals(network));
-          if (listed) {
-            file.replace(network, null);
-            read();
-          }
-          if (unsaved.remove(network) == null && !listed) {
-            return false;
-          }
-          saveProblem = unsaved.isEmpty() ? null : saveProblem;
-          publish();
-          LOG.info("{} is off the allowlist", network);
-          return true;
-        },
-        thread);
+    return inTurn(() -> CompletableFuture.supplyAsync(() -> drop(network), thread));
   }
 
-  /** Calls {@code apply} now, and on this list's thread whenever the networks change. */
+  /** Calls {@code apply} now, and on one of this list's threads whenever the networks change. */
   void follow(Consumer<List<Prefix>> apply) {
     this.apply = apply;
     apply.accept(networks());
@@ -125,7 +129,49 @@ public final class LiveAllowlist {
   }
 
   void close() {
+    reception.shutdownNow();
     thread.shutdownNow();
+  }
+
+  private CompletableFuture<Boolean> inTurn(Supplier<CompletableFuture<Boolean>> change) {
+    return CompletableFuture.completedFuture(change).thenComposeAsync(Supplier::get, reception);
+  }
+
+  private synchronized void enqueue(Allowed entry) {
+    if (settled.size() + queued.size() >= fixed.size() + 2 * AllowlistFile.MOST_LINES) {
+      throw new ConfigException(String.valueOf(saveProblem()));
+    }
+    queued.add(entry);
+    announce();
+  }
+
+  private boolean keep(Allowed entry) {
+    unsaved.put(entry.network(), entry);
+    synchronized (this) {
+      queued.remove(entry);
+      publish();
+    }
+    save();
+    if (saveProblem != null) {
+      LOG.warn("the allowlist is in force, but not saved: {}", saveProblem);
+    }
+    return saveProblem == null;
+  }
+
+  private boolean drop(Prefix network) {
+    List<Allowed> lines = unsaved.containsKey(network) ? inFile : file.read();
+    boolean listed = lines.stream().anyMatch(line -> line.network().equals(network));
+    if (listed) {
+      file.replace(network, null);
+      read();
+    }
+    if (unsaved.remove(network) == null && !listed) {
+      return false;
+    }
+    saveProblem = unsaved.isEmpty() ? null : saveProblem;
+    publish();
+    LOG.info("{} is off the allowlist", network);
+    return true;
   }
 
   private void save() {
@@ -171,9 +217,18 @@ public final class LiveAllowlist {
     problem = null;
   }
 
-  private void publish() {
+  private synchronized void publish() {
+    settled = all();
+    announce();
+  }
+
+  private synchronized void announce() {
     List<Prefix> before = networks();
-    entries = all();
+    var newest = new TreeMap<Prefix, Allowed>();
+    queued.forEach(entry -> newest.put(entry.network(), entry));
+    Stream<Allowed> rest =
+        settled.stream().filter(line -> line.fixed() || !newest.containsKey(line.network()));
+    entries = Stream.concat(rest, newest.values().stream()).toList();
     if (!networks().equals(before)) {
       apply.accept(networks());
     }

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static repmesh.node.enforce.EnforcerTest.soon;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
@@ -85,6 +87,32 @@ final class LiveAllowlistTest {
     assertThat(allowlist.add(PARTNER, "").join()).isFalse();
     assertThat(applied.get()).containsExactly(OWN, PARTNER);
     assertThat(file()).hasContent("rubbish");
+  }
+
+  /** Opening a pipe that nobody reads hangs, as a disk may. */
+  @Test
+  void whileTheDiskHangsEveryNetworkIsAllowedAndTheLastWordIsSavedLater() throws Exception {
+    Path pipe = folder.resolve("allowlist.txt.new");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    Prefix all = Prefix.parseAnyLength("0.0.0.0/0");
+    LiveAllowlist allowlist = open();
+
+    var first = allowlist.add(PARTNER, "");
+    var removal = allowlist.remove(all);
+    var second = allowlist.add(all, "");
+
+    assertThat(second).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(false);
+    assertThat(first).succeedsWithin(Duration.ofSeconds(10)).isEqualTo(false);
+    assertThat(applied.get()).containsExactlyInAnyOrder(OWN, all, PARTNER);
+    assertThat(allowlist.saveProblem()).contains("disk");
+
+    try (var _ = new RandomAccessFile(Files.move(pipe, folder.resolve("aside")).toFile(), "rw")) {
+      assertThat(removal.join()).isFalse();
+    }
+    soon(() -> assertThat(allowlist.saveProblem()).isNull());
+    assertThat(Files.readAllLines(file()))
+        .containsExactlyInAnyOrder("0.0.0.0/0", "198.51.100.7/32");
+    assertThat(applied.get()).containsExactlyInAnyOrder(OWN, all, PARTNER);
   }
 
   private Path file() {
