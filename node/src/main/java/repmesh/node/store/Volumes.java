@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 import repmesh.node.logbook.Logbook;
 
 /**
@@ -43,10 +44,10 @@ final class Volumes {
   private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
   private final SaltedMap<Volume, Places> indexed = new SaltedMap<>(SALT);
 
-  /** A volume that was just now passed off as empty, since it could not be opened. */
-  private record Unreadable(Volume volume, String reason) {}
+  /** Those that were passed off as empty, since they could not be opened. */
+  private final SaltedSet<Volume> unreadable = new SaltedSet<>(SALT);
 
-  private volatile @Nullable Unreadable unreadable;
+  private volatile @Nullable String failure;
 
   /** For an archive, which no core waits for. */
   Volumes(Store store, int volumePages) throws IOException {
@@ -67,16 +68,20 @@ final class Volumes {
 
   /** Why what has been said of the pages here may be wrong, or null. */
   @Nullable String failure() {
-    Unreadable last = unreadable;
-    return last == null ? null : last.reason;
+    return failure;
   }
 
-  /** Ends the {@link #failure} once the volume can be opened, or is gone. */
+  /** Ends the {@link #failure} once each such volume can be opened, or is gone. */
   synchronized void retryUnreadable() {
-    Unreadable last = unreadable;
-    if (last != null && scan(last.volume, pathOf(last.volume)) != null) {
-      unreadable = null;
+    while (!unreadable.isEmpty()) {
+      Volume volume = unreadable.first();
+      if (scan(volume, pathOf(volume)) == null) {
+        noteUnreadable(volume);
+        return;
+      }
+      unreadable.removeFirst();
     }
+    failure = null;
   }
 
   Volume volumeOf(int reporter, long pageNumber) {
@@ -301,9 +306,8 @@ final class Volumes {
 
   private void noteUnreadable(Volume volume) {
     String advice = "Mend that, or move it away to have it repaired";
-    unreadable =
-        new Unreadable(
-            volume, pathOf(volume) + " cannot be opened, and the log says why. " + advice);
+    unreadable.add(volume);
+    failure = pathOf(volume) + " cannot be opened, and the log says why. " + advice;
   }
 
   private byte @Nullable [] read(Path path, long offset, Label label) throws IOException {
