@@ -40,10 +40,13 @@ final class Tail implements Feed {
     this.notes = notes;
     log = new OpenLog(file);
     if (from != null) {
+      // So few bytes may be only a header, with which the new file begins too.
+      boolean isDistinct = from.offsetBytes() >= OpenLog.CHECKED_BYTES;
       OpenLog renamed =
           log.key().equals(from.fileKey())
               ? null
-              : RotatedFiles.open(file, files -> files.renamed(from));
+              : RotatedFiles.open(
+                  file, files -> isDistinct ? files.renamed(from) : files.find(from));
       if (renamed != null) {
         resumeIn(renamed, from, true);
       } else if (!log.resume(from, true)) {

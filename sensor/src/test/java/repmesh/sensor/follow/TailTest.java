@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -138,6 +139,19 @@ class TailTest {
       assertThat(next(feed).texts()).containsExactly("two");
     }
     assertThat(notes).singleElement().asString().contains("may be skipped");
+  }
+
+  @Test
+  void aNewFileWithTheSameHeaderIsNotTakenForTheOldOne() throws Exception {
+    Bookmark mark = readAfterWriting("head\n");
+    append("log", "one\n");
+    Path rotated = Files.move(log(), folder.resolve("log.1"));
+    append("log", "head\ntwo\n");
+    try (var out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("log.1.gz")))) {
+      Files.copy(rotated, out);
+    }
+    Files.delete(rotated);
+    assertThat(texts(readFrom(mark), false)).containsExactly("one", "head", "two");
   }
 
   private Bookmark readAfterWriting(String text) throws Exception {
