@@ -10,4 +10,4 @@
 
 **A first try** had reporters tell their old accusations again. It failed for an accuser that was still dead, had no agreement on the result, and no bound on its table.
 
-**Left.** A node that is cut off or stalled until a hold ends drops the block, though quiet accusations from before had renewed it. It says `stale`, and has the block back before it is fresh.
+**Left.** A node that is cut off or stalled until a hold ends drops the block, though quiet accusations from before had renewed it ([F6](bug-f6-a-hold-ends-early-in-a-cut.md)). It says `stale`, and has the block back before it is fresh.
