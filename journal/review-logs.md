@@ -20,7 +20,7 @@ By someone who wrote none of them. All of it ran in the simulator or was read; n
 | A forged page and a true one around an archive | Broke a read: [P1](bug-p1-forgery-across-the-archive.md), fixed |
 | Keepers of a forged branch that become witnesses | Broke a read: [P2](bug-p2-new-witnesses-vouched.md), fixed |
 | Witnesses that say falsely that they have archived | Stops the reads of an honest log: [P3](bug-p3-liars-say-archived.md), fixed later |
-| A roster that seats a guest, published at a wiped node | A second log: [O1](bug-o1-a-guest-is-given-a-seat.md), open |
+| A roster that seats a guest, published at a wiped node | A second log: [O1](bug-o1-a-guest-is-given-a-seat.md), fixed unless the key is stolen too |
 | Branding an honest key by entry numbers (read) | Held. Both headers need its seal, and its numbers never fall |
 | Making an honest node erase its last seal (read) | Held. It takes a later seal or draft of its own key, and neither exists before the record is synced |
 | A power cut between the record and the vault, or in an upgrade; a full disk (read) | Held. A majority has the draft by then, the disk is marked after the record, and a failed write is repeated |
