@@ -2,14 +2,18 @@
 
 The tests are in `DocumentedLimitsTest`.
 
-## A restarted node drops its block (L12-restart). Not tried
+## A restarted node drops its block (L12-restart). Tried, and failed
 
 A liar gives the deciding vote to one node and to no witness. That node blocks, and all lose power before another has heard the vote. Afterwards it is on no disk, and the node withdraws the block.
 No acknowledged verdict is lost, and the votes that are left are under 20%. `aBlockOutlastsAPowerLossThatTakesOneOfItsVotes`.
 
 To keep the block would [split the mesh](restored-blocks.md) for its whole hold, and to spread it on one node's word would break promise 3.
 
-**To try.** Save with a lone row the sealed news that tipped it, and relay those after a start. The others can check them, and would then block by themselves. It costs a write for each block, and a new value on the disk.
+**Tried.** At each block the node saved all the news of the accusers that it had in memory, with no bound to speak of, and followed it again after a start. The others then pulled the vote and blocked, and the test passed.
+But only a liar can bring this case about, and it needs just one more step. With [a flood of pages before its vote](bug-d7-vote-at-one-node.md), the start of its log has left memory before the block, and the test failed as before.
+So the change was dropped: it costs a write of hundreds of pages for each block, and stops no liar.
+
+**Left to try.** Let nodes count a single sealed page without the log before it. That gives up the quota, which is worked out along the log. And a block would have to wait for that page's sync, or a power loss in between still takes it.
 
 ## A mesh that grows over fivefold at once (L12-growth). No fix is possible
 
