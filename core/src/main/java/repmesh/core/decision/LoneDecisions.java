@@ -173,6 +173,14 @@ final class LoneDecisions {
     if (one != null) {
       if (theirs.hasTheLeaderOf(held)) {
         one.holders.add(seat, theirs);
+        // One more voucher changes nothing until they are enough, and weighing them all is dear.
+        if (one.wasVouched
+            && !one.wasBorneOut
+            && !held.isInherited()
+            && !theirs.isInherited()
+            && !one.holders.willSpreadIt(bars, owner.seat())) {
+          return;
+        }
       } else if (one.wasVouched && !theirs.isEmpty() && times.isAhead(theirs, held, nowMillis)) {
         // A newer quorum says nothing against this one, and has a wait of its own to go through.
         one.holders.add(seat, held.inherited(true));
@@ -356,7 +364,8 @@ final class LoneDecisions {
    * it. However many hold it, it will then not reach that node. Its date may be the liars' choice.
    */
   private boolean isRefused(Collection<PeerFeed> feeds, Lone one, Quorums held, LaneBars bars) {
-    return owner.beganUnderOldSeats(held)
+    return !one.wasTaken
+        && owner.beganUnderOldSeats(held)
         && bars.reach(
             IntOpenHashSet.toSet(
                 feeds.stream()

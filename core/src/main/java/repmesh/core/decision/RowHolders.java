@@ -55,6 +55,9 @@ final class RowHolders {
 
   /** The latest time that they bear out of an inherited row, or {@code NEVER}. */
   long borneMillis(LaneBars bars) {
+    if (size() <= bars.members().liarsAtMost()) {
+      return NEVER;
+    }
     var vouched = new WeighedTimes();
     var held = new WeighedTimes();
     var heads = new WeighedTimes();
