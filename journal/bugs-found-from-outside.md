@@ -174,7 +174,6 @@ Under real load the whole mesh went stale for good, and liars' clears could lift
 - **In a very slow mesh, a block that rests on the cold verdicts of reporters that have just died comes late if they have left many,** at nodes that [say `stale` meanwhile](bug-t5-fresh-while-a-block-waits.md).
 - **A lift can come over 10 s late while a bare majority recovers from a stall,** at nodes that say `stale` meanwhile. Seed 1119 [was not reproduced](bug-l8-late-after-a-stall-or-a-start.md), and a directed test takes 8 to 9 s.
 - **A mesh that starts into full load with 0.16 core a node or less can be late,** by up to 5 s in two runs of three. [A start with still less CPU](cold-start.md) now comes up, in minutes.
-- **A node that has only the lane can still go stale in a flood if its members take half a second to answer** ([more](bug-lane-flood.md)).
 - **Five of seven seats cannot write by themselves after all have crashed.** They [could fork](bug-five-of-seven.md) if they did. An operator can [vouch for their disks](recovery-quorum.md).
 - **A machine that is put back whole from a snapshot can still fork,** if nobody in reach knows a later page of its log ([why](bug-k1-second-entry-one.md)).
 - **A liar's vote can still decide at one node alone,** on signed verdicts of 21%. It is [withdrawn within 10 s](bug-d7-vote-at-one-node.md), unless half the sample is away.

@@ -42,10 +42,13 @@ public final class DecisionLane {
 
   /**
    * In a flood, honest members are thousands of rows apart, and one that is made to wait falls
-   * further behind. So each row that the lane has lately brought makes room for one more of each
+   * further behind. So each row that the lane has lately brought makes room for more of each
    * member, up to so many. Liars alone cannot bring any.
    */
   private static final int MOST_EXTRA_ROWS = 60_000;
+
+  /** The first rows of a flood must make room for what a slow member has by then. */
+  private static final int ROOM_PER_ROW = 32;
 
   private static final int MOST_ROWS_PER_ANSWER = 8_192;
 
@@ -477,7 +480,8 @@ public final class DecisionLane {
   }
 
   private int quota() {
-    int rows = MOST_ATTESTED + PACED_MEMBERS * adoptedLately;
+    int rows =
+        MOST_ATTESTED + PACED_MEMBERS * Math.min(ROOM_PER_ROW * adoptedLately, MOST_EXTRA_ROWS);
     return Math.max(2, rows / Math.max(PACED_MEMBERS, feeds.size()));
   }
 

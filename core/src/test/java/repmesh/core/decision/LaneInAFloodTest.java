@@ -12,6 +12,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Sample;
@@ -21,7 +22,6 @@ import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.Changes;
 import repmesh.core.wire.Message.Cursor;
-import repmesh.testing.KnownBug;
 
 /**
  * A node with no evidence reads 32 members of a mesh of 3,000, while 400,000 prefixes cross in a
@@ -50,9 +50,16 @@ class LaneInAFloodTest {
 
   /** At 8 s it would say that it is stale. */
   @Test
-  @KnownBug("lane-flood")
   void itStaysFreshIfAnswersTakeUpToASecond() {
     assertThat(worstLagMillis(12, 1_000, 600)).isLessThan(8_000);
+  }
+
+  /** Which members are slow with their first answers decides whether any is made to wait. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void itKeepsUpAsTheFloodBeginsWhicheverAnswersAreSlow(int draws) {
+    random.nextBytes(new byte[Long.BYTES * draws]);
+    assertThat(worstLagMillis(12, 1_000, 140)).isLessThan(5_000);
   }
 
   private long worstLagMillis(int mostTicksLate, int slowestMillis, int ticks) {
