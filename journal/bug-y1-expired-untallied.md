@@ -10,7 +10,7 @@ When the others were back, all turned `fresh` without the block, or without the 
 | what could steer a recount | why it does not |
 |---|---|
 | Old weights | It runs only while the node tallies, on the same weights |
-| An old roster | Only keys that count now are read. The bar is that of the largest roster since the gap began, and a seat's verdicts count from a life before it joined |
+| An old roster | Only keys that count now are read. Verdicts that expired before the roster shrank must reach the bar of the larger one, and a seat's verdicts count from a life before it joined |
 | Pages that a liar shows to some nodes | A find is only backed with a notice, and is held once that is carried |
 | A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. If more logs fall short of their heads than can be liars', it lifts nothing |
 | Topped-up clears | Accusations are read up to the present, held-back ones too. Clears of the last 10 minutes are left to the tally |

@@ -34,10 +34,13 @@ record DirectNotices(Self self, DecisionEngine decisions, IntToLongFunction stam
     decisions.count(peer, self.nowMillis(), new News(List.of(), sent.notices()), self.nowMillis());
   }
 
-  /** An agreement takes 2f + 1 seats, and f of those that write may be liars. */
+  /**
+   * An agreement takes 2f + 1 seats, and f of those that write may be liars. One may always be
+   * sunk.
+   */
   private boolean tooFewWrite() {
     return self.roster().seats().stream().filter(seat -> writes(seat.number())).count()
-        <= 3L * self.roster().liarsAtMost();
+        <= Math.max(1, 3L * self.roster().liarsAtMost());
   }
 
   private boolean writes(int seat) {

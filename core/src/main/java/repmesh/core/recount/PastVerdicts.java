@@ -28,9 +28,10 @@ final class PastVerdicts {
    * @param firstMillis the oldest time of a quorum that may have been missed
    * @param lastMillis the latest such time
    * @param endMillis when the recount began. Verdicts until then may complete one, or outdo it
-   * @param seats the bar is the threshold of so many, which are no fewer than count now
+   * @param seats the most that have counted in that time
+   * @param shrankMillis since when no more have counted than do now
    */
-  record Span(long firstMillis, long lastMillis, long endMillis, int seats) {}
+  record Span(long firstMillis, long lastMillis, long endMillis, int seats, long shrankMillis) {}
 
   /** The prefixes whose hashes are from {@code low} on, and under {@code low + width}. */
   record Slice(int low, int width) {
@@ -56,6 +57,7 @@ final class PastVerdicts {
 
   private final Span span;
   private final Slice slice;
+  private final long lifeMillis;
   private final Scales scales;
   private final Salt salt;
   private final boolean holdsBack;
@@ -66,6 +68,7 @@ final class PastVerdicts {
   PastVerdicts(Rules rules, Scales scales, Salt salt, Span span, Slice slice) {
     this.span = span;
     this.slice = slice;
+    this.lifeMillis = rules.lifeMillis();
     this.scales = scales;
     this.salt = salt;
     this.holdsBack = rules.profile().holdsBack(span.seats);
@@ -105,19 +108,27 @@ final class PastVerdicts {
   List<Quorums> weighSome(boolean mayLift) {
     var prefixes = new ArrayList<Prefix>();
     store.forEachReaching(nextShard++, scales.leastBound(), prefixes::add);
-    long bar = Math.ceilDiv(scales.seats().threshold() * span.seats, scales.seats().count());
     var found = new ArrayList<Quorums>();
     for (Prefix prefix : prefixes) {
       PrefixEvidence verdicts = store.read(prefix, span.endMillis);
-      long attackMillis = verdicts.quorumMillis(ATTACK, scales.current(), bar, NEVER);
+      long attackMillis = quorumMillis(ATTACK, verdicts);
       // Later clears are left to the tally, which lets their accusers answer.
-      long clearMillis =
-          Math.min(span.lastMillis, verdicts.quorumMillis(CLEAR, scales.current(), bar, NEVER));
+      long clearMillis = Math.min(span.lastMillis, quorumMillis(CLEAR, verdicts));
       if (ATTACK.wins(attackMillis, clearMillis) || (mayLift && clearMillis != NEVER)) {
         found.add(new Quorums(prefix, attackMillis, clearMillis, NEVER));
       }
     }
     return found;
+  }
+
+  /** Verdicts that had expired before the roster shrank must be a quorum of the larger one. */
+  private long quorumMillis(Stance stance, PrefixEvidence verdicts) {
+    long bar = scales.seats().threshold();
+    long millis = verdicts.quorumMillis(stance, scales.current(), bar, NEVER);
+    long largerBar = Math.ceilDiv(bar * span.seats, scales.seats().count());
+    return millis + lifeMillis > span.shrankMillis
+        ? millis
+        : verdicts.quorumMillis(stance, scales.current(), largerBar, NEVER);
   }
 
   private void count(Header page, News.Item item) {

@@ -120,7 +120,8 @@ public final class Recounts {
             counted.firstMissedMillis(),
             counted.lastMissedMillis(),
             self.nowMillis(),
-            counted.mostSeats());
+            counted.mostSeats(),
+            counted.shrankMillis());
     return new Recount(self, rules, gossip, decisions, span, MOST_BYTES);
   }
 

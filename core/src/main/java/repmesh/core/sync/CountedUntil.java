@@ -35,6 +35,11 @@ public final class CountedUntil {
   private long meshRanMillis = Long.MAX_VALUE;
 
   private int mostSeats;
+
+  /** How many seats counted at the last look, and when that was last seen to have fallen. */
+  private int seats;
+
+  private long shrankMillis;
   private boolean isWide;
   private boolean hasRecord;
   private boolean hasSentNotices;
@@ -49,12 +54,15 @@ public final class CountedUntil {
     this.rules = rules;
     this.lane = lane;
     this.mostSeats = self.roster().seatsMadeBy(Long.MAX_VALUE);
+    this.seats = mostSeats;
     byte[] saved = self.disk().load(NAME);
     if (saved != null) {
       var in = new ByteReader(saved);
       hasRecord = true;
       wideMillis = in.number();
       mostSeats = in.integer();
+      seats = in.integer();
+      shrankMillis = in.number();
       toSaveMillis = wideMillis;
     }
   }
@@ -95,6 +103,11 @@ public final class CountedUntil {
   /** The largest roster since the gap began. By a smaller one, old verdicts would weigh more. */
   public int mostSeats() {
     return mostSeats;
+  }
+
+  /** The mesh time since which no more seats have counted than do now. */
+  public long shrankMillis() {
+    return shrankMillis;
   }
 
   /** A recount has ended, and the node has tallied all through it. */
@@ -160,8 +173,16 @@ public final class CountedUntil {
       wideMillis = Math.max(wideMillis, ifRecent(widelyCurrentMillis));
       mostSeats = now - wideMillis <= Lag.MOST_LAG_MILLIS ? self.roster().seatCount() : mostSeats;
     }
+    if (self.roster().seatCount() != seats) {
+      shrankMillis = self.roster().seatCount() < seats ? now : shrankMillis;
+      seats = self.roster().seatCount();
+      save(savedMillis < 0 ? toSaveMillis : savedMillis);
+    }
     if (save.isDue(self.uptimeMillis())) {
-      save();
+      if (toSaveMillis != savedMillis) {
+        save(toSaveMillis);
+      }
+      toSaveMillis = wideMillis;
     }
   }
 
@@ -172,16 +193,17 @@ public final class CountedUntil {
         : 0;
   }
 
-  private void save() {
-    if (toSaveMillis != savedMillis && self.disk().failure() == null) {
-      savedMillis = toSaveMillis;
+  private void save(long millis) {
+    if (self.disk().failure() == null) {
+      savedMillis = millis;
       var out = new ByteWriter();
-      out.number(savedMillis);
+      out.number(millis);
       out.number(mostSeats);
+      out.number(seats);
+      out.number(shrankMillis);
       self.disk().save(NAME, out.toBytes());
       self.disk().syncWithin(SAVE_MILLIS, () -> {});
     }
-    toSaveMillis = wideMillis;
   }
 
   private long firstMissedAfter(long millis) {

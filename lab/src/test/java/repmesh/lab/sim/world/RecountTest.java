@@ -109,6 +109,39 @@ class RecountTest {
     assertThat(blocking(mesh.seats(0, 12), PREFIX)).isEmpty();
   }
 
+  /** Four of 15 at 0.8 are a quorum, and of 16 they would not be. */
+  @Test
+  void verdictsFromAfterARetirementCountByTheSmallerRoster() {
+    stopDeciding();
+    mesh.world().retire(mesh.world().machine(15));
+    mesh.world().machine(3).call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+    mesh.pass(PROMISED_MILLIS);
+    post(mesh.seats(3, 7), Kind.ATTACK, PREFIX, 80);
+    mesh.pass(5_000);
+
+    restartAllAfter(OUTAGE_MILLIS, mesh.seats(0, 9));
+    mesh.seats(0, 3).forEach(liar -> liar.tamper((_, message) -> message));
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(3, 9), PREFIX)).hasSize(6);
+  }
+
+  /** The holder's word is too light to attest, and the others cannot write their notices. */
+  @Test
+  void inAMeshOfFiveTheBlockComesThoughItsOnlyHolderHasLostCredit() {
+    DirectedMesh five = DirectedMesh.started(5);
+    five.catchLying(five.seats(4, 5), five.seats(0, 4));
+    five.seats(0, 2).forEach(Machine::kill);
+    post(five.seats(2, 4), Kind.ATTACK, PREFIX, 100);
+    five.pass(OUTAGE_MILLIS);
+
+    five.seats(2, 4).forEach(Machine::kill);
+    five.seats(0, 2).forEach(Machine::start);
+    five.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(five.seats(0, 2), PREFIX)).hasSize(2);
+  }
+
   @Test
   void aNewMeshHasNothingToRecount() {
     assertThat(mesh.seats(0, 16)).allMatch(DirectedMesh::isFresh).allMatch(it -> recounts(it) == 0);
