@@ -15,4 +15,15 @@ Above 129 seats, the census starts with about 15% away, and near 40% it probes e
 **Left.** A side that is wide only with the liars' help stays fresh, and lacks what the smaller side blocks if that has 21% of the seats. It cannot tell this from an outage of under 40%, in which it must be fresh.
 `FreshButWrongTest#norIsTheLargerSide*` shows it, marked as expected to fail.
 
+**Why no rule mends that.** Split 16 seats into three liars, 6 in the east and 7 in the west, and take three runs.
+
+1. The east is dead, and nobody lies. The other 10 must be fresh, as with any outage under 40%.
+2. The west is dead, and nobody lies. The other 9 are a majority, so they must acknowledge four accusations from the east.
+3. The sides are cut apart. The three act to the west as in the first run, and to the east as in the second.
+
+In the third run each side gets the very messages of the run that it copies. So the east acknowledges a quorum, and the west is fresh without its block. Nothing about the rules was assumed.
+
+So one of the two duties has to go: with *A* seats enough to acknowledge and *F* to be fresh, it takes *A* + *F* > *N* + *f*. Either nodes say `stale` from 30% away (*F* = 11 here), or they acknowledge nothing from 40% away (*A* = 10).
+Each breaks another [promise](../docs/promise-list.md), in outages that need no liar. And above 32 seats neither is enough, since an island with a witness in most cells can acknowledge too.
+
 **A first try** allowed the 30 s of promise 4. On real processes (`liars-bridge`) the smaller side was then fresh for 27 s without a block that was due.

@@ -7,4 +7,7 @@ by a second one, which was acknowledged 12 s before the guest was cut off. It sa
 
 **Test.** `HeldBackPromisesTest.aNodeThatIsCutOffHoldsABlockByTheVerdictsFromBeforeItsCut`, marked as expected to fail.
 
-**Left to try.** No fix was tried. A stale node could keep each block until a life and a hold after it was last current, or for a life more if that is sooner. Blocks that nobody renewed would then end late there.
+**Why no rule at that node is right.** Take the same run without the later accusations. They were never sent to it, so it sees no difference, and ends the block at the same time in both: too early in one, or too late in the other.
+Only telling every accusation would mend that, which [3,000 seats cannot bear](telling.md).
+
+**The other way to be wrong.** Not tried: a stale node could keep each block until a life and a hold after it was last current, or for a life more if that is sooner. Blocks that nobody renewed would then end late there.

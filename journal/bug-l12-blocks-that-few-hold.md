@@ -20,4 +20,7 @@ So the change was dropped: it costs a write of hundreds of pages for each block,
 Seats that count before they have caught up never get the earlier blocks and debts. `aMeshThatGrowsOverFivefoldAtOnceHasItsBlocksEverywhere`.
 
 Five founders among 26 seats may all be liars. They can sign any past, with any dates, so nothing that they show tells a real block from one that they made up just now.
-To take it would break promise 3. Seats that run before they count get every block, since the founders are then the whole mesh (`RosterInForceTest`).
+In one run they block a prefix, and the 21 start later. In another they do not, are all captured once the 21 count, and sign the pages of the first run. The 21 get the same roster and the same messages in both.
+So a rule that blocks in the first run breaks promise 3 in the second. A [recount](bug-y1-expired-untallied.md) does not help, since it reads those same pages.
+
+The argument needs a roster that says nothing of the past, which is true of the one that operators sign. One that named the founders' last pages would tell the runs apart, but its signer would then vouch for the mesh's history. Seats that run before they count get every block, since the founders are then the whole mesh (`RosterInForceTest`).
