@@ -5,9 +5,8 @@
 **Cause.** `Assurance` compared decisions with a wide majority, and nobody had made this one yet. It did not wait for the logs of the seats that were back.
 
 **Fix.** `WideCatchUp`: without enough assured members, a node also asks each member for its heads. It is assured once it has the pages of a wide majority, has reviewed them, and has made the lifts and blocks that it then waited for.
+A cut of 6 to 9.5 s ends nobody's assurance, so there a wait that comes to light as it ends counts from when it began.
 
-**Test.** `FreshButWrongTest.whenABridgedCutEndsNobodyTurnsFreshWithoutALiftThatTookBothSides`. The simulator's referee no longer excuses a fresh node after a bridged cut.
+**Tests.** `FreshButWrongTest`: `whenABridgedCutEnds...`, `norAfterABridgedCutOfEightSeconds`. The simulator's referee no longer excuses a fresh node after a bridged cut.
 
 **Cost.** One more poll of heads when a mesh starts together or a wide majority returns, and the wait for those lifts. A member that has pages of a few logs which cannot be pulled costs 1.5 to 5 s.
-
-**Left.** By reading: a bridged cut that ends after 7 to 9.5 s breaks nobody's assurance, and a lift that takes both sides may then be up to 3 s late.

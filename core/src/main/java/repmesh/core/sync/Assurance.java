@@ -24,6 +24,12 @@ final class Assurance {
   /** What was decided beyond a cut is owed here within the promised time. */
   private static final long SILENCE_MILLIS = Lag.PROMISED_MILLIS - 500;
 
+  /** After a shorter silence, a lift that takes both sides of a cut is still in time. */
+  private static final long BRIEF_MILLIS = 6_000;
+
+  /** Time for the pages of the seats that are back. */
+  private static final long ARRIVING_MILLIS = 2_000;
+
   private final Self self;
   private final Probes probes;
   private final DecisionLane lane;
@@ -31,6 +37,8 @@ final class Assurance {
   private final WideCatchUp catchUp;
   private long assuredMillis = LONG_AGO;
   private long answeredMillis = LONG_AGO;
+  private long silentSinceMillis = LONG_AGO;
+  private long silentUntilMillis = LONG_AGO;
   private boolean lacksMembers;
   private Sample members = Sample.NOBODY;
   private int wideMembers = Integer.MAX_VALUE;
@@ -54,6 +62,10 @@ final class Assurance {
       assuredMillis = Math.max(assuredMillis, inTouchMillis);
       answeredMillis = Math.max(answeredMillis, probes.wideMajorityAnsweredMillis());
     }
+    if (holds() && self.uptimeMillis() - answeredMillis > BRIEF_MILLIS) {
+      silentSinceMillis = answeredMillis;
+      silentUntilMillis = self.uptimeMillis();
+    }
     lacksMembers =
         isInTouch
             && !holds()
@@ -68,6 +80,17 @@ final class Assurance {
     return now - assuredMillis < AWAY_MILLIS
         && now - answeredMillis < SILENCE_MILLIS
         && !counted.hasAGap();
+  }
+
+  /**
+   * Pages that come just after a silence of the wide majority may be as old as that, even if it was
+   * too short to end the assurance. This is the uptime at which it began, or else the present.
+   */
+  long heardAllMillis() {
+    long now = self.uptimeMillis();
+    return answeredMillis > silentSinceMillis && now - silentUntilMillis < ARRIVING_MILLIS
+        ? silentSinceMillis
+        : now;
   }
 
   /** Whether it has been borne out so lately that the node may turn fresh on it. */

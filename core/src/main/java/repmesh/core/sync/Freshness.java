@@ -338,7 +338,8 @@ public final class Freshness {
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
     currentMillis = Math.min(currentMillis, now - tallier.owedForMillis());
-    tallier.setOwedFor(Math.min(now - unowedMillis, AWAY_MILLIS));
+    long fromMillis = Math.min(unowedMillis, assurance.heardAllMillis() + KNOWN_WAIT_MILLIS);
+    tallier.setOwedFor(Math.min(now - fromMillis, AWAY_MILLIS));
     counted.measure(currentMillis, probes.wideMajorityAnsweredMillis());
     assurance.measure(currentMillis);
     laneSample.setLacksAssurance(assurance.lacksMembers());
