@@ -75,6 +75,9 @@ public final class Judgement implements Tallier {
       int seat = self.directory().get(header.reporter()).seat();
       trust.count(seat, header.stampMillis(), news, self.nowMillis());
     }
+    if (news.owes() == News.Owes.NOTHING) {
+      decisions.spoke(header.reporter(), header.stampMillis());
+    }
   }
 
   void directoryChanged() {

@@ -256,6 +256,11 @@ public final class DecisionEngine implements Evidence, Demand {
     awaited.setUncheckedFrom(millis);
   }
 
+  /** The seat's log has been counted up to a page of that stamp, which left nothing owing. */
+  public void spoke(int seat, long stampMillis) {
+    ownTally.spoke(seat, stampMillis);
+  }
+
   /** Names the witnesses of each log. */
   public void setWitnesses(IntFunction<IntList> witnessesOf) {
     ownTally.setWitnesses(witnessesOf);

@@ -5,10 +5,13 @@ import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.ContestAnswer;
@@ -50,6 +53,7 @@ final class OwnTally {
   private final int ownSeat;
   private final Scales scales;
   private final AnswerTable answers;
+  private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
   private IntFunction<IntList> witnessesOf = _ -> IntList.of();
   private boolean waitsToLift;
   private long toldMillis = Long.MAX_VALUE;
@@ -80,6 +84,10 @@ final class OwnTally {
 
   void setWitnesses(IntFunction<IntList> witnessesOf) {
     this.witnessesOf = witnessesOf;
+  }
+
+  void spoke(int seat, long stampMillis) {
+    spokeMillis.put(seat, stampMillis);
   }
 
   /** The newest quorums that this node may act on now. */
@@ -144,6 +152,11 @@ final class OwnTally {
    */
   long answeredMillis(
       Prefix prefix, long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    if (toldMillis < askedMillis + ANSWER_MILLIS / 2
+        && nowMillis >= askedMillis + ANSWER_MILLIS
+        && haveAnsweredThemselves(prefix, askedMillis, clearMillis, evidence, nowMillis)) {
+      return askedMillis + ANSWER_MILLIS;
+    }
     long dueMillis = dueMillis(askedMillis, toldMillis, nowMillis);
     if (nowMillis < dueMillis || needsNoLiar(askedMillis, evidence)) {
       return dueMillis;
@@ -227,6 +240,23 @@ final class OwnTally {
 
   private static long lookAgainMillis(long askedMillis, long nowMillis) {
     return nowMillis + 1 + (nowMillis - askedMillis) / LOOK_AGAIN_DIVISOR;
+  }
+
+  /**
+   * Whether all but a harmless few have left nothing untold, and their logs are here to beyond the
+   * time of asking. That rests on no holder and no timer, so it holds however late the mesh is.
+   */
+  private boolean haveAnsweredThemselves(
+      Prefix prefix, long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    BitSet own = seatsThatAnswered(prefix, Scope.OWN_LOG, nowMillis);
+    long unheard =
+        IntStream.range(0, scales.seats().limit())
+            .filter(this::counts)
+            .filter(seat ->
+                (accusersMayBeQuiet() && !own.get(seat))
+                    || spokeMillis.get(seat) < askedMillis + ANSWER_MILLIS / 2)
+            .count();
+    return unheard <= harmlessSeats(clearMillis, evidence);
   }
 
   private boolean needsNoLiar(long askedMillis, PrefixEvidence evidence) {
