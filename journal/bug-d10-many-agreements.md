@@ -9,4 +9,5 @@ Counting each notice as it comes would not help: a topic needs 1,199 seats' noti
 
 **Cost.** By arithmetic, at 3,000 seats: about 250 MB more if all liars fill their share, and as much with 2,048 agreements in 11 minutes.
 
-**Left.** Beyond 2,048 quorums at the edge within 10 s, the rest wait for the next 10 s. No mesh was run with that many.
+**Left, and not tried.** Beyond 2,048 quorums at the edge within 10 s, the rest wait for the next 10 s. `ManyAgreementsTest` has a marked test at one engine; no mesh was run with that many.
+A seat could count only the notices that it has not yet seen carried, and leave slower nodes to the lane.

@@ -11,5 +11,5 @@ At 3,000 seats that takes liars 31 repeats for each reading, where it took one. 
 
 **Cost.** A claim that came before its evidence may be answered only when it is made again, a second later. Prefixes that are put off stay in memory, at about 200 bytes each.
 
-**Left.** From reading: where honest votes bring very many prefixes within a repeat of the threshold, each repeat still costs a reading. So does a repeat with a claim to go with it, or a clear on a blocked prefix.
+**Left, and not tried.** `ReviewCostTest` has a marked test, in which 599 liars repeat their clears of 2,500 blocked prefixes, within their quotas, and the tally falls behind. From reading: where honest votes bring very many prefixes within a repeat of the threshold, each repeat still costs a reading. So does a repeat with a claim to go with it, or a clear on a blocked prefix.
 The last two cannot take the work that is kept for blocks, but could make a node say `stale`. Serving the seats in turn would close these, and needs a measure of lag that leaves the liars' queues out.

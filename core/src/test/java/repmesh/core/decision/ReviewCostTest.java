@@ -4,18 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.decision.TestNode.START_MILLIS;
 import static repmesh.core.evidence.Stance.NEVER;
 import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CLEAR;
 
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import repmesh.core.log.Kind;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.testing.KnownBug;
 
 /** So many prefixes at 3,000 seats that one review of each takes several ticks' work. */
 class ReviewCostTest {
+  private static final int FIRST_LIAR = 2_400;
+  private static final int LIARS = 599;
+
   private final TestNode node = TestNode.open(Rules.DEFAULT, 3_000);
   private final List<Prefix> prefixes =
       IntStream.range(0, 2_500).mapToObj(n -> Prefix.v4(n << 8, 24)).toList();
@@ -54,6 +60,30 @@ class ReviewCostTest {
     accuseAll(640, 641);
     assertThatItKeepsUp();
     assertThat(node.blocks()).isEmpty();
+  }
+
+  /** Each liar stays within its quota of 333 verdicts a second. */
+  @Test
+  @KnownBug("D6")
+  void liarsWhoRepeatTheirClearsOfBlockedPrefixesDoNotPutTheTallyBehind() {
+    accuseAll(0, 630);
+    node.pass(5_000);
+    prefixes.forEach(it -> node.tell(CLEAR, it, FIRST_LIAR, FIRST_LIAR + LIARS, node.nowMillis));
+    node.pass(5_000);
+
+    for (int tick = 0; tick < 5; tick++) {
+      repeat(CLEAR);
+      node.pass(TestNode.TICK_MILLIS);
+    }
+    assertThatItKeepsUp();
+  }
+
+  /** One verdict on each prefix, from the liars in turn. */
+  private void repeat(Kind kind) {
+    for (int i = 0; i < prefixes.size(); i++) {
+      int liar = FIRST_LIAR + i % LIARS;
+      node.tell(kind, prefixes.get(i), liar, liar + 1, node.nowMillis);
+    }
   }
 
   private void accuseAll(int fromSeat, int toSeat) {
