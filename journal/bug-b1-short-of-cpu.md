@@ -1,6 +1,6 @@
 # B1: a mesh that is short of CPU
 
-**Still open.** Its causes were sought in a small mesh. The run that showed it has not been repeated.
+**Much less, and still open.** Its causes were sought in small meshes, in two passes. The run that showed it has not been repeated.
 
 ## How it showed
 
@@ -62,14 +62,45 @@ No format changes. In an overloaded mesh a witness that withholds old pages is f
 the lane may be 4 s slower, and seats that cannot write are heard every 5 s. A node that has started may say `stale` where it said `syncing`.
 A tally may begin on evidence that is 22 s old. It lifts nothing then, and its answers are marked stale.
 
+## The second pass
+
+A profile of real nodes is flat: TLS, sockets and turns, in proportion to the messages. So the simulator can now charge a node for each message (`SimulatedCpu`).
+With 64 seats and 14% too little CPU it showed the same as the real mesh: no node was fresh 70 s after the load, and restarted nodes never caught up. Counting messages by their callers gave these causes.
+
+| cause | now | test |
+|---|---|---|
+| **One page left with a stand-in, or with a keeper beyond the usual, made it fetch the log's next 256 pages,** one by one and with inventories. Its list of kept pages reaches that far ahead. That was a sixth of all messages, for minutes after the load | It goes beyond its last page only after a start | `ShortOfCpuTest` |
+| Questions slowed only by the delay itself, so they kept the queues full. And only answers showed the delay: with none, it read 0, and probes went out every second | A node whose own ticks are late, in a mesh that queues, **backs off** by up to 4 s: probes, the lane, swaps, bundles, polls, inventories, fetches and repeats. Open probes count. Slow links alone change nothing, and under 100 seats it is less | the same |
+| Late probes set off two censuses, each of twice the sample | They share their probes with the sample. The wide one, which serves only to say `fresh`, rests while the news is 8 s old | the same |
+| A poll with no answer for 8 s began anew, and its answers were thrown away. After 10 s a node was out of touch. One with a backlog never finished catching up | Both stretch with round trips that stay long, and with the node's own shortage. One pause raises neither | `OverloadedMeshTest` |
+| Each late node put drafts, seals and fetches off for the lane, on seven turns in eight, and gave up its tally if a tick was 2 s late | Not while most of its sample say that they are late too | only real processes show it |
+| **A mesh over 8 s late lifted nothing** | It lifts once all but a harmless few seats have answered for themselves, and their logs are here to beyond the clears. That rests on no holder and no timer | `OverloadedMeshTest` |
+| **Liars could turn the spot checks off,** by holding up the receipts that an author's drafts needed | Only slow probes, or the node's own shortage, excuse silence | `SlowCustodyTest` |
+
+Real processes, one run each, on a machine that had other work: 48 scaled nodes (`--load 6 --cells 3`) with the options of `large`, held to two cores once they were up, with lifts and a killed site.
+
+| | `7c3ba752` | with these changes, but for the fetches' |
+|---|---|---|
+| due lifts that were late | 13 of 580 | 0 |
+| posts that got 503 | 198 of 4,278 | 3 of 3,987 |
+| seconds to an acknowledgement, median | 3.0 | 1.7 |
+| times that a connected node was stale too long | 338, for up to 24 s | 69, for up to 10 s |
+| restarted nodes that did not say `repaired` | 4 of 8 | 0 |
+| logs that could not be read through another node, 24 at a time | 23 of 48 | 24 of 48 |
+| messages a second at a node, before the kill | 166 to 179 | 114 to 122 |
+| false lifts | 0 | **one prefix, at 7 nodes, for up to 1.4 s** |
+
+Forty nodes on one core were late both before and after, and in neither was a fresh answer wrong.
+
+It costs no format. While a node backs off, a withheld page, a dead witness and a lone decision are each noticed 1 to 3 s later, and repair polls 16 s later.
+It counts as in touch for up to 26 s without answers, where it was 10. `fresh` does not go by that. A node that is short of CPU, for whatever reason, makes no spot checks.
+
 ## What is left
 
 - **320 nodes have not been run again,** and nothing here shows that they fit in a tenth of a core.
-- **Lifts.** A mesh that is over 8 s late lifts nothing, and each such moment starts its rounds of telling anew.
-- **Reads.** Each asks all witnesses and the whole sample for whole pages, and busy nodes drop such requests. Many at once still end in 503.
-- **A mesh whose round trips take 12 s blocks nothing,** and **a node whose turns are 7 s apart** is out of touch, so after 30 s it stops asking the lane.
-  `OverloadedMeshTest` has a marked test for each.
-- **An idle mesh costs as much as a lightly loaded one,** since heartbeats and questions are most of both. Forty idle nodes still fill two cores.
-- Nodes said `stale` for up to 6.7 s just after a site was killed. That was not traced, and the slower census and lane may have a part in it.
-- A witness that is slower than most still gets a stand-in for 10 s at a time.
-- Of the [four steps](late-mesh.md#measured), none was taken.
+- **There is a floor.** Pages, and the probes that `fresh` needs, are about half of the messages of a mesh at ease. With less CPU than that, blocks are late and posts get 503. `ShortOfCpuTest` has a marked test.
+  Keep-alives do not back off, and a node of 320 has over 200 links.
+- **Reads.** Each holder sends whole pages, so 24 reads at once are more work than a busy mesh does in their 15 s. Longer timeouts did not mend that. To try: pages from one holder, and hashes from the rest.
+- **Lifts** in a mesh over 8 s late need four seats in five to tally.
+- A node that restarts in a busy mesh is fresh by the lane in under a minute, but takes two or three to have its evidence.
+- Nodes that have CPU to spare do not back off for those that have none.

@@ -10,9 +10,9 @@ of which over 4 pass before they tally again. The test passes at `237feff` too, 
 
 The suspected cause, a stall that stretches the wait for silent logs, went with [T2](bug-t2-fresh-while-a-lift-waits.md). On slower links the lift can still take over 10 s, at nodes that say `stale`.
 
-## A start into full load with 0.16 core a node. Not tried
+## A start into full load with 0.16 core a node. Still open
 
-[Measured](cold-start.md#under-load) on real processes, and not again since. No quick test shows it: the simulator has no CPU, and the compilers were half of the cause.
-Pausing every node most of the time does not stand for it, since a paused simulated node accepts no links.
+[Measured](cold-start.md#under-load) on real processes. `ShortOfCpuTest` has a marked test: 40 simulated nodes that restart together, with two thirds of the CPU that they need, are not all fresh in 20 s.
+The [backoff](bug-b1-short-of-cpu.md#the-second-pass) did not mend it. With it, 20 real scaled nodes that restarted together on three busy cores took 65 s, where 60 are allowed. The compilers are half of the cause.
 
 **To try.** Start with the quick compiler only, which kept the promise in that run, and allow the other once the node has time to spare.

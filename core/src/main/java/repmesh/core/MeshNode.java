@@ -275,7 +275,7 @@ public final class MeshNode implements Inbox {
     }
     if (tick.isDue(self.uptimeMillis())) {
       tickDecisionLane();
-      chores.tick(self.spareTime().wasLastTickStarved());
+      chores.tick(self.spareTime().wasLastTickStarved() && favoursTheLane());
     }
     if (chores.areSkipped()) {
       return tick.dueMillis();
@@ -303,6 +303,11 @@ public final class MeshNode implements Inbox {
   public void linkDown(int peer) {
     probes.linkDown(peer);
     gossip.linkDown(peer);
+  }
+
+  @Override
+  public boolean favoursTheLane() {
+    return self.spareTime().favoursTheLane();
   }
 
   @Override
@@ -551,6 +556,11 @@ public final class MeshNode implements Inbox {
   /** What keeps the decisions current by the sample's word. It waits for nothing else. */
   private void tickDecisionLane() {
     gossip.timeTick();
+    self.queueing()
+        .tick(
+            self.spareTime(),
+            self.profile().loadOf(self.roster().seatCount()),
+            self.uptimeMillis());
     probes.tick();
     ownVerdicts.timeWasPutRight(self.takeCorrectionMillis());
     registry.tick();

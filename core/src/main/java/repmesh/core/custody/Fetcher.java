@@ -208,7 +208,7 @@ public final class Fetcher {
     // A late answer is thrown away, and whoever wanted it asks again, or asks more peers.
     long timeout =
         self.isLinked(peer)
-            ? self.queueing().stretch(TIMEOUT_MILLIS)
+            ? self.queueing().stretch(TIMEOUT_MILLIS) + self.queueing().backoffMillis()
             : self.queueing().stretchForAnswer(UNLINKED_TIMEOUT_MILLIS);
     asked.put(
         fetch.request(),

@@ -314,7 +314,8 @@ final class LogRepair {
             ? POLL_WHILE_FETCHING_MILLIS
             : hasDoubt ? pollRestMillis : isAudited ? auditMillis : Long.MAX_VALUE;
     // A seat that has never been heard may only be starting.
-    if (now - polledMillis < restMillis || (heard == 0 && now < mayDialAllMillis)) {
+    if (now - polledMillis - 4 * self.queueing().backoffMillis() < restMillis
+        || (heard == 0 && now < mayDialAllMillis)) {
       return;
     }
     boolean asksAgain = pollRestMillis > 0;

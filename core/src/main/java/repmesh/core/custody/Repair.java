@@ -50,6 +50,7 @@ public final class Repair {
   private final Every review = new Every(LogRepair.REVIEW_MILLIS);
   private final Every verify = new Every(200);
   private final Int2LongMap linkedAtMillis = new Int2LongOpenHashMap();
+  private final Int2LongMap highestKept = new Int2LongOpenHashMap();
 
   private final Map<Integer, LogRepair> repairs = new TreeMap<>();
   private final Map<Integer, BranchCheck> branchChecks = new TreeMap<>();
@@ -271,7 +272,7 @@ public final class Repair {
                       cell, log, member -> now - linkedAtMillis.get(member) < TAKE_OVER_MILLIS)
                   == self.number();
       Span pages =
-          isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS ? LogRepair.ALL : kept.of(log);
+          isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS ? LogRepair.ALL : keptOf(log);
       if (pages != null) {
         if (isOwed) {
           owed.add(log);
@@ -288,6 +289,19 @@ public final class Repair {
         repairs.remove(log).stop();
       }
     }
+  }
+
+  /**
+   * The list reaches far past the last page that came, and only a node that may have lost that page
+   * needs the rest. Or one slow receipt would have a stand-in fetch every new page for minutes.
+   */
+  private @Nullable Span keptOf(int log) {
+    Span span = kept.of(log);
+    if (span == null || toRestore.containsKey(log)) {
+      return span;
+    }
+    long last = highestKept.mergeLong(log, vault.highest(log), Math::max);
+    return new Span(span.from(), Math.clamp(last, span.from(), Math.max(span.from(), span.to())));
   }
 
   /** In a slow mesh every log is late, and an inventory of each would open a link to every seat. */

@@ -159,7 +159,10 @@ final class Round {
         judged && !hasMajority() && mostWitnessesAreLinked()
             ? Math.min(repeats + 1, MOST_DOUBLINGS)
             : 0;
-    judgeAtMillis = self.uptimeMillis() + self.queueing().stretch(PATIENCE_MILLIS << repeats);
+    judgeAtMillis =
+        self.uptimeMillis()
+            + self.queueing().stretch(PATIENCE_MILLIS << repeats)
+            + self.queueing().backoffMillis() / 2;
     asks.clear();
     hasSentCopies = false;
     if (forKeepers != null) {

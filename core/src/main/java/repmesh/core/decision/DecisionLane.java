@@ -96,6 +96,7 @@ public final class DecisionLane {
   private long uptimeMillis;
   private long queueingMillis;
   private long sparingMillis;
+  private long backoffMillis;
   private int adoptedLately;
   private long adoptedMillis = PeerFeed.Progress.NONE.readMillis();
 
@@ -162,7 +163,8 @@ public final class DecisionLane {
     for (PeerFeed feed : feeds.values()) {
       int room = Math.min(quota() - feed.attested, MOST_ROWS_PER_ANSWER);
       if (!waits(feed)
-          && feed.isDue(periodMillis, TIMEOUT_MILLIS + 2 * queueingMillis, uptimeMillis)) {
+          && feed.isDue(
+              periodMillis, TIMEOUT_MILLIS + 2 * queueingMillis + backoffMillis, uptimeMillis)) {
         feed.hasRoom();
         sender.send(
             feed.seat,
@@ -175,7 +177,13 @@ public final class DecisionLane {
   public long periodMillis(boolean hurries) {
     int paced = Math.max(PACED_MEMBERS, feeds.size());
     long millis = hurries ? paced * HURRIED_MILLIS : Math.max(paced * USUAL_MILLIS, queueingMillis);
-    return Math.max(millis, sparingMillis);
+    long leastMillis = hurries ? millis + backoffMillis / 4 : backoffMillis * 3 / 4;
+    return Math.max(Math.max(millis, leastMillis), sparingMillis);
+  }
+
+  /** See {@link repmesh.core.host.Queueing#backoffMillis}. */
+  public void setBackoff(long millis) {
+    backoffMillis = millis;
   }
 
   /**

@@ -131,7 +131,8 @@ public final class Followers {
   /** In a busy mesh, fewer and fuller bundles arrive sooner. */
   public static long bundleMillis(Self self) {
     int cellSize = self.directory().cells().members(self.cell()).size();
-    return Math.max(bundleMillis(self.profile().loadOf(cellSize)), self.queueing().millis() / 4);
+    long busyMillis = Math.max(self.queueing().millis() / 4, self.queueing().backoffMillis() / 8);
+    return Math.max(bundleMillis(self.profile().loadOf(cellSize)), busyMillis);
   }
 
   /**

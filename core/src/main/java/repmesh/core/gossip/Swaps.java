@@ -102,7 +102,9 @@ public final class Swaps {
 
   /** How far behind the quickest peer an honest source may be with a page. */
   static long graceMillis(Self self) {
-    return self.queueing().stretch(GRACE_MILLIS) + Followers.bundleMillis(self);
+    return self.queueing().stretch(GRACE_MILLIS)
+        + self.queueing().backoffMillis() / 4
+        + Followers.bundleMillis(self);
   }
 
   void linkDown(int peer) {
@@ -120,7 +122,11 @@ public final class Swaps {
       compare(shown.removeFirst());
     }
     if (now >= swapAtMillis) {
-      swapAtMillis = now + Math.max(SWAP_MILLIS, self.queueing().millis() / 2);
+      swapAtMillis =
+          now
+              + Math.max(
+                  SWAP_MILLIS,
+                  Math.max(self.queueing().millis() / 2, self.queueing().backoffMillis() / 4));
       choose(now);
       if (!chosen.isEmpty()) {
         send(chosen.getInt(Math.floorMod(turn++, chosen.size())), null);
@@ -143,7 +149,9 @@ public final class Swaps {
   private void choose(long now) {
     partners
         .values()
-        .removeIf(partner -> now - partner.heardAtMillis > self.queueing().stretch(FORGET_MILLIS));
+        .removeIf(partner ->
+            now - partner.heardAtMillis
+                > self.queueing().stretch(FORGET_MILLIS) + self.queueing().backoffMillis());
     chosen.removeIf((int peer) -> !partners.containsKey(peer));
     if (rotate.isDue(now) && chosen.size() == PARTNERS) {
       chosen.removeInt(0);

@@ -4,6 +4,11 @@ import repmesh.core.wire.Message;
 
 /** Takes what comes from peers, on the core's thread. If a method throws, that link is closed. */
 public interface Inbox {
+  /** See {@link SpareTime#favoursTheLane}. */
+  default boolean favoursTheLane() {
+    return true;
+  }
+
   void linkUp(int peer);
 
   void linkDown(int peer);

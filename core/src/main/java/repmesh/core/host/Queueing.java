@@ -5,8 +5,8 @@ package repmesh.core.host;
  * not, a busy mesh would take slowness for failure, send more, and get slower.
  *
  * <p>It is judged by how much longer than at their best this node's drafts take to be held. In a
- * mesh that is so slow that few drafts get through, the probes still tell. A minority can raise
- * neither.
+ * mesh that is so slow that few drafts get through, the probes still tell. A minority cannot raise
+ * the probes' figure. It can raise the drafts', where its receipts are needed.
  */
 public final class Queueing {
   /** A lone draft that takes longer than this has met an outage, and says no more about load. */
@@ -17,6 +17,10 @@ public final class Queueing {
 
   private static final long MOST_MILLIS = 2_000;
 
+  public static final long OVERLOADED_MILLIS = 300;
+
+  private static final long MOST_EXCESS_MILLIS = 10_000;
+
   /** Most logs have a page younger than this in a mesh of any size that keeps up. */
   private static final long USUAL_NEWS_AGE_MILLIS = 2_000;
 
@@ -25,10 +29,23 @@ public final class Queueing {
   private static final int SLOW_PEER_FACTOR = 16;
   private static final long MOST_SLOW_PEER_MILLIS = 4_000;
 
+  /**
+   * A backoff hides the shortage that caused it, so that fades only over so many times its length.
+   */
+  private static final int SHORTAGE_FADE = 8;
+
+  /** A smaller mesh has fewer to ask, and saves less by waiting. */
+  private static final int FULL_BACKOFF_SEATS = 100;
+
+  private double shortageMillis;
+  private long backoffMillis;
+  private long tickedMillis;
   private double usualMillis;
   private double bestMillis = SLOW_MILLIS;
   private boolean wasSlow;
   private long byProbesMillis;
+  private long bySlowestMillis;
+  private long excessMillis;
   private long newsAgeMillis;
 
   /** A draft took this long to reach a majority. */
@@ -45,6 +62,27 @@ public final class Queueing {
   /** Most of the sample took at least this long to answer their last probe. */
   public void probed(long tripMillis) {
     byProbesMillis = Math.clamp(tripMillis - LONGEST_ROUTE_MILLIS, 0, MOST_MILLIS);
+  }
+
+  /** The slowest quarter of the sample took at least this long. */
+  public void probedSlowest(long tripMillis) {
+    bySlowestMillis =
+        Math.clamp(
+            SLOW_PEER_FACTOR * (tripMillis - LONGEST_ROUTE_MILLIS), 0, MOST_SLOW_PEER_MILLIS);
+  }
+
+  /** Most of the sample took so long for two probes, of which one followed the other's answer. */
+  public void probedTwice(long tripMillis) {
+    excessMillis =
+        Math.clamp(tripMillis - LONGEST_ROUTE_MILLIS - MOST_MILLIS, 0, MOST_EXCESS_MILLIS);
+  }
+
+  /**
+   * How long to keep waiting for, or believing, what takes a round trip in a mesh that is far
+   * behind. To give up there is to ask all over again, and be no quicker.
+   */
+  public long stretchForBacklog(long patienceMillis) {
+    return patienceMillis + Math.max(2 * excessMillis, 4 * (long) shortageMillis);
   }
 
   public long millis() {
@@ -73,14 +111,39 @@ public final class Queueing {
 
   /**
    * Whether a peer's silence says more of the load than of that peer. A busy node drops requests.
+   * Slow drafts alone do not show it, or lying witnesses could excuse themselves.
    */
   public boolean isOverloaded() {
-    return slowPeerMillis() == MOST_SLOW_PEER_MILLIS;
+    return byProbesMillis >= OVERLOADED_MILLIS || shortageMillis > 0;
+  }
+
+  /** {@code seats} is the number to budget for. */
+  public void tick(SpareTime spareTime, int seats, long uptimeMillis) {
+    double faded = shortageMillis - (double) (uptimeMillis - tickedMillis) / SHORTAGE_FADE;
+    long byTicksMillis = Math.min(spareTime.lastingGapMillis(), MOST_SLOW_PEER_MILLIS);
+    long millis = Math.max(byTicksMillis, Math.max(slowPeerMillis(), bySlowestMillis));
+    shortageMillis = Math.max(faded, spareTime.isShortOfCpu() ? (double) millis : 0);
+    backoffMillis =
+        (long) (shortageMillis * Math.min(seats, FULL_BACKOFF_SEATS) / FULL_BACKOFF_SEATS);
+    tickedMillis = uptimeMillis;
+  }
+
+  /**
+   * By how much to put off questions and repeats, up to 4 s, so that the CPU goes to pages. On
+   * links that are merely slow that would only lose time, so it is 0 unless this node is short of
+   * CPU.
+   */
+  public long backoffMillis() {
+    return backoffMillis;
   }
 
   /** Most logs are whole here up to so long ago. */
   public void setNewsAge(long millis) {
     newsAgeMillis = millis;
+  }
+
+  public long newsAgeMillis() {
+    return newsAgeMillis;
   }
 
   /**

@@ -19,22 +19,48 @@ public final class SpareTime {
   /** Longer than the ticks of a busy mesh are apart. After a longer pause, peers may be ahead. */
   private static final long LEVEL_MILLIS = 2_000;
 
+  /** A mesh that is short of CPU stays so for longer, though its lag comes and goes. */
+  private static final long PEERS_LATE_MILLIS = 10_000;
+
+  /** Half as long again as their period. One pause does not bring the average this far. */
+  private static final long SHORT_OF_CPU_MILLIS = 75;
+
+  private static final int TICKS_AVERAGED = 16;
+
+  private double usualGapMillis;
+  private long lastGapMillis;
+  private long lastingGapMillis;
   private long tickedMillis = Long.MAX_VALUE;
   private long restUntilMillis;
   private boolean hasCurrentPeers;
   private long levelMillis = Long.MIN_VALUE / 2;
+  private long peersLateMillis = Long.MIN_VALUE / 2;
   private int ticksSinceStarved = TICKS_TO_RECOVER;
 
   /** Returns by how much the tick is late, or 0. */
   public long tick(long uptimeMillis) {
     long gapMillis = uptimeMillis - tickedMillis;
     tickedMillis = uptimeMillis;
+    usualGapMillis +=
+        (Math.clamp(gapMillis, 0, LONGEST_REST_MILLIS) - usualGapMillis) / TICKS_AVERAGED;
+    lastingGapMillis = Math.min(lastGapMillis, gapMillis);
+    lastGapMillis = gapMillis;
     ticksSinceStarved =
         gapMillis > STARVED_MILLIS ? 0 : Math.min(TICKS_TO_RECOVER, ticksSinceStarved + 1);
     if (gapMillis > LATE_TICK_MILLIS) {
       restUntilMillis = uptimeMillis + Math.min(gapMillis, LONGEST_REST_MILLIS);
     }
     return Math.max(0, gapMillis - LATE_TICK_MILLIS);
+  }
+
+  /** Whether ticks are late as a rule, if only by a little. Slow links do not cause that. */
+  public boolean isShortOfCpu() {
+    return usualGapMillis > SHORT_OF_CPU_MILLIS;
+  }
+
+  /** The shorter of the last two gaps between ticks, so that one pause cannot raise it. */
+  long lastingGapMillis() {
+    return lastingGapMillis;
   }
 
   /** Whether a recent tick was so late that what seems silent may only be unread. */
@@ -59,7 +85,22 @@ public final class SpareTime {
 
   /** Whether nobody would decide for this node, if it gave up the evidence. */
   public boolean isLevelWithPeers(long uptimeMillis) {
-    return uptimeMillis - levelMillis < LEVEL_MILLIS;
+    return uptimeMillis - levelMillis < LEVEL_MILLIS
+        || (isShortOfCpu() && uptimeMillis - peersLateMillis < PEERS_LATE_MILLIS);
+  }
+
+  /** Most of the sample say that they are late themselves. */
+  public void notePeersAreLate(long uptimeMillis) {
+    peersLateMillis = uptimeMillis;
+  }
+
+  /**
+   * Whether it pays to put all else off for the decision lane, when turns are late. If the peers
+   * did the same, pages would wait for several turns at each step, and the lane would bring
+   * nothing.
+   */
+  public boolean favoursTheLane() {
+    return peersLateMillis <= tickedMillis - PEERS_LATE_MILLIS;
   }
 
   /** Whether the very last tick was that late. */

@@ -25,7 +25,13 @@ final class Census {
   /** Between two rounds that each gave a clear answer. */
   private static final long REST_MILLIS = 3_000;
 
+  /** Sends a probe. */
+  interface Prober {
+    void probe(int seat, long nonce);
+  }
+
   private final Self self;
+  private final Prober prober;
   private final Function<Sample, Majority> majorityOf;
   private final IntSet answered = new IntOpenHashSet();
   private Sample sample = Sample.NOBODY;
@@ -36,7 +42,8 @@ final class Census {
   private long doubtlessMillis;
 
   /** {@code majorityOf} says how many answers of a sample show the majority that is sought. */
-  Census(Self self, Function<Sample, Majority> majorityOf) {
+  Census(Self self, Prober prober, Function<Sample, Majority> majorityOf) {
+    this.prober = prober;
     this.self = self;
     this.majorityOf = majorityOf;
   }
@@ -58,12 +65,13 @@ final class Census {
   }
 
   /** The usual sample cannot tell. */
-  void tick(Sample usual) {
+  void tick(Sample usual, long leastWaitMillis) {
     long now = self.uptimeMillis();
     boolean hasBegun = sample.size() > 0;
     boolean isClear = answered.size() >= majority.sure() || answered.size() < majority.possible();
     long waitMillis = self.queueing().stretch(hasBegun && isClear ? REST_MILLIS : ROUND_MILLIS);
-    if (now - doubtlessMillis < PATIENCE_MILLIS || now - askedMillis < waitMillis) {
+    if (now - doubtlessMillis < PATIENCE_MILLIS
+        || now - askedMillis < Math.max(waitMillis, leastWaitMillis)) {
       return;
     }
     if (!hasBegun || !isClear) {
@@ -73,7 +81,7 @@ final class Census {
     answered.clear();
     nonce = self.random().nextLong();
     askedMillis = now;
-    sample.seats().forEach((int seat) -> self.send(seat, new Probe(nonce)));
+    sample.seats().forEach((int seat) -> prober.probe(seat, nonce));
   }
 
   void echo(int peer, Echo echo) {

@@ -368,7 +368,8 @@ final class EvidenceLag {
   private long nextPollMillis(long now) {
     long rows = (long) self.roster().rows().size() * probes.sample().size();
     long gapMillis =
-        Math.max(LEAST_GAP_MILLIS, GAP_MILLIS_PER_ROW * rows) + 10 * self.queueing().millis();
+        Math.max(LEAST_GAP_MILLIS, GAP_MILLIS_PER_ROW * rows)
+            + 10 * (self.queueing().millis() + self.queueing().backoffMillis());
     return now + gapMillis + self.random().nextLong(gapMillis / 8);
   }
 

@@ -306,6 +306,9 @@ public final class Freshness {
     if (isInTouch && laneSample.isLevelWith(evidence.readMillis())) {
       self.spareTime().noteLevelWithPeers(now);
     }
+    if (isInTouch && laneSample.areMostLate()) {
+      self.spareTime().notePeersAreLate(now);
+    }
     self.spareTime().setHasCurrentPeers(now - lane.currentMillis() < AWAY_MILLIS);
     boolean isAway = now - heardMillis >= AWAY_MILLIS;
     if (isInTouch) {

@@ -123,7 +123,8 @@ public final class LaneSample {
   boolean hasReadAMajority() {
     long now = self.uptimeMillis();
     Sample members = lane.members();
-    IntPredicate isRead = seat -> lane.hasRead(seat, now - MOST_LAG_MILLIS);
+    IntPredicate isRead =
+        seat -> lane.hasRead(seat, now - self.queueing().stretchForBacklog(MOST_LAG_MILLIS));
     long read = count(isRead);
     boolean isEnough =
         read >= members.majority()
@@ -141,6 +142,7 @@ public final class LaneSample {
   void resize(boolean hurries, boolean needsAMajority, boolean isLateWithThem) {
     long now = self.uptimeMillis();
     lane.setQueueing(self.queueing().answerMillis());
+    lane.setBackoff(self.queueing().backoffMillis());
     lane.setSparing(areMostLate() ? self.queueing().stretch(0) : 0);
     Sample members = lane.members();
     long tickMillis = Math.min(now - lookedMillis, LONGEST_TICK_MILLIS);
@@ -150,7 +152,8 @@ public final class LaneSample {
     lackingMillis =
         suffices(hurries, needsAMajority, graceMillis, now) ? 0 : lackingMillis + tickMillis;
     stuckMillis = lackingMillis == 0 || isGettingOn(now) ? 0 : stuckMillis + tickMillis;
-    if (stuckMillis >= self.queueing().stretchForAnswer(PATIENCE_MILLIS)
+    if (stuckMillis
+            >= self.queueing().stretchForBacklog(self.queueing().stretchForAnswer(PATIENCE_MILLIS))
         && !members.isEverySeat()) {
       lane.resize(members.resized(2 * members.size()));
       rest();
@@ -170,20 +173,26 @@ public final class LaneSample {
   /** Whether most members are late themselves, or answer and are no further than that uptime. */
   boolean isLevelWith(long readMillis) {
     return areMostLate()
-        || (count(this::hasAnswered) >= lane.members().majority() && !isAheadOf(readMillis));
+        || (count(seat -> lane.hasRead(seat, self.uptimeMillis() - answerLifeMillis()))
+                >= lane.members().majority()
+            && !isAheadOf(readMillis));
   }
 
-  private boolean areMostLate() {
+  boolean areMostLate() {
     long read = count(this::hasAnswered);
     long late = count(seat -> hasAnswered(seat) && lane.lagMillisOf(seat) > LATE_MILLIS);
     return read >= lane.members().majority() && 2 * late > read;
   }
 
-  /** A wide lane asks each member seldom, which is not that member's silence. */
+  /** What a member says of its own lag is true however long the answer has waited here. */
   private boolean hasAnswered(int seat) {
-    long millis = MOST_LAG_MILLIS + lane.periodMillis(false);
     return lane.hasRead(
-        seat, self.uptimeMillis() - Math.clamp(millis, PROMISED_MILLIS, Lag.AWAY_MILLIS));
+        seat, self.uptimeMillis() - self.queueing().stretchForBacklog(answerLifeMillis()));
+  }
+
+  /** A wide lane asks each member seldom, which is not that member's silence. */
+  private long answerLifeMillis() {
+    return Math.clamp(MOST_LAG_MILLIS + lane.periodMillis(false), PROMISED_MILLIS, Lag.AWAY_MILLIS);
   }
 
   private boolean isGettingOn(long now) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Every;
+import repmesh.core.host.Queueing;
 import repmesh.core.host.Self;
 import repmesh.core.quorum.Draws;
 import repmesh.core.quorum.Majority;
@@ -79,6 +80,16 @@ public final class Probes {
     long assuredMillis = Long.MIN_VALUE / 2;
 
     long tripMillis;
+
+    /** The shorter of two trips that did not overlap, so that one pause cannot raise it. */
+    long lastingTripMillis;
+
+    long timedTripMillis;
+    long timedMillis;
+
+    /** When the first question since its last answer went out on a link. */
+    long awaitedMillis = Long.MAX_VALUE;
+
     long linkedMillis;
     @Nullable Reading reading;
   }
@@ -91,10 +102,12 @@ public final class Probes {
     this.census =
         new Census(
             self,
+            this::askForCensus,
             drawn -> Majority.of(drawn, self.roster().seatCount(), self.reporter().isSeated()));
     this.wideCensus =
         new Census(
             self,
+            this::askForCensus,
             drawn -> Majority.wide(drawn, self.roster().seatCount(), self.reporter().isSeated()));
   }
 
@@ -128,6 +141,13 @@ public final class Probes {
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
     // A probe that waited for a dial says nothing of load.
     contact.tripMillis = asked >= contact.linkedMillis ? now - asked : 0;
+    if (asked >= contact.timedMillis) {
+      contact.lastingTripMillis = Math.min(contact.timedTripMillis, contact.tripMillis);
+      contact.timedTripMillis = contact.tripMillis;
+      contact.timedMillis = now;
+    }
+    contact.lastingTripMillis = Math.min(contact.lastingTripMillis, contact.tripMillis);
+    contact.awaitedMillis = Long.MAX_VALUE;
     contact.reading = new Reading(echo, asked, now);
     // In a mesh that starts, a peer that has yet to learn the time is about to.
     if (self.knowsTheTime() && !self.isSureOfTheTime() && !contact.reading.keepsTheTime()) {
@@ -167,6 +187,8 @@ public final class Probes {
     if (contact != null) {
       contact.reading = null;
       contact.tripMillis = 0;
+      contact.lastingTripMillis = 0;
+      contact.awaitedMillis = Long.MAX_VALUE;
     }
   }
 
@@ -183,15 +205,16 @@ public final class Probes {
     }
     for (var entry : allContacts.int2ObjectEntrySet()) {
       if (now >= entry.getValue().dueMillis) {
-        ask(entry.getIntKey(), entry.getValue(), now);
+        ask(entry.getIntKey(), entry.getValue(), self.random().nextLong());
       }
     }
     if (!sample.isEverySeat()
-        && now - answeredByMillis(majority.sure()) > overdueMillis()
+        && now - answeredByMillis(majority.sure())
+            > overdueMillis() + self.queueing().backoffMillis()
         && mayReachAMajority()) {
       // Answers that wait for this node itself are no reason to ask more seats.
       if (!self.spareTime().leavesEvidenceToPeers()) {
-        census.tick(sample);
+        census.tick(sample, 3 * self.queueing().backoffMillis());
       }
     } else {
       census.stop();
@@ -200,7 +223,11 @@ public final class Probes {
         && now - answeredByMillis(wideMajority.sure()) > overdueMillis()
         && now - answeredByMillis(wideMajority.possible()) <= Lag.MOST_LAG_MILLIS
         && mayReachAMajority()) {
-      wideCensus.tick(sample);
+      // It serves only to say fresh, which a mesh that is so late cannot.
+      if (self.queueing().backoffMillis() == 0
+          || self.queueing().newsAgeMillis() < Lag.MOST_LAG_MILLIS) {
+        wideCensus.tick(sample, self.queueing().backoffMillis());
+      }
     } else {
       wideCensus.stop();
     }
@@ -257,7 +284,7 @@ public final class Probes {
    */
   public boolean mayReachAMajority() {
     return self.uptimeMillis() - answeredByMillis(majority.possible())
-            <= self.queueing().stretchForAnswer(IN_TOUCH_MILLIS)
+            <= self.queueing().stretchForBacklog(self.queueing().stretchForAnswer(IN_TOUCH_MILLIS))
         && !isMeshStarting();
   }
 
@@ -293,7 +320,8 @@ public final class Probes {
 
   /** Another sample would be no quicker, and would have to be dialled and timed anew. */
   private boolean isOnlySlow() {
-    return self.queueing().isOverloaded()
+    return (self.queueing().isOverloaded()
+            || self.queueing().millis() >= Queueing.OVERLOADED_MILLIS)
         && 2 * contacts.keySet().intStream().filter(self::isLinked).count() > contacts.size();
   }
 
@@ -330,23 +358,40 @@ public final class Probes {
     }
   }
 
-  private void ask(int peer, Contact contact, long now) {
-    long nonce = self.random().nextLong();
+  /** Where CPU is short, one probe does for both. */
+  private void askForCensus(int peer, long nonce) {
+    Contact contact = allContacts.get(peer);
+    if (contact == null || self.queueing().backoffMillis() == 0) {
+      self.send(peer, new Probe(nonce));
+    } else {
+      ask(peer, contact, nonce);
+    }
+  }
+
+  private void ask(int peer, Contact contact, long nonce) {
+    long now = self.uptimeMillis();
     if (contact.askedAtByNonce.size() >= 8) {
       contact.askedAtByNonce.removeFirstLong();
     }
     contact.askedAtByNonce.put(nonce, now);
+    if (self.isLinked(peer)) {
+      contact.awaitedMillis = Math.min(contact.awaitedMillis, now);
+    }
     // A link loses next to nothing, so a peer that has one and is late is only slow.
     contact.dueMillis =
         now
             + (self.isLinked(peer)
                 ? self.queueing().stretchForAnswer(2 * RETRY_MILLIS)
-                : RETRY_MILLIS);
+                    + self.queueing().backoffMillis()
+                : RETRY_MILLIS + self.queueing().backoffMillis() / 2);
     self.send(peer, new Probe(nonce));
   }
 
   private ClockReadings readings(Int2ObjectMap<Contact> asked, Sample drawn) {
-    long oldestMillis = Math.max(self.uptimeMillis() - READING_LIFE_MILLIS, time.sinceMillis());
+    long oldestMillis =
+        Math.max(
+            self.uptimeMillis() - self.queueing().stretchForBacklog(READING_LIFE_MILLIS),
+            time.sinceMillis());
     return new ClockReadings(
         asked.values().stream()
             .flatMap(contact -> Stream.ofNullable(contact.reading))
@@ -362,8 +407,19 @@ public final class Probes {
 
   private void measureQueueing() {
     var trips = new LongArrayList(contacts.size());
-    contacts.values().forEach(contact -> trips.add(contact.tripMillis));
+    contacts.values().forEach(contact -> trips.add(tripMillis(contact)));
     self.queueing().probed(Draws.highestBut(contacts.size() / 2, trips, 0));
+    self.queueing().probedSlowest(Draws.highestBut(contacts.size() / 4, trips, 0));
+    trips.clear();
+    contacts.values().forEach(contact -> trips.add(contact.lastingTripMillis));
+    self.queueing().probedTwice(Draws.highestBut(contacts.size() / 2, trips, 0));
+  }
+
+  /** If only answers told, the worse the queues were, the later a node would know of them. */
+  private long tripMillis(Contact contact) {
+    return self.spareTime().isShortOfCpu()
+        ? Math.max(contact.tripMillis, self.uptimeMillis() - contact.awaitedMillis)
+        : contact.tripMillis;
   }
 
   private long overdueMillis() {
@@ -372,6 +428,7 @@ public final class Probes {
 
   private long periodMillis() {
     long usualMillis = contacts.size() < self.profile().mostSeatsToCompare() ? 1_000 : 3_000;
-    return usualMillis + self.queueing().answerMillis();
+    return usualMillis
+        + Math.max(self.queueing().answerMillis(), self.queueing().backoffMillis() / 2);
   }
 }

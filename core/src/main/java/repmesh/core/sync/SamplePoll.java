@@ -59,7 +59,8 @@ final class SamplePoll {
 
   /** Its answers are too old to go with any that may still come. */
   boolean isOutdated() {
-    return self.uptimeMillis() - progressedMillis > Lag.MOST_LAG_MILLIS;
+    return self.uptimeMillis() - progressedMillis
+        > self.queueing().stretchForBacklog(Lag.MOST_LAG_MILLIS);
   }
 
   int liarsAtMost() {
@@ -96,14 +97,16 @@ final class SamplePoll {
       askAtMillis = now;
     }
     if (now >= askAtMillis) {
-      askAtMillis = now + self.queueing().stretch(ASK_AGAIN_MILLIS);
+      askAtMillis =
+          now + self.queueing().stretch(ASK_AGAIN_MILLIS) + self.queueing().backoffMillis();
       sample.seats().forEach((int peer) -> ask(peer));
     }
     return false;
   }
 
   private boolean isTooSmall(long stillMillis) {
-    return stillMillis > self.queueing().stretchForAnswer(STUCK_MILLIS)
+    return stillMillis
+            > self.queueing().stretchForBacklog(self.queueing().stretchForAnswer(STUCK_MILLIS))
         || (stillMillis > self.queueing().stretchForAnswer(DIALLING_MILLIS)
             && (answers.size() >= sample.majority()
                 || sample.seats().intStream().filter(self::isLinked).count() < sample.majority()));

@@ -139,7 +139,8 @@ final class SilentSeats {
     var question = new AskLastPage(now);
     int seats = self.roster().seatCount();
     // In a slow mesh every seat seems silent, and a question to each costs more than all the pages.
-    long restMillis = self.queueing().stretch(ASK_AGAIN_MILLIS);
+    long restMillis =
+        self.queueing().stretch(ASK_AGAIN_MILLIS) + self.queueing().backoffMillis() / 2;
     if (now - askedAllMillis < restMillis + seats / SEATS_PER_MILLI) {
       return;
     }
@@ -169,7 +170,7 @@ final class SilentSeats {
   private boolean isSilent(int seat) {
     return seat != self.number()
         && self.nowMillis() - gossip.logs().stampMillis(seat)
-            > self.queueing().stretchForAnswer(SILENT_MILLIS);
+            > self.queueing().stretchForAnswer(SILENT_MILLIS) + self.queueing().backoffMillis() / 2;
   }
 
   /** Whether the seat has lately spoken of a page that is still not here. */

@@ -7,13 +7,15 @@ import static repmesh.lab.sim.RunningMesh.blocks;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 import repmesh.lab.sim.world.Machine;
-import repmesh.testing.KnownBug;
 
-/** The simulator charges nothing for work, so slow links stand for the queues of busy nodes. */
+/** Slow links stand for the queues of busy nodes. */
 class OverloadedMeshTest {
   private static final Prefix ATTACKER = Prefix.v4(50 << 24, 24);
 
@@ -69,7 +71,6 @@ class OverloadedMeshTest {
   }
 
   @Test
-  @KnownBug("B1")
   void aMeshWhoseRoundTripsTakeTwelveSecondsStillBlocks() {
     slowDown(3_000);
     slowDown(6_000);
@@ -82,7 +83,6 @@ class OverloadedMeshTest {
   }
 
   @Test
-  @KnownBug("B1")
   void aNodeWhoseTurnsAreSevenSecondsApartStillGetsItsBlocksFromTheLane() {
     Machine starved = mesh.machine(0);
 
@@ -94,6 +94,63 @@ class OverloadedMeshTest {
     }
 
     assertThat(blocks(starved, ATTACKER)).isTrue();
+  }
+
+  @Test
+  void aMeshThatIsOverEightSecondsBehindStillLifts() {
+    accuse(all, ATTACKER);
+    slowDown(3_000);
+    slowDown(5_000);
+    for (int i = 0; i < 15; i++) {
+      clear(mesh.machines(0, 4));
+      mesh.runFor(4_000);
+    }
+
+    assertThat(all)
+        .allMatch(it -> it.node().status().sync().lagMillis() > 8_000)
+        .noneMatch(it -> blocks(it, ATTACKER));
+  }
+
+  /** The clears of one honest seat are older than the accusations, and two liars top them up. */
+  @Test
+  void butNotWhileItHasYetToHearSeatsThatCanOutdoTheClears() {
+    accuse(all, ATTACKER);
+    mesh.runFor(2_000);
+    clear(mesh.machines(1, 2));
+    slowDown(3_000);
+    slowDown(5_000);
+    Machine deaf = mesh.machine(0);
+    List<Machine> accusers = mesh.machines(8, 11);
+    all.forEach(it -> it.tamper((to, sent) -> to == deaf ? withoutLogsFrom(8, sent) : sent));
+    for (int i = 0; i < 20; i++) {
+      accuse(accusers, ATTACKER);
+      clear(i < 5 ? List.of() : mesh.machines(2, 4));
+      mesh.runFor(4_000);
+      assertThat(blocks(deaf, ATTACKER)).isTrue();
+    }
+
+    assertThat(deaf.node().decide(ATTACKER).clear()).isGreaterThan(0.21);
+    assertThat(deaf.node().hasWholeEvidence()).isTrue();
+  }
+
+  private static void clear(List<Machine> voters) {
+    var verdict = new Entry(Kind.CLEAR, ATTACKER, Category.SCAN, 100);
+    voters.forEach(it -> it.call(node -> node.post(List.of(verdict), null, _ -> {})));
+  }
+
+  private static @Nullable Message withoutLogsFrom(int first, Message sent) {
+    return switch (sent) {
+      case Message.Relay it ->
+          new Message.Relay(it.pages().stream().filter(page -> page.reporter() < first).toList());
+      case Message.Pulled it ->
+          new Message.Pulled(
+              it.bulletins().stream().filter(page -> page.reporter() < first).toList(),
+              it.served());
+      case Message.Hold it when it.draft().header().reporter() >= first -> null;
+      case Message.Keep it when it.page().header().reporter() >= first -> null;
+      case Message.Fetched _ -> null;
+      default -> sent;
+    };
   }
 
   private void starve(Machine machine, int millis) {

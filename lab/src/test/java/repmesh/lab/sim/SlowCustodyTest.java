@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.RunningMesh.accuse;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -42,6 +43,25 @@ class SlowCustodyTest {
     mesh.runFor(60_000);
 
     assertThat(failedSpotChecks()).isPositive();
+  }
+
+  /** With four seats down, each draft waits for one of the two. */
+  @Test
+  void witnessesCannotEscapeTheSpotChecksByHoldingUpDrafts() {
+    mesh.machines(7, 11).forEach(Machine::kill);
+    var delayed = new HashSet<List<Object>>();
+    for (Machine liar : mesh.machines(5, 7)) {
+      liar.tamper((to, sent) -> {
+        if (sent instanceof Message.Held && delayed.add(List.of(liar, to, sent))) {
+          mesh.world().timeline().after(400, () -> liar.send(to, sent));
+          return null;
+        }
+        return sent instanceof Message.Fetched ? null : sent;
+      });
+    }
+    mesh.runFor(100_000);
+
+    assertThat(failedSpotChecks(mesh.machines(0, 5))).isPositive();
   }
 
   @Test
@@ -115,7 +135,11 @@ class SlowCustodyTest {
   }
 
   private long failedSpotChecks() {
-    return all.stream()
+    return failedSpotChecks(all);
+  }
+
+  private static long failedSpotChecks(List<Machine> authors) {
+    return authors.stream()
         .mapToLong(it -> it.node().status().counts().getOrDefault("spot_checks_failed", 0L))
         .sum();
   }

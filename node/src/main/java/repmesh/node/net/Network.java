@@ -231,15 +231,18 @@ public final class Network implements Links, AutoCloseable {
     turnedNanos = System.nanoTime();
     boolean isLate = thread.uptimeMillis() - turnDueMillis > LATE_MILLIS;
     turnDueMillis = Math.max(dueMillis, thread.uptimeMillis());
-    lateTurnsInARow = isLate ? lateTurnsInARow + 1 : 0;
+    boolean favoursTheLane = isLate && inbox != null && inbox.favoursTheLane();
+    lateTurnsInARow = favoursTheLane ? lateTurnsInARow + 1 : 0;
     // Peers give up on a starved node and dial again. It cannot afford their handshakes.
     switchboard.setAccepting(!putsOffWhatCanWait());
     if (isLate) {
       sendKeepAlives();
+    }
+    if (favoursTheLane) {
       // Answers that miss the next reading of the sockets would wait for a whole turn more.
       LockSupport.parkNanos(ROUND_TRIP_NANOS);
     }
-    if (paused.turned(isLate) || !otherReaders.isEmpty()) {
+    if (paused.turned(favoursTheLane) || !otherReaders.isEmpty()) {
       thread.wake();
     }
     return Math.min(dueMillis, switchboard.dial(isLate));
