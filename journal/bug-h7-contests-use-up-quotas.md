@@ -7,4 +7,4 @@ over three times what the quota gains at 3,000 seats. So the seat would refuse i
 
 **Test.** `AnswersToClearsTest.contestsDoNotUseUpTheQuotaThatVerdictsNeed`.
 
-**Cost.** At 3,000 seats, after a burst of 6,000, about 20 lifts a second are answered while sensors use the rest of the quota (arithmetic). More wait, and nodes say `stale` meanwhile.
+**Cost.** At 3,000 seats, after a burst of 6,000, about 20 lifts a second are answered while sensors use the rest of the quota (arithmetic). Each is up to six times as dear while many seats have not answered. More wait, and nodes say `stale` meanwhile.

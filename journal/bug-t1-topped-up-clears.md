@@ -32,8 +32,21 @@ A node that is stale only because it waits goes on with repair, since it may be 
 **Cost.** An answer can list logs (`repmesh/15`). Older pages are still valid. While liars and absent seats together are over 20%, liars who hide pages can hold up a lift that they could have outdone by accusing,
 and **every node says `stale` for that long**, up to a life. No node can tell them from dead accusers whose holders are away, and promise 3 comes first.
 
+## Witnesses answered for logs that had answered them (T1-late-relay)
+
+**How it showed.** On 48 real nodes with 2 cores, and no dead accuser. A top-up lifted at 7 fresh nodes for up to 1.4 s.
+
+**Cause.** A witness tells nothing for a log that has answered for itself. A node at which that page was late took the witnesses' answers for the log's.
+
+**Fix.** An answer names the logs that its witness has told for, and counts only for those.
+
+**Test.** `SilentReportersTest.witnessesDoNotSpeakForALogThatHasAnsweredThem`. The real run has not been repeated.
+
+**Cost.** Two bytes in each such answer, and about two more for each silent log that it witnesses. Four logs count as one more answer. A lift waits for a living accuser's page that is late here.
+
 ## What is left
 
+- By reading: a seat that cannot write still answers for all its logs at once, and an excerpt can be later at a node than the answers of the other witnesses.
 - The answer for held logs is wrong if most of a log's answering witnesses lie (`ContestsTest.witnessesThatLieDoNotOutvoteOneThatLacksThePages`, marked). It takes captures that are aimed at the logs of dead accusers.
   To let a minority of witnesses object would let liars object for every dead log, and so stop all lifts whenever they and the dead are 20%. Only more witnesses, or secret ones, would help. That was not tried.
 - [Five more ways](review-held-back.md) were found by attacking this fix.

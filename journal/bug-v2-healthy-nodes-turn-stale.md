@@ -11,7 +11,7 @@ The holders were slow, and nothing said when they were done, so a node sat out t
 **Fix.** Holders have [early turns](bug-t5-fresh-while-a-block-waits.md#the-block-was-late). And each page says whether its author is **prompt**: it lacks no page of the silent logs that it witnesses, and has nothing left to tell
 for any that it holds. A log is spoken for once most of its witnesses that still speak are prompt. A seat that cannot write says it when it is asked for its last page.
 
-**Tests.** `SilentReportersTest.seatsThatStopMakeNoHealthyNodeStale`; `HeldBackPromisesTest.aWaitForPausedAccusersMakesNoHealthyNodeStale` and `aSeatWhoseDiskIsFullMakesNoHealthyNodeStale`.
+**Tests,** of V3. `SilentReportersTest.seatsThatStopMakeNoHealthyNodeStale`; `HeldBackPromisesTest.aSeatWhoseDiskIsFullMakesNoHealthyNodeStale`.
 
 **Cost.** A bit in `news` and a byte in `LastPage` (`repmesh/15`). Older pages are still valid.
 
@@ -19,5 +19,6 @@ for any that it holds. A log is spoken for once most of its witnesses that still
 
 - `HeldBackPromisesTest.toppedUpClearsMakeNoHealthyNodeStale` is still marked. Its wait now ends after 5.4 s. But ten seats of 26 stop at once there, and the others' next pages then take 8 s. It fails the same with no clear at all.
   **Tried:** to ask each silent member for its last page as soon as it falls silent. The question to all seats still came a round trip too late. What is left to try is to send a draft to stand-ins sooner.
+- So V2 is not fixed. With only the accusers paused, nodes stay fresh at 0.5 s more delay, as they did before (`aWaitForPausedAccusersMakesNoHealthyNodeStale`, a guard). At 0.6 s they still turn stale.
 - Witnesses are not prompt if they are short of CPU, have used up their early turns, or always have something to tell. The old wait then applies. That is likely in a large mesh that is both slow and busy.
 - Liars who [hide pages](bug-t1-topped-up-clears.md#witnesses-answered-for-pages-that-they-lacked) can keep a lift waiting, while they and the absent are over 20%.

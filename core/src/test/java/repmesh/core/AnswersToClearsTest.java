@@ -69,7 +69,7 @@ class AnswersToClearsTest {
     int roomBefore = allowance.clientRoom(last, nowMillis());
 
     int answers = 0;
-    for (int tick = 0; tick < 800 && answers < 2 * BLOCKS; tick++) {
+    for (int tick = 0; tick < 4_000 && answers < 2 * BLOCKS; tick++) {
       node.uptimeMillis += 50;
       engine.tick(nowMillis());
       untold.tick();

@@ -10,7 +10,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.BitSet;
-import java.util.stream.Stream;
+import java.util.List;
 import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Prefix;
@@ -33,11 +33,15 @@ public final class AnswerTable {
     /** Those that came before the evidence, or have none. The seat's quota bounds them. */
     final Int2ObjectMap<LongSet> bySeat = new Int2ObjectOpenHashMap<>();
 
-    /** By seat, the logs that each of its answers has left out. Its quota bounds them too. */
-    final Long2ObjectMap<Int2ObjectMap<IntList>> lacked = new Long2ObjectOpenHashMap<>();
+    /** By seat, the logs that its answers name, if any. Its quota bounds them too. */
+    final Long2ObjectMap<Int2ObjectMap<Named>> named = new Long2ObjectOpenHashMap<>();
 
     /** How many seats have answered for the logs that they hold. */
     final Long2IntOpenHashMap holders = new Long2IntOpenHashMap();
+  }
+
+  private record Named(IntList spokenFor, IntList lacked) {
+    static final Named NONE = new Named(IntList.of(), IntList.of());
   }
 
   private final long termMillis;
@@ -51,26 +55,39 @@ public final class AnswerTable {
 
   void add(int seat, ContestAnswer answer, long stampMillis, boolean isWarm) {
     long number = termOf(answer.prefix(), stampMillis);
-    if (has(number, seat, answer)) {
-      IntList before = lackedIn(number, seat, answer);
-      if (!before.isEmpty()) {
-        before.removeIf((int log) -> !answer.lacked().contains(log));
-      }
-      return;
-    }
     Term term = terms.computeIfAbsent(number, _ -> new Term());
-    if (!answer.lacked().isEmpty()) {
-      term.lacked
-          .computeIfAbsent(keyOf(answer), _ -> new Int2ObjectOpenHashMap<>(2))
-          .put(seat, new IntArrayList(answer.lacked()));
-    }
     if (answer.scope() == Scope.HELD_LOGS) {
-      term.holders.addTo(keyOf(answer), 1);
+      if (!has(number, seat, answer)) {
+        term.holders.addTo(keyOf(answer), 1);
+      }
+      List<Integer> spokenFor = answer.spokenFor();
+      if (spokenFor == null) {
+        set(term, seat, keyForAllLogs(answer), isWarm);
+      } else if (!spokenFor.isEmpty() || !answer.lacked().isEmpty()) {
+        Named named =
+            term.named
+                .computeIfAbsent(keyOf(answer), _ -> new Int2ObjectOpenHashMap<>(2))
+                .computeIfAbsent(seat, _ -> new Named(new IntArrayList(0), new IntArrayList(0)));
+        addSome(spokenFor, named.spokenFor);
+        addSome(answer.lacked(), named.lacked);
+      }
     }
+    set(term, seat, keyOf(answer), isWarm);
+  }
+
+  private static void set(Term term, int seat, long key, boolean isWarm) {
     if (isWarm) {
-      term.ofWarmPrefixes.computeIfAbsent(keyOf(answer), _ -> new BitSet()).set(seat);
+      term.ofWarmPrefixes.computeIfAbsent(key, _ -> new BitSet()).set(seat);
     } else {
-      term.bySeat.computeIfAbsent(seat, _ -> new LongOpenHashSet(2)).add(keyOf(answer));
+      term.bySeat.computeIfAbsent(seat, _ -> new LongOpenHashSet(2)).add(key);
+    }
+  }
+
+  private static void addSome(List<Integer> logs, IntList to) {
+    for (int log : logs) {
+      if (to.size() < ContestAnswer.MOST_LOGS && !to.contains(log)) {
+        to.add(log);
+      }
     }
   }
 
@@ -85,22 +102,23 @@ public final class AnswerTable {
     return has(termOf(answer.prefix(), nowMillis), seat, answer);
   }
 
-  /** Whether the seat's answers that hold, if any, all leave that log out. */
-  public boolean leavesOut(int seat, ContestAnswer answer, int log, long nowMillis) {
+  /** Whether one of the seat's answers that hold speaks for that log. */
+  public boolean speaksFor(int seat, ContestAnswer answer, int log, long nowMillis) {
     long present = termOf(answer.prefix(), nowMillis);
     for (long number = present - 1; number <= present; number++) {
-      if (has(number, seat, answer) && !lackedIn(number, seat, answer).contains(log)) {
-        return false;
+      if (has(number, seat, keyForAllLogs(answer))
+          || namedIn(number, seat, answer).spokenFor.contains(log)) {
+        return true;
       }
     }
-    return true;
+    return false;
   }
 
-  /** Whether any seat has left a log out, in the terms that hold. */
-  public boolean isAnyLeftOut(ContestAnswer answer, long nowMillis) {
+  /** Whether one of them says that the seat lacked pages of that log. */
+  public boolean hasLacked(int seat, ContestAnswer answer, int log, long nowMillis) {
     long present = termOf(answer.prefix(), nowMillis);
-    return Stream.of(terms.get(present - 1), terms.get(present))
-        .anyMatch(term -> term != null && term.lacked.containsKey(keyOf(answer)));
+    return namedIn(present, seat, answer).lacked.contains(log)
+        || namedIn(present - 1, seat, answer).lacked.contains(log);
   }
 
   /** The most seats that have answered for their held logs in one of the terms that hold. */
@@ -143,20 +161,27 @@ public final class AnswerTable {
   }
 
   private boolean has(long number, int seat, ContestAnswer answer) {
+    return has(number, seat, keyOf(answer));
+  }
+
+  private boolean has(long number, int seat, long key) {
     Term term = terms.get(number);
     if (term == null) {
       return false;
     }
-    long key = keyOf(answer);
     BitSet seats = term.ofWarmPrefixes.get(key);
     return (seats != null && seats.get(seat))
         || term.bySeat.getOrDefault(seat, LongSet.of()).contains(key);
   }
 
-  private IntList lackedIn(long number, int seat, ContestAnswer answer) {
+  private Named namedIn(long number, int seat, ContestAnswer answer) {
     Term term = terms.get(number);
-    Int2ObjectMap<IntList> bySeat = term == null ? null : term.lacked.get(keyOf(answer));
-    return bySeat == null ? IntList.of() : bySeat.getOrDefault(seat, IntList.of());
+    Int2ObjectMap<Named> bySeat = term == null ? null : term.named.get(keyOf(answer));
+    return bySeat == null ? Named.NONE : bySeat.getOrDefault(seat, Named.NONE);
+  }
+
+  private long keyForAllLogs(ContestAnswer answer) {
+    return salt.mix(keyOf(answer));
   }
 
   private long termOf(Prefix prefix, long millis) {

@@ -269,8 +269,9 @@ final class OwnTally {
    * as many holders as a round of telling does. But those who answer first are those who hold no
    * such log, so it also takes most of the witnesses of each that have answered at all.
    *
-   * <p>A witness does not speak for a log of which it lacks pages. Liars can seal pages that nobody
-   * gets, so that is overlooked once those who have not answered could all be liars.
+   * <p>A witness does not speak for a log that has answered it, whose page may only be late here.
+   * Nor does it for one of which it lacks pages. Liars can seal pages that nobody gets, so that is
+   * overlooked once those who have not answered could all be liars.
    */
   private boolean areSpokenFor(
       Prefix prefix, BitSet own, long clearMillis, PrefixEvidence evidence, long nowMillis) {
@@ -280,9 +281,7 @@ final class OwnTally {
       return false;
     }
     var answer = new ContestAnswer(prefix, Scope.HELD_LOGS);
-    boolean mindsLacked =
-        answeredMillis.length - holders.cardinality() > liars
-            && answers.isAnyLeftOut(answer, nowMillis);
+    boolean overlooksLacked = answeredMillis.length - holders.cardinality() <= liars;
     int[] weights = Arrays.copyOf(scales.current().bySeat(), scales.seats().limit());
     long assumed = scales.current().granted();
     for (int log = 0; log < scales.seats().limit(); log++) {
@@ -293,7 +292,8 @@ final class OwnTally {
       int atWork = 0;
       for (int seat : witnessesOf.apply(log)) {
         if (holders.get(seat)
-            && !(mindsLacked && answers.leavesOut(seat, answer, log, nowMillis))) {
+            && (answers.speaksFor(seat, answer, log, nowMillis)
+                || (overlooksLacked && answers.hasLacked(seat, answer, log, nowMillis)))) {
           through++;
         } else if (holders.get(seat) || own.get(seat)) {
           atWork++;

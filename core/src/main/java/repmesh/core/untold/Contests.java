@@ -137,10 +137,15 @@ final class Contests {
         taken.add(contest.forOwnLog);
         left--;
       }
-      if (left > contest.lacked.size() && mayAnswerForHeldLogs(contest)) {
-        taken.add(
-            new ContestAnswer(contest.prefix(), Scope.HELD_LOGS, List.copyOf(contest.lacked)));
-        left -= taken.getLast().size();
+      if (left > 0 && mayAnswerForHeldLogs(contest)) {
+        List<Integer> spokenFor = spokenFor(contest);
+        var answer =
+            new ContestAnswer(
+                contest.prefix(), Scope.HELD_LOGS, spokenFor, List.copyOf(contest.lacked));
+        if (answer.size() <= left) {
+          taken.add(answer);
+          left -= answer.size();
+        }
       }
     }
     hasAnswers = false;
@@ -159,10 +164,23 @@ final class Contests {
     return some;
   }
 
+  /** A witnessed log that is not among the unanswered has left nothing here to tell. */
+  private List<Integer> spokenFor(Contest contest) {
+    long now = self.nowMillis();
+    return proxy
+        .witnessedLogs()
+        .intStream()
+        .filter(log -> !decisions.answers().holds(log, contest.forOwnLog, now))
+        .filter(log -> !contest.lacked.contains(log))
+        .limit(ContestAnswer.MOST_LOGS)
+        .boxed()
+        .toList();
+  }
+
   private boolean mayAnswerForHeldLogs(Contest contest) {
     return contest.owesForHeldLogs
         && contest.areHeldLogsTold
-        && contest.lacked.size() <= ContestAnswer.MOST_LACKED
+        && contest.lacked.size() <= ContestAnswer.MOST_LOGS
         && !decisions.outdoesItsClears(contest.prefix());
   }
 
@@ -248,11 +266,12 @@ final class Contests {
     IntList unanswered = contest.unanswered;
     long now = self.nowMillis();
     return unanswered != null
-        && decisions.answers().isAnyLeftOut(contest.forHeldLogs, now)
         && unanswered
             .intStream()
             .anyMatch(log ->
-                decisions.answers().leavesOut(self.number(), contest.forHeldLogs, log, now)
+                decisions.answers().hasLacked(self.number(), contest.forHeldLogs, log, now)
+                    && !decisions.answers().speaksFor(self.number(), contest.forHeldLogs, log, now)
+                    && proxy.witnessedLogs().contains(log)
                     && !proxy.lacksEntries(log));
   }
 

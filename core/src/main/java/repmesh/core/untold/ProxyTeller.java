@@ -227,6 +227,10 @@ final class ProxyTeller {
             .filter(log -> holdsARecentPage(log) || lacksEntries(log)));
   }
 
+  IntList witnessedLogs() {
+    return witnesses.witnessedHere();
+  }
+
   /** Whether it witnesses the log, and lacks pages that may hold something untold. */
   boolean lacksEntries(int log) {
     long number = silent.lastUntoldPage(log, horizonMillis());

@@ -10,12 +10,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
 
 /** Remembers who witnesses which seat's log, since working that out takes a hash for each seat. */
 final class WitnessTable {
   private final Self self;
   private final Int2ObjectMap<IntList> byLog = new Int2ObjectOpenHashMap<>();
   private final Int2IntMap inOwnCellByLog = new Int2IntOpenHashMap();
+  private @Nullable IntList witnessedHere;
   private @Nullable Cells known;
 
   WitnessTable(Self self) {
@@ -37,11 +39,25 @@ final class WitnessTable {
         == self.number();
   }
 
+  /** The other seats' logs. */
+  IntList witnessedHere() {
+    cells();
+    if (witnessedHere == null) {
+      witnessedHere =
+          IntArrayList.toList(
+              self.roster().seats().stream()
+                  .mapToInt(Reporter::number)
+                  .filter(log -> log != self.number() && isWitnessedHere(log)));
+    }
+    return witnessedHere;
+  }
+
   private Cells cells() {
     Cells cells = self.directory().witnessGroups();
     if (!cells.equals(known)) {
       known = cells;
       byLog.clear();
+      witnessedHere = null;
       inOwnCellByLog.clear();
     }
     return cells;

@@ -118,10 +118,15 @@ class ContestsTest {
     node.engine.setWitnesses(_ -> IntList.of(21, 97, 98));
 
     node.tell(CLEAR, HONEST - 3, SEATS - 1);
+    var own = new ContestAnswer(PREFIX, Scope.OWN_LOG);
     for (int seat = 21; seat < SEATS; seat++) {
-      List<Integer> lacked = IntStream.range(0, seat == 21 ? 21 : 0).boxed().toList();
-      var answer = new ContestAnswer(PREFIX, Scope.HELD_LOGS, lacked);
-      node.engine.count(seat, node.nowMillis, News.NONE.answering(List.of(answer)), node.nowMillis);
+      List<Integer> dead = IntStream.range(0, 21).boxed().toList();
+      var answer =
+          seat == 21
+              ? new ContestAnswer(PREFIX, Scope.HELD_LOGS, List.of(), dead)
+              : new ContestAnswer(PREFIX, Scope.HELD_LOGS, dead, List.of());
+      node.engine.count(
+          seat, node.nowMillis, News.NONE.answering(List.of(own, answer)), node.nowMillis);
     }
     node.pass(10_000);
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,6 +20,7 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Allowance;
 import repmesh.core.log.Body;
 import repmesh.core.log.Category;
+import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.Entry;
 import repmesh.core.log.EntryTree;
 import repmesh.core.log.Excerpt;
@@ -341,6 +343,51 @@ class SilentReportersTest {
     keeper.resume();
     runFor(25_000);
     assertThat(live).allMatch(it -> it.saysFresh() && blocks(it) == accuses);
+  }
+
+  /**
+   * Five accusers answer for themselves. Those pages are late at one node, and a sixth's elsewhere.
+   */
+  @Test
+  void witnessesDoNotSpeakForALogThatHasAnsweredThem() {
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(5_000);
+    post(live.subList(0, 2), CLEAR);
+    runFor(2_000);
+    ghosts(5).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
+    heartbeats(ghosts(5), 2, News.NONE);
+    Machine late = live.getLast();
+    List<Machine> others = live.subList(0, live.size() - 1);
+    others.forEach(
+        it -> it.tamper((to, message) -> to.equals(late) ? withoutGhosts(message) : message));
+    late.tamper((_, message) -> withoutGhosts(message));
+    Machine sixth = world.machine(5);
+    var told = new News(List.of(News.Item.of(ACCUSATION)), List.of());
+    give(
+        late, sixth, new Message.Relay(List.of(next(sixth, List.of(ACCUSATION), told).bulletin())));
+
+    post(live.subList(2, 6), CLEAR);
+    News answer =
+        new News(List.of(new News.Item(Kind.ATTACK, ATTACKER, 100, 2_000)), List.of())
+            .answering(List.of(new ContestAnswer(ATTACKER, ContestAnswer.Scope.OWN_LOG)));
+    for (Machine ghost : ghosts(5)) {
+      var relay = new Message.Relay(List.of(next(ghost, List.of(), answer).bulletin()));
+      others.forEach(it -> give(it, ghost, relay));
+    }
+
+    world.timeline().runUntil(() -> !blocks(late), 7_000);
+    assertThat(blocks(late)).isTrue();
+  }
+
+  /** The lane is late too. */
+  private static @Nullable Message withoutGhosts(Message message) {
+    return switch (message) {
+      case Message.Relay relay ->
+          new Message.Relay(relay.pages().stream().filter(it -> it.reporter() >= GHOSTS).toList());
+      case Message.Pulled _, Message.Changes _, Message.Fetched _ -> null;
+      default -> message;
+    };
   }
 
   /** Four liars accuse, and seal a page each that nobody gets. That makes them no more. */
