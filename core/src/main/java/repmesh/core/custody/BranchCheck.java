@@ -252,7 +252,7 @@ final class BranchCheck {
 
     void count() {
       counted++;
-      var witnesses = new LogWitnesses(self.directory(), log, isForked);
+      var witnesses = new LogWitnesses(self.directory(), log, () -> hasForked.test(log));
       Version proved =
           versions.stream()
               .filter(it -> witnesses.prove(it.holders()::contains))

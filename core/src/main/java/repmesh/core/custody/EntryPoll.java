@@ -93,6 +93,27 @@ final class EntryPoll {
     return pages(true);
   }
 
+  /**
+   * The first of these pages, as far as no honest witness is known to have checked another in place
+   * of one that is not proved.
+   */
+  List<Page> undisputed(List<Page> pages) {
+    return pages.stream().takeWhile(page -> !isDisputed(page)).toList();
+  }
+
+  private boolean isDisputed(Page page) {
+    List<Version> versions = versionsOf(Math.max(fromSeq, page.header().firstSeq()));
+    var against = new IntOpenHashSet();
+    for (Version version : versions) {
+      if (!isSame(version.page(), page)) {
+        against.addAll(version.vouchers());
+      } else if (isProved(version)) {
+        return false;
+      }
+    }
+    return witnesses.outnumberLiars(against::contains);
+  }
+
   /** What those who say that they have archived the page's entries show in its place. */
   List<Page> pagesAfterArchives(Page page) {
     long seq = Math.max(fromSeq, page.header().firstSeq());
@@ -189,7 +210,7 @@ final class EntryPoll {
   private boolean isProved(Version version) {
     IntSet vouchers = version.vouchers();
     return witnesses.prove(vouchers::contains)
-        || (vouchers.contains(self.number()) && witnesses.areMost(vouchers::contains));
+        || (vouchers.contains(self.number()) && witnesses.areEnough(vouchers::contains));
   }
 
   private List<Version> versionsOf(long seq) {

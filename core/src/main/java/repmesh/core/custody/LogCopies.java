@@ -87,7 +87,7 @@ final class LogCopies {
   }
 
   private long archivedUpTo(BiPredicate<LogWitnesses, IntPredicate> suffice) {
-    var witnesses = new LogWitnesses(directory, author.number(), false);
+    var witnesses = new LogWitnesses(directory, author.number(), () -> false);
     return witnesses
         .seats()
         .intStream()

@@ -132,7 +132,7 @@ public final class LogRead {
 
   /** A witness that missed the last pages before a capture may have followed the thief's. */
   private void giveUnlessDisproved(List<Page> held) {
-    var witnesses = new LogWitnesses(self.directory(), log, true);
+    var witnesses = new LogWitnesses(self.directory(), log, this::hasForked);
     var asked = new IntLinkedOpenHashSet(witnesses.seats());
     asked.add(self.number());
     poll(
@@ -141,12 +141,13 @@ public final class LogRead {
         nextSeq(),
         entriesIn(held),
         (poll, _) -> {
-          List<Page> proved = poll.proved();
-          int same = countSame(held, proved);
-          if (same == 0 && !proved.isEmpty()) {
+          List<Page> undisputed = poll.undisputed(held);
+          if (undisputed.isEmpty()) {
             failForAnotherBranch();
           } else {
-            give(held.subList(0, proved.isEmpty() ? held.size() : same));
+            // The poll may have ended before the later pages.
+            int proved = Math.min(poll.proved().size(), undisputed.size());
+            give(proved == 0 ? undisputed : undisputed.subList(0, proved));
           }
         });
   }
@@ -249,7 +250,7 @@ public final class LogRead {
   }
 
   private void poll(long fromSeq, int limit, BiConsumer<EntryPoll, List<Page>> then) {
-    var witnesses = new LogWitnesses(self.directory(), log, hasForked());
+    var witnesses = new LogWitnesses(self.directory(), log, this::hasForked);
     poll(witnesses, whomToAsk(witnesses), fromSeq, limit, then);
   }
 

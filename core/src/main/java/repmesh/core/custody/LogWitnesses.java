@@ -2,6 +2,7 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -15,16 +16,26 @@ import repmesh.core.roster.Directory;
 final class LogWitnesses {
   private final IntList seats;
   private final int liars;
+  private final BooleanSupplier hasForked;
+
+  /** The fewest honest witnesses that hold a page which most have acknowledged. */
+  private final int honestHolders;
 
   /** An author that has forked is no witness of its own log. */
-  LogWitnesses(Directory directory, int log, boolean hasForked) {
+  LogWitnesses(Directory directory, int log, BooleanSupplier hasForked) {
     Cells cells = directory.witnessGroups();
     this.seats =
         IntArrayList.toList(
             IntStream.range(0, cells.count())
                 .map(cell -> cells.witness(cell, log))
-                .filter(seat -> seat != log || !hasForked));
+                .filter(seat -> seat != log || !hasForked.getAsBoolean()));
     this.liars = directory.roster().liarsAtMost();
+    this.hasForked = hasForked;
+    this.honestHolders = cells.count() / 2 + 1 - liars;
+  }
+
+  boolean hasForked() {
+    return hasForked.getAsBoolean();
   }
 
   IntList seats() {
@@ -35,9 +46,23 @@ final class LogWitnesses {
     return 2 * count(among) > seats.size();
   }
 
+  /**
+   * Honest witnesses that missed a page take a thief's in its place, and with the liars they can be
+   * most. So after a fork the rest must be too few to be the honest holders of the true one. The
+   * liars alone never stand in the way, so above 25 seats that can leave a doubt.
+   */
+  boolean areEnough(IntPredicate among) {
+    long rest = seats.size() - count(among);
+    return areMost(among) && (!hasForked() || rest < honestHolders || rest <= liars);
+  }
+
+  boolean outnumberLiars(IntPredicate among) {
+    return count(among) > liars;
+  }
+
   /** Whether their word stands against any other. Above 80 seats they are too few for that. */
   boolean prove(IntPredicate among) {
-    return areMost(among) && count(among) > liars;
+    return areEnough(among) && outnumberLiars(among);
   }
 
   /** The highest page that they prove, where each vouches for those up to some number; or 0. */
