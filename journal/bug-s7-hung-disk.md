@@ -17,5 +17,9 @@ where it used to stop deciding until the disk answered.
 the disk has a failure, and pages read as missing but are not dropped, as with [a volume that cannot be opened](bug-e5-a-volume-that-cannot-be-opened.md). That ends when the read does.
 If it was a named value, the core has taken it for absent, so nothing more is written until a restart. The tests are in `HungDiskTest`. Each read from a file costs a handover between threads.
 
+**On full cores that fix stalled the node.** Each handover waited for the scheduler, turns took up to 12 s, and 48 real nodes on two cores fell minutes behind.
+So once slow handovers take over a tenth of its time, a node reads by itself for 30 s (`WatchedReadsTest`). A read that hangs just then stops its core, as it did before.
+To try: hand over only what is not in the page cache.
+
 **Left.** A volume is renamed, once in 4,096 pages, under a lock that the core needs. If just that hangs, `/readyz` fails after 10 s and `/healthz` after 60 s.
 An enforcer writes its ledger on its own thread, and [shows as broken](bug-e6-a-hung-enforcer.md) if that hangs.

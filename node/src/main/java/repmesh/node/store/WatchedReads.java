@@ -1,6 +1,7 @@
 package repmesh.node.store;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -10,14 +11,29 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 
 /**
  * Does reads on other threads, since nothing can call a thread back from a disk that hangs. Once a
  * read is overdue, no other is tried until it has ended.
+ *
+ * <p>On cores that are full, each handover waits for the scheduler, and a node would do little
+ * else. There the caller reads by itself for a while.
  */
 final class WatchedReads {
   /** Waiting is counted in steps, so that a pause of the whole process counts as one. */
   private static final long STEP_MILLIS = 50;
+
+  /** A handover takes far less on a core that is free. */
+  private static final long SLOW_HANDOVER_MILLIS = 2;
+
+  /**
+   * Slow handovers may take a tenth of the time, and so much more. One counts for a step at most.
+   */
+  private static final long MOST_LOST_MILLIS = 500;
+
+  private static final int TIMES_LOST = 10;
+  private static final long UNWATCHED_MILLIS = 30_000;
 
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-read-", 0).daemon().factory());
@@ -39,14 +55,26 @@ final class WatchedReads {
 
   private static final class Watch {
     volatile long waitedMillis;
+    volatile long readingMillis;
   }
 
   private final long overdueMillis;
   private final Executor coreThread;
+  private final Executor readers;
+  private final LongSupplier uptimeMillis;
   private final AtomicInteger overdue = new AtomicInteger();
+  private long paidUntilMillis = Long.MIN_VALUE;
+  private volatile long unwatchedUntilMillis = Long.MIN_VALUE;
 
   /** A hang ends on the core's thread, so never between a missing page and the question why. */
   WatchedReads(long overdueMillis, Executor coreThread) {
+    this(overdueMillis, coreThread, THREADS, () -> NANOSECONDS.toMillis(System.nanoTime()));
+  }
+
+  WatchedReads(
+      long overdueMillis, Executor coreThread, Executor readers, LongSupplier uptimeMillis) {
+    this.readers = readers;
+    this.uptimeMillis = uptimeMillis;
     this.coreThread = coreThread;
     this.overdueMillis = overdueMillis;
   }
@@ -59,11 +87,18 @@ final class WatchedReads {
     if (isHung()) {
       throw new HungException();
     }
+    long askedMillis = uptimeMillis.getAsLong();
+    if (askedMillis < unwatchedUntilMillis) {
+      return read.run(() -> {});
+    }
     var watch = new Watch();
     var result = new CompletableFuture<T>();
-    THREADS.execute(() -> {
+    readers.execute(() -> {
       try {
-        result.complete(read.run(() -> watch.waitedMillis = 0));
+        long beganMillis = uptimeMillis.getAsLong();
+        T value = read.run(() -> watch.waitedMillis = 0);
+        watch.readingMillis = uptimeMillis.getAsLong() - beganMillis;
+        result.complete(value);
       } catch (IOException | RuntimeException | Error e) {
         result.completeExceptionally(e);
       }
@@ -71,7 +106,9 @@ final class WatchedReads {
     for (long waited = 0; waited <= overdueMillis; waited = watch.waitedMillis + STEP_MILLIS) {
       watch.waitedMillis = waited;
       try {
-        return result.get(STEP_MILLIS, MILLISECONDS);
+        T value = result.get(STEP_MILLIS, MILLISECONDS);
+        noteHandover(uptimeMillis.getAsLong() - askedMillis - watch.readingMillis);
+        return value;
       } catch (TimeoutException _) {
         // One more step.
       } catch (InterruptedException _) {
@@ -88,5 +125,17 @@ final class WatchedReads {
     overdue.incrementAndGet();
     var _ = result.whenCompleteAsync((_, _) -> overdue.decrementAndGet(), coreThread);
     throw new HungException();
+  }
+
+  /** The disk's own time is left out, so a disk that grows slow stays watched. */
+  private synchronized void noteHandover(long millis) {
+    if (millis < SLOW_HANDOVER_MILLIS) {
+      return;
+    }
+    long now = uptimeMillis.getAsLong();
+    paidUntilMillis = Math.max(paidUntilMillis, now) + TIMES_LOST * Math.min(millis, STEP_MILLIS);
+    if (paidUntilMillis - now > TIMES_LOST * MOST_LOST_MILLIS) {
+      unwatchedUntilMillis = now + UNWATCHED_MILLIS;
+    }
   }
 }
