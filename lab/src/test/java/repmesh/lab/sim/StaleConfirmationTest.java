@@ -96,9 +96,13 @@ class StaleConfirmationTest {
     for (int slowerMillis = 200; slowerMillis <= 350; slowerMillis += 50) {
       confirmations.addAll(logsEachVerdictOnceUntilStale(slowerMillis));
     }
+    // Whether a draft is open at that moment depends on the run, and one run must reach the case.
+    var withdrawn = new Outcome.NotDurable("this node lost touch with the mesh");
+    for (int millis = 205; millis < 350 && !confirmations.contains(withdrawn); millis += 10) {
+      confirmations.addAll(logsEachVerdictOnceUntilStale(millis));
+    }
 
-    assertThat(confirmations)
-        .contains(new Outcome.NotDurable("this node lost touch with the mesh"));
+    assertThat(confirmations).contains(withdrawn);
   }
 
   /** Returns the answers to the confirmations that were posted beside them. */
