@@ -79,28 +79,35 @@ With 64 seats and 14% too little CPU it showed the same as the real mesh: no nod
 
 Real processes, one run each, on a machine that had other work: 48 scaled nodes (`--load 6 --cells 3`) with the options of `large`, held to two cores once they were up, with lifts and a killed site.
 
-| | `7c3ba752` | with these changes, but for the fetches' |
-|---|---|---|
-| due lifts that were late | 13 of 580 | 0 |
-| posts that got 503 | 198 of 4,278 | 3 of 3,987 |
-| seconds to an acknowledgement, median | 3.0 | 1.7 |
-| times that a connected node was stale too long | 338, for up to 24 s | 69, for up to 10 s |
-| restarted nodes that did not say `repaired` | 4 of 8 | 0 |
-| logs that could not be read through another node, 24 at a time | 23 of 48 | 24 of 48 |
-| messages a second at a node, before the kill | 166 to 179 | 114 to 122 |
-| false lifts | 0 | **one prefix, at 7 nodes, for up to 1.4 s** |
+| | `7c3ba752` | a draft, without the longer fetches | later, with others' fixes too |
+|---|---|---|---|
+| due lifts that were late, all in `stale` answers | 13 of 580, up to 15 s | 0 | 3 of 576, up to 12 s |
+| posts that got 503 | 198 of 4,278 | 3 of 3,987 | 37 of 4,016 |
+| seconds to an acknowledgement, median | 3.0 | 1.7 | 2.0 |
+| times that a connected node was stale too long | 338, up to 24 s | 69, up to 10 s | 106, up to 18 s |
+| restarted nodes that did not say `repaired` | 4 of 8 | 0 | 1 |
+| logs that could not be read through another node, 24 at a time | 23 of 48 | 24 | 0 |
+| false lifts | 0 | **one prefix, at 7 nodes, for up to 1.4 s** | 0 |
 
-Forty nodes on one core were late both before and after, and in neither was a fresh answer wrong.
+A node sent 166 to 179 messages a second before, and 114 to 122 in the draft. The cores stayed full in all three.
+From reading, the false lift was [T1](bug-t1-topped-up-clears.md)'s: witnesses answered for a log whose own answer was late at those nodes. The backoff makes news later, and so may have made that likelier.
+The last run had [watched reads](bug-s7-hung-disk.md) patched out, since with them the mesh fell minutes behind. With their fix it did not, in a run that was stopped before it was judged.
+
+Forty nodes on one core were late both before and with a draft, in stale answers only, and most of their reads failed.
+
+Simulated, once, with no run from before to compare: 320 standard seats with CPU for about three in four of their messages at ease, and a site of 26 killed for 20 s.
+Nearly all were stale for a moment at first. Then nearly all were fresh, a block and a lift reached all, and 24 reads at once passed. A minute after the load all were fresh, but 24 still lacked their evidence.
 
 It costs no format. While a node backs off, a withheld page, a dead witness and a lone decision are each noticed 1 to 3 s later, and repair polls 16 s later.
 It counts as in touch for up to 26 s without answers, where it was 10. `fresh` does not go by that. A node that is short of CPU, for whatever reason, makes no spot checks.
 
 ## What is left
 
-- **320 nodes have not been run again,** and nothing here shows that they fit in a tenth of a core.
+- **320 real nodes have not been run again,** and nothing here shows that they fit in a tenth of a core.
 - **There is a floor.** Pages, and the probes that `fresh` needs, are about half of the messages of a mesh at ease. With less CPU than that, blocks are late and posts get 503. `ShortOfCpuTest` has a marked test.
   Keep-alives do not back off, and a node of 320 has over 200 links.
-- **Reads.** Each holder sends whole pages, so 24 reads at once are more work than a busy mesh does in their 15 s. Longer timeouts did not mend that. To try: pages from one holder, and hashes from the rest.
+- **Reads.** Each holder sends whole pages, so many reads at once are a load of their own, and they pass only while that fits in their 15 s. To try: pages from one holder, and hashes from the rest.
 - **Lifts** in a mesh over 8 s late need four seats in five to tally.
 - A node that restarts in a busy mesh is fresh by the lane in under a minute, but takes two or three to have its evidence.
 - Nodes that have CPU to spare do not back off for those that have none.
+- Forty real nodes once had 22 of 13,228 blocks up to 1.8 s late, after cuts, kills and old disks. That run was not repeated or traced.
