@@ -166,7 +166,7 @@ public final class MeshNode implements Inbox {
             new ChainWalks(self, fetcher, gossip.forkCheck()),
             gossip.forkCheck(),
             gossip.logs()::counts,
-            () -> condition() == Condition.FRESH);
+            freshness::hasTheNews);
     this.witness =
         new Witness(
             self,

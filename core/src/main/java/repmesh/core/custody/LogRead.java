@@ -61,7 +61,7 @@ public final class LogRead {
       ChainWalks walks,
       ForkCheck forkCheck,
       IntPredicate counts,
-      BooleanSupplier isFresh) {}
+      BooleanSupplier hasTheNews) {}
 
   /** {@code head} is the last page heard of the log, or its origin. */
   public LogRead(Sources sources, Header head, Query query, Consumer<Reading> done) {
@@ -218,7 +218,7 @@ public final class LogRead {
         seq >= head.nextSeq()
             && (head.number() > 0 || poll.hasAskedEverySeat())
             && poll.endsBefore(seq);
-    if (left() == 0 || (seemsToEnd && sources.isFresh().getAsBoolean())) {
+    if (left() == 0 || (seemsToEnd && sources.hasTheNews().getAsBoolean())) {
       finish();
     } else if (seemsToEnd) {
       fail("this node is not fresh, so it cannot tell whether there is an entry " + seq);

@@ -39,6 +39,8 @@ final class Assurance {
   private long answeredMillis = LONG_AGO;
   private long silentSinceMillis = LONG_AGO;
   private long silentUntilMillis = LONG_AGO;
+  private long measuredMillis = LONG_AGO;
+  private long reachesMostSinceMillis;
   private boolean lacksMembers;
   private Sample members = Sample.NOBODY;
   private int wideMembers = Integer.MAX_VALUE;
@@ -58,6 +60,11 @@ final class Assurance {
     long inTouchMillis = Math.min(currentMillis, probes.wideMajorityAnsweredMillis());
     boolean isInTouch = inTouchMillis >= recentMillis && !counted.hasAGap();
     boolean reachesMost = probes.wideMajorityAnsweredMillis() >= recentMillis;
+    reachesMostSinceMillis =
+        reachesMost && self.uptimeMillis() - measuredMillis < MOST_LAG_MILLIS
+            ? reachesMostSinceMillis
+            : self.uptimeMillis();
+    measuredMillis = self.uptimeMillis();
     if (holds() || (reachesMost && hasCompared(recentMillis) && isInTouch)) {
       assuredMillis = Math.max(assuredMillis, inTouchMillis);
       answeredMillis = Math.max(answeredMillis, probes.wideMajorityAnsweredMillis());
@@ -91,6 +98,12 @@ final class Assurance {
     return answeredMillis > silentSinceMillis && now - silentUntilMillis < ARRIVING_MILLIS
         ? silentSinceMillis
         : now;
+  }
+
+  /** Whether a wide majority has answered for long enough to have brought all its news. */
+  boolean hasLongReachedMost() {
+    return measuredMillis - reachesMostSinceMillis >= Lag.PROMISED_MILLIS
+        && self.uptimeMillis() - probes.wideMajorityAnsweredMillis() <= MOST_LAG_MILLIS;
   }
 
   /** Whether it has been borne out so lately that the node may turn fresh on it. */

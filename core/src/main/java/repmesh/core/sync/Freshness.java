@@ -165,6 +165,14 @@ public final class Freshness {
         && tallier.owedForMillis() > 0;
   }
 
+  /** Whether it has heard how far the logs go. It may be stale for the sake of its decisions. */
+  public boolean hasTheNews() {
+    return condition() == Condition.FRESH
+        || (self.isSureOfTheTime()
+            && self.uptimeMillis() - evidence.talliedMillis() < MOST_LAG_MILLIS
+            && assurance.hasLongReachedMost());
+  }
+
   /** Whether the node finds quorums in evidence of its own, and not only by its sample's word. */
   public boolean hasWholeEvidence() {
     lapse();

@@ -6,10 +6,12 @@ import static repmesh.lab.sim.world.DirectedMesh.blocking;
 import static repmesh.lab.sim.world.DirectedMesh.freshWithout;
 import static repmesh.lab.sim.world.DirectedMesh.post;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import repmesh.core.custody.Reading;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
@@ -52,6 +54,24 @@ class UninformedSeatsTest {
     mesh.pass(2 * PROMISED_MILLIS);
 
     assertThat(blocking(added, PREFIX)).isEqualTo(added).allMatch(DirectedMesh::isFresh);
+  }
+
+  @Test
+  void whileTheyLackOldBlocksTheyStillReadALogToItsEnd() {
+    DirectedMesh mesh = DirectedMesh.started(5);
+    post(mesh.seats(0, 2), Kind.ATTACK, PREFIX, 90);
+    mesh.pass(40_000);
+    Machine reader = grow(mesh, 21).getFirst();
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    var readings = new ArrayList<Reading>();
+    reader.call(node -> node.read(0, 1, 10, false, readings::add));
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(DirectedMesh.isFresh(reader)).isFalse();
+    assertThat(readings)
+        .singleElement()
+        .isInstanceOfSatisfying(Reading.Entries.class, it -> assertThat(it.entries()).hasSize(1));
   }
 
   /** Five founders among 26 seats may all be liars. */
