@@ -46,6 +46,8 @@ final class OwnTally {
   /** A quorum whose evidence goes sooner than this is left alone: others could not check it. */
   private static final long CHECKING_MILLIS = 25_000;
 
+  private static final long LAG_CHECK_MILLIS = 1_000;
+
   /** Lifts that wait for long are looked at ever less often, since there may be many. */
   private static final int LOOK_AGAIN_DIVISOR = 16;
 
@@ -200,7 +202,11 @@ final class OwnTally {
   }
 
   private long dueMillis(long askedMillis, long heardMillis, long nowMillis) {
-    long dueMillis = askedMillis + Math.max(ANSWER_MILLIS, scales.lagMillis() + ANSWER_MILLIS / 2);
+    // The lag is that of this moment. Just after a cut it is long, and is about to fall.
+    long byLagMillis =
+        Math.min(
+            askedMillis + scales.lagMillis() + ANSWER_MILLIS / 2, nowMillis + LAG_CHECK_MILLIS);
+    long dueMillis = Math.max(askedMillis + ANSWER_MILLIS, byLagMillis);
     return heardMillis >= askedMillis + ANSWER_MILLIS / 2
         ? dueMillis
         : Math.max(dueMillis, lookAgainMillis(askedMillis, nowMillis));

@@ -107,6 +107,24 @@ class ContestsTest {
     assertThat(late.engine.owedSinceMillis()).isGreaterThan(late.nowMillis);
   }
 
+  /** The node has just come out of a cut, and has the news a moment later. */
+  @Test
+  void aWaitEndsWithTheLagThatStretchedIt() {
+    TestNode node = TestNode.open(RULES, SEATS);
+    node.tell(ATTACK, 0, 21);
+    node.pass(1_000);
+    node.delayMillis = 20_000;
+    node.pass(100);
+    node.tell(CLEAR, 21, 42);
+    node.pass(4_000);
+    assertThat(node.heard()).isEqualTo(State.BLOCK);
+
+    node.delayMillis = 0;
+    node.pass(1_200);
+
+    assertThat(node.heard()).isNotEqualTo(State.BLOCK);
+  }
+
   /** Seats 0 to 20 are dead. Two of their three witnesses lie, and the third lacks their pages. */
   @Test
   @KnownBug("T1")
