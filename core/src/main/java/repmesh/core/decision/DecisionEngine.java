@@ -155,9 +155,10 @@ public final class DecisionEngine implements Evidence, Demand {
   }
 
   /** A seat that cannot write has answered for the logs that it holds. No quota pays for that. */
-  public void answeredDirectly(int seat, Prefix prefix, long askedMillis) {
-    if (scales.seats().has(seat) && reviews.find(prefix) != null) {
-      answers.add(seat, new ContestAnswer(prefix, Scope.HELD_LOGS), askedMillis, true);
+  public void answeredDirectly(int seat, ContestAnswer answer, long askedMillis) {
+    Prefix prefix = answer.prefix();
+    if (scales.seats().has(seat) && reviews.find(prefix) != null && mayBeContested(prefix)) {
+      answers.add(seat, answer, askedMillis, true);
     }
   }
 

@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import repmesh.core.host.Self;
+import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.News;
-import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Draws;
 import repmesh.core.roster.Reporter;
 
@@ -36,7 +36,7 @@ public final class TellingRounds {
 
   /** Hears that a seat has answered a contest for the logs that it holds. */
   public interface AnswerListener {
-    void answered(int seat, Prefix prefix, long millis);
+    void answered(int seat, ContestAnswer answer, long millis);
   }
 
   /** Hears what a page of the seat would have said at that time ({@link News#isPrompt}). */
@@ -47,7 +47,7 @@ public final class TellingRounds {
   private final Self self;
   private BooleanSupplier isPrompt = () -> false;
   private PromptnessListener promptnessListener = (_, _, _) -> {};
-  private IntFunction<List<Prefix>> unwrittenAnswers = _ -> List.of();
+  private IntFunction<List<ContestAnswer>> unwrittenAnswers = _ -> List.of();
   private AnswerListener answerListener = (_, _, _) -> {};
 
   // By seat, the latest mesh time at which it was through the first round, and through both.
@@ -65,7 +65,7 @@ public final class TellingRounds {
   }
 
   /** A seat that cannot write gives its answers where it says how many rounds it has left. */
-  public void relayAnswers(IntFunction<List<Prefix>> own, AnswerListener listener) {
+  public void relayAnswers(IntFunction<List<ContestAnswer>> own, AnswerListener listener) {
     unwrittenAnswers = own;
     answerListener = listener;
   }
@@ -84,12 +84,12 @@ public final class TellingRounds {
     promptnessListener.heard(seat, is, millis);
   }
 
-  List<Prefix> unwrittenAnswers(int most) {
+  List<ContestAnswer> unwrittenAnswers(int most) {
     return unwrittenAnswers.apply(most);
   }
 
-  void heardAnswers(int seat, List<Prefix> prefixes, long millis) {
-    prefixes.forEach(prefix -> answerListener.answered(seat, prefix, millis));
+  void heardAnswers(int seat, List<ContestAnswer> answers, long millis) {
+    answers.forEach(answer -> answerListener.answered(seat, answer, millis));
   }
 
   /** How many this node has yet to finish. */

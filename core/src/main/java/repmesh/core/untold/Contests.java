@@ -54,9 +54,16 @@ final class Contests {
     final IntSet putFirst = new IntArraySet();
 
     /** Those of which this witness lacked pages at that time. */
-    final IntList lacked = new IntArrayList();
+    IntList lacking = IntList.of();
 
+    /** The same as of the last reading that has ended, which its answers go by. */
+    IntList lacked = IntList.of();
+
+    boolean isReading = true;
+
+    /** Whether any reading has ended. */
     boolean areHeldLogsTold;
+
     boolean owesForOwnLog;
     boolean owesForHeldLogs;
 
@@ -138,10 +145,7 @@ final class Contests {
         left--;
       }
       if (left > 0 && mayAnswerForHeldLogs(contest)) {
-        List<Integer> spokenFor = spokenFor(contest);
-        var answer =
-            new ContestAnswer(
-                contest.prefix(), Scope.HELD_LOGS, spokenFor, List.copyOf(contest.lacked));
+        ContestAnswer answer = answerForHeldLogs(contest);
         if (answer.size() <= left) {
           taken.add(answer);
           left -= answer.size();
@@ -152,16 +156,46 @@ final class Contests {
     return taken;
   }
 
-  /** The prefixes whose answer for the held logs is in no page yet. They take turns. */
-  List<Prefix> unwritten(int most) {
-    List<Prefix> some =
-        open.values().stream()
-            .filter(contest -> mayAnswerForHeldLogs(contest) && contest.lacked.isEmpty())
-            .limit(most)
-            .map(Contest::prefix)
-            .toList();
-    some.forEach(open::getAndMoveToLast);
+  /** Answers for the held logs that are in no page yet, of about that size. They take turns. */
+  List<ContestAnswer> unwritten(int enough) {
+    var some = new ArrayList<ContestAnswer>();
+    int size = 0;
+    for (Contest contest : open.values()) {
+      if (size >= enough) {
+        break;
+      }
+      if (mayAnswerForHeldLogs(contest)) {
+        some.add(answerForHeldLogs(contest));
+        size += some.getLast().size();
+      }
+    }
+    some.forEach(answer -> open.getAndMoveToLast(answer.prefix()));
     return some;
+  }
+
+  /** Takes such an answer of another seat. No quota bounds it, so only what can count is kept. */
+  void heardUnwritten(int seat, ContestAnswer answer, long askedMillis) {
+    List<Integer> spokenFor = answer.spokenFor();
+    if (spokenFor != null) {
+      var kept =
+          new ContestAnswer(
+              answer.prefix(),
+              Scope.HELD_LOGS,
+              witnessedBy(seat, spokenFor),
+              witnessedBy(seat, answer.lacked()));
+      decisions.answeredDirectly(seat, kept, askedMillis);
+    }
+  }
+
+  private List<Integer> witnessedBy(int seat, List<Integer> logs) {
+    return logs.stream()
+        .filter(log -> decisions.scales().seats().has(log) && proxy.witnessesOf(log).contains(seat))
+        .toList();
+  }
+
+  private ContestAnswer answerForHeldLogs(Contest contest) {
+    return new ContestAnswer(
+        contest.prefix(), Scope.HELD_LOGS, spokenFor(contest), List.copyOf(contest.lacked));
   }
 
   /** A witnessed log that is not among the unanswered has left nothing here to tell. */
@@ -214,30 +248,34 @@ final class Contests {
 
   private void reviewHeldLogs(Contest contest, Int2LongMap owesSinceMillis) {
     IntList unanswered = contest.unanswered;
-    if (unanswered == null || !contest.owesForHeldLogs) {
+    if (unanswered == null || (!contest.owesForHeldLogs && contest.lacked.isEmpty())) {
       return;
     }
-    if (contest.lacked.intStream().anyMatch(log -> !proxy.lacksEntries(log))) {
-      contest.lacked.removeIf((int log) -> !proxy.lacksEntries(log));
+    // Liars choose when their pages come, so that neither stops a reading nor undoes the last.
+    if (!contest.isReading
+        && contest.lacked.intStream().anyMatch(log -> !proxy.lacksEntries(log))) {
+      contest.isReading = true;
       contest.readFromMillis = self.nowMillis();
       contest.queuedMillis = NOT_YET;
-      contest.areHeldLogsTold = false;
       contest.putFirst.clear();
     }
     if (contest.queuedMillis == NOT_YET
         && unanswered.intStream().allMatch(log -> proxy.hasQueued(log, contest.readFromMillis))) {
       contest.queuedMillis = self.nowMillis();
-      contest.lacked.clear();
-      unanswered.intStream().filter(proxy::lacksEntries).forEach(contest.lacked::add);
+      contest.lacking = IntArrayList.toList(unanswered.intStream().filter(proxy::lacksEntries));
     }
-    if (contest.queuedMillis != NOT_YET && !contest.areHeldLogsTold) {
-      contest.areHeldLogsTold =
-          !hurryOverrunLogs(contest, unanswered)
-              && unanswered
+    if (contest.queuedMillis != NOT_YET && contest.isReading) {
+      contest.isReading =
+          hurryOverrunLogs(contest, unanswered)
+              || unanswered
                   .intStream()
                   .mapToLong(log -> owesSinceMillis.computeIfAbsent(log, proxy::owesSinceMillis))
-                  .allMatch(millis -> millis > contest.queuedMillis);
-      waitsForExcerpts |= !contest.areHeldLogsTold;
+                  .anyMatch(millis -> millis <= contest.queuedMillis);
+      waitsForExcerpts |= contest.isReading;
+      if (!contest.isReading) {
+        contest.areHeldLogsTold = true;
+        contest.lacked = contest.lacking;
+      }
     }
     hasAnswers |= mayAnswerForHeldLogs(contest);
   }
@@ -261,7 +299,7 @@ final class Contests {
     return found;
   }
 
-  /** Whether its answers so far leave out a log that is still unanswered, and is now whole here. */
+  /** Whether its answers so far leave out a log that is still unanswered, and is lacked no more. */
   private boolean mayNowSpeakForMore(Contest contest) {
     IntList unanswered = contest.unanswered;
     long now = self.nowMillis();
@@ -272,7 +310,7 @@ final class Contests {
                 decisions.answers().hasLacked(self.number(), contest.forHeldLogs, log, now)
                     && !decisions.answers().speaksFor(self.number(), contest.forHeldLogs, log, now)
                     && proxy.witnessedLogs().contains(log)
-                    && !proxy.lacksEntries(log));
+                    && !contest.lacked.contains(log));
   }
 
   private boolean owes(ContestAnswer answer, boolean lasts) {

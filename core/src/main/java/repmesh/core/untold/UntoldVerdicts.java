@@ -77,7 +77,7 @@ public final class UntoldVerdicts {
     decisions.onNear(proxy::near);
     decisions.onContested(contests::contested);
     rounds.relayPromptness(() -> wasPrompt, proxy::heardPromptness);
-    rounds.relayAnswers(contests::unwritten, decisions::answeredDirectly);
+    rounds.relayAnswers(contests::unwritten, contests::heardUnwritten);
   }
 
   /** A page of any log has been followed. */

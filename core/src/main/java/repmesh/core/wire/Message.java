@@ -7,6 +7,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
+import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
@@ -209,7 +210,11 @@ public sealed interface Message {
    * page would now say of its rounds of telling and of the logs that it holds.
    */
   record LastPage(
-      long askedMillis, long stampMillis, int roundsLeft, List<Prefix> answered, boolean isPrompt)
+      long askedMillis,
+      long stampMillis,
+      int roundsLeft,
+      List<ContestAnswer> answered,
+      boolean isPrompt)
       implements Message {
     /** Of the contests that the sender has answered for its held logs, but in no page. */
     public static final int MOST_ANSWERS = 256;

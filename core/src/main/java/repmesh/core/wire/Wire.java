@@ -10,6 +10,7 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Bulletin;
 import repmesh.core.log.Claim;
+import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.Draft;
 import repmesh.core.log.Excerpt;
 import repmesh.core.log.ForkProof;
@@ -284,13 +285,13 @@ public final class Wire {
                       in.number(),
                       in.number(),
                       in.upTo(News.TELLING_ROUNDS),
-                      in.list(LastPage.MOST_ANSWERS, Prefix::read),
+                      in.list(LastPage.MOST_ANSWERS, ContestAnswer::read),
                       in.flag()),
               (m, out) -> {
                 out.number(m.askedMillis());
                 out.number(m.stampMillis());
                 out.number(m.roundsLeft());
-                out.list(m.answered(), Prefix::write);
+                out.list(m.answered(), ContestAnswer::write);
                 out.flag(m.isPrompt());
               }),
           new Form<>(

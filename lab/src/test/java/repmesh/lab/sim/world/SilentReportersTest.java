@@ -2,6 +2,7 @@ package repmesh.lab.sim.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -350,10 +351,26 @@ class SilentReportersTest {
    */
   @Test
   void witnessesDoNotSpeakForALogThatHasAnsweredThem() {
+    assertNoLiftWhereTheAnswersAreLate(2, () -> post(live.subList(2, 6), CLEAR));
+  }
+
+  /** They then answer when they are asked for their last page. */
+  @Test
+  void norDoThoseThatCannotWrite() {
+    assertNoLiftWhereTheAnswersAreLate(3, this::fillAllDisksAndTopUp);
+  }
+
+  private void fillAllDisksAndTopUp() {
+    live.forEach(it -> it.disk().setFull(true));
+    var told = new News(List.of(News.Item.of(CLEAR)), List.of());
+    ghosts(GHOSTS).subList(6, GHOSTS).forEach(liar -> log(liar, List.of(CLEAR), told, live));
+  }
+
+  private void assertNoLiftWhereTheAnswersAreLate(int oldClears, Runnable topUp) {
     accuse(live);
     assertAllBlockInTime();
     runFor(5_000);
-    post(live.subList(0, 2), CLEAR);
+    post(live.subList(0, oldClears), CLEAR);
     runFor(2_000);
     ghosts(5).forEach(ghost -> log(ghost, List.of(ACCUSATION), News.NONE, live));
     heartbeats(ghosts(5), 2, News.NONE);
@@ -367,7 +384,7 @@ class SilentReportersTest {
     give(
         late, sixth, new Message.Relay(List.of(next(sixth, List.of(ACCUSATION), told).bulletin())));
 
-    post(live.subList(2, 6), CLEAR);
+    topUp.run();
     News answer =
         new News(List.of(new News.Item(Kind.ATTACK, ATTACKER, 100, 2_000)), List.of())
             .answering(List.of(new ContestAnswer(ATTACKER, ContestAnswer.Scope.OWN_LOG)));
@@ -406,6 +423,61 @@ class SilentReportersTest {
     runFor(10_000);
 
     assertThat(live).noneMatch(SilentReportersTest::blocks);
+  }
+
+  /** Every honest seat is up. One of them is shown each page just after it has missed it. */
+  @Test
+  void norDoPagesThatTheyHideAndShowInTurns() {
+    liarsHidePagesAsAQuorumClears(GHOSTS);
+
+    List<Machine> liars = ghosts(4).subList(1, 4);
+    Machine victim =
+        live.stream()
+            .filter(it -> liars.stream().allMatch(liar -> world.witnessesOf(liar).contains(it)))
+            .findFirst()
+            .orElseThrow();
+    var hidden = new ArrayDeque<Page>();
+    for (int turn = 0; turn < 33; turn++) {
+      Machine liar = liars.get(turn % 3);
+      Page page = next(liar, List.of(ACCUSATION), News.NONE);
+      log(liar, List.of(ACCUSATION), News.NONE, List.of());
+      hidden.add(page);
+      if (hidden.size() == 3) {
+        Page shown = hidden.remove();
+        Machine author = world.machine(shown.header().reporter());
+        give(victim, author, new Message.Keep(shown));
+      }
+      runFor(300);
+    }
+
+    assertThat(live).allMatch(it -> it.saysFresh() && !blocks(it));
+  }
+
+  /** For all that a node knows, the five that do not answer are honest, and hold the page. */
+  @Test
+  @KnownBug("H10")
+  void norWithOneSeatDead() {
+    liarsHidePagesAsAQuorumClears(GHOSTS - 1);
+
+    runFor(10_000);
+
+    assertThat(live).allMatch(it -> it.saysFresh() && !blocks(it));
+  }
+
+  /** Four seats lie, and the next are back up to that one. One honest seat accuses again. */
+  private void liarsHidePagesAsAQuorumClears(int backUpTo) {
+    ghosts(backUpTo).subList(4, backUpTo).forEach(Machine::start);
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(12_000);
+    post(live.subList(0, 2), CLEAR);
+    runFor(2_000);
+    accuse(live.subList(6, 7));
+    var told = new News(List.of(News.Item.of(ACCUSATION)), List.of());
+    log(world.machine(0), amongOthers(ACCUSATION), told, List.of());
+    ghosts(4).subList(1, 4).forEach(liar -> log(liar, List.of(ACCUSATION), told, live));
+    runFor(2_000);
+    post(live.subList(2, 6), CLEAR);
   }
 
   /** Their last page is from after the clears, and still has no answer. */
