@@ -30,7 +30,7 @@ A node that is stale only because it waits goes on with repair, since it may be 
 **Tests.** In `SilentReportersTest`: `norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince`, `aLiftWaitsForPagesThatTheWitnessesLackAndComesIfTheyHoldNoAccusation`, and the guard `pagesThatLiarsHideHoldUpNoLiftByThemselves`.
 
 **Cost.** An answer can list logs (`repmesh/15`). Older pages are still valid. While liars and absent seats together are over 20%, liars who hide pages can hold up a lift that they could have outdone by accusing,
-and **every node says `stale` for that long**, up to a life. No node can tell them from dead accusers whose holders are away, and promise 3 comes first.
+and **every node says `stale` for that long**, up to a life ([H10](bug-h10-liars-hold-up-a-lift.md)). No node can tell them from dead accusers whose holders are away, and promise 3 comes first.
 
 ## Witnesses answered for logs that had answered them (T1-late-relay)
 
@@ -46,9 +46,10 @@ and **every node says `stale` for that long**, up to a life. No node can tell th
 
 ## What is left
 
-- By reading: a seat that cannot write still answers for all its logs at once, and an excerpt can be later at a node than the answers of the other witnesses.
+- By reading: an excerpt can be later at a node than the answers of the other witnesses.
 - The answer for held logs is wrong if most of a log's answering witnesses lie (`ContestsTest.witnessesThatLieDoNotOutvoteOneThatLacksThePages`, marked). It takes captures that are aimed at the logs of dead accusers.
-  To let a minority of witnesses object would let liars object for every dead log, and so stop all lifts whenever they and the dead are 20%. Only more witnesses, or secret ones, would help. That was not tried.
-- [Five more ways](review-held-back.md) were found by attacking this fix.
+  To let a minority of witnesses object would let liars object for every dead log, and so stop all lifts whenever they and the dead are 20%. No rule on these answers does both: `norDoesOneThatLiesOutvoteTwoThatHaveThem` must lift on the same messages, but for the seats' numbers.
+  Only more witnesses, or secret ones, would help. That was not tried.
+- [More ways](review-held-back.md) were found by attacking this fix, the last being [H8](bug-h8-answers-without-names.md).
 - It shows that the accusations are in the news, not that this node has them. For that there are still only the waits, as in a small mesh.
 - A lift that the sample attests needs no answers if this node lacks its clears, or holds the block alone, since none would come. An honest node has then made it.

@@ -31,3 +31,29 @@ By someone who wrote none of them. All was run in one engine or in the simulator
 - A holder's answer may reach a node before the excerpt that another holder carried. Only the 3 s cover that. A holder that has the whole newer quorum gives no answer, which narrows it.
 - A lift that the sample attests skips the answers at a node that lacks its clears. That is sound while every honest lift has waited, which the rest of H3 breaks. It takes so many such nodes that they and the liars outnumber what a sample allows for.
 - At 3,000 seats a holder must read the whole of each log that does not answer. Liars who fill theirs could add some seconds to the first lift that needs the holders.
+
+## The second set of fixes
+
+By someone who wrote none of them, again in one engine or in the simulator only.
+
+| changed test | verdict |
+|---|---|
+| `frames.txt`, `PageTarget`, `ExcerptQueueTest`, `ContestsTest.witnessesThatLie...` | They only follow the format or an interface |
+| `AnswersToClearsTest`, 200 s for 40 | As strict about the quota, which is its subject. It is looser about time, and rightly shows that answers which name 40 logs are that much slower |
+| `aWaitForPausedAccusersMakesNoHealthyNodeStale`, marked | The mark is right, but hung on 0.1 s. [Traced](bug-v2-healthy-nodes-turn-stale.md#what-is-left-open). It keeps its case, and has four slower ones |
+
+| attack | result |
+|---|---|
+| Late answers, where the witnesses cannot write | A false lift: [H8](bug-h8-answers-without-names.md), fixed |
+| Most witnesses of a dead log lie | A false lift, as was known. [No rule on the answers](bug-t1-topped-up-clears.md#what-is-left) stops it and still lifts in time |
+| Liars alone show a witness their pages in turns | No lift: [H9](bug-h9-a-witness-that-never-answers.md), fixed |
+| Liars and one dead seat, or liars who witness a liar | No lift: [H10](bug-h10-liars-hold-up-a-lift.md), marked |
+| Clears that are first seen as a cut heals | Stale for 20 s: [H11](bug-h11-a-wait-outlived-its-lag.md), fixed |
+| Seats join as a lift waits | No lift until they write: [V12](bug-v12-a-lift-as-seats-join.md), fixed. The black-box check found it |
+| Lifts in a late mesh, and the backoff ([B1](bug-b1-short-of-cpu.md)) | Read only. The lift rests on the seats' own pages, and the backoff changes no condition of a lift |
+| H3, H6, T5, H7, L9, V3, Y5 | Read only. Nothing found but what their pages say |
+
+By reading, with no test:
+
+- A log of which no witness has answered at all counts as spoken for. Only the odds of a sample cover that.
+- A node that has lifted does not answer again. If a liar's own answer ends, or the roster changes, just after most have lifted, a node that has yet to lift may wait for minutes. One try with a paused node did not show it.

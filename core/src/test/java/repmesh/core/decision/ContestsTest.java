@@ -129,26 +129,60 @@ class ContestsTest {
   @Test
   @KnownBug("T1")
   void witnessesThatLieDoNotOutvoteOneThatLacksThePages() {
+    assertThat(stateWhereOneWitnessObjects(21, 97, 98)).isEqualTo(State.BLOCK);
+  }
+
+  /** The same messages but for the seats' numbers, and no node knows which seats lie. */
+  @Test
+  void norDoesOneThatLiesOutvoteTwoThatHaveThem() {
+    assertThat(stateWhereOneWitnessObjects(97, 21, 22)).isNotEqualTo(State.BLOCK);
+  }
+
+  private static State stateWhereOneWitnessObjects(int objector, int second, int third) {
     TestNode node = TestNode.open(RULES, SEATS);
     node.tell(ATTACK, 0, 21);
     node.pass(1_000);
     node.engine.setAnsweredUntil(new long[SEATS]);
-    node.engine.setWitnesses(_ -> IntList.of(21, 97, 98));
+    node.engine.setWitnesses(_ -> IntList.of(objector, second, third));
 
     node.tell(CLEAR, HONEST - 3, SEATS - 1);
     var own = new ContestAnswer(PREFIX, Scope.OWN_LOG);
     for (int seat = 21; seat < SEATS; seat++) {
       List<Integer> dead = IntStream.range(0, 21).boxed().toList();
       var answer =
-          seat == 21
+          seat == objector
               ? new ContestAnswer(PREFIX, Scope.HELD_LOGS, List.of(), dead)
               : new ContestAnswer(PREFIX, Scope.HELD_LOGS, dead, List.of());
       node.engine.count(
           seat, node.nowMillis, News.NONE.answering(List.of(own, answer)), node.nowMillis);
     }
     node.pass(10_000);
+    return node.heard();
+  }
 
-    assertThat(node.heard()).isEqualTo(State.BLOCK);
+  /** No seat is dead. Seat 99 never answers, and two of its three witnesses leave it out. */
+  @Test
+  @KnownBug("H10")
+  void liarsWhoAreMostWitnessesOfALiarsLogHoldUpNoLift() {
+    TestNode node = TestNode.open(RULES, SEATS);
+    node.tell(ATTACK, 0, 21);
+    node.pass(1_000);
+    node.engine.setAnsweredUntil(new long[SEATS]);
+    node.engine.setWitnesses(_ -> IntList.of(21, 97, 98));
+
+    node.tell(CLEAR, 21, 42);
+    node.pass(1_000);
+    node.tell(ATTACK, HONEST - 1, SEATS - 1);
+    var own = new ContestAnswer(PREFIX, Scope.OWN_LOG);
+    for (int seat = 0; seat < SEATS - 1; seat++) {
+      List<Integer> named = seat < HONEST ? List.of(SEATS - 1) : List.of();
+      var answer = new ContestAnswer(PREFIX, Scope.HELD_LOGS, named, List.of());
+      node.engine.count(
+          seat, node.nowMillis, News.NONE.answering(List.of(own, answer)), node.nowMillis);
+    }
+    node.pass(10_000);
+
+    assertThat(node.heard()).isNotEqualTo(State.BLOCK);
   }
 
   /** Every seat would have to answer, for as many blocks as liars can clear. */
