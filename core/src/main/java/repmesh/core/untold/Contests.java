@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.AnswerTable;
 import repmesh.core.decision.DecisionEngine;
 import repmesh.core.host.Self;
 import repmesh.core.log.ContestAnswer;
@@ -64,6 +65,9 @@ final class Contests {
     /** Whether any reading has ended. */
     boolean areHeldLogsTold;
 
+    /** Until this seat's answers have been seen to name each witnessed log that needs it. */
+    boolean mayLeaveOutALog = true;
+
     boolean owesForOwnLog;
     boolean owesForHeldLogs;
 
@@ -84,6 +88,7 @@ final class Contests {
   private final Teller teller;
   private final ProxyTeller proxy;
   private final SaltedMap<Prefix, Contest> open;
+  private IntList witnessed = IntList.of();
   private boolean hasAnswers;
   private boolean waitsForExcerpts;
 
@@ -105,6 +110,12 @@ final class Contests {
   void tick() {
     hasAnswers = false;
     waitsForExcerpts = false;
+    if (!open.isEmpty() && !witnessed.equals(proxy.witnessedLogs())) {
+      // What was read under another roster says nothing of the logs that it has now.
+      witnessed = proxy.witnessedLogs();
+      List.copyOf(open.values())
+          .forEach(it -> open.put(it.prefix(), new Contest(it.prefix(), it.sinceMillis)));
+    }
     var unansweredSinceMillis = new Int2LongOpenHashMap();
     IntList held =
         open.values().stream().anyMatch(contest -> contest.unanswered == null)
@@ -229,7 +240,10 @@ final class Contests {
     }
     contest.owesForOwnLog = owes(contest.forOwnLog, lasts);
     contest.owesForHeldLogs = owes(contest.forHeldLogs, lasts);
-    contest.owesForHeldLogs |= mayNowSpeakForMore(contest);
+    if (!contest.owesForHeldLogs) {
+      contest.mayLeaveOutALog = contest.mayLeaveOutALog && leavesOutALog(contest);
+      contest.owesForHeldLogs = contest.mayLeaveOutALog || mayNowSpeakForMore(contest);
+    }
     if (!lasts && !contest.owesForOwnLog && !contest.owesForHeldLogs && contest.lacked.isEmpty()) {
       return false;
     }
@@ -297,6 +311,19 @@ final class Contests {
       }
     }
     return found;
+  }
+
+  /** Whether a log that has not answered is in none of its answers, as after a change of roster. */
+  private boolean leavesOutALog(Contest contest) {
+    AnswerTable answers = decisions.answers();
+    long now = self.nowMillis();
+    return witnessed.size() <= ContestAnswer.MOST_LOGS
+        && witnessed
+            .intStream()
+            .anyMatch(log ->
+                !answers.holds(log, contest.forOwnLog, now)
+                    && !answers.speaksFor(self.number(), contest.forHeldLogs, log, now)
+                    && !answers.hasLacked(self.number(), contest.forHeldLogs, log, now));
   }
 
   /** Whether its answers so far leave out a log that is still unanswered, and is lacked no more. */

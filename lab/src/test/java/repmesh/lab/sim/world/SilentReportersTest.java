@@ -480,6 +480,25 @@ class SilentReportersTest {
     post(live.subList(2, 6), CLEAR);
   }
 
+  /** They are enough for a quorum, have not started, and count once all others have answered. */
+  @Test
+  void aLiftDoesNotWaitForSeatsThatJoinAsItsClearsCome() {
+    List<Machine> founders = List.copyOf(world.members());
+    ghosts(GHOSTS).forEach(Machine::start);
+    runFor(10_000);
+    accuse(founders);
+    runFor(5_000);
+    IntStream.range(0, 7).forEach(seat -> world.addSeat(seat % 4, 7_500));
+    founders.getFirst().call(node -> node.enrol(world.roster(), _ -> {}));
+    runFor(5_000);
+    assertThat(founders).allMatch(SilentReportersTest::blocks);
+
+    post(founders.subList(0, 8), CLEAR);
+    runFor(10_000);
+
+    assertThat(founders).noneMatch(SilentReportersTest::blocks);
+  }
+
   /** Their last page is from after the clears, and still has no answer. */
   @ParameterizedTest
   @ValueSource(ints = {0, 600, 1_200})
