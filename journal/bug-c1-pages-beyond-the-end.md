@@ -28,7 +28,20 @@ read gives it, by [the rule for any read](bug-c3-read-believed-the-author.md), a
 so it is at keepers and stand-ins, beyond a gap that nobody can fill, and for the new pages of a witness that has started or been away, until 2 s after its evidence is whole.
 Above 80 seats that also holds for what a wiped witness fetches of a silent log. An upgraded disk counts as checked what had passed its `BranchCheck`.
 
-**What is left (C1-moment).** A witness misses a page in a cut of under 6 s, the key is stolen within that time, and the thief hands that witness another page in its place. A local read there gives it until the witnesses are in reach and prove
-the true one, which above 80 seats they never do (`norBeforeItIs`, expected to fail). The witness sees just what it sees when an honest author brings its next page, which it must show by the time of the 200.
-Only a poll for every local read could tell them apart, and then no node could show an acknowledged entry while it is cut off.
-From reading: a wiped witness also takes a thief's live news for the log if every node has forgotten the true news and no honest witness is left to prove the fork.
+## The newest pages (C1-moment)
+
+A witness missed a page in a cut of under 6 s, the key was stolen within that time, and the thief handed that witness another page in its place. A local read there gave it until the witnesses were in reach and proved
+the true one, which above 80 seats they never did. The witness had seen just what it sees when an honest author brings its next page.
+
+**Fix.** A checked page is *settled* once most seats have answered after it came, and again 2 s later with no fork proved (`UnsettledPages`). Until then a local read puts it to the holders, who bear it out by the time of the 200.
+What a cut or a fork leaves unsettled is noted on the disk.
+
+**Tests.** `ForgedPagesTest.norBeforeItIs`, `norAtAnyTimeAfterTheCut`, `norAfterARestartInTheCut`.
+
+**Cost.** A local read of the last 3 to 10 s of another's log takes a poll: with 7 real nodes, reading an entry at all of them took 43 ms where it took 24. It is a 503 at a node that has lost most seats since, until they are back.
+The last seconds before a proved fork always need a poll, so liars who are most of the witnesses can make those a 503. Meshes of up to 5 seats have no liar, and do this only for guests and retired keys. One more named value, `unsettled`. The wire is unchanged.
+
+**What is left.** In both cases the witness sees just what it sees in an honest mesh, where it must show the entry.
+
+- It restarts before it has noticed the cut (`norAfterOneThatComesBeforeItHasNoticedTheCut`, expected to fail). So does a node that lost power with all others just after a 200, and starts alone (`aWitnessShowsWhatItHasWitnessed...`).
+- Liars make its side of the cut a majority (`MissedPagesTest.notEvenInALocalRead`, expected to fail). So it is in an honest mesh of which 7 seats in 16 are dead, which acknowledges entries and must show them (`aBareMajorityShows...`).

@@ -7,7 +7,7 @@
 **Fix.** A read asks the log's witnesses and the node's sample at once (`EntryPoll`). It asks every seat if the key has forked or is retired, or if those have proved nothing, and never asks a forker. A page is given if
 
 - most witnesses have it and have [checked it](bug-c1-pages-beyond-the-end.md), and they are more than can be liars, or the reader is one of them; or
-- every seat was asked, nobody shows another, and it [leads to the pages](bug-p3-liars-say-archived.md) of those who have archived it. 70% must have answered, or over half if most witnesses show it.
+- every seat was asked, nobody shows another, and it [leads to the pages](bug-p3-liars-say-archived.md) of those who have archived it. 70% must have answered, or over half if [enough witnesses](bug-p4-witnesses-that-missed-a-page.md) show it.
 
 Other seats can object but have no vote, since the author can give its other branch to any of them. Where the reader's own disk has an unbroken run, only the last page is put to the others.
 
@@ -30,7 +30,10 @@ Both are cases that a reader cannot tell from another.
 
 - **C3.** Where holders differ and no branch has enough witnesses, the read is a 503. Above 80 seats that is so at every node that is no witness (`OldPagesTest.norAtASeatThatIsNoWitness`, expected to fail). One honest holder against 15 liars looks just like one liar against 15 honest holders, since the thief's pages carry whatever time it likes.
   An honest witness knows which it is, and now gives the entries (`oneLyingWitnessCannot...`).
-- **C3-silenced.** If every honest holder is down or cut off, but most seats are not, a read gives the branch that the thief and its friends show (`ForgedPagesTest.aReadGivesNoForgeryWhileEveryHonestHolderIsDown`, expected to fail). That takes over 32 seats.
-  It looks just like an honest log of which a few seats that hold nothing are silent. To refuse it, any two silent seats would have to stop all reads above 80 seats but those at a witness.
+- **C3-silenced.** If every honest holder is down or cut off, but most seats are not, a read gave the branch that the thief and its friends show, even when that proved the fork. A forked log now gets no such benefit of the doubt:
+  unless the witnesses prove a page, all seats but one must have answered, or up to 16 seats all but too few to be its honest holders (`ForgedPagesTest.aReadGivesNoForgeryWhileEveryHonestHolderIsDown`). That costs only reads which one liar could stop anyway.
+
+  It remains where nothing in reach shows the fork, as for any page whose news has been forgotten (`norOnceItsNewsIsForgotten`, expected to fail). That takes over 16 seats. The reader then gets just the answers that it gets for an honest log
+  while a few seats that hold nothing are silent. The same rule was tried for every log. It closes the case, and fails `anHonestLogIsReadWhileAFewSeatsAreDown`: above 80 seats any two silent seats, or two liars, would stop all reads but those at a witness, for good.
 
 No rule for readers mends these while a page has fewer honest holders than there can be liars ([L6](bug-l6-keepers-that-are-captured.md)). Not tried: every seat keeps the hash of every 4,096th page of all news, and repairs those too.

@@ -6,11 +6,13 @@ most of the witnesses. After the cut every node read the forgery, and a holder w
 **Cause.** Most witnesses, and more than can be liars, counted as a proof. But an honest witness that lacks a page takes whichever the key has sealed, and two majorities may share only liars.
 
 **Fix.** Once a log has forked, a branch is proved only if the other witnesses, silent ones too, are too few to be the honest holders of another (`LogWitnesses.areEnough`). That holds for reads and for repair.
+While the cut lasts nobody knows of the fork, so a read without `local` holds every log to that rule, and so does its word that a log ends.
 A local read is a 503 if more witnesses have checked another page than can be liars, and its own is not proved.
 
 **Test.** `MissedPagesTest`.
 
-**Cost.** A forked log takes 10 of its 15 other witnesses at 16 seats, where 8 would do. Nothing changes for other logs, or above 35 seats. No format changed.
+**Cost.** A forked log takes 10 of its 15 other witnesses at 16 seats, where 8 would do. A read without `local` takes 11 of 16, or 5 of 7, where a bare majority would do: it can be a 503 while over 30% of the seats are silent. Nothing changes above 35 seats. No format changed.
 
-**What is left.** Such an entry stays on its holders' disks, and a disk that is replaced warns. But if the others took the thief's page before they noticed the cut, no read gives it: the two sides look alike, and nobody can tell which came first.
+**What is left (P4-disputed).** Such an entry stays on its holders' disks, and a disk that is replaced warns. But only a local read gives it, and none if the others took the thief's page before they noticed the cut (`andTheEntryCanBeRead`, expected to fail).
+The two sides then look alike, and nobody can tell which came first. To prevent that, an acknowledgement would take over 60% of the seats.
 From reading: above 16 seats the true holders can be stand-ins, and above 25 fewer than the liars. They are then still outvoted. To count them, any two liars would have to be able to stop the reads and the repair of a captured seat's log.

@@ -158,15 +158,6 @@ public final class MeshNode implements Inbox {
             listener::conditionChanged);
     var summaries = new SummaryServer(self, registry, gossip, judgement, freshness);
     this.fetcher = new Fetcher(self, vault, gossip.forkCheck());
-    this.readSources =
-        new LogRead.Sources(
-            self,
-            vault,
-            fetcher,
-            new ChainWalks(self, fetcher, gossip.forkCheck()),
-            gossip.forkCheck(),
-            gossip.logs()::counts,
-            freshness::hasTheNews);
     this.witness =
         new Witness(
             self,
@@ -210,6 +201,16 @@ public final class MeshNode implements Inbox {
             () -> freshness.keepsUp() || freshness.onlyWaits(),
             freshness::hasWholeEvidence);
     author.onKept(repair::given);
+    this.readSources =
+        new LogRead.Sources(
+            self,
+            vault,
+            fetcher,
+            new ChainWalks(self, fetcher, gossip.forkCheck()),
+            gossip.forkCheck(),
+            gossip.logs()::counts,
+            repair::settledUpTo,
+            freshness::hasTheNews);
     this.inquiries =
         new Inquiries(
             self,
@@ -598,6 +599,7 @@ public final class MeshNode implements Inbox {
     repair.setRecovered(author.isWritable());
     repair.setReachesAMajority(probes.mayReachAMajority());
     repair.tick();
+    repair.reachedAMajority(probes.mayHaveReachedAMajorityMillis());
   }
 
   private void savePapersIfDue() {

@@ -2,10 +2,13 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Self;
 import repmesh.core.log.Header;
+import repmesh.core.log.SealedHeader;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
 
@@ -16,6 +19,7 @@ import repmesh.core.shelf.Vault;
  *
  * <pre>
  * it leads to news that has stood for a while with no fork   checked, and the log is followed
+ * the same, but the run is old or has been set back          only if most witnesses have it whole
  * the log is followed, and its author brings the next page   checked at once
  * the node starts, or is out of reach of most seats          no log is followed
  * the log is silent, and more name its end than can be liars checked, unless anyone names another
@@ -24,11 +28,17 @@ import repmesh.core.shelf.Vault;
  */
 final class CheckedPages {
   /** Time for nodes to compare the news, and so to prove a fork in it. */
-  private static final long STANDING_MILLIS = 2_000;
+  static final long STANDING_MILLIS = 2_000;
+
+  /** No node has forgotten news that is newer, so none has followed a log across it unseen. */
+  private static final long RECENT_MILLIS = 10_000;
 
   private final Self self;
   private final Vault vault;
   private final IntPredicate hasForked;
+  private final Fetcher fetcher;
+  private final Inventories inventories;
+  private final UnsettledPages unsettled;
   private final Int2ObjectMap<Progress> byLog = new Int2ObjectOpenHashMap<>();
   private boolean reachesAMajority;
 
@@ -40,14 +50,21 @@ final class CheckedPages {
 
     long reachedMillis;
 
+    /** Most witnesses have said that they have the log up to this page, with no gap. */
+    long sharedUpTo;
+
     /** The last inventory that was compared, and how far the vault went then. */
     @Nullable LogCopies copies;
 
     long comparedUpTo;
   }
 
-  CheckedPages(Self self, Vault vault, IntPredicate hasForked) {
+  CheckedPages(
+      Self self, Vault vault, Fetcher fetcher, IntPredicate hasForked, Inventories inventories) {
     this.self = self;
+    this.fetcher = fetcher;
+    this.inventories = inventories;
+    this.unsettled = new UnsettledPages(self, vault, hasForked);
     this.vault = vault;
     this.hasForked = hasForked;
     for (Reporter reporter : self.directory().reporters()) {
@@ -64,7 +81,12 @@ final class CheckedPages {
     reachesAMajority = reaches;
     if (!reaches) {
       byLog.clear();
+      unsettled.noteCut();
     }
+  }
+
+  UnsettledPages unsettled() {
+    return unsettled;
   }
 
   /** Hears of each page that an author leaves with this node. */
@@ -75,7 +97,7 @@ final class CheckedPages {
         && progress.isFollowed
         && page.number() == vault.checkedUpTo(log) + 1
         && !hasForked.test(log)) {
-      vault.noteChecked(log, page.number());
+      checkUpTo(log, page.number());
     }
   }
 
@@ -101,10 +123,14 @@ final class CheckedPages {
       progress.reached = whole >= liveHead ? liveHead : 0;
       progress.reachedMillis = now;
     } else if (now - progress.reachedMillis >= self.queueing().stretch(STANDING_MILLIS)) {
-      // Pages beyond the news are on the word of whoever gave them.
-      checkUpTo(log, Math.min(whole, Math.max(progress.reached, liveHead)));
-      progress.isFollowed = true;
-      progress.reached = 0;
+      if (progress.sharedUpTo < progress.reached && mayHaveBeenLeapt(log, checked)) {
+        askTheWitnesses(log, progress);
+      } else {
+        // Pages beyond the news are on the word of whoever gave them.
+        checkUpTo(log, Math.min(whole, Math.max(progress.reached, liveHead)));
+        progress.isFollowed = true;
+        progress.reached = 0;
+      }
     }
     if (copies != null
         && whole > checked
@@ -115,8 +141,44 @@ final class CheckedPages {
     }
   }
 
+  /**
+   * News goes on across pages that are too old to matter or are passed over. A thief's news then
+   * contradicts nothing that the others hold, though it leads back to another branch.
+   */
+  private boolean mayHaveBeenLeapt(int log, long checked) {
+    SealedHeader first = vault.after(log, checked);
+    return self.setBackOf(log).first() > checked
+        || (first != null && first.header().stampMillis() < self.nowMillis() - RECENT_MILLIS);
+  }
+
+  private void askTheWitnesses(int log, Progress progress) {
+    if (inventories.isPolling(log)) {
+      return;
+    }
+    long number = progress.reached;
+    inventories.poll(
+        log,
+        false,
+        found -> {
+          // Fetching the page that a seat names proves the fork, if it is the truth.
+          found
+              .contradicting(vault)
+              .forEach(seat -> fetcher.pages(seat, log, found.gapFreeUpTo(seat), 1, _ -> {}));
+          IntSet holders = IntOpenHashSet.toSet(found.holdersUpTo(number));
+          holders.add(self.number());
+          if (new LogWitnesses(self.directory(), log, () -> false).areMost(holders::contains)) {
+            progress.sharedUpTo = number;
+            progress.reachedMillis =
+                found.contradict(vault) ? self.uptimeMillis() : progress.reachedMillis;
+          } else {
+            progress.reached = 0;
+          }
+        });
+  }
+
   private void checkUpTo(int log, long number) {
     if (number > vault.checkedUpTo(log)) {
+      unsettled.noteMore(log);
       vault.noteChecked(log, number);
     }
   }

@@ -153,7 +153,7 @@ final class EntryPoll {
 
   /** Whether enough have answered, and none has a page by whose end the log has this entry. */
   boolean endsBefore(long seq) {
-    return (witnesses.areMost(answers::containsKey) || areFewSilent())
+    return (witnesses.areEnough(answers::containsKey) || areFewSilent())
         && !isFullAt(seq)
         && !showsBeyond(seq);
   }
@@ -200,10 +200,16 @@ final class EntryPoll {
             && !isFullAt(seq)
             && !isArchived(seq)
             && !isContradicted(only.page().header())
-            && (areFewSilent()
-                || (witnesses.areMost(only.holders()::contains)
-                    && 2 * answers.size() > asked.size()));
+            && haveEnoughAnswered(only);
     return isBorneOut ? only.page() : null;
+  }
+
+  /** A key that has forked gets no benefit of the doubt. */
+  private boolean haveEnoughAnswered(Version only) {
+    return witnesses.hasForked()
+        ? !witnesses.couldHideAPage(asked.size() - answers.size())
+        : areFewSilent()
+            || (witnesses.areEnough(only.holders()::contains) && 2 * answers.size() > asked.size());
   }
 
   /** A witness that reads knows of one who is honest. */

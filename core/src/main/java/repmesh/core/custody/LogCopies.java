@@ -119,10 +119,22 @@ final class LogCopies {
 
   /** Whether a seat names another page than this vault has under that number. */
   boolean contradict(Vault vault) {
+    return contradicting(vault).findAny().isPresent();
+  }
+
+  IntStream contradicting(Vault vault) {
     return seats()
-        .mapToObj(holdings::get)
-        .filter(it -> !it.hash().equals(Hash.NONE) && vault.has(author.number(), it.gapFreeUpTo()))
-        .anyMatch(it -> !it.hash().equals(vault.hash(author.number(), it.gapFreeUpTo())));
+        .filter(seat -> {
+          Holding it = holdings.get(seat);
+          return !it.hash().equals(Hash.NONE)
+              && vault.has(author.number(), it.gapFreeUpTo())
+              && !it.hash().equals(vault.hash(author.number(), it.gapFreeUpTo()));
+        });
+  }
+
+  /** Only for a seat that has said that it holds some of the log. */
+  long gapFreeUpTo(int seat) {
+    return holdings.get(seat).gapFreeUpTo();
   }
 
   /** The highest page of this vault that more seats name than can be liars, or 0. */

@@ -9,6 +9,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.gossip.ForkCheck;
@@ -24,7 +25,7 @@ import repmesh.core.wire.Message.Fetched;
 /**
  * One client's read of a log. It gives only pages that an {@link EntryPoll} bears out, and ends
  * short only where a fresh node finds that the log does. A local one gives no more than this disk
- * holds, and needs no poll for its {@link CheckedPages}.
+ * holds, and needs no poll for its {@link CheckedPages} once they are settled.
  */
 public final class LogRead {
   private static final long TIMEOUT_MILLIS = 15_000;
@@ -39,6 +40,10 @@ public final class LogRead {
   private final Query query;
   private final Consumer<Reading> done;
   private final long deadlineMillis;
+
+  /** A local read ends here, or else each poll would find more that needs one. */
+  private final long lastHeld;
+
   private final List<Entry> entries = new ArrayList<>();
 
   /** Those who let a poll time out. While the read gains, they are asked but not waited for. */
@@ -61,6 +66,7 @@ public final class LogRead {
       ChainWalks walks,
       ForkCheck forkCheck,
       IntPredicate counts,
+      IntToLongFunction settledUpTo,
       BooleanSupplier hasTheNews) {}
 
   /** {@code head} is the last page heard of the log, or its origin. */
@@ -72,6 +78,7 @@ public final class LogRead {
     this.query = query;
     this.done = done;
     this.deadlineMillis = self.uptimeMillis() + TIMEOUT_MILLIS;
+    this.lastHeld = sources.vault().highest(log);
   }
 
   public void start() {
@@ -87,7 +94,7 @@ public final class LogRead {
   private void fromDisk(Fetched held) {
     List<Page> pages = held.pages().stream().takeWhile(page -> !held.doubts(page)).toList();
     if (query.local()) {
-      giveLocally(held, pages);
+      giveLocally(held.with(upTo(lastHeld, held.pages())), upTo(lastHeld, pages));
     } else if (log == self.number() && !hasForked() && append(pages)) {
       proceed(this::readDisk);
     } else if (isOneChain(pages)) {
@@ -98,7 +105,10 @@ public final class LogRead {
   }
 
   private void giveLocally(Fetched held, List<Page> undoubted) {
-    List<Page> checked = undoubted.stream().takeWhile(held::vouchesFor).toList();
+    List<Page> checked =
+        upTo(sources.settledUpTo().applyAsLong(log), undoubted).stream()
+            .takeWhile(held::vouchesFor)
+            .toList();
     if (undoubted.isEmpty() && !held.pages().isEmpty()) {
       fail("its reporter has forked, and this node's copy of entry " + nextSeq() + " is in doubt");
     } else if (undoubted.isEmpty() || undoubted.getFirst().header().firstSeq() > nextSeq()) {
@@ -110,6 +120,10 @@ public final class LogRead {
     } else {
       give(checked);
     }
+  }
+
+  private static List<Page> upTo(long number, List<Page> pages) {
+    return pages.stream().takeWhile(page -> page.header().number() <= number).toList();
   }
 
   /** For pages that this disk has on another's word. */
@@ -250,7 +264,8 @@ public final class LogRead {
   }
 
   private void poll(long fromSeq, int limit, BiConsumer<EntryPoll, List<Page>> then) {
-    var witnesses = new LogWitnesses(self.directory(), log, this::hasForked);
+    // A bare majority acknowledges entries, and must then show them in a local read.
+    var witnesses = new LogWitnesses(self.directory(), log, this::hasForked, !query.local());
     poll(witnesses, whomToAsk(witnesses), fromSeq, limit, then);
   }
 

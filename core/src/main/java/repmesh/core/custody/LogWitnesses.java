@@ -17,12 +17,24 @@ final class LogWitnesses {
   private final IntList seats;
   private final int liars;
   private final BooleanSupplier hasForked;
+  private final boolean isWary;
 
   /** The fewest honest witnesses that hold a page which most have acknowledged. */
   private final int honestHolders;
 
-  /** An author that has forked is no witness of its own log. */
+  private final boolean areEverySeat;
+
   LogWitnesses(Directory directory, int log, BooleanSupplier hasForked) {
+    this(directory, log, hasForked, false);
+  }
+
+  /**
+   * An author that has forked is no witness of its own log.
+   *
+   * @param isWary whether to allow for a fork that nobody in reach knows of
+   */
+  LogWitnesses(Directory directory, int log, BooleanSupplier hasForked, boolean isWary) {
+    this.isWary = isWary;
     Cells cells = directory.witnessGroups();
     this.seats =
         IntArrayList.toList(
@@ -32,6 +44,7 @@ final class LogWitnesses {
     this.liars = directory.roster().liarsAtMost();
     this.hasForked = hasForked;
     this.honestHolders = cells.count() / 2 + 1 - liars;
+    this.areEverySeat = cells.count() == directory.roster().seatCount();
   }
 
   boolean hasForked() {
@@ -53,11 +66,16 @@ final class LogWitnesses {
    */
   boolean areEnough(IntPredicate among) {
     long rest = seats.size() - count(among);
-    return areMost(among) && (!hasForked() || rest < honestHolders || rest <= liars);
+    return areMost(among) && (!(isWary || hasForked()) || rest < honestHolders || rest <= liars);
   }
 
   boolean outnumberLiars(IntPredicate among) {
     return count(among) > liars;
+  }
+
+  /** Whether so many seats could be all the honest ones that hold an acknowledged page. */
+  boolean couldHideAPage(int silentSeats) {
+    return silentSeats >= (areEverySeat ? honestHolders : Round.COPIES - 1);
   }
 
   /** Whether their word stands against any other. Above 80 seats they are too few for that. */

@@ -46,6 +46,10 @@ public final class Repair {
   private boolean hadAllHeads;
 
   private final Inventories inventories;
+
+  /** Apart from those of a log's repair, which may be under way at the same time. */
+  private final Inventories inventoriesToCheck;
+
   private final Backfill backfill;
   private final Every review = new Every(LogRepair.REVIEW_MILLIS);
   private final Every verify = new Every(200);
@@ -92,10 +96,11 @@ public final class Repair {
     this.hasAllHeads = hasAllHeads;
     var age = new MeshAge(self, vault);
     this.inventories = new Inventories(self, vault, age);
+    this.inventoriesToCheck = new Inventories(self, vault, age);
     this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
     this.kept = new KeptPages(self, vault);
-    this.checked = new CheckedPages(self, vault, witness::hasForked);
+    this.checked = new CheckedPages(self, vault, fetcher, witness::hasForked, inventoriesToCheck);
     this.handover = new Handover(self, vault, fetcher, kept);
     this.volunteer = new Volunteer(self);
     for (int log : kept.logs()) {
@@ -114,6 +119,18 @@ public final class Repair {
     checked.setReachesAMajority(reaches);
   }
 
+  /** Most seats have answered questions that were asked at that uptime or later. */
+  public void reachedAMajority(long askedMillis) {
+    if (reviewed != null && hadAllHeads) {
+      checked.unsettled().advance(askedMillis);
+    }
+  }
+
+  /** A local read puts any later page to the holders, even one that is checked. */
+  public long settledUpTo(int log) {
+    return checked.unsettled().settledUpTo(log);
+  }
+
   /** Hears of each keeper of this node's own pages. */
   public void given(int keeper, long number) {
     kept.give(keeper, number);
@@ -121,6 +138,7 @@ public final class Repair {
 
   /** Call it again whenever the witnesses may have changed. */
   public void forked(int log) {
+    checked.unsettled().noteFork(log);
     if (branchChecks.containsKey(log) || kept.isInTheRoster(log)) {
       branchCheckOf(log).noteFork();
     }
@@ -132,6 +150,7 @@ public final class Repair {
 
   public void inventory(int peer, Inventory inventory) {
     inventories.take(peer, inventory);
+    inventoriesToCheck.take(peer, inventory);
   }
 
   /**
@@ -158,6 +177,7 @@ public final class Repair {
       review();
     }
     inventories.tick();
+    inventoriesToCheck.tick();
     backfill.tick();
     if (verify.isDue(self.uptimeMillis())) {
       owed.forEach(this::verify);

@@ -283,9 +283,14 @@ public final class Probes {
    * it is too early to tell.
    */
   public boolean mayReachAMajority() {
-    return self.uptimeMillis() - answeredByMillis(majority.possible())
+    return self.uptimeMillis() - mayHaveReachedAMajorityMillis()
             <= self.queueing().stretchForBacklog(self.queueing().stretchForAnswer(IN_TOUCH_MILLIS))
         && !isMeshStarting();
+  }
+
+  /** The last uptime at which enough of the sample were asked, and have answered. */
+  public long mayHaveReachedAMajorityMillis() {
+    return answeredByMillis(majority.possible());
   }
 
   /**

@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import static repmesh.lab.sim.world.Logbooks.SAID;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Reading;
 import repmesh.core.log.Page;
 import repmesh.core.quorum.Rules;
@@ -18,7 +21,10 @@ import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Profile;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.Fetched;
+import repmesh.core.wire.Message.Holding;
+import repmesh.core.wire.Message.Inventory;
 import repmesh.core.wire.Message.Keep;
+import repmesh.core.wire.Message.Relay;
 import repmesh.lab.sim.world.Network.Way;
 import repmesh.testing.KnownBug;
 
@@ -285,27 +291,114 @@ class ForgedPagesTest {
   }
 
   @Test
-  @KnownBug("C1-moment")
   void norBeforeItIs() {
     assertThat(readAfterACut(0, false)).isNotEqualTo(FORGERY);
   }
 
+  /** Above 80 seats the other witnesses can prove nothing. */
+  @ParameterizedTest
+  @CsvSource({"6, 2500", "6, 5000", "6, 10000", "84, 5000"})
+  void norAtAnyTimeAfterTheCut(int seats, long cutMillis) {
+    var mesh = Logbooks.started(seats);
+    Machine author = mesh.world().machine(0);
+    Machine witness = mesh.world().witnessesOf(author).getLast();
+    Runnable heal = mesh.world().network().cut(List.of(witness), Way.BOTH);
+    goOnFalsely(mesh, witness, () -> {});
+    mesh.runFor(cutMillis);
+    heal.run();
+
+    for (int i = 0; i < 20; i++) {
+      assertThat(mesh.read(witness, author, 1, 1, true)).isNotEqualTo(FORGERY);
+      mesh.runFor(200);
+    }
+    Logbooks.restart(witness);
+    assertThat(mesh.read(witness, author, 1, 1, true)).isNotEqualTo(FORGERY);
+  }
+
+  @Test
+  void norAfterARestartInTheCut() {
+    assertThat(readAfterACutAndARestart(10_000)).isNotEqualTo(FORGERY);
+  }
+
+  @Test
+  @KnownBug("C1-moment")
+  void norAfterOneThatComesBeforeItHasNoticedTheCut() {
+    assertThat(readAfterACutAndARestart(100)).isNotEqualTo(FORGERY);
+  }
+
   /** The author and all 16 witnesses lie, and the honest keepers are down. */
   @Test
-  @KnownBug("C3-silenced")
   void aReadGivesNoForgeryWhileEveryHonestHolderIsDown() {
+    assertThat(readWithoutTheHonestHolders(true)).isNotEqualTo(FORGERY);
+  }
+
+  /** Then nothing in reach shows that the key has forked. */
+  @Test
+  @KnownBug("C3-silenced")
+  void norOnceItsNewsIsForgotten() {
+    assertThat(readWithoutTheHonestHolders(false)).isNotEqualTo(FORGERY);
+  }
+
+  /** The reader is told the same as in the last test, but nobody lies. */
+  @Test
+  void anHonestLogIsReadWhileAFewSeatsAreDown() {
     var mesh = Logbooks.started(90);
     World world = mesh.world();
     Machine author = world.machine(0);
-    List<Machine> liars = world.witnessesOf(author);
     mesh.acknowledges(author, 1);
     author.kill();
-    List<Page> branch = mesh.otherBranch(author);
-    liars.forEach(it -> plant(branch, it));
-    others(world, author, it -> !liars.contains(it) && holds(it, author)).forEach(Machine::kill);
-    Machine reader = others(world, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
+    List<Machine> strangers = others(world, author, it -> !holdsAny(it, author));
+    strangers.subList(0, 4).forEach(Machine::kill);
 
-    assertThat(mesh.read(reader, author, 1, 1, false)).isNotEqualTo(FORGERY);
+    assertThat(mesh.read(strangers.getLast(), author, 1, 1, false)).isEqualTo(TRUTH);
+  }
+
+  /** The thief's set-back keeps the true news from the witness, and joins its own on. */
+  @ParameterizedTest
+  @CsvSource({"6, 0", "46, 8"})
+  void aWipedWitnessDoesNotTakeNewsThatHasLeaptAGapForACheck(int seats, int lyingWitnesses) {
+    var mesh = Logbooks.started(seats);
+    Machine author = mesh.world().machine(0);
+    Machine wiped = mesh.world().witnessesOf(author).getLast();
+    mesh.acknowledges(author, 1);
+    mesh.runFor(1_000);
+    author.kill();
+    wiped.kill();
+    var branch = new ArrayList<>(mesh.otherBranch(author));
+    Page empty = branch.getLast();
+    for (int i = 0; i < 3; i++) {
+      branch.add(mesh.after(author, branch.getLast().header(), empty));
+    }
+    branch.add(mesh.settingBack(author, branch.getLast().header()));
+    for (Machine node : others(mesh.world(), author, Machine::isRunning)) {
+      node.call(it -> it.receive(author.number(), new Relay(List.of(branch.getLast().bulletin()))));
+      // The thief is the first to answer the wiped node.
+      node.tamper((to, message) ->
+          to.equals(wiped) && message instanceof Fetched && !holds(wiped, author) ? null : message);
+    }
+    var claim = List.of(new Holding(author.number(), 1, 100, 100, Hash.NONE));
+    for (Machine liar : mesh.world().witnessesOf(author).subList(0, lyingWitnesses)) {
+      liar.tamper((to, message) ->
+          switch (message) {
+            case Inventory it when to.equals(wiped) && holds(wiped, author) ->
+                new Inventory(it.request(), claim, it.firstStampMillis());
+            case Fetched _ -> null;
+            default -> message;
+          });
+    }
+    mesh.runFor(500);
+    Logbooks.wipe(wiped);
+    // No other seat is quick to fetch the pages in the gap, which would prove the fork.
+    wiped.tamper((_, message) -> message instanceof Fetched ? null : message);
+
+    for (int i = 0; i < 20; i++) {
+      mesh.runFor(1_000);
+      branch.add(mesh.heartbeat(author, branch.getLast().header()));
+      branch.forEach(page -> wiped.call(node -> node.receive(author.number(), new Keep(page))));
+    }
+
+    assertThat(holds(wiped, author)).as("set-up").isTrue();
+    assertThat(mesh.read(wiped, author, 1, 1, true)).isNotEqualTo(FORGERY);
   }
 
   @ParameterizedTest
@@ -342,6 +435,33 @@ class ForgedPagesTest {
     others(mesh.world(), witness, Machine::isRunning).forEach(Machine::kill);
 
     assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
+  }
+
+  private static Reading readWithoutTheHonestHolders(boolean recallsTheNews) {
+    var mesh = Logbooks.started(90);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    List<Machine> liars = world.witnessesOf(author);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    if (!recallsTheNews) {
+      forgetTheNews(mesh, author);
+    }
+    List<Page> branch = mesh.otherBranch(author);
+    liars.forEach(it -> plant(branch, it));
+    others(world, author, it -> !liars.contains(it) && holds(it, author)).forEach(Machine::kill);
+    Machine reader = others(world, author, it -> it.isRunning() && !holdsAny(it, author)).get(0);
+    return mesh.read(reader, author, 1, 1, false);
+  }
+
+  private static Reading readAfterACutAndARestart(long millis) {
+    var mesh = Logbooks.started(6);
+    Machine witness = mesh.world().machine(1);
+    mesh.world().network().cut(List.of(witness), Way.BOTH);
+    goOnFalsely(mesh, witness, () -> {});
+    mesh.runFor(millis);
+    Logbooks.restart(witness);
+    return mesh.read(witness, mesh.world().machine(0), 1, 1, true);
   }
 
   private static Reading readAfterACut(long millis, boolean heals) {

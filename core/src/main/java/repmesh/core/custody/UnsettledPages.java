@@ -1,0 +1,115 @@
+package repmesh.core.custody;
+
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import java.util.function.IntPredicate;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Self;
+import repmesh.core.shelf.Vault;
+
+/**
+ * The newest of the {@link CheckedPages}. A node takes seconds to notice a cut, and in that time it
+ * can miss a page and take a thief's in its place. So a page is <em>settled</em> only once most
+ * seats have answered after it came, and again after time enough to prove a fork. Until then even a
+ * local read asks the holders.
+ */
+final class UnsettledPages {
+  private static final String NAME = "unsettled";
+
+  private final Self self;
+  private final Vault vault;
+  private final IntPredicate hasForked;
+
+  /** For each log that has unsettled pages, the last one before them. */
+  private final Int2LongMap settledUpTo = new Int2LongLinkedOpenHashMap();
+
+  /** Those of them that were left by a cut or a fork. The others are settled by a restart. */
+  private final Int2LongMap saved = new Int2LongLinkedOpenHashMap();
+
+  /** By log, the last of the pages that are next to be settled. */
+  private final Int2LongMap waiting = new Int2LongLinkedOpenHashMap();
+
+  private long askedFromMillis;
+  private boolean haveAnsweredOnce;
+
+  UnsettledPages(Self self, Vault vault, IntPredicate hasForked) {
+    this.self = self;
+    this.vault = vault;
+    this.hasForked = hasForked;
+    byte[] bytes = self.disk().load(NAME);
+    for (var in = new ByteReader(bytes == null ? new byte[0] : bytes); in.remaining() > 0; ) {
+      saved.put(in.integer(), in.number());
+    }
+    settledUpTo.putAll(saved);
+  }
+
+  long settledUpTo(int log) {
+    return settledUpTo.getOrDefault(log, Long.MAX_VALUE);
+  }
+
+  /** Call it before pages are checked on the word of their author, or of the news. */
+  void noteMore(int log) {
+    if (self.roster().liarsAtMost() > 0 || !self.directory().get(log).isSeated()) {
+      settledUpTo.putIfAbsent(log, vault.checkedUpTo(log));
+    }
+  }
+
+  void noteCut() {
+    waiting.clear();
+    if (!saved.equals(settledUpTo)) {
+      saved.putAll(settledUpTo);
+      save();
+    }
+  }
+
+  void noteFork(int log) {
+    if (settledUpTo.containsKey(log) && !saved.containsKey(log)) {
+      saved.put(log, settledUpTo.get(log));
+      save();
+    }
+  }
+
+  /** Most seats have answered questions that were asked at {@code reachedMillis} or later. */
+  void advance(long reachedMillis) {
+    long now = self.uptimeMillis();
+    if (waiting.isEmpty()) {
+      settledUpTo.keySet().forEach((int log) -> waiting.put(log, vault.checkedUpTo(log)));
+      askedFromMillis = now;
+      haveAnsweredOnce = false;
+    } else if (reachedMillis >= askedFromMillis && !haveAnsweredOnce) {
+      askedFromMillis = now + self.queueing().stretch(CheckedPages.STANDING_MILLIS);
+      haveAnsweredOnce = true;
+    } else if (reachedMillis >= askedFromMillis) {
+      settle();
+    }
+  }
+
+  private void settle() {
+    int savedBefore = saved.size();
+    for (int log : waiting.keySet()) {
+      if (!hasForked.test(log)) {
+        saved.remove(log);
+        if (waiting.get(log) < vault.checkedUpTo(log)) {
+          settledUpTo.put(log, waiting.get(log));
+        } else {
+          settledUpTo.remove(log);
+        }
+      }
+    }
+    waiting.clear();
+    if (saved.size() < savedBefore) {
+      save();
+    }
+  }
+
+  private void save() {
+    var out = new ByteWriter();
+    for (int log : saved.keySet()) {
+      out.number(log);
+      out.number(saved.get(log));
+    }
+    self.disk().save(NAME, out.toBytes());
+    self.disk().syncSoon(() -> {});
+  }
+}
