@@ -27,3 +27,39 @@ By someone who wrote none of them. All of it ran in the simulator or was read; n
 | Padded or foreign pages in a poll (read) | Held. A page is checked against its header as it is decoded |
 
 From reading: a power cut could [spoil the list of kept pages](bug-torn-list-of-kept-pages.md), fixed.
+
+# Second review: reads, local reads, volunteers and set-backs
+
+Again by someone who wrote none of them. The fixes that came of it have had no review of their own.
+
+## Changed tests
+
+| test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `StuckOrTwiceTest.aGuestsKeyThatIsGivenASeat...` | No | Stricter: the same set-up, and one more assertion |
+| `KeptCopiesTest.soHasOneOfALogWhoseAuthorIsGone` | Yes: it forbade more copies | Yes: it still demands as many as before |
+| `ForgedPagesTest.liarsCannotStop...`, `aWipedKeeperTakesNo...` | No | One follows the format, and one is stricter |
+| `OldPagesTest.oneLyingWitnessCannot...` | No | Yes. Its reader was a witness before too, and the other case is marked |
+| `TimeServiceTest.aSeatWhoseStamps...SaysThatItCannotWrite` | Yes: it denied what the test after it demands | Yes, for a seat that still waits |
+
+## Attacks
+
+| tried | result |
+|---|---|
+| A thief who gives another page to witnesses that were cut off | Altered an acknowledged entry in every read, and on a replaced disk: [P4](bug-p4-witnesses-that-missed-a-page.md), fixed but for a 503 |
+| A set-back that hides the true news from a wiped witness | Broke a local read: [P5](bug-p5-news-that-leaps-a-gap.md), fixed |
+| [C1-moment](bug-c1-pages-beyond-the-end.md#the-newest-pages-c1-moment), [C3-silenced](bug-c3-read-believed-the-author.md#what-is-left) | Each was said to have no fix, and the case in its test had one. Narrower cases are left |
+| An upgrade in place of 7 real nodes, killed with 105 entries on their disks | Held. One node alone showed all 7 logs, and then every node read them, locally and not |
+| Copies that `local=true` shows at the 200, on those nodes | Held for 326 posts: 7 from the first post after the start on, and 4 with three dead. A wiped node that had said `repaired` showed every log alone |
+| A set-back to vote twice, to fork, or for a new allowance (read) | Held. A reporter counts once, entry numbers and hashes go on across it, and the allowance is forgiven once for each key |
+| Searches by stamps after a set-back (read) | Held in the vault, the news, excerpts and inquiries. A head that is stamped ahead never looks silent, so such a log has no volunteers if its author dies then |
+| Liars who stall a poll or a walk (read) | Held. A silent one costs a read 1 s, a short answer drops its source, and each read ends after 15 s |
+| A short answer from a node that is stale, but has the news (read) | Held. It needs the same poll as a fresh node, and heads from more than liars can make a majority |
+| The digest of request keys, the file of kept pages, `OtherLogs`, `said-archived` (read) | Nothing found |
+
+## Asking every seat
+
+By arithmetic, for 3,000 seats. None of it has been run.
+
+- A read at a node that is no witness sends 3,000 questions for each 256 pages, and gets up to 60 copies. So does a local read at a keeper. The API bounds the entries that are being read and not the questions, so a read token can keep a node busy with reads of one entry each.
+- A wiped node asks every seat about each log that it keeps, all at once: 54,000 questions for 18 logs, and again every second or two until half the seats answer, which takes the 30 s of dialling. Each liar can add its own log to those.
