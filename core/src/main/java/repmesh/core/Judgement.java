@@ -112,6 +112,9 @@ public final class Judgement implements Tallier {
       if (savedDecisions == null) {
         savedDecisions = decisions.restore(self.disk(), self.nowMillis());
       }
+      if (self.isSureOfTheTime()) {
+        decisions.dropWhatIsAhead(self.nowMillis());
+      }
       // A starved node that only follows its peers' decisions has no use for new weights.
       if (decisions.scales().isCurrent() || !self.spareTime().leavesEvidenceToPeers()) {
         tickTrust();

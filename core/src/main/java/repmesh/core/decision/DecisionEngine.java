@@ -338,6 +338,11 @@ public final class DecisionEngine implements Evidence, Demand {
     return reviews.step(nowMillis);
   }
 
+  /** Only by a time that is sure. No quorum of the present could overtake such a one. */
+  public void dropWhatIsAhead(long nowMillis) {
+    table.dropAfter(nowMillis + Rules.MOST_AHEAD_MILLIS, nowMillis);
+  }
+
   public void lastRanAt(long millis) {
     lastRanMillis = millis;
   }

@@ -7,6 +7,7 @@ import static repmesh.core.evidence.Stance.NEVER;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -62,6 +63,9 @@ final class DecisionTable {
   private final TreeMap<Prefix, Row> byPrefix = new TreeMap<>();
   private final TimerQueue<Row> timers = new TimerQueue<>();
   private long serial;
+
+  /** No quorum in the table is later. */
+  private long latestMillis;
 
   /** How far the time has stepped forward in all. What was dated before a step was dated early. */
   private long steppedMillis;
@@ -150,6 +154,27 @@ final class DecisionTable {
     } else if (!held.isEmpty()) {
       replace(held, unlessExpired(held, ATTACK, nowMillis), NEVER, nowMillis, false, nowMillis);
     }
+  }
+
+  /** Takes back the quorums after that time, which the mesh has not reached. */
+  void dropAfter(long millis, long nowMillis) {
+    if (latestMillis <= millis) {
+      return;
+    }
+    for (Prefix prefix : prefixesOf(row -> row.quorums.leadingMillis() > millis)) {
+      Quorums held = get(prefix);
+      replace(
+          held,
+          held.attackMillis() > millis ? NEVER : unlessExpired(held, ATTACK, nowMillis),
+          held.clearMillis() > millis ? NEVER : unlessExpired(held, CLEAR, nowMillis),
+          nowMillis,
+          held.isInherited(),
+          nowMillis);
+      Row row = Objects.requireNonNull(byChange.get(prefix));
+      row.endMillis = Math.min(row.endMillis, times.untilMillis(millis));
+      timers.schedule(row, nowMillis);
+    }
+    latestMillis = millis;
   }
 
   /** Puts a time that members bear out in place of the one that leads in an inherited row. */
@@ -269,6 +294,7 @@ final class DecisionTable {
             ATTACK.wins(attackMillis, clearMillis) ? blockedMillis : NEVER,
             isInherited);
     row.quorums = after;
+    latestMillis = Math.max(latestMillis, after.leadingMillis());
     row.raisedMillis = nowMillis - steppedMillis;
     if (!after.hasTheLeaderOf(before)) {
       row.ledSinceMillis = nowMillis;

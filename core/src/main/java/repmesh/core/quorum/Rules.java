@@ -14,6 +14,9 @@ import repmesh.core.trust.Trust;
 public record Rules(double threshold, long lifeMillis, long holdMillis, Profile profile) {
   public static final Rules DEFAULT = new Rules(0.21, 600_000, 3_600_000);
 
+  /** What is dated further ahead is of a time that the mesh has gone back from. */
+  public static final long MOST_AHEAD_MILLIS = 60_000;
+
   public Rules(double threshold, long lifeMillis, long holdMillis) {
     this(threshold, lifeMillis, holdMillis, Profile.STANDARD);
   }

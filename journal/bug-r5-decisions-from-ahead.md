@@ -1,0 +1,11 @@
+# R5: a block that was lifted a year ahead came back, for a year
+
+**How it showed.** Twelve of 16 seats ran a year ahead, and blocked and lifted a prefix. Nine were put back from older disks, and the time with them. The other three then blocked the prefix alone, and said `fresh`.
+
+**Cause.** They kept the row. The lift was withdrawn, since nobody else held it, and that uncovered the block. A quorum that is uncovered is not checked, and no clears of the present are newer.
+
+**Fix.** A node that is sure of the time drops every quorum that is over a minute ahead, as its log [passes over](bug-s3b-stamps-in-the-future.md) the pages of that time.
+
+**Test.** `DecisionsFromAheadTest`.
+
+**Cost.** If the mesh's time goes back by over a minute, the blocks from beyond that are gone at all nodes, also where enough held them to spread them.
