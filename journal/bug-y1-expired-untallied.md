@@ -12,7 +12,7 @@ When the others were back, all turned `fresh` without the block, or without the 
 | Old weights | It runs only while the node tallies, on the same weights |
 | An old roster | Only keys that count now are read. Verdicts that expired before the roster shrank must reach the bar of the larger one, and a seat's verdicts count from a life before it joined |
 | Pages that a liar shows to some nodes | A find is only backed with a notice, and is held once that is carried |
-| A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. If more logs fall short of their heads than can be liars', it lifts nothing |
+| A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. If more logs fall short of their heads than can be liars', it lifts nothing. But see [R4](bug-r4-pages-that-liars-hid.md) |
 | Topped-up clears | Accusations are read up to the present, held-back ones too. Clears of the last 10 minutes are left to the tally |
 | Back-dated votes | It reads no time that more members than can be liars have counted, but for the life before the gap. So liars get no quorum that voting during the gap would not have given them |
 
@@ -20,7 +20,7 @@ When the others were back, all turned `fresh` without the block, or without the 
 
 **Cost.** `repmesh/15`: two messages, and 7 bytes in `Changes`. A small value on the disk every 10 s.
 After 25 s in which no wide majority was current, as in most restarts of the whole mesh, nodes say `stale` until they have read whole pages of every log: 10 minutes' worth, and the gap, at most a life and a hold.
-That takes up to 512 MiB, beyond which it reads them again for a part of the prefixes at a time. At 3,000 seats and 150 verdicts/s, 10 minutes are over 2 GB for each node and each of several parts, so expect tens of minutes (arithmetic, not run).
+That takes up to 512 MiB, beyond which it reads them again for a part of the prefixes at a time. At 3,000 seats and 150 verdicts/s, 10 minutes are over 2 GB for each node and each of several parts, so expect [up to an hour](bug-r6-what-a-recount-costs.md).
 Nodes block and lift meanwhile, and take no confirmations.
 
 **Left.**

@@ -102,6 +102,7 @@ public final class MeshNode implements Inbox {
   private final Gossip gossip;
   private final Probes probes;
   private final Freshness freshness;
+  private final Recounts recounts;
   private final Fetcher fetcher;
   private final LogRead.Sources readSources;
   private final Witness witness;
@@ -219,7 +220,7 @@ public final class MeshNode implements Inbox {
             judgement.decisions(),
             judgement.trust()::weights,
             gossip.logs()::head);
-    var recounts = new Recounts(self, rules, vault, gossip, judgement.decisions(), freshness);
+    this.recounts = new Recounts(self, rules, vault, gossip, judgement.decisions(), freshness);
     this.directNotices = new DirectNotices(self, judgement.decisions(), gossip.logs()::stampMillis);
     this.dispatcher =
         new Dispatcher(
@@ -540,7 +541,7 @@ public final class MeshNode implements Inbox {
   private void heard(Header page, News news) {
     judgement.count(page, news);
     untold.heard(page, news);
-    freshness.counted().heard(page);
+    recounts.heard(page);
   }
 
   private void witnessed(Page page) {

@@ -32,7 +32,8 @@ import repmesh.core.wire.Message.Stretch;
  * </pre>
  *
  * <p>If the verdicts outgrow their memory, the first three are done for a slice of the prefixes at
- * a time.
+ * a time. They are all done again, with twice the patience, if it has given up on more logs than
+ * can be liars'.
  */
 final class Recount {
   private static final int LOGS_AT_ONCE = 16;
@@ -61,11 +62,13 @@ final class Recount {
   private final IntArrayList unread = new IntArrayList();
   private final List<StretchReader> readers = new ArrayList<>();
   private final IntSet shortLogs = new IntOpenHashSet();
+  private final IntSet givenUpLogs = new IntOpenHashSet();
   private final List<Quorums> lacking = new ArrayList<>();
   private final Every back = new Every(500);
   private Slice slice = Slice.ALL;
   private Step step = Step.MISSED;
   private @Nullable PastVerdicts verdicts;
+  private int patience = 1;
 
   /** The uptime at which it, or too many of its peers, had last not sent all their notices. */
   private long unsaidMillis;
@@ -94,6 +97,10 @@ final class Recount {
 
   /** What the others have not backed by then, they have not found. */
   boolean isOver() {
+    if (self.nowMillis() - span.lastMillis() >= rules.lifeMillis() + rules.holdMillis()) {
+      // All that it could find has ended.
+      return true;
+    }
     long patienceMillis = AGREEMENT_MILLIS * Math.ceilDiv(lacking.size(), AGREEMENTS_AT_ONCE);
     return hasCounted()
         && (lacking.isEmpty()
@@ -154,9 +161,14 @@ final class Recount {
       begin(slice.firstHalf());
       return;
     }
-    readers.stream()
-        .filter(reader -> reader.isOver() && reader.fellShort())
-        .forEach(reader -> shortLogs.add(reader.log()));
+    for (StretchReader reader : readers) {
+      if (reader.hasGivenUp()) {
+        givenUpLogs.add(reader.log());
+      }
+      if (reader.hasGivenUp() || (reader.isOver() && reader.fellShort())) {
+        shortLogs.add(reader.log());
+      }
+    }
     readers.removeIf(StretchReader::isOver);
     while (readers.size() < logsAtOnce && !unread.isEmpty()) {
       readers.add(readerOf(unread.popInt(), counted));
@@ -179,6 +191,7 @@ final class Recount {
         log,
         isMissed ? span.firstMillis() : span.lastMillis() + 1,
         isMissed ? span.lastMillis() : span.endMillis(),
+        patience,
         (Page page) -> {
           self.count("pages_recounted");
           if (page.header().stampMillis() > countsMillis) {
@@ -195,11 +208,19 @@ final class Recount {
           .filter(found -> decisions.backIfLacking(found, self.nowMillis()))
           .forEach(lacking::add);
     }
-    if (!counted.hasMoreToWeigh() && slice.isLast()) {
+    if (counted.hasMoreToWeigh()) {
+      return;
+    }
+    if (!slice.isLast()) {
+      begin(slice.next());
+    } else if (decisions.scales().mayAllBeLiars(givenUpLogs.intStream())) {
       verdicts = null;
       step = Step.AGREEING;
-    } else if (!counted.hasMoreToWeigh()) {
-      begin(slice.next());
+    } else {
+      patience *= 2;
+      givenUpLogs.clear();
+      shortLogs.clear();
+      begin(new Slice(0, slice.width()));
     }
   }
 }

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.DecisionEngine;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Self;
+import repmesh.core.log.Header;
 import repmesh.core.log.Page;
 import repmesh.core.log.SetBack;
 import repmesh.core.quorum.Rules;
@@ -22,7 +23,7 @@ import repmesh.core.wire.Message.Stretch;
  * of the present. So it weighs old verdicts just as the tally weighs new ones.
  */
 public final class Recounts {
-  private static final long MOST_BYTES = 512 << 20;
+  static final long MOST_BYTES = 512 << 20;
 
   /** What it is worth to find the page with a given stamp. */
   private static final int SEARCH_BYTES = 8_192;
@@ -35,6 +36,7 @@ public final class Recounts {
   private final Freshness freshness;
   private final CountedUntil counted;
   private @Nullable Recount recount;
+  private final SecondLook secondLook;
   private boolean isWide;
 
   /** The mesh time at which the node last tallied. */
@@ -54,6 +56,13 @@ public final class Recounts {
     this.decisions = decisions;
     this.freshness = freshness;
     this.counted = freshness.counted();
+    this.secondLook = new SecondLook(self, rules, gossip, decisions, counted);
+  }
+
+  /** A page has been followed. */
+  public void heard(Header page) {
+    counted.heard(page);
+    secondLook.heard(page);
   }
 
   public void serve(int peer, AskStretch ask) {
@@ -86,6 +95,8 @@ public final class Recounts {
   public void take(int peer, Stretch answer) {
     if (recount != null && tallies()) {
       recount.take(peer, answer);
+    } else if (tallies()) {
+      secondLook.take(peer, answer);
     }
   }
 
@@ -105,6 +116,7 @@ public final class Recounts {
     } else if (recount != null) {
       recount.pause();
     }
+    secondLook.tick(tallies() && !counted.wantsARecount() && freshness.isPrompt());
     counted.setHasSentNotices(recount != null && recount.hasCounted());
   }
 
@@ -122,6 +134,8 @@ public final class Recounts {
             self.nowMillis(),
             counted.mostSeats(),
             counted.shrankMillis());
+    // Not only at its end, since one peer that ends sooner may close the gap, with the liars.
+    secondLook.awaitTheAbsent(span);
     return new Recount(self, rules, gossip, decisions, span, MOST_BYTES);
   }
 

@@ -1,5 +1,6 @@
 package repmesh.core.recount;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
@@ -25,6 +26,9 @@ import repmesh.core.wire.Message.Stretch;
  *
  * <p>It stays with a holder whose answers are full. After any other answer it asks all holders for
  * the next page, and goes on with one that has it. If none has, the log ends there.
+ *
+ * <p>A liar can sign any number of pages, and hand them out slowly. So each holder has only so
+ * long.
  */
 final class StretchReader {
   private static final long TIMEOUT_MILLIS = 1_000;
@@ -32,8 +36,10 @@ final class StretchReader {
   /** Enough to dial a node that is up. */
   private static final long UNLINKED_TIMEOUT_MILLIS = 400;
 
-  /** A busy holder drops questions. But liars may be most of the holders, and never answer. */
+  /** A busy holder drops questions. But a liar may never answer. */
   private static final int MOST_SILENT_ROUNDS = 3;
+
+  private static final long HOLDER_MILLIS = 3_000;
 
   /** Longer than the gap between heartbeats. */
   private static final long ALIVE_MILLIS = 3_000;
@@ -45,6 +51,7 @@ final class StretchReader {
   private final int log;
   private final long sinceMillis;
   private final long untilMillis;
+  private final int patience;
   private final Consumer<Page> reader;
   private final IntSet holders = new IntLinkedOpenHashSet();
   private final IntSet awaited = new IntOpenHashSet();
@@ -52,28 +59,38 @@ final class StretchReader {
   /** Those whose pages have ended too soon. A liar must not get to hand them out one by one. */
   private final IntSet passedOver = new IntOpenHashSet();
 
+  /** How long each holder has taken over the pages that it has given. */
+  private final Int2LongOpenHashMap takenMillis = new Int2LongOpenHashMap();
+
   private @Nullable Header last;
   private @Nullable AskStretch question;
   private int holder;
   private boolean asksAll;
   private boolean hasGotFurther;
   private long askedMillis;
+  private long progressedMillis;
   private int silentRounds;
+  private boolean isLastHolderOutOfTime;
+  private boolean hasGivenUp;
   private boolean isOver;
 
+  /** It waits for holders {@code patience} times as long as usual. */
   StretchReader(
       Self self,
       Gossip gossip,
       int log,
       long sinceMillis,
       long untilMillis,
+      int patience,
       Consumer<Page> reader) {
     this.self = self;
     this.gossip = gossip;
     this.log = log;
     this.sinceMillis = sinceMillis;
     this.untilMillis = untilMillis;
+    this.patience = patience;
     this.reader = reader;
+    progressedMillis = self.uptimeMillis();
     Cells cells = self.directory().witnessGroups();
     holder = cells.witness(self.witnessGroup(), log);
     for (int cell = 0; cell < cells.count(); cell++) {
@@ -89,6 +106,11 @@ final class StretchReader {
 
   boolean isOver() {
     return isOver;
+  }
+
+  /** Whether it has ended before holders in reach that may have had more. */
+  boolean hasGivenUp() {
+    return hasGivenUp;
   }
 
   /** Whether the log is known to go on beyond what could be read of the stretch. */
@@ -119,6 +141,7 @@ final class StretchReader {
   /** Forgets the open question. */
   void askAgain() {
     question = null;
+    progressedMillis = self.uptimeMillis();
   }
 
   void take(int peer, Stretch answer) {
@@ -146,14 +169,31 @@ final class StretchReader {
       }
       last = next.getLast().header();
       hasGotFurther = true;
+      silentRounds = 0;
       holder = peer;
       isOver = hasAll();
+      charge(peer);
     }
-    if (asksAll ? isGenuine && !passedOver.contains(peer) : isGenuine && Vault.isFull(next)) {
+    if (isGenuine && isLastHolderOutOfTime) {
+      holders.remove(peer);
+      goOnWith(NOBODY);
+    } else if (asksAll
+        ? isGenuine && !passedOver.contains(peer)
+        : isGenuine && Vault.isFull(next)) {
       goOnWith(peer);
     } else if (!asksAll) {
       passOver();
     }
+  }
+
+  /** Beyond a question to one and one to all, the wait was for this node's own turn. */
+  private void charge(int peer) {
+    long now = self.uptimeMillis();
+    takenMillis.addTo(peer, Math.min(now - progressedMillis, 2 * TIMEOUT_MILLIS));
+    progressedMillis = now;
+    isLastHolderOutOfTime =
+        peer != self.number()
+            && takenMillis.get(peer) >= patience * self.queueing().stretch(HOLDER_MILLIS);
   }
 
   private void goOnWith(int peer) {
@@ -171,8 +211,8 @@ final class StretchReader {
       passOver();
     } else if (!hasGotFurther) {
       long silent = awaited.intStream().filter(self::isLinked).count();
-      boolean haveMostAnswered = holders.size() - awaited.size() > silent;
-      isOver = haveMostAnswered || ++silentRounds >= MOST_SILENT_ROUNDS;
+      isOver = silent == 0 || ++silentRounds >= patience * MOST_SILENT_ROUNDS;
+      hasGivenUp = isOver && (isLastHolderOutOfTime || (silent > 0 && fellShort()));
     }
     question = null;
   }

@@ -131,8 +131,9 @@ public final class CountedUntil {
     return wantsARecount() && !hasSentNotices;
   }
 
+  /** What it tells its peers. */
   long millis() {
-    return wideMillis;
+    return self.isSureOfTheTime() && !isAhead() ? wideMillis : 0;
   }
 
   boolean hasAGap() {
@@ -152,6 +153,10 @@ public final class CountedUntil {
     }
     long now = self.nowMillis();
     isWide = self.uptimeMillis() - wideAnsweredMillis <= Lag.PROMISED_MILLIS;
+    if (isAhead()) {
+      wideMillis = 1;
+      reachedMillis = 1;
+    }
     wideMillis = Math.min(now, Math.max(wideMillis, lane.countedMillis()));
     reachedMillis = Math.min(now, Math.max(reachedMillis, wideMillis));
     if (wideMillis == 0) {
@@ -163,6 +168,8 @@ public final class CountedUntil {
               .skip(self.roster().liarsAtMost())
               .findFirst()
               .orElse(Long.MAX_VALUE);
+      long ownMillis = self.lastStampMillis();
+      meshRanMillis = ownMillis == 0 ? meshRanMillis : Math.min(meshRanMillis, ownMillis);
     }
     mostSeats = Math.max(mostSeats, self.roster().seatCount());
     if (!hasAGapAfter(reachedMillis)) {
@@ -184,6 +191,11 @@ public final class CountedUntil {
       }
       toSaveMillis = wideMillis;
     }
+  }
+
+  /** What was counted by a time that the mesh has not reached says nothing of this one. */
+  private boolean isAhead() {
+    return wideMillis > self.nowMillis() + Rules.MOST_AHEAD_MILLIS;
   }
 
   /** In mesh time, or 0. Peers that have never been current give a lag of weeks. */

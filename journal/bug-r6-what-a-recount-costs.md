@@ -1,0 +1,17 @@
+# R6: a recount keeps a large mesh stale for up to an hour. Open
+
+**How it shows.** By arithmetic. 3,000 seats at 150 verdicts/s were not run. A microbenchmark gave 7 bytes and 65 to 100 ns for each entry, to hash and decode its page. Filing it comes on top.
+
+| no wide majority was current for | one reading | slices of 512 MiB | a node reads | at the 16 MB/s that a node serves |
+|---|---|---|---|---|
+| 30 s | 270 million entries, 2.3 GB, over 20 s of the core's thread | up to 4 | up to 11 GB | up to 12 minutes |
+| an hour, with verdicts taken all along | 16 GB | 32 | 500 GB | 9 hours |
+
+Nodes say `stale` and take no confirmations meanwhile. They block and lift as ever. A recount [ends within an hour](bug-r1-a-recount-without-end.md) in any case, so in the second row the missed blocks mostly never come.
+Liars add to it: a recount holds their pages to the allowance, but not to the quota.
+
+**Cause.** A missed quorum begins in a stretch as short as the gap, but the life after it is read whole, by every node, and again for each slice.
+
+**Test.** `SteeredRecountTest.aShortStopOfAllCostsNoMoreThanTwoMinutesOfPages`, marked as expected to fail. It counts pages in a small mesh.
+
+**Not tried.** Each slice could be left to a part of the seats that is large enough to carry a notice. Or holders could be asked only for the prefixes of the first stretch.
