@@ -8,6 +8,11 @@
 
 **Test.** `TailTest.aNewFileWithTheSameHeaderIsNotTakenForTheOldOne`.
 
-**Cost.** If the log only got another inode or device number while the bookmark was at its header, the last rotated file is read again. Only its records of the last five minutes count.
+**Two rarer cases.** A file was still skipped if the log was rotated twice, or was copied, emptied and given its header again. So a bookmark within the first KiB now lists
+a fingerprint of each file that was rotated before. The oldest rotated file that is not on the list, and is no mere copy of the present one, is the bookmark's
+(`TailTest.afterABookmarkAtAHeader...`, `norIsOneMissed...`, `anOlderFile...`). That needs no clock and no inode.
 
-**Left.** A header cannot tell files apart. After such a bookmark, a file is still skipped if the log was rotated twice, or was copied, emptied and given its header again.
+**Cost.** A field more in the state file. Each time that it reads within a log's first KiB, the sensor reads 8 KiB of every rotated file.
+If the log only got another inode or device number while the bookmark was at its header, the last rotated file is read again. Only its records of the last ten minutes count.
+
+**Left.** The list covers files that are named like the log, with a number or a date after it, as logrotate names them. Others go by the first fix alone.

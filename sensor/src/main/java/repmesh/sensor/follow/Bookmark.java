@@ -1,5 +1,6 @@
 package repmesh.sensor.follow;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param checksum of the bytes just before {@code offsetBytes}, since files are also overwritten
  * @param headChecksum of the first bytes, by which a copy is known. An older version saved none.
  * @param header the line that names the columns here, which may have been in an earlier file
+ * @param earlier fingerprints of the files that had been rotated before this one. Only near its
+ *     start, where all that has been read may be a header that they all have
  */
 public record Bookmark(
     String fileKey,
@@ -17,12 +20,17 @@ public record Bookmark(
     long lines,
     long checksum,
     @Nullable Long headChecksum,
-    @Nullable String header) {
+    @Nullable String header,
+    @Nullable List<Long> earlier) {
   public Bookmark(String fileKey, long offsetBytes, long lines, long checksum) {
-    this(fileKey, offsetBytes, lines, checksum, null, null);
+    this(fileKey, offsetBytes, lines, checksum, null, null, null);
   }
 
   public Bookmark withHeader(@Nullable String line) {
-    return new Bookmark(fileKey, offsetBytes, lines, checksum, headChecksum, line);
+    return new Bookmark(fileKey, offsetBytes, lines, checksum, headChecksum, line, earlier);
+  }
+
+  Bookmark withEarlier(List<Long> files) {
+    return new Bookmark(fileKey, offsetBytes, lines, checksum, headChecksum, header, files);
   }
 }

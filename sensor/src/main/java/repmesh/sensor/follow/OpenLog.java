@@ -18,6 +18,8 @@ final class OpenLog implements Closeable {
 
   static final int CHECKED_BYTES = 1024;
 
+  private static final int FINGERPRINT_BYTES = 8 * CHECKED_BYTES;
+
   static final String COMPRESSED = ".gz";
 
   private final FileChannel channel;
@@ -52,7 +54,13 @@ final class OpenLog implements Closeable {
     if (fits) {
       mark =
           new Bookmark(
-              key(), from.offsetBytes(), from.lines(), from.checksum(), from.headChecksum(), null);
+              key(),
+              from.offsetBytes(),
+              from.lines(),
+              from.checksum(),
+              from.headChecksum(),
+              null,
+              from.earlier());
       positionBytes = withReplay ? 0 : from.offsetBytes();
     }
     return fits;
@@ -79,6 +87,19 @@ final class OpenLog implements Closeable {
 
   boolean holds(Bookmark place) throws IOException {
     return place.checksum() >= 0 && checksum(place.offsetBytes()) == place.checksum();
+  }
+
+  /** Of its first records, so that a file has the same once it is copied or compressed. */
+  long fingerprint() throws IOException {
+    var bytes = ByteBuffer.allocate(FINGERPRINT_BYTES);
+    read(bytes, 0);
+    var sum = new CRC32();
+    sum.update(bytes.flip());
+    return sum.getValue();
+  }
+
+  void noteEarlier(List<Long> files) {
+    mark = mark.withEarlier(files);
   }
 
   Bookmark mark() {
@@ -150,7 +171,13 @@ final class OpenLog implements Closeable {
     }
     mark =
         new Bookmark(
-            key(), offsetBytes, mark.lines() + texts.size(), checksum(offsetBytes), head, null);
+            key(),
+            offsetBytes,
+            mark.lines() + texts.size(),
+            checksum(offsetBytes),
+            head,
+            null,
+            null);
     return new Lines(texts, firstNumber, false, mark);
   }
 

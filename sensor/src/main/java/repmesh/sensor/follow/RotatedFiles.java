@@ -47,7 +47,7 @@ final class RotatedFiles {
     }
     for (Path path : paths) {
       String whole = path.getFileName().toString();
-      String name = whole.substring(0, whole.length() - (whole.endsWith(COMPRESSED) ? 3 : 0));
+      String name = withoutCompression(whole);
       // Both are there while the one is being made from the other.
       boolean isUnfinished = !name.equals(whole) && paths.contains(path.resolveSibling(name));
       if (!whole.equals(liveName) && !isUnfinished && Files.isReadable(path)) {
@@ -119,14 +119,70 @@ final class RotatedFiles {
     return alike.isEmpty() ? null : alike.getFirst();
   }
 
+  /** Of those that are named like a rotated log, but for the file with that key. */
+  static List<Long> fingerprints(Path live, String ownKey) throws IOException {
+    var found = new ArrayList<Long>();
+    open(
+        live,
+        files -> {
+          found.clear();
+          for (Neighbour other : files.neighbours) {
+            if (files.isNumbered(other) && !other.key.equals(ownKey)) {
+              passes(other, log -> found.add(log.fingerprint()));
+            }
+          }
+          return null;
+        });
+    return found;
+  }
+
+  /** The first that has been rotated since the bookmark was made, if that can tell. */
+  @Nullable Neighbour firstSince(Bookmark mark, OpenLog live) throws IOException {
+    List<Long> earlier = mark.earlier();
+    if (earlier == null) {
+      return null;
+    }
+    Check isNew =
+        log ->
+            log.holds(mark)
+                && !earlier.contains(log.fingerprint())
+                && log.fingerprint() != live.fingerprint()
+                && !log.isStartOf(live);
+    for (Neighbour other : neighbours.reversed()) {
+      if (isNumbered(other) && passes(other, isNew)) {
+        return other;
+      }
+    }
+    return null;
+  }
+
   /** The next that was rotated after it, by both its name and its time, unless that is empty. */
   @Nullable Neighbour after(Neighbour known) {
     return neighbours.stream()
         .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
         .filter(other -> rank(other).compareTo(rank(known)) > 0)
         .filter(other -> other.modified.compareTo(known.modified) >= 0)
+        .filter(other -> !liesBeyondTheLog(other, known))
         .min(Comparator.comparing(this::rank))
         .orElse(null);
+  }
+
+  /** The log can itself be one of a series of dated files. The later ones get runs of their own. */
+  private boolean liesBeyondTheLog(Neighbour other, Neighbour known) {
+    String live = withoutCompression(liveName);
+    Comparator<String> order =
+        Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+    return live.replaceAll("[0-9]+", "/").equals(known.name.replaceAll("[0-9]+", "/"))
+        && (order.compare(known.name, other.name) < 0) != (order.compare(other.name, live) < 0);
+  }
+
+  private boolean isNumbered(Neighbour file) {
+    return file.name.startsWith(liveName)
+        && file.name.substring(liveName.length()).matches("[.-][0-9][-0-9._T]*");
+  }
+
+  private static String withoutCompression(String name) {
+    return name.substring(0, name.length() - (name.endsWith(COMPRESSED) ? COMPRESSED.length() : 0));
   }
 
   private interface Check {

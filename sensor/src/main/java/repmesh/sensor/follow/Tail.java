@@ -42,11 +42,11 @@ final class Tail implements Feed {
     if (from != null) {
       // So few bytes may be only a header, with which the new file begins too.
       boolean isDistinct = from.offsetBytes() >= OpenLog.CHECKED_BYTES;
-      OpenLog renamed =
-          log.key().equals(from.fileKey())
-              ? null
-              : RotatedFiles.open(
-                  file, files -> isDistinct ? files.renamed(from) : files.find(from));
+      OpenLog renamed = rotatedSince(from);
+      if (renamed == null && !log.key().equals(from.fileKey())) {
+        renamed =
+            RotatedFiles.open(file, files -> isDistinct ? files.renamed(from) : files.find(from));
+      }
       if (renamed != null) {
         resumeIn(renamed, from, true);
       } else if (!log.resume(from, true)) {
@@ -96,8 +96,16 @@ final class Tail implements Feed {
       try {
         Lines lines = log.next();
         lines = lines == null && isLast ? log.finish() : lines;
+        OpenLog copy =
+            lines != null && !lines.isReplay() && before.earlier() != null && isLive()
+                ? rotatedSince(before)
+                : null;
+        if (copy != null) {
+          resumeIn(copy, before, false);
+          continue;
+        }
         if (!log.wasOverwritten(before)) {
-          return lines;
+          return lines == null ? null : withEarlierFiles(lines);
         }
       } catch (ZipException | EOFException e) {
         if (isLive()) {
@@ -110,6 +118,22 @@ final class Tail implements Feed {
       resumeInCopy(before, false);
     }
     return null;
+  }
+
+  /** A header cannot tell files apart, so a bookmark in it names those that came before. */
+  private Lines withEarlierFiles(Lines lines) throws IOException {
+    Bookmark after = lines.after();
+    if (after == null || after.offsetBytes() >= OpenLog.CHECKED_BYTES || !isLive()) {
+      return lines;
+    }
+    log.noteEarlier(RotatedFiles.fingerprints(file, log.key()));
+    return new Lines(lines.texts(), lines.firstNumber(), false, log.mark());
+  }
+
+  private @Nullable OpenLog rotatedSince(Bookmark mark) throws IOException {
+    return mark.earlier() == null
+        ? null
+        : RotatedFiles.open(file, files -> files.firstSince(mark, log));
   }
 
   private void resumeInCopy(Bookmark from, boolean withReplay) throws IOException {

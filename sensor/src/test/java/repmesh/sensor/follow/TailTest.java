@@ -154,14 +154,80 @@ class TailTest {
     assertThat(texts(readFrom(mark), false)).containsExactly("one", "head", "two");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void afterABookmarkAtAHeaderEachRotatedFileIsReadOnce(boolean byCopying) throws Exception {
+    append("log", "head\nold\n");
+    rotateTo("log.3.gz", byCopying);
+    Bookmark mark = readAfterWriting("head\n");
+    append("log", "one\n");
+    rotateTo("log.2.gz", byCopying);
+    append("log", "head\ntwo\n");
+    rotateTo("log.1.gz", byCopying);
+    append("log", "head\nthree\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("one", "head", "two", "head", "three");
+  }
+
+  @Test
+  void norIsOneMissedThatIsCopiedAwayWhileTheSensorWaitsAtItsHeader() throws Exception {
+    append("log", "head\n");
+    try (Feed feed = follow()) {
+      next(feed);
+      append("log", "one\n");
+      rotateTo("log.1.gz", true);
+      append("log", "head\ntwo\n");
+      assertThat(next(feed).texts()).containsExactly("one");
+      assertThat(next(feed).texts()).containsExactly("head", "two");
+    }
+  }
+
+  @Test
+  void anOlderFileAnotherLogAndAMereCopyAreNotTakenForThatOfTheBookmark() throws Exception {
+    append("log.1", "head\nold\n");
+    Bookmark mark = readAfterWriting("head\n");
+    append("log", "one\n");
+    append("log2", "head\nother\n");
+    Files.copy(log(), folder.resolve("log.0"));
+    append("log", "two\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("one", "two");
+  }
+
+  @Test
+  void datedFilesThatShareABookmarkAreEachReadOnce() throws Exception {
+    List<String> names = List.of("log-20270101-0000", "log-20270102-0000", "log-20270103-0000");
+    for (String name : names) {
+      append(name, name + "\n");
+    }
+    var all = new ArrayList<Lines>();
+    for (String name : names) {
+      all.addAll(read(folder.resolve(name), all.isEmpty() ? null : all.getLast().after()));
+    }
+    assertThat(texts(all, false)).isEqualTo(names);
+  }
+
+  private void rotateTo(String compressed, boolean byCopying) throws IOException {
+    try (var out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(compressed)))) {
+      Files.copy(log(), out);
+    }
+    if (byCopying) {
+      Files.writeString(log(), "");
+    } else {
+      Files.delete(log());
+    }
+  }
+
   private Bookmark readAfterWriting(String text) throws Exception {
     append("log", text);
     return requireNonNull(readFrom(null).getLast().after());
   }
 
   private List<Lines> readFrom(@Nullable Bookmark mark) throws Exception {
+    return read(log(), mark);
+  }
+
+  private static List<Lines> read(Path file, @Nullable Bookmark mark) throws Exception {
     var all = new ArrayList<Lines>();
-    try (Feed feed = Feed.open(log(), false, mark)) {
+    try (Feed feed = Feed.open(file, false, mark)) {
       for (Lines lines = feed.next(); lines != null; lines = feed.next()) {
         all.add(lines);
       }
