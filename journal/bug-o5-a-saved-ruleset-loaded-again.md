@@ -11,6 +11,9 @@ sets to free what is allowed.
 
 **Test.** `NftablesIT.aSavedRulesetThatIsLoadedAgainIsPutRight`.
 
+A table that is made dormant, and a rule that is replaced, keep their handles. So the table's flags and each rule's content are compared too
+(`NftablesIT.soIsATableThatIsMadeDormantOrARuleThatIsReplaced`).
+
 **Cost.** One more netlink question a second.
 
 **What is left.** Single elements that someone adds or deletes by hand are not noticed.

@@ -126,6 +126,28 @@ class NftablesIT {
   }
 
   @Test
+  void soIsATableThatIsMadeDormantOrARuleThatIsReplaced() throws IOException {
+    try (var outside = new Outside(ATTACKER);
+        var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.51.100.0/24");
+      outside.awaitDropped(ATTACKER);
+
+      Namespace.shell("nft 'add table inet repmesh { flags dormant; }'");
+      Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("dormant"));
+      outside.awaitDropped(ATTACKER);
+
+      // The rule keeps its handle.
+      Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("spare"));
+      Namespace.shell(
+          "nft replace rule inet repmesh sources handle"
+              + " $(nft -a list chain inet repmesh sources | sed -n 's/.*@v4_24 .* handle //p')"
+              + " ip saddr 192.0.2.1 accept");
+      Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("192.0.2.1"));
+      outside.awaitDropped(ATTACKER);
+    }
+  }
+
+  @Test
   void afterALostDiskAnAllowedNetworkIsFreedAtOnceAndNothingElse() throws IOException {
     try (var outside = new Outside(ATTACKER, ATTACKER_V6, NEIGHBOUR);
         var edge = new Edge("enforce.nftables.mode=enforce")) {

@@ -6,7 +6,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 
@@ -43,6 +45,8 @@ final class NftElements {
   private static final int TIMEOUT = 4;
   private static final int TABLE_HANDLE = 4;
   private static final int RULE_HANDLE = 3;
+  private static final int TABLE_FLAGS = 2;
+  private static final int RULE_EXPRESSIONS = 4;
   private static final int TYPE_BITS = 0x3fff;
 
   private final Netlink netlink = new Netlink();
@@ -110,15 +114,15 @@ final class NftElements {
     return found;
   }
 
-  /** The kernel gives no two tables the same. Empty before Linux 4.16. */
-  List<Long> tableHandle() throws IOException {
+  /** Its flags, and since Linux 4.16 its handle, which no other table is given. */
+  List<String> tableMarks() throws IOException {
     out = netlink.request();
     message(GET_TABLE, 0, () -> text(TABLE, table));
-    return handles(TABLE_HANDLE);
+    return marks(TABLE_HANDLE, TABLE_FLAGS);
   }
 
-  /** Nor two rules of one table. The nft command would read every element to answer this. */
-  List<Long> ruleHandles(String chain) throws IOException {
+  /** Each rule's handle and content. The nft command would read every element to answer this. */
+  List<String> ruleMarks(String chain) throws IOException {
     out = netlink.request();
     message(
         GET_RULE,
@@ -127,17 +131,28 @@ final class NftElements {
           text(TABLE, table);
           text(CHAIN, chain);
         });
-    return handles(RULE_HANDLE);
+    return marks(RULE_HANDLE, RULE_EXPRESSIONS);
   }
 
   void close() {
     netlink.close();
   }
 
-  private List<Long> handles(int type) throws IOException {
-    var handles = new ArrayList<Long>();
-    netlink.exchange(object -> values(object, type).forEach(value -> handles.add(value.getLong())));
-    return handles;
+  /** For each object of the answer, its attributes of those two types. */
+  private List<String> marks(int handle, int content) throws IOException {
+    var marks = new ArrayList<String>();
+    netlink.exchange(object ->
+        marks.add(
+            Stream.concat(values(object, handle), values(object, content))
+                .map(NftElements::hex)
+                .collect(Collectors.joining(" "))));
+    return marks;
+  }
+
+  private static String hex(ByteBuffer value) {
+    byte[] bytes = new byte[value.remaining()];
+    value.get(bytes);
+    return HexFormat.of().formatHex(bytes);
   }
 
   /** The values of the attributes of that type, in network order. */

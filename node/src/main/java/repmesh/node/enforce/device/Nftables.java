@@ -50,9 +50,9 @@ public final class Nftables implements Device {
   private final Map<NftSet, Prefix> samples = new HashMap<>();
 
   /** A saved ruleset that is loaded again looks the same, but has other handles. */
-  private List<Long> tableHandle = List.of();
+  private List<String> tableMarks = List.of();
 
-  private List<Long> ruleHandles = List.of();
+  private List<String> ruleMarks = List.of();
   private boolean wasInShadow;
   private long checkAtMillis;
 
@@ -79,8 +79,8 @@ public final class Nftables implements Device {
     nft(script(neverEnforced));
     wasInShadow = !drops;
     elements = new NftElements(table);
-    tableHandle = elements.tableHandle();
-    ruleHandles = elements.ruleHandles(CHAIN);
+    tableMarks = elements.tableMarks();
+    ruleMarks = elements.ruleMarks(CHAIN);
   }
 
   @Override
@@ -137,8 +137,8 @@ public final class Nftables implements Device {
   public long tend(long nowMillis) throws IOException {
     if (nowMillis >= checkAtMillis) {
       checkAtMillis = nowMillis + CHECK_MILLIS;
-      requireSameHandles();
-      if (ruleHandles.size() != EXEMPTIONS.size() + sets.size()) {
+      requireSameMarks();
+      if (ruleMarks.size() != EXEMPTIONS.size() + sets.size()) {
         throw new IOException("something else has changed the rules in the node's table");
       }
       for (var sample : samples.entrySet()) {
@@ -160,9 +160,9 @@ public final class Nftables implements Device {
     return Objects.requireNonNull(elements);
   }
 
-  private void requireSameHandles() throws IOException {
-    if (!elements().tableHandle().equals(tableHandle)
-        || !elements().ruleHandles(CHAIN).equals(ruleHandles)) {
+  private void requireSameMarks() throws IOException {
+    if (!elements().tableMarks().equals(tableMarks)
+        || !elements().ruleMarks(CHAIN).equals(ruleMarks)) {
       throw new IOException("something else has changed the rules in the node's table");
     }
   }
@@ -192,9 +192,9 @@ public final class Nftables implements Device {
   }
 
   private void layOut(List<NftSet> dropped) throws IOException {
-    requireSameHandles();
+    requireSameMarks();
     nft(script(dropped));
-    ruleHandles = elements().ruleHandles(CHAIN);
+    ruleMarks = elements().ruleMarks(CHAIN);
   }
 
   /** One transaction, which keeps the elements of every set that is not {@code dropped}. */
