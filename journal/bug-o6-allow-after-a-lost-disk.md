@@ -15,7 +15,8 @@ that may still drop the network.
 node has not announced again.
 
 **O6b.** The bouncers' protocol can neither list bans nor lift a range of them, so an old ban strictly inside the network stayed for its lease. Their ledger now has a second copy beside
-the key, and a start reads the newer one (`EnforcerTest.withNoLedgerBouncersAreToldToLiftABanInside...`, `alsoIfTheDataFolderIsAnOldCopy`). That costs a node with bouncers
+the key, and a start reads the newer one (`EnforcerTest.withNoLedgerBouncersAreToldToLiftABanInside...`, `alsoIfTheDataFolderIsAnOldCopy`). The file's date first said which was newer,
+so an old data folder that was put back by `cp -r` won. Now the times in the ledgers do (`evenIfThatCopyWasPutBackWithTodaysDate`). That costs a node with bouncers
 a second write of each change, unsynced, and up to 60 bytes beside the key for each ban or recent lift.
 
 **What is left.** If the key's folder is lost too, nothing names the bans: a local one was known to that node alone. No fix exists, and the command says to restart the bouncers,

@@ -73,7 +73,9 @@ final class Ledger {
     boolean isMissing = true;
     var held = new SaltedSet<Prefix>(SALT);
     vouchedMillis = wallMillis;
-    Path file = Collections.max(copies, Comparator.comparingLong(Copy::writtenMillis)).file;
+    // Of two that look as new, the data folder's may have been put back.
+    Path file =
+        Collections.max(copies.reversed(), Comparator.comparingLong(Copy::newestMillis)).file;
     try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
       for (String line = in.readLine(); line != null; line = in.readLine()) {
         // A line that was cut short could name a far wider prefix.
@@ -147,9 +149,21 @@ final class Ledger {
       this.file = file;
     }
 
-    /** 0 if there is none. */
-    long writtenMillis() {
-      return file.toFile().lastModified();
+    /** The last time that it names, or -1 if it is missing. A copied file has a new date. */
+    long newestMillis() {
+      long newest = -1;
+      try (BufferedReader in = Files.newBufferedReader(file, ISO_8859_1)) {
+        for (String line = in.readLine();
+            line != null && line.endsWith(";");
+            line = in.readLine()) {
+          int at = line.indexOf('@');
+          newest =
+              Math.max(newest, at < 0 ? 0 : Long.parseLong(line, at + 1, line.length() - 1, 10));
+        }
+      } catch (IOException | NumberFormatException _) {
+        // It counts as far as it can be read.
+      }
+      return newest;
     }
 
     void write(Selection.Difference difference, Collection<Prefix> all) {

@@ -160,6 +160,20 @@ final class EnforcerTest {
   }
 
   @Test
+  void evenIfThatCopyWasPutBackWithTodaysDate() throws InterruptedException, IOException {
+    device.sweepable = false;
+    leaveEnforced(A, B);
+    Path ledger = Files.writeString(folder.resolve("ledger"), "@1000;\n+10.0.2.0/24;\n");
+    assertThat(ledger.toFile().setLastModified(System.currentTimeMillis() + 1_000)).isTrue();
+    Enforcer enforcer = start();
+    List<Prefix> network = List.of(Prefix.parse("10.0.0.0/23"));
+    enforcer.allow(new Allowlist(network), network);
+    enforcer.stop();
+
+    assertThat(device.held).containsOnly(B);
+  }
+
+  @Test
   void aBouncerThatSleepsThroughSeveralRestartsStillHearsOfALift() throws InterruptedException {
     device.sweepable = false;
     leaveEnforced(A, B);
