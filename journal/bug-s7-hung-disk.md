@@ -21,5 +21,7 @@ If it was a named value, the core has taken it for absent, so nothing more is wr
 So once slow handovers take over a tenth of its time, a node reads by itself for 30 s (`WatchedReadsTest`). A read that hangs just then stops its core, as it did before.
 To try: hand over only what is not in the page cache.
 
-**Left.** A volume is renamed, once in 4,096 pages, under a lock that the core needs. If just that hangs, `/readyz` fails after 10 s and `/healthz` after 60 s.
-An enforcer writes its ledger on its own thread, and [shows as broken](bug-e6-a-hung-enforcer.md) if that hangs.
+**Renames.** A volume is renamed, once in 4,096 pages, under a lock that the core needs, so a rename that hung stopped the core. It is now watched like a read, on full cores too.
+Until it ends nobody is told the volume's name, so none is opened or made under the wrong one (`HungDiskTest.aRenameThatHangs...`).
+
+**Left.** An enforcer writes its ledger on its own thread, and [shows as broken](bug-e6-a-hung-enforcer.md) if that hangs.

@@ -5,7 +5,9 @@ import static java.nio.file.StandardOpenOption.READ;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 
 /** The calls that a bad disk fails. Tests override them. */
 class Drive {
@@ -21,6 +23,10 @@ class Drive {
 
   void sync(Path path, FileChannel file) throws IOException {
     file.force(false);
+  }
+
+  void rename(Path from, Path to) throws IOException {
+    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Makes the names in a folder durable. */

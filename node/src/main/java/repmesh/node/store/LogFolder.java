@@ -1,14 +1,16 @@
 package repmesh.node.store;
 
-import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import repmesh.node.logbook.Logbook;
+import repmesh.node.store.WatchedReads.HungException;
 
 /** What the names in one log's folder say about its volumes. {@link Volumes} guards it. */
 final class LogFolder {
@@ -25,6 +27,11 @@ final class LogFolder {
 
   /** The volume whose name this process last made durable. */
   long lastNamed;
+
+  /** A rename can hang, and outlive its caller. {@code isDone} is false if it has failed. */
+  private record Renaming(long volume, CompletableFuture<Boolean> isDone) {}
+
+  private @Nullable Renaming renaming;
 
   LogFolder(Path path) {
     this.path = path;
@@ -49,12 +56,18 @@ final class LogFolder {
     return log;
   }
 
+  /** Throws {@link HungException} while nobody can know which name the volume has. */
   Path pathOf(long volume) {
+    settle();
+    if (renaming != null && renaming.volume == volume) {
+      throw new HungException();
+    }
     return path.resolve(volume + (full.contains(volume) ? FULL : PART));
   }
 
   /** The first volume from this one on that is neither full nor archived. */
   long firstUnsettled(long from) {
+    settle();
     long volume = from;
     for (long next; (next = archived.firstMissing(full.firstMissing(volume))) != volume; ) {
       volume = next;
@@ -63,24 +76,58 @@ final class LogFolder {
   }
 
   /** The name is a hint that saves reading the file, so it need not be durable. */
-  void setFull(long volume, boolean isFull) {
-    if (full.contains(volume) == isFull) {
+  void setFull(long volume, boolean isFull, Drive drive, WatchedReads reads) {
+    if (isRenaming() || full.contains(volume) == isFull) {
       return;
     }
     Path old = pathOf(volume);
+    Path next = path.resolve(volume + (isFull ? FULL : PART));
+    var isTaken = new AtomicBoolean();
+    var isDone = new CompletableFuture<Boolean>();
+    renaming = new Renaming(volume, isDone);
+    try {
+      reads.runWatched(_ -> !isTaken.getAndSet(true) && isDone.complete(rename(old, next, drive)));
+    } catch (IOException | HungException _) {
+      // One that has not begun by now never will.
+      if (!isTaken.getAndSet(true)) {
+        isDone.complete(false);
+      }
+    }
+    settle();
+  }
+
+  private static boolean rename(Path old, Path next, Drive drive) {
     try {
       if (Files.exists(old)) {
-        Files.move(old, path.resolve(volume + (isFull ? FULL : PART)), ATOMIC_MOVE);
+        drive.rename(old, next);
       }
+      return true;
     } catch (IOException e) {
       LOG.warn("cannot rename {}: {}", old, e.toString());
+      return false;
+    }
+  }
+
+  private boolean isRenaming() {
+    settle();
+    return renaming != null;
+  }
+
+  /** Takes note of a rename that has ended. */
+  private void settle() {
+    Renaming last = renaming;
+    if (last == null || !last.isDone.isDone()) {
       return;
     }
-    if (isFull) {
-      full.add(volume, volume);
+    renaming = null;
+    if (!last.isDone.join()) {
+      return;
+    }
+    if (full.contains(last.volume)) {
+      LOG.warn("{} has lost pages; they count as missing", pathOf(last.volume));
+      full.remove(last.volume);
     } else {
-      full.remove(volume);
-      LOG.warn("{} has lost pages; they count as missing", old);
+      full.add(last.volume, last.volume);
     }
   }
 

@@ -246,7 +246,8 @@ final class Volumes {
   }
 
   synchronized RecordFile open(Volume volume) throws IOException {
-    return store.open(pathOf(volume), READ);
+    Path path = pathOf(volume);
+    return reads.run(_ -> store.open(path, READ));
   }
 
   synchronized Path pathOf(Volume volume) {
@@ -359,6 +360,6 @@ final class Volumes {
     } else {
       log.present.add(volume.number, volume.number);
     }
-    log.setFull(volume.number, count == volumePages);
+    log.setFull(volume.number, count == volumePages, store.drive(), reads);
   }
 }

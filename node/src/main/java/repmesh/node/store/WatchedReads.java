@@ -84,13 +84,17 @@ final class WatchedReads {
   }
 
   <T> T run(Read<T> read) throws IOException {
+    return !isHung() && uptimeMillis.getAsLong() < unwatchedUntilMillis
+        ? read.run(() -> {})
+        : runWatched(read);
+  }
+
+  /** For what is so rare that its handover costs nothing, however full the cores are. */
+  <T> T runWatched(Read<T> read) throws IOException {
     if (isHung()) {
       throw new HungException();
     }
     long askedMillis = uptimeMillis.getAsLong();
-    if (askedMillis < unwatchedUntilMillis) {
-      return read.run(() -> {});
-    }
     var watch = new Watch();
     var result = new CompletableFuture<T>();
     readers.execute(() -> {

@@ -7,7 +7,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +95,44 @@ class HungDiskTest {
     }
 
     assertThat(DataFolder.readValue(folder, "a")).containsExactly(8);
+  }
+
+  @Test
+  void aRenameThatHangsIsAFailureUntilItEndsAndCostsNoPage() throws Exception {
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
+      for (int page = 1; page <= PATIENT.volumePages(); page++) {
+        disk.vault().put(1, page, new byte[] {7});
+      }
+    }
+    var isRenaming = new CompletableFuture<Void>();
+    var hanging =
+        new Drive() {
+          @Override
+          void rename(Path from, Path to) throws IOException {
+            isRenaming.complete(null);
+            answer.join();
+            super.rename(from, to);
+          }
+        };
+    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, hanging)) {
+      var chores =
+          new FutureTask<>(() -> {
+            disk.doChores(0);
+            return true;
+          });
+      Thread.ofPlatform().daemon().start(chores);
+      isRenaming.join();
+
+      assertThat(CompletableFuture.supplyAsync(() -> disk.vault().highest(2)))
+          .succeedsWithin(Duration.ofSeconds(20));
+      assertThat(disk.failure()).contains("hangs");
+      chores.get();
+
+      answer.complete(null);
+      await("the disk is well", () -> disk.failure() == null);
+      assertThat(disk.vault().get(1, 1)).containsExactly(7);
+      assertThat(disk.vault().firstMissing(1, 1)).isEqualTo(PATIENT.volumePages() + 1);
+    }
   }
 
   private void leaveAPageAndAValue(boolean isInAVolume) throws IOException {
