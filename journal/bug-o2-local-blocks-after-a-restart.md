@@ -15,8 +15,11 @@ Enforcers wait for that too (`MeshNode.hasCaughtUp`).
 
 **A lost disk.** A wiped node that could not fetch its log said `fresh` without its local blocks. Now the last seal beside its key shows it that pages of the last life
 are missing (`LoggedVerdicts`). It says `stale` until it has them, or until they have expired, and takes pooled blocks and lifts meanwhile
-(`HeldBackPromisesTest.aWipedNodeThatLacksItsLocalBlocksIsNotFresh`). The cost: above 300 seats a wiped node is fresh only once it has found the end of its log
-and fetched ten minutes of it. If too few seats answer for that, it is stale for up to ten minutes.
+(`HeldBackPromisesTest.aWipedNodeThatLacksItsLocalBlocksIsNotFresh`). The cost: above 300 seats a wiped node is fresh only once it has
+fetched ten minutes of its log. If no holder of one of those pages is in reach, it is stale for up to ten minutes. It [first waited for more](bug-e8-stale-with-all-its-verdicts.md).
 
-**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway. A disk that lacks nothing but the very last page
-looks like a crash before that page was acknowledged, so the node does not wait for it.
+**The last page.** A disk that lacked nothing but the very last page passed for a crash before that page was acknowledged, and the node was `fresh` without its verdicts.
+A seal waits for its draft, so after a crash the node takes them from its own draft. With neither page nor draft it waits
+(`HeldBackPromisesTest.norIsOneWhoseDiskLacksOnlyItsLastPage`, `theDraftOfALastPage...`).
+
+**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway.

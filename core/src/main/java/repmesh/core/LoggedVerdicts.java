@@ -3,6 +3,7 @@ package repmesh.core;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.Author;
 import repmesh.core.decision.LocalDecisions;
+import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
@@ -24,13 +25,28 @@ final class LoggedVerdicts {
   /** The end of the log, for as long as verdicts that may be alive are missing. */
   private @Nullable Header awaited;
 
+  /** The vault has the entries from this page to the end. Null while it lacks the last page's. */
+  private @Nullable Header heldFrom;
+
+  /** A crash can come between a seal and its page, but a seal waits for its draft. */
+  private final @Nullable Page lastFromDraft;
+
+  private final Every looks = new Every(500);
+
   LoggedVerdicts(
-      Self self, Vault vault, LocalDecisions local, long lifeMillis, @Nullable Header lastSealed) {
+      Self self,
+      Vault vault,
+      LocalDecisions local,
+      long lifeMillis,
+      @Nullable Header lastSealed,
+      @Nullable Page lastDrafted) {
     this.self = self;
     this.vault = vault;
     this.local = local;
     this.lifeMillis = lifeMillis;
-    // By a clock that is behind, nothing is restored until the log is read back.
+    this.lastFromDraft =
+        lastDrafted != null && lastDrafted.header().equals(lastSealed) ? lastDrafted : null;
+    // By a clock that is behind, nothing is restored until the time is known.
     this.awaited =
         lastSealed == null
                 || (holdsALifeUpTo(lastSealed)
@@ -55,29 +71,38 @@ final class LoggedVerdicts {
     if (awaited == null || !self.knowsTheTime()) {
       return;
     }
-    if (isReadBack) {
+    // Repair brings the pages back also while too few seats answer for the node to write.
+    boolean hasPages = isReadBack || (looks.isDue(self.uptimeMillis()) && holdsALifeUpTo(awaited));
+    if (hasPages) {
       restore();
     }
     // The last seal may never have left the node.
     boolean hasAllAsNews = !holdsBack() && followed >= Math.max(1, awaited.number() - 1);
-    if (isReadBack || hasAllAsNews || awaited.stampMillis() + lifeMillis <= self.nowMillis()) {
+    if (hasPages || hasAllAsNews || awaited.stampMillis() + lifeMillis <= self.nowMillis()) {
       awaited = null;
     }
   }
 
   private void restore() {
     long nowMillis = self.nowMillis();
+    if (lastFromDraft != null && !vault.has(self.number(), lastFromDraft.header().number())) {
+      restore(lastFromDraft, nowMillis);
+    }
     for (long number = vault.highest(self.number()); number > 0; number = heldBefore(number)) {
       Page page = vault.get(self.number(), number);
       if (page != null && page.header().stampMillis() <= nowMillis - lifeMillis) {
         return;
       }
-      if (page != null
-          && page.header().entryCount() > 0
-          && !Author.isPassedOver(self, page.header())) {
-        for (Entry entry : page.openBody().entries()) {
-          local.logged(News.Item.of(entry), page.header().stampMillis(), nowMillis);
-        }
+      if (page != null) {
+        restore(page, nowMillis);
+      }
+    }
+  }
+
+  private void restore(Page page, long nowMillis) {
+    if (page.header().entryCount() > 0 && !Author.isPassedOver(self, page.header())) {
+      for (Entry entry : page.openBody().entries()) {
+        local.logged(News.Item.of(entry), page.header().stampMillis(), nowMillis);
       }
     }
   }
@@ -92,17 +117,22 @@ final class LoggedVerdicts {
 
   /** It goes by the stamps, since the clock may be wrong. */
   private boolean holdsALifeUpTo(Header end) {
-    // A crash can come between a seal and its page, which is then not acknowledged.
-    if (end.nextSeq() > 1 && vault.highest(self.number()) == 0) {
+    if (heldFrom == null
+        && end.entryCount() > 0
+        && lastFromDraft == null
+        && !vault.has(self.number(), end.number())) {
       return false;
     }
-    Header later = end;
+    Header later = heldFrom == null ? end : heldFrom;
+    heldFrom = later;
     while (later.firstSeq() > 1 && later.previousStampMillis() > end.stampMillis() - lifeMillis) {
-      Page page = vault.get(self.number(), later.number() - 1);
-      if (page == null) {
+      // Pages with no entries may be missing: only the witnesses had them, who may all be liars.
+      SealedHeader before = vault.before(self.number(), later.number());
+      if (before == null || before.header().nextSeq() != later.firstSeq()) {
         return false;
       }
-      later = page.header();
+      later = before.header();
+      heldFrom = later;
     }
     return true;
   }

@@ -258,7 +258,12 @@ public final class MeshNode implements Inbox {
     registry.forked().forEach(repair::forked);
     this.loggedVerdicts =
         new LoggedVerdicts(
-            self, vault, judgement.decisions().local(), rules.lifeMillis(), author.lastSealed());
+            self,
+            vault,
+            judgement.decisions().local(),
+            rules.lifeMillis(),
+            author.lastSealed(),
+            author.lastDrafted());
     Bulletin ownLast = recent.last(self.number());
     long lastRanMillis = ownLast == null ? 0 : ownLast.header().stampMillis();
     self.lastRanAt(lastRanMillis);

@@ -146,6 +146,12 @@ public final class Author {
     return seal == null ? null : seal.header();
   }
 
+  /** The last page that this node has drafted, if its disk has that. It need not be sealed. */
+  public @Nullable Page lastDrafted() {
+    Draft draft = Witness.draftOn(self.disk(), self.number());
+    return draft == null ? null : draft.page();
+  }
+
   /** The search for the end of this node's log, while it goes on. */
   public Optional<Recovery> recovery() {
     return Optional.ofNullable(recovery);

@@ -245,8 +245,13 @@ public final class Witness {
 
   /** The number of the author's last draft on a disk, sealed since or not, or 0. */
   static long lastDraftOn(Disk disk, int author) {
+    Draft draft = draftOn(disk, author);
+    return draft == null ? 0 : draft.header().number();
+  }
+
+  static @Nullable Draft draftOn(Disk disk, int author) {
     byte[] bytes = disk.load(draftName(author));
-    return bytes == null ? 0 : ByteReader.decode(bytes, Draft::read).header().number();
+    return bytes == null ? null : ByteReader.decode(bytes, Draft::read);
   }
 
   static boolean hasClaimOn(Disk disk, int author) {
