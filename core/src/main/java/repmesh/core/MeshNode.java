@@ -414,7 +414,7 @@ public final class MeshNode implements Inbox {
         author.aheadMillis(),
         self.clockErrorMillis(),
         registry.forked(),
-        self.storageFailure(),
+        self.anyStorageFailure(),
         repair.status(),
         self.counts());
   }

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +25,16 @@ final class KeptPages {
   /** In the record, this is no log's number: a keeper of this node's own log follows. */
   private static final int GIVEN = Integer.MAX_VALUE;
 
+  /** Past this, receipts are dropped. Their authors ask again. */
+  private static final int MOST_WAITING = 4_096;
+
+  private record Receipt(Header page, Runnable give) {}
+
   private final Self self;
   private final Map<Integer, Span> spans = new TreeMap<>();
   private final Map<Integer, Span> given = new TreeMap<>();
+  private Map<Integer, Span> durableSpans = Map.of();
+  private final List<Receipt> waiting = new ArrayList<>();
   private boolean isSaving;
   private boolean hasChanged;
 
@@ -43,6 +51,7 @@ final class KeptPages {
           spans.put(log, new Span(in.number(), in.number()));
         }
       }
+      durableSpans = new TreeMap<>(spans);
       return;
     }
     for (var reporter : self.directory().reporters()) {
@@ -59,6 +68,18 @@ final class KeptPages {
     int log = page.reporter();
     if (page.entryCount() > 0 && !isCovered(spans.get(log), page.number()) && !isInTheRoster(log)) {
       widen(spans, log, page.number());
+    }
+  }
+
+  /** Gives the receipt for a page that was added, once a power loss would leave it on the list. */
+  void onceListed(Header page, Runnable give) {
+    Span span = durableSpans.get(page.reporter());
+    boolean isListed =
+        span != null && span.from() <= page.number() && bounded(page.number()) <= span.to();
+    if (isListed || !isSaving || page.entryCount() == 0 || isInTheRoster(page.reporter())) {
+      give.run();
+    } else if (waiting.size() < MOST_WAITING) {
+      waiting.add(new Receipt(page, give));
     }
   }
 
@@ -144,13 +165,18 @@ final class KeptPages {
       out.number(span.from());
       out.number(span.to());
     });
-    self.besideKey().keptPages().save(out.toBytes(), this::saved);
+    var written = new TreeMap<>(spans);
+    self.besideKey().keptPages().save(out.toBytes(), () -> saved(written));
   }
 
-  private void saved() {
+  private void saved(Map<Integer, Span> written) {
+    durableSpans = written;
     isSaving = false;
     if (hasChanged) {
       save();
     }
+    List<Receipt> due = List.copyOf(waiting);
+    waiting.clear();
+    due.forEach(receipt -> onceListed(receipt.page, receipt.give));
   }
 }

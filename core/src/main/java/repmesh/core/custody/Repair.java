@@ -100,6 +100,7 @@ public final class Repair {
     this.backfill = new Backfill(self, vault, fetcher, new HistoryBudget(self, age));
     linkedAtMillis.defaultReturnValue(self.uptimeMillis());
     this.kept = new KeptPages(self, vault);
+    witness.waitForListOf(kept);
     this.checked = new CheckedPages(self, vault, fetcher, witness::hasForked, inventoriesToCheck);
     this.handover = new Handover(self, vault, fetcher, kept);
     this.volunteer = new Volunteer(self);

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class Witness {
   private final Intake intake;
   private final OtherLogs otherLogs;
   private boolean knowsOfForks = true;
+  private BiConsumer<Header, Runnable> onceListed = (_, receipt) -> receipt.run();
   private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
 
   /** What is on the disk for one author, and since when it has been sending drafts. */
@@ -114,6 +116,11 @@ public final class Witness {
   /** A blank disk has lost the proofs of forks. Until they are back, any author may be barred. */
   public void setKnowsOfForks(boolean knows) {
     knowsOfForks = knows;
+  }
+
+  /** A receipt also promises to fetch the page again after a lost disk. */
+  void waitForListOf(KeptPages kept) {
+    onceListed = kept::onceListed;
   }
 
   public void askTail(int author, Claim claim) {
@@ -365,7 +372,7 @@ public final class Witness {
     if (service != null) {
       service.synced = page.number();
     }
-    self.send(page.reporter(), new Kept(page.number()));
+    onceListed.accept(page, () -> self.send(page.reporter(), new Kept(page.number())));
   }
 
   private void tellTail(int author, long asked) {

@@ -134,6 +134,15 @@ public final class Self {
     return failure == null ? besideKey().lastSeal().failure() : failure;
   }
 
+  /**
+   * That, or else what is wrong with a list beside the key. Its own log does not wait for those.
+   */
+  public @Nullable String anyStorageFailure() {
+    String failure = storageFailure();
+    failure = failure == null ? besideKey().keptPages().failure() : failure;
+    return failure == null ? besideKey().requestKeys().failure() : failure;
+  }
+
   public Signer signer() {
     return host.signer();
   }

@@ -15,6 +15,7 @@ public final class SimulatedSideRecord implements SideRecord {
   private final RandomGenerator random;
   private final Deque<Write> unsynced = new ArrayDeque<>();
   private byte @Nullable [] durable = new byte[0];
+  private boolean isFull;
 
   SimulatedSideRecord(World world, Machine machine, RandomGenerator random) {
     this.world = world;
@@ -30,12 +31,19 @@ public final class SimulatedSideRecord implements SideRecord {
   @Override
   public void save(byte[] value, Runnable whenDurable) {
     unsynced.add(new Write(value, whenDurable));
-    machine.after(1 + random.nextInt(world.physics().syncMillis()), this::syncOldest);
+    if (!isFull) {
+      machine.after(1 + random.nextInt(world.physics().syncMillis()), this::syncOldest);
+    }
   }
 
   @Override
   public @Nullable String failure() {
-    return null;
+    return isFull && !unsynced.isEmpty() ? "no space is left beside the key" : null;
+  }
+
+  /** No write succeeds from now on. */
+  void fill() {
+    isFull = true;
   }
 
   /** As when the key alone is put on a new machine. */
@@ -51,7 +59,7 @@ public final class SimulatedSideRecord implements SideRecord {
 
   /** The process is gone, and what it was writing is there or not. */
   void crash() {
-    if (!unsynced.isEmpty() && random.nextBoolean()) {
+    if (!unsynced.isEmpty() && !isFull && random.nextBoolean()) {
       durable = unsynced.getLast().value;
     }
     unsynced.clear();
