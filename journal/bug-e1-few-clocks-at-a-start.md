@@ -22,4 +22,7 @@ with those who are silent counted against (`ClockReadings.hasSurelyCome`). Other
 Each of the six has the same disk and the same clock in both, and gets the same messages, so it does the same. In the second world they are a connected majority, which must turn `fresh`,
 and without the blocks that ended a year ago. So they do that in the first. To wait for more seats, or to go on from the stamps, only moves the broken promise to the second world, in which nothing is faulty.
 
+The proof needs the other seven to stay down for the minute that a start may take. In the test they start 6 s later. For that case a node could wait for them, and stay `stale` if more
+of them deny the time than can be liars, unless the rest outnumber them by the liars too. That would slow every start after an outage, and stop a mesh with a large minority of slow clocks. It has not been tried.
+
 The same few as above can still start the mesh behind, though no earlier than its newest stamps, so blocks then last longer by the outage.

@@ -29,3 +29,31 @@ The outside script for S1 names protocol 13, so it gets no link and passes on an
 | Back to the old package, and forth | the same | [E7](bug-e7-going-back-a-version.md), fixed |
 | The shipped alerts in Prometheus 2.42 | the same | Every metric that they name has a series. None fired at rest. With two nodes stopped `NodeDown` and `NodeStale` fired, and then ended |
 | A sensor that gets 429 for a minute, and is killed meanwhile | the same, behind a proxy | It kept to `Retry-After`, and each verdict was logged once |
+
+## A second review: the later fixes, and their rests
+
+By someone else who wrote none of them. Nobody has yet tried to break the fixes that this review made.
+
+| fix | attempt | result |
+|---|---|---|
+| O2 | A wiped node with a bare majority in reach; a lost page with no entries, which liars can withhold | It stayed `stale`: [E8](bug-e8-stale-with-all-its-verdicts.md), fixed. Pages with entries have honest holders, and the wait ends after a life |
+| | A disk that lacks only its last page | `fresh` without the local block. [Fixed](bug-o2-local-blocks-after-a-restart.md) |
+| O6b | An old data folder, copied back with a new date | Its ledger won. [Fixed](bug-o6-allow-after-a-lost-disk.md) |
+| O5 | A dormant table, and a replaced rule | [Fixed](bug-o5-a-saved-ruleset-loaded-again.md) |
+| F5 | Two rotations, or copying and emptying, after a bookmark at a header | [Fixed](bug-f5-a-bookmark-at-a-header.md) |
+| O11 | One state for dated files | [E10](bug-e10-dated-files-read-twice.md), fixed |
+| C6 | A keeper whose list cannot be written | [E9](bug-e9-a-receipt-before-its-list.md), fixed |
+| S7 | Every read of a real node's store hangs for 25 s | Held. It was unready and said why, blocked in 0.2 s, gave whole logs from its peers, and went on by itself. With a read hung it stopped in 0.4 s |
+| | A rename that hangs | [Fixed](bug-s7-hung-disk.md). A read that hangs on full cores is still open, as S7-busy |
+| Tiny records | Five real nodes that post as fast as they may, in batches of 1 to 5,000, and then a wipe | Held. All 396 posts got 200, no message was ignored, and no link was closed |
+| V9 | Four stops of a real node under a flood of connections | No stack trace |
+| Papers | All saved in one value again | `ManyPapersTest.noSavedValueGrows...` fails, as it should |
+| F3, F4 | Only read | Nothing beyond what their pages list |
+| E1-most | Its proof | Sound while the other seats stay down for a minute. [Its test's case is not covered](bug-e1-few-clocks-at-a-start.md) |
+
+| changed test | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `EnforcerTest` and `ManyPapersTest`, their set-up | No | No assertion changed. `alsoIfTheDataFolderIsAnOldCopy` gave its copy an old date, which hid the bug above |
+| `HeldBackPromisesTest.aWipedNodeThatLacks...` | No | Stricter. It looks only after 15 s, so the new tests look at the first `fresh` answer |
+| `TimeServiceTest.aSeatWhoseStamps...`: 75 s for a year | Yes: with a year it demanded the bug S3b | Yes, for the seat that still waits. The year has the opposite test, with more assertions |
+| `StaleConfirmationTest.aVerdictThatSharedADraft...`: up to 15 more runs | Yes: it failed if no run happened to reach its case | Yes. Every run is checked in full, and none is repeated because it failed |
