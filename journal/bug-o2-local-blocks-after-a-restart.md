@@ -22,4 +22,5 @@ fetched ten minutes of its log. If no holder of one of those pages is in reach, 
 A seal waits for its draft, so after a crash the node takes them from its own draft. With neither page nor draft it waits
 (`HeldBackPromisesTest.norIsOneWhoseDiskLacksOnlyItsLastPage`, `theDraftOfALastPage...`).
 
-**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway.
+**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway. Up to 300 seats the wait ends with the news of the last page but one,
+so a wiped node can be `fresh` without the last page's verdicts while all that have that page are out of reach. That is from reading, and has no test.
