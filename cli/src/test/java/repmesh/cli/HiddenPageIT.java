@@ -58,10 +58,10 @@ class HiddenPageIT {
     MESH.faults().heal(aroundIsland);
     MESH.cluster().start(names(wiped));
 
-    takesNothingOnceFresh(author);
+    takesNothingOnceCaughtUp(author, mainland, addresses(4, 1));
     MESH.faults().kill(List.of(author.name()));
     MESH.cluster().start(List.of(author.name()));
-    takesNothingOnceFresh(author);
+    takesNothingOnceCaughtUp(author, mainland, addresses(5, 1));
 
     MESH.faults().heal(aroundHolders);
     within(PATIENCE).until(() -> isWritable(author));
@@ -81,9 +81,17 @@ class HiddenPageIT {
         node -> assertThat(node.get("/v1/status").body().required("forked")).isEmpty());
   }
 
-  /** Each refusal takes some seconds, in which the node could have settled on too early an end. */
-  private static void takesNothingOnceFresh(Api author) {
-    MESH.cluster().awaitFresh(List.of(author.name()));
+  /**
+   * It need not say fresh, since it lacks verdicts of its own. Each refusal takes some seconds, in
+   * which the node could have settled on too early an end.
+   */
+  private static void takesNothingOnceCaughtUp(Api author, List<Api> mainland, List<String> news) {
+    for (Api accuser : mainland.subList(0, 10)) {
+      String verdicts = Api.verdicts(news, "attack", 1);
+      within(PATIENCE)
+          .until(() -> accuser.post("/v1/verdicts", verdicts, news.getFirst()).status() == 200);
+    }
+    within(PATIENCE).ignoreExceptions().until(() -> author.blocks().containsAll(news));
     for (int tries = 0; tries < 3; tries++) {
       Api.Reply reply = author.post("/v1/verdicts", Api.verdicts(LATER, "attack", 0.1), null);
       assertThat(reply.status()).as("%s", reply).isEqualTo(503);
