@@ -9,6 +9,6 @@ and neither they, its own disk nor the news show a later entry. Otherwise it is 
 
 **Tests.** `ShortReadTest`; `OutOfReachIT` for the command.
 
-**Cost.** A node that [lacks the news](bug-v14-reads-at-a-stale-node.md) cannot read a log to its end, not even its own, except with `local=true`.
+**Cost.** A node that [lacks the news](bug-v14-reads-at-a-stale-node.md) cannot read another's log to its end, except with `local=true`.
 
 **What is left.** Nothing known.

@@ -6,4 +6,7 @@
 
 **Fix.** A read may also end at a node whose own tally is current, and which a wide majority has answered for 10 s without a break. The holders are asked as before.
 
-**Test.** `UninformedSeatsTest.whileTheyLackOldBlocksTheyStillReadALogToItsEnd`. **Cost.** None.
+A node that has found the end of its own log also says where that ends, stale or not. A wiped node can acknowledge a moment before it is fresh, and its read of those entries
+was a 503. That failed `NothingIsLostIT` in one run of three.
+
+**Tests.** `UninformedSeatsTest.whileTheyLackOldBlocksTheyStillReadALogToItsEnd`, `ShortReadTest.butOneThatHasFoundItsEndReadsItsOwnLogThoughItIsStale`. **Cost.** None.

@@ -211,7 +211,8 @@ public final class MeshNode implements Inbox {
             gossip.forkCheck(),
             gossip.logs()::counts,
             repair::settledUpTo,
-            freshness::hasTheNews);
+            freshness::hasTheNews,
+            author::endsBefore);
     this.inquiries =
         new Inquiries(
             self,

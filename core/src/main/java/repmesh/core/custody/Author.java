@@ -119,6 +119,11 @@ public final class Author {
     return recovery == null && self.storageFailure() == null;
   }
 
+  /** Whether it has found its log's end, and has sealed no entry from that number on. */
+  public boolean endsBefore(long seq) {
+    return recovery == null && !hasAnotherLog() && last.nextSeq() <= seq;
+  }
+
   /** Whether this key has a log under another number. A second would reuse its entries' names. */
   public boolean hasAnotherLog() {
     return last.number() == 0

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.gossip.ForkCheck;
@@ -24,8 +25,9 @@ import repmesh.core.wire.Message.Fetched;
 
 /**
  * One client's read of a log. It gives only pages that an {@link EntryPoll} bears out, and ends
- * short only where a fresh node finds that the log does. A local one gives no more than this disk
- * holds, and needs no poll for its {@link CheckedPages} once they are settled.
+ * short only where its author, or a node that has the news, finds that the log does. A local one
+ * gives no more than this disk holds, and needs no poll for its {@link CheckedPages} once they are
+ * settled.
  */
 public final class LogRead {
   private static final long TIMEOUT_MILLIS = 15_000;
@@ -67,7 +69,8 @@ public final class LogRead {
       ForkCheck forkCheck,
       IntPredicate counts,
       IntToLongFunction settledUpTo,
-      BooleanSupplier hasTheNews) {}
+      BooleanSupplier hasTheNews,
+      LongPredicate ownLogEndsBefore) {}
 
   /** {@code head} is the last page heard of the log, or its origin. */
   public LogRead(Sources sources, Header head, Query query, Consumer<Reading> done) {
@@ -97,6 +100,8 @@ public final class LogRead {
       giveLocally(held.with(upTo(lastHeld, held.pages())), upTo(lastHeld, pages));
     } else if (log == self.number() && !hasForked() && append(pages)) {
       proceed(this::readDisk);
+    } else if (isAtItsOwnEnd()) {
+      finish();
     } else if (isOneChain(pages)) {
       confirm(pages);
     } else {
@@ -232,7 +237,7 @@ public final class LogRead {
         seq >= head.nextSeq()
             && (head.number() > 0 || poll.hasAskedEverySeat())
             && poll.endsBefore(seq);
-    if (left() == 0 || (seemsToEnd && sources.hasTheNews().getAsBoolean())) {
+    if (left() == 0 || isAtItsOwnEnd() || (seemsToEnd && sources.hasTheNews().getAsBoolean())) {
       finish();
     } else if (seemsToEnd) {
       fail("this node is not fresh, so it cannot tell whether there is an entry " + seq);
@@ -403,6 +408,13 @@ public final class LogRead {
 
   private void fail(String reason) {
     done.accept(new Reading.Unavailable(reason));
+  }
+
+  private boolean isAtItsOwnEnd() {
+    return log == self.number()
+        && !hasForked()
+        && nextSeq() >= head.nextSeq()
+        && sources.ownLogEndsBefore().test(nextSeq());
   }
 
   private boolean hasForked() {
