@@ -2,6 +2,8 @@ package repmesh.core.trust;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
@@ -50,9 +52,26 @@ final class OldVotes {
     return kept == null ? List.of() : kept.votes;
   }
 
-  void tick(long nowMillis) {
+  void forget(Prefix prefix, Predicate<Vote> test) {
+    List<Vote> votes = on(prefix);
+    if (!votes.isEmpty()) {
+      count -= votes.size();
+      votes.removeIf(test);
+      count += votes.size();
+      if (votes.isEmpty()) {
+        byPrefix.remove(prefix);
+      }
+    }
+  }
+
+  /** {@code onKept} hears of each prefix whose votes have just been kept. */
+  void tick(Consumer<Prefix> onKept, long nowMillis) {
     for (work = 0; work < WORK_PER_TICK && !unread.isEmpty(); work += WORK_PER_READING) {
-      read(unread.removeFirst(), nowMillis);
+      Prefix prefix = unread.removeFirst();
+      read(prefix, nowMillis);
+      if (!on(prefix).isEmpty()) {
+        onKept.accept(prefix);
+      }
     }
     while (!byPrefix.isEmpty()
         && (count > MOST_KEPT

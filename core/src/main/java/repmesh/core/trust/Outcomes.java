@@ -54,7 +54,7 @@ final class Outcomes {
         int seat, boolean attack, long stampMillis, long scoredMillis, Marks.Findings findings) {
       long backedMillis = attack ? attackMillis : benignMillis;
       long deniedMillis = attack ? benignMillis : attackMillis;
-      if (stampMillis <= backedMillis) {
+      if (bearOut(attack, stampMillis)) {
         findings.add(seat, attack, scoredMillis, false);
       } else if (stampMillis > backedMillis + SLACK_MILLIS
           && stampMillis <= deniedMillis + SLACK_MILLIS) {
@@ -62,6 +62,10 @@ final class Outcomes {
         return true;
       }
       return false;
+    }
+
+    boolean bearOut(boolean attack, long stampMillis) {
+      return stampMillis <= (attack ? attackMillis : benignMillis);
     }
 
     /** Confirmers are the quorum, so it does not matter which of them came first. */
@@ -130,7 +134,7 @@ final class Outcomes {
 
   void tick(Say say, long nowMillis) {
     work = 0;
-    oldVotes.tick(nowMillis);
+    oldVotes.tick(prefix -> confirmed(prefix, say), nowMillis);
     rehear(say, nowMillis);
     waiting.addAll(resting);
     resting.clear();
@@ -198,6 +202,9 @@ final class Outcomes {
       long scoredMillis = vote.stampMillis() + OldVotes.SHIFT_MILLIS;
       quorums.judge(vote.seat(), vote.attack(), vote.stampMillis(), scoredMillis, ofVerdicts);
     }
+    // They would outlast the confirmations that bear them out, and then look wrong.
+    oldVotes.forget(
+        prefix, vote -> quorums.bearOut(vote.attack(), vote.stampMillis() - SLACK_MILLIS));
     heard.verdicts.enter(ofVerdicts, verdicts);
     var ofConfirmers = new Marks.Findings(Minutes.firstOpen(nowMillis), isOld);
     for (int i = 0; i < count; i++) {

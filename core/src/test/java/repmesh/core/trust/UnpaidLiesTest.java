@@ -2,6 +2,7 @@ package repmesh.core.trust;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.log.Kind.ATTACK;
+import static repmesh.core.log.Kind.CONFIRM_ATTACK;
 import static repmesh.core.log.Kind.CONFIRM_BENIGN;
 
 import java.util.stream.IntStream;
@@ -46,6 +47,27 @@ class UnpaidLiesTest {
     node.passMinutes(4);
 
     assertThat(node.trust.conduct(19).errors()).isLessThanOrEqualTo(errors);
+  }
+
+  /** One honest seat finds that the attack is over, and the liars make that a quorum. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldVoteThatAQuorumBoreOutIsNotWrongOnceThatQuorumIsForgotten(boolean endsAfterTheTip) {
+    node.tellAll(0, 3, ATTACK, 0, 100);
+    node.passSeconds(1);
+    node.tellAll(4, endsAfterTheTip ? 7 : 12, CONFIRM_ATTACK, 0, 100);
+    node.passMinutes(9);
+    IntStream.range(0, 100).forEach(n -> node.trust.tipped(Prefix.v4(n << 8, 24)));
+    node.passSeconds(1);
+    if (endsAfterTheTip) {
+      node.tellAll(7, 9, CONFIRM_ATTACK, 0, 100);
+    }
+    node.passSeconds(240);
+
+    node.tellAll(16, 20, CONFIRM_BENIGN, 0, 100);
+    node.passSeconds(5);
+
+    assertThat(node.trust.conduct(0).wrongLately()).isZero();
   }
 
   @Test
