@@ -100,6 +100,16 @@ final class Attestations {
         : held.inherited(true);
   }
 
+  /** Whether many members hold the stance that leads in this row, and some have inherited it. */
+  boolean isWidelyInherited(Quorums row, LaneBars bars) {
+    List<Attestation> all = byPrefix.getOrDefault(row.prefix(), List.of());
+    Quorums held =
+        all.stream().anyMatch(one -> one.row.isInherited())
+            ? attested(row.prefix(), bars, all, 1)
+            : null;
+    return held != null && held.hasTheLeaderOf(row);
+  }
+
   /**
    * A new seat was away for all that its elders decided. What began after it had joined, it
    * inherits only if no elder in reach lacks it, since one that does may have gone by the right

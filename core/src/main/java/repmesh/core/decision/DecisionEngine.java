@@ -165,9 +165,13 @@ public final class DecisionEngine implements Evidence, Demand {
   /**
    * Takes quorums that a recount has found, and tells whether they would make a difference here. If
    * so it backs the one that leads. Other nodes may not be able to read the same pages, so it is
-   * held only once it is carried.
+   * held only once it is carried, or if many have inherited it: they cannot back it, but nor were
+   * they misled.
    */
   public boolean backIfLacking(Quorums found, long nowMillis) {
+    if (!found.hasTheLeaderOf(table.get(found.prefix())) && lane.isWidelyInherited(found)) {
+      adopt(found.inherited(true), nowMillis);
+    }
     if (!times.isAhead(found, table.get(found.prefix()), nowMillis)) {
       return false;
     }

@@ -366,6 +366,11 @@ public final class DecisionLane {
     return lone.anyIsDenied();
   }
 
+  /** No comparison with the members holds that is from that uptime, or from before. */
+  public long givenUpMillis() {
+    return lone.givenUpMillis();
+  }
+
   /** Whether most members deny a decision of this node, even if its own evidence bears it out. */
   public boolean wasJustDenied() {
     return uptimeMillis - lone.deniedByMostMillis() <= CHECK_MILLIS;
@@ -386,6 +391,11 @@ public final class DecisionLane {
     return attestations.prefixes().stream()
         .flatMap(prefix -> Stream.ofNullable(attested(prefix)))
         .toList();
+  }
+
+  /** See {@link Attestations#isWidelyInherited}. */
+  boolean isWidelyInherited(Quorums row) {
+    return attestations.isWidelyInherited(row, bars());
   }
 
   /**

@@ -177,15 +177,15 @@ final class DecisionTable {
     latestMillis = millis;
   }
 
-  /** Puts a time that members bear out in place of the one that leads in an inherited row. */
+  /** Puts a member's time in place of the one that leads in an inherited row, which stays so. */
   void dateBack(Prefix prefix, long quorumMillis, long nowMillis) {
     Quorums held = get(prefix);
     long rivalMillis = held.millisOf(held.leader().rival());
     rivalMillis = held.leader().wins(quorumMillis, rivalMillis) ? rivalMillis : NEVER;
     if (held.blocks()) {
-      replace(held, quorumMillis, rivalMillis, NEVER, false, nowMillis);
+      replace(held, quorumMillis, rivalMillis, NEVER, true, nowMillis);
     } else {
-      replace(held, rivalMillis, quorumMillis, NEVER, false, nowMillis);
+      replace(held, rivalMillis, quorumMillis, NEVER, true, nowMillis);
     }
   }
 

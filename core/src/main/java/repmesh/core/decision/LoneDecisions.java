@@ -115,6 +115,7 @@ final class LoneDecisions {
 
   private long firstReadMillis = NOT_DUE;
   private long deniedByMostMillis = PeerFeed.Progress.NONE.readMillis();
+  private long givenUpMillis = Long.MIN_VALUE;
 
   LoneDecisions(
       HoldTimes times,
@@ -213,6 +214,11 @@ final class LoneDecisions {
     return deniedByMostMillis;
   }
 
+  /** The uptime at which it last withdrew a row of the old seats that a member still holds. */
+  long givenUpMillis() {
+    return givenUpMillis;
+  }
+
   /** Looks at some of them in turn, and returns those to show to peers. */
   List<Quorums> check(
       Collection<PeerFeed> feeds, LaneBars bars, long uptimeMillis, long nowMillis) {
@@ -273,13 +279,15 @@ final class LoneDecisions {
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
         Int2ObjectMap<Quorums> outdone = opposing.of(prefix);
+        boolean isGivenUp = owner.beganUnderOldSeats(held) && one.holders.size() > 0;
+        givenUpMillis = isGivenUp ? uptimeMillis : givenUpMillis;
         owner.withdraw(prefix, nowMillis);
         remove(prefix);
         // Members do not send again the rows that made no difference until now.
         for (PeerFeed feed : feeds) {
           if (outdone.containsKey(feed.seat)) {
             reader.take(feed, outdone.get(feed.seat), nowMillis);
-          } else if (opposing.hasDropped(feed.seat)) {
+          } else if (opposing.hasDropped(feed.seat) || (isGivenUp && one.holders.has(feed.seat))) {
             feed.rewind(0);
           }
         }
@@ -333,11 +341,15 @@ final class LoneDecisions {
     Quorums held = table.get(prefix);
     long borneMillis = held.isInherited() ? one.holders.borneMillis(bars) : NEVER;
     long leastMillis = held.leadingMillis() - HoldTimes.TOLERANCE_MILLIS;
-    boolean isOverdated =
-        borneMillis != NEVER && borneMillis < leastMillis && one.holders.areMostBefore(leastMillis);
+    // Where liars make up the number, the time that is borne out is theirs.
+    long dateMillis =
+        borneMillis == NEVER
+            ? Long.MAX_VALUE
+            : Math.max(borneMillis, one.holders.earliestHonestMillis(bars));
+    boolean isOverdated = dateMillis < leastMillis && one.holders.areMostBefore(leastMillis);
     one.overdatedMillis = isOverdated ? Math.min(one.overdatedMillis, uptimeMillis) : NOT_DUE;
     if (isOverdated && uptimeMillis - one.overdatedMillis >= DENIED_MILLIS) {
-      owner.dateBack(prefix, borneMillis, nowMillis);
+      owner.dateBack(prefix, dateMillis, nowMillis);
     }
   }
 
@@ -362,6 +374,7 @@ final class LoneDecisions {
   /**
    * The seats in force never made the row, and an honest node that is current by them has not taken
    * it. However many hold it, it will then not reach that node. Its date may be the liars' choice.
+   * One that is still recounting may yet find that they did.
    */
   private boolean isRefused(Collection<PeerFeed> feeds, Lone one, Quorums held, LaneBars bars) {
     return !one.wasTaken
@@ -370,6 +383,7 @@ final class LoneDecisions {
             IntOpenHashSet.toSet(
                 feeds.stream()
                     .filter(feed -> feed.progress().currentMillis() >= one.decidedMillis)
+                    .filter(feed -> !feed.isRecounting(one.decidedMillis))
                     .mapToInt(feed -> feed.seat)
                     .filter(seat -> !one.holders.has(seat))),
             bars.beyondLiars());

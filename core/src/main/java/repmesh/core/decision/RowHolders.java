@@ -73,6 +73,13 @@ final class RowHolders {
             heads.latestWith(bars.wideMajorityWithThisNode(), NEVER)));
   }
 
+  /** No earlier than the time of an honest one among them. Liars can name any that they like. */
+  long earliestHonestMillis(LaneBars bars) {
+    var reversed = new WeighedTimes();
+    leadingMillis.forEach((Integer seat, Long millis) -> reversed.add(-millis, bars.wordOf(seat)));
+    return -reversed.latestWith(bars.beyondLiars(), -Long.MAX_VALUE);
+  }
+
   /** Whether most of them hold a quorum from before that time. */
   boolean areMostBefore(long millis) {
     return 2 * leadingMillis.values().longStream().filter(each -> each < millis).count() > size();

@@ -65,7 +65,8 @@ final class Assurance {
             ? reachesMostSinceMillis
             : self.uptimeMillis();
     measuredMillis = self.uptimeMillis();
-    if (holds() || (reachesMost && hasCompared(recentMillis) && isInTouch)) {
+    long comparedMillis = Math.max(recentMillis, lane.givenUpMillis() + 1);
+    if (holds() || (reachesMost && hasCompared(comparedMillis) && isInTouch)) {
       assuredMillis = Math.max(assuredMillis, inTouchMillis);
       answeredMillis = Math.max(answeredMillis, probes.wideMajorityAnsweredMillis());
     }
@@ -85,6 +86,7 @@ final class Assurance {
   boolean holds() {
     long now = self.uptimeMillis();
     return now - assuredMillis < AWAY_MILLIS
+        && assuredMillis > lane.givenUpMillis()
         && now - answeredMillis < SILENCE_MILLIS
         && !counted.hasAGap();
   }
@@ -108,7 +110,8 @@ final class Assurance {
 
   /** Whether it has been borne out so lately that the node may turn fresh on it. */
   boolean isRecent() {
-    return self.uptimeMillis() - assuredMillis <= MOST_LAG_MILLIS;
+    return self.uptimeMillis() - assuredMillis <= MOST_LAG_MILLIS
+        && assuredMillis > lane.givenUpMillis();
   }
 
   /** Whether all that it waits for is the word of more members of the lane. */

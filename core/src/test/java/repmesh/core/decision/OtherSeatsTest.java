@@ -2,9 +2,11 @@ package repmesh.core.decision;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.core.decision.TestNode.PREFIX;
+import static repmesh.core.evidence.Stance.NEVER;
 import static repmesh.core.log.Kind.ATTACK;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,9 +14,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.host.MemoryDisk;
 import repmesh.core.log.Notice;
 import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.Changes;
 import repmesh.core.wire.Message.Cursor;
 
 /**
@@ -137,6 +141,41 @@ class OtherSeatsTest {
     restarted.engine.restore(disk, node.nowMillis);
 
     assertThat(rowsOf(restarted)).singleElement().matches(row -> !row.isInherited());
+  }
+
+  /** It was down while a seat was retired. So far one honest member and the liars have answered. */
+  @Test
+  void liarsCannotEndAnInheritedBlockByVouchingForAnExpiredDate() {
+    Roster after = TestNode.roster(17).retire("seat-16");
+    TestNode before = TestNode.open(Rules.DEFAULT, 17);
+    var disk = new MemoryDisk();
+    DecisionCheckpoint checkpoint = before.engine.restore(disk, before.nowMillis);
+    before.tell(ATTACK, 3, 16);
+    checkpoint.save(before.nowMillis);
+    var expired = new Quorums(PREFIX, 1, NEVER, 1);
+    var node = new TestNode(Rules.DEFAULT, after, 15, 1);
+    node.engine.restore(disk, node.nowMillis);
+    DecisionLane lane = node.engine.lane();
+    lane.restart(Sample.draw(after, 15, 15, new SplittableRandom(1)));
+    node.open();
+
+    for (int tick = 0; tick < 200; tick++) {
+      node.pass(TestNode.TICK_MILLIS);
+      lane.ask(
+          (seat, ask) -> {
+            if (seat <= 3) {
+              List<Quorums> rows = seat == 3 ? rowsOf(before) : List.of(expired);
+              byte[] bytes = Quorums.encode(rows, node.nowMillis);
+              var answer = new Changes(((AskChanges) ask).request(), Cursor.START, bytes, 0, 0);
+              lane.take(seat, answer, node.uptimeMillis(), node.nowMillis);
+            }
+          },
+          false,
+          node.uptimeMillis(),
+          node.nowMillis);
+    }
+
+    assertThat(node.decide().state()).isEqualTo(State.BLOCK);
   }
 
   private static List<Quorums> rowsOf(TestNode node) {

@@ -43,6 +43,31 @@ class UninformedSeatsTest {
     }
   }
 
+  /** It took the block from the liars by its old roster, so it cannot keep it on three words. */
+  @Test
+  void norIsAFounderThatHasHadToWithdrawTheBlock() {
+    DirectedMesh mesh = DirectedMesh.started(7);
+    post(mesh.seats(4, 7), Kind.ATTACK, PREFIX, 90);
+    mesh.pass(40_000);
+    Machine wiped = mesh.world().machine(0);
+    wiped.kill();
+    wiped.disk().damage(1);
+    Runnable heal = mesh.world().network().cut(mesh.seats(0, 4), Network.Way.BOTH);
+    grow(mesh, 9);
+    mesh.pass(PROMISED_MILLIS);
+    wiped.start();
+    mesh.pass(3 * PROMISED_MILLIS);
+    assertThat(DirectedMesh.blocks(wiped, PREFIX)).isTrue();
+
+    mesh.seats(1, 4).forEach(UninformedSeatsTest::hideAllBlocks);
+    heal.run();
+
+    for (int step = 0; step < 200; step++) {
+      mesh.pass(200);
+      assertThat(freshWithout(List.of(wiped), PREFIX)).as("at step %d", step).isEmpty();
+    }
+  }
+
   @Test
   void withAFourthHolderTheyAreFreshAndHaveTheBlock() {
     DirectedMesh mesh = DirectedMesh.started(7);

@@ -1,0 +1,77 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
+import static repmesh.lab.sim.world.DirectedMesh.blocking;
+import static repmesh.lab.sim.world.DirectedMesh.post;
+
+import java.util.HashSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.Quorums;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.wire.Message;
+import repmesh.core.wire.Message.Changes;
+import repmesh.testing.KnownBug;
+
+/**
+ * A roster with a seventeenth seat is published 11 minutes after its date. In between, every honest
+ * founder has accused a prefix. Three of those are down, and three liars say that they lack the
+ * block.
+ */
+class InheritedBlocksTest {
+  private static final Prefix ATTACKER = Prefix.parse("192.0.2.0/24");
+
+  private final DirectedMesh mesh = DirectedMesh.started(16);
+  private final List<Machine> honest = mesh.seats(3, 13);
+
+  /** Its recount takes longer than a withdrawal, as it would in any large mesh. */
+  @Test
+  void liarsAndANewSeatCannotHaveATrueBlockWithdrawn() {
+    publishLate(true);
+  }
+
+  @Test
+  @KnownBug("W6-unread")
+  void norIfThatSeatCanReadNoOldPages() {
+    publishLate(false);
+  }
+
+  private void publishLate(boolean arePagesServed) {
+    World world = mesh.world();
+    Machine added = world.addSeat(0, 0);
+    mesh.pass(15_000);
+    post(mesh.seats(3, 16), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
+    mesh.seats(13, 16).forEach(Machine::kill);
+    byte[] nothing = Quorums.encode(List.of(), 0);
+    for (Machine liar : mesh.seats(0, 3)) {
+      liar.tamper((_, message) ->
+          message instanceof Changes answer
+              ? new Changes(answer.request(), answer.next(), nothing, 0, 0)
+              : message);
+    }
+    var delayed = new HashSet<List<Object>>();
+    added.tamper((to, message) -> {
+      if (!(message instanceof Message.AskStretch) || !delayed.add(List.of(to, message))) {
+        return message;
+      }
+      if (arePagesServed && honest.contains(to)) {
+        world.timeline().after(800, () -> DirectedMesh.send(added, to, message));
+      }
+      return null;
+    });
+
+    honest.getFirst().call(node -> node.enrol(world.roster(), _ -> {}));
+    added.start();
+    for (int step = 0; step < 300; step++) {
+      mesh.pass(200);
+      assertThat(blocking(honest, ATTACKER)).isEqualTo(honest);
+    }
+
+    assertThat(DirectedMesh.blocks(added, ATTACKER)).isTrue();
+    assertThat(DirectedMesh.isFresh(added)).isTrue();
+  }
+}
