@@ -12,7 +12,8 @@ A wiped node starts with every seat in full credit, so a node that was away read
 
 **Cost.** A catch-up begins to read one poll later. Honest seats that bait has sunk no longer help an agreement or a catch-up.
 
-**Left.** A node with no weights takes its peers' median. If only a bare majority answers and most of those lie, it gets their weights. No rule can mend that: it sees just what it would if they were honest, and the others slandered them.
+**Left.** A node with no weights takes its peers' median. If only a bare majority answers and most of those lie, it gets their weights. By the answers alone, it sees just what it would if they were honest, and the others slandered them.
+Not tried: the signed confirmations behind a fall would tell the two apart. A node could keep the falls that its own replay finds, and read older pages for the rest.
 A starved node that goes by the lane alone uses the last weights that it had.
 `DiscreditedSeatsTest#norWhileItHearsOnlyThose` shows the first, marked as expected to fail. A rule that took the lowest weights in that case would let three slanderers stop all blocks at such a node.
 
