@@ -749,6 +749,12 @@ public final class DecisionEngine implements Evidence, Demand {
     }
 
     @Override
+    public boolean mayBeFromBeforeTheChange(Quorums held) {
+      return beganUnderOldSeats(held)
+          && held.leadingMillis() < oldSeatsEndedMillis - HoldTimes.ROUND_MILLIS;
+    }
+
+    @Override
     public void attested(Quorums quorums, long nowMillis) {
       adopt(quorums, nowMillis);
     }

@@ -78,6 +78,9 @@ final class LoneDecisions {
     /** Whether the row is inherited, and is known not to have been there before the change. */
     boolean beganUnderOldSeats(Quorums held);
 
+    /** Whether it began so here, but is dated as one that the mesh had made well before. */
+    boolean mayBeFromBeforeTheChange(Quorums held);
+
     /** Whether the evidence that is here could make other nodes back the quorum that leads. */
     boolean couldCarry(Quorums held, long nowMillis);
 
@@ -279,7 +282,7 @@ final class LoneDecisions {
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
         Int2ObjectMap<Quorums> outdone = opposing.of(prefix);
-        boolean isGivenUp = owner.beganUnderOldSeats(held) && one.holders.size() > 0;
+        boolean isGivenUp = owner.mayBeFromBeforeTheChange(held) && one.holders.size() > 0;
         givenUpMillis = isGivenUp ? uptimeMillis : givenUpMillis;
         owner.withdraw(prefix, nowMillis);
         remove(prefix);
