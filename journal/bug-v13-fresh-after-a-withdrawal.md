@@ -5,7 +5,7 @@ Back in the mesh it turned `fresh`, withdrew 12 of them, and stayed `fresh` with
 
 **Cause.** It cannot keep them: three vouchers may be the liars who made them up. But [V8's check](bug-v8-new-seats-fresh-on-their-own-word.md) is made only on the way to `fresh`, when it still held them.
 
-**Fix.** A node that withdraws a row from under old seats, which a member still holds, reads those members again and must be assured anew.
+**Fix.** A node that withdraws a row from under old seats, which a member still holds, reads those members again and must be assured anew. Until they are read, they count as holding what it lacks.
 That is only for a quorum from over 10 s before the change. A first version had no such limit, and made nodes stale over quorums found as the seats joined.
 
 **Test.** `UninformedSeatsTest#norIsAFounderThatHasHadToWithdrawTheBlock`. The run on real nodes was not repeated.

@@ -8,9 +8,9 @@ All ten honest founders withdrew it, and said `fresh`. Before [D2's last fix](bu
 **Fix.** A new seat [recounts](bug-y1-expired-untallied.md) the old pages in this case anyway. If it finds the quorum under the seats in force, and more than 2*b* hold the row, it inherits it, with the time that it found.
 Until its recount has counted, it is not one of those more than *b*.
 
-**Test.** `InheritedBlocksTest#liarsAndANewSeat*`.
+**Tests.** `InheritedBlocksTest`.
 
 **Cost.** Nodes that were misled keep their false block until the new seats have recounted, unless enough other members lack it. No format changes.
 
-**Left (W6-unread).** If the new seat can read too few of those pages, the block still goes (`#norIfThatSeatCanReadNoOldPages`, marked as expected to fail). The same should hold for any quorum that a recount misses.
+**Left.** From reading: the block still goes if the new seat's recount ends without finding its quorum, as when that needs a weight that has since fallen.
 Not tried: founders could recount before they withdraw, or mark nothing when a growth leaves the most liars as it was. A roster that is published before it counts has none of this.

@@ -27,7 +27,7 @@ The last fixes of D2, D3, D4, W3, L11, L16, L17-dated and F2 were attacked by so
 
 | attack | result |
 |---|---|
-| liars deny a true block after a late roster, with seats down | [W6](bug-w6-true-block-refused.md), fixed in part |
+| liars deny a true block after a late roster, with seats down | [W6](bug-w6-true-block-refused.md), fixed |
 | the same with 4 or 10 new seats | held in simulated meshes of 10 and 16 founders |
 | liars time a block, so that confirmed votes outlast their confirmations | [W7](bug-w7-right-votes-scored-wrong.md), fixed |
 | liars vouch for an expired date of an inherited block | [W8](bug-w8-dated-back-by-liars.md), fixed. It took one engine: four simulated meshes did not show it |

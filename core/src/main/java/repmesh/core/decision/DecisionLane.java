@@ -301,7 +301,8 @@ public final class DecisionLane {
           Reporter row = roster.rows().get(seat);
           return row.isFounder() || times.hasExpired(row.countsFromMillis(), nowMillis);
         };
-    IntPredicate isLevel = seat -> feeds.get(seat).settled().readMillis() >= sinceMillis;
+    long levelMillis = Math.max(sinceMillis, givenUpMillis() + 1);
+    IntPredicate isLevel = seat -> feeds.get(seat).settled().readMillis() >= levelMillis;
     return members
             .seats()
             .intStream()

@@ -122,7 +122,8 @@ final class Assurance {
   private boolean hasCompared(long sinceMillis) {
     return lane.assuredMillis() >= sinceMillis
         || (lane.settledWithMillis(wideMembers()) >= sinceMillis
-            && !lane.mayLackWhatOlderSeatsHold(self.reporter(), sinceMillis, self.nowMillis())
+            && !lane.mayLackWhatOlderSeatsHold(
+                self.reporter(), self.uptimeMillis() - MOST_LAG_MILLIS, self.nowMillis())
             && catchUp.advance(members, wideMembers));
   }
 

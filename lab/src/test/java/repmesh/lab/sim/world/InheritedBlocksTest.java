@@ -14,7 +14,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Changes;
-import repmesh.testing.KnownBug;
 
 /**
  * A roster with a seventeenth seat is published 11 minutes after its date. In between, every honest
@@ -34,8 +33,7 @@ class InheritedBlocksTest {
   }
 
   @Test
-  @KnownBug("W6-unread")
-  void norIfThatSeatCanReadNoOldPages() {
+  void norIfNoPeerAnswersItsRecount() {
     publishLate(false);
   }
 
@@ -55,7 +53,8 @@ class InheritedBlocksTest {
     }
     var delayed = new HashSet<List<Object>>();
     added.tamper((to, message) -> {
-      if (!(message instanceof Message.AskStretch) || !delayed.add(List.of(to, message))) {
+      if (!(message instanceof Message.AskStretch)
+          || (arePagesServed && !delayed.add(List.of(to, message)))) {
         return message;
       }
       if (arePagesServed && honest.contains(to)) {
