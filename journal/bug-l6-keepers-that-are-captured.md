@@ -23,8 +23,44 @@ The rig's node was made a keeper for it, which it otherwise is not.
 | as it is, and nobody's keeper | 701 | 676 | 0.53 | 7, 8 | too little for so short a run | kept |
 | f + 3 holders | 1,213 | 1,304 | 0.62 | 12, 19 | 47 | kept |
 
-Rig and node shared three cores of a busy machine, so the times are high. It was not run at 3,000 seats, where a node would store some 140 GiB a day and send 30 Mbit/s of copies (three times the above).
+Rig and node shared three cores of a busy machine, so the times are high.
 At 320 seats each page would go to 66 seats and not 34, and a real mesh of that size [already breaks promise 2](bug-b1-short-of-cpu.md) for want of CPU.
 So it would likely trade a loss that needs an aimed capture of dozens of seats for late blocks and full disks everywhere.
+
+## At 3,000 seats, and on 100 real nodes
+
+The attempt (`7ad0981c`, not merged) against its parent `7c3ba752`, two runs each in turn, on 32 cores of a shared host. *Waited* is how long those cores together waited for the host's.
+
+`./repmesh bench rig --nodes 3000 --warmup 60 --seconds 100`:
+
+| | `7c3ba752`, nobody's keeper | f + 3 holders |
+|---|---|---|
+| promises | kept; kept | kept; **broken: 3 of 50 lifts took over 10 s** |
+| p99 to block, ms | 945; 989 | 1,327; 1,546 |
+| slowest lift, ms | 3,806; 3,969 | 7,863; 10,131 |
+| p99 to acknowledge, ms | 876; 823 | 1,901; 4,392 |
+| cores | 0.81; 0.87 | 1.12; 1.12 |
+| MiB (the target is 512) | 398; 409 | 629; 627 |
+| Mbit/s in | 14.7; 14.3 | 38.1; 39.4 |
+| Mbit/s out | 16.7; 16.5 | 38.4; 62.3 |
+| disk written, MB/s | 0.70; 0.71 | 5.03; 5.07 |
+| vault, GiB a day | 12.6; 12.7 | 170; 171 |
+| waited, s | 3; 3 | 9; 138 |
+
+The host was busy during the run that failed, and in both runs of the attempt the rig was a little late (`kept_up` false). So the fix alone may not break the promise.
+But the quiet run also had a lift of 7.9 s, and memory and disk were the same in both. The late lifts were not traced. No run had a false, late or missing block.
+
+`./repmesh bench burst --nodes 100 --seed 11 --seconds 40 --warmup 70`:
+
+| | `7c3ba752` | f + 3 holders |
+|---|---|---|
+| promises | kept; kept | kept; kept |
+| p99 to block, ms | 3,364; 2,858 | 2,566; 3,601 |
+| p99 to acknowledge, ms | 2,344; 2,012 | 1,477; 2,883 |
+| cores, worst node | 0.31; 0.33 | 0.33; 0.26 |
+| disk written, MB/s, mean node | 0.76; 0.68 | 0.73; 0.53 |
+| waited, s | 286; 186 | 55; 317 |
+
+The cores were nearly full, and the times follow the host's waits, so these runs show no difference. This benchmark does not report the vault's growth.
 
 Not tried: acknowledge as now, and let the other holders fetch each log once a minute. That saves the messages but not the disk, and leaves a minute open.

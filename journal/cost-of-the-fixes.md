@@ -13,7 +13,17 @@ Each [bug's page](README.md#bugs) has its own cost. This is the sum so far.
 | `30a01825` | **962; 890; 1,208** | 0.87; 0.75; 0.93 | 399; 403; 405 | 14.2; 14.6; 14.2 |
 
 The host was busy during the third pair. The cause of the 300 ms was not traced, and the rig's own view was also later, by 30 to 65 ms at p99. The runs are too short to show
-steady memory. `bench burst --nodes 100` was not run.
+steady memory. `bench burst --nodes 100` was not run on these two.
+
+The same command and kind of machine, for the later fixes up to `a9adc814`. Those after it are not measured. Every run kept every promise.
+
+| commit | p99, ms | cores | MiB | Mbit/s in | disk written, MB/s | vault, GiB a day |
+|---|---|---|---|---|---|---|
+| `7c3ba752` | 966; 943; 938 | 0.84; 0.79; 0.82 | 405; 397; 396 | 14.2; 14.2; 14.7 | 0.70; 0.70; 0.70 | 12.6; 12.7; 12.7 |
+| `a9adc814` | **976; 1,107; 995** | 0.86; 0.94; 0.85 | 406; 412; 400 | 14.3; 14.3; 14.9 | 0.71; 0.72; 0.58 | 12.6; 12.5; 12.6 |
+
+By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the target of 1 s. The cause was not traced.
+[L6's page](bug-l6-keepers-that-are-captured.md#at-3000-seats-and-on-100-real-nodes) has the cost of a fix that was left out, and two runs of 100 real nodes on `7c3ba752`.
 
 ## Availability
 
