@@ -12,3 +12,4 @@ After a lost disk it would not have fetched those pages again, and would have ca
 **Cost.** A keeper's first receipt for a log, and its first after a gap of over 128 pages, waits for three more syncs. The list reaches ahead, so the others do not.
 
 **Left.** An author's own list of its keepers is not waited for. If a power cut takes an entry, and that keeper is later retired, the author names no heir for that page. Its other keepers still have it.
+That is open as E9-author, and no fix has been tried. In `KeptCopiesTest.aRetiredKeeperHasAnHeirThoughTheAuthorsListWasNotSynced` two keepers of three are left, and every node calls itself repaired.

@@ -23,4 +23,5 @@ A seal waits for its draft, so after a crash the node takes them from its own dr
 (`HeldBackPromisesTest.norIsOneWhoseDiskLacksOnlyItsLastPage`, `theDraftOfALastPage...`).
 
 **What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway. Up to 300 seats the wait ends with the news of the last page but one,
-so a wiped node can be `fresh` without the last page's verdicts while all that have that page are out of reach. That is from reading, and has no test.
+so a wiped node can be `fresh` without the last page's verdicts while all that have that page are out of reach. That is open as O2-last-page, and no fix has been tried.
+`LostLastPageTest` shows it at 50 seats. The seats that lack the page must be a wide majority, or the node is `stale` anyway.
