@@ -2,6 +2,8 @@ package repmesh.lab.rig;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import repmesh.core.log.Claim;
 import repmesh.core.log.Draft;
@@ -24,6 +26,7 @@ final class Custody {
   private final Library library;
   private final Consumer<Page> onSealed;
   private final Int2ObjectMap<Hold> unsealed = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<Deque<Page>> drafts = new Int2ObjectOpenHashMap<>();
 
   Custody(Cast cast, Strand wire, Exchange exchange, Library library, Consumer<Page> onSealed) {
     this.cast = cast;
@@ -43,8 +46,16 @@ final class Custody {
         0,
         () -> {
           hold(page);
-          wire.after(Math.max(0, sealAtMillis - cast.clock.uptimeMillis()), () -> seal(page));
+          drafts.computeIfAbsent(page.header().reporter(), _ -> new ArrayDeque<>()).addLast(page);
+          wire.after(
+              Math.max(0, sealAtMillis - cast.clock.uptimeMillis()),
+              () -> seal(oldestDraftOf(page)));
         });
+  }
+
+  /** A stall while a timer is set can still put it behind that of the author's next page. */
+  private Page oldestDraftOf(Page due) {
+    return drafts.get(due.header().reporter()).removeFirst();
   }
 
   /** A seat that starts asks every other for the end of its log. */
