@@ -14,4 +14,4 @@ That is true only under one roster. Ten seats that knew nothing were a wide majo
 Seats that run before they count, as the guide says, do not pay it.
 
 **Left.** They still lack those blocks. Three founders who hold a block and three who deny it look the same as three who make one up and three who are honest ([L12](bug-l12-blocks-that-few-hold.md)).
-For the same reason, if a wide majority loses its disks at once and no more than *f* holders are left, it is fresh without their blocks: nothing tells that from a first start with *f* liars.
+A wide majority that loses its disks under one roster is not affected: it gets the block from the pages that are left.

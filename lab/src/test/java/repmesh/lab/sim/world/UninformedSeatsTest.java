@@ -68,6 +68,24 @@ class UninformedSeatsTest {
     }
   }
 
+  /** Three holders are too few to attest the block, and its verdicts have expired. */
+  @Test
+  void norAreSeatsThatHaveAllLostTheirDisks() {
+    DirectedMesh mesh = DirectedMesh.started(16);
+    post(mesh.seats(0, 16), Kind.ATTACK, PREFIX, 90);
+    mesh.pass(720_000);
+    List<Machine> wiped = mesh.seats(3, 16);
+    wiped.forEach(Machine::kill);
+    wiped.forEach(it -> it.disk().damage(1));
+    wiped.forEach(Machine::start);
+
+    for (int second = 0; second < 60; second++) {
+      mesh.pass(1_000);
+      assertThat(freshWithout(wiped, PREFIX)).as("after %d s", second).isEmpty();
+    }
+    assertThat(blocking(wiped, PREFIX)).isEqualTo(wiped).allMatch(DirectedMesh::isFresh);
+  }
+
   @Test
   void withAFourthHolderTheyAreFreshAndHaveTheBlock() {
     DirectedMesh mesh = DirectedMesh.started(7);
