@@ -20,7 +20,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
 [What the fixes cost](cost-of-the-fixes.md) is summed up apart.
-Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md).
+Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md).
 
 - [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)
 - [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
@@ -49,13 +49,22 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [D15: a hold ended 20 minutes after support was 23%](bug-d15-renewal-by-weights.md)
 - [D16: with 5 seats one could block anything, and nothing warned of it](bug-d16-five-seats.md)
 - [E1: two wrong clocks and three liars took a starting mesh a year ahead](bug-e1-few-clocks-at-a-start.md)
-- [E2 (open): when most machines are frozen, the others go back in time](bug-e2-most-machines-frozen.md)
+- [E2: when most machines were frozen, the others could not write](bug-e2-most-machines-frozen.md)
 - [E3: a local block from before the node knew the time lasted a year, or not at all](bug-e3-local-block-by-a-wrong-clock.md)
 - [E4: commas in a user name made a sensor accuse another address](bug-e4-commas-shift-the-cells.md)
 - [E5: a volume that could not be opened read as empty](bug-e5-a-volume-that-cannot-be-opened.md)
 - [E6: a hung enforcer showed nowhere](bug-e6-a-hung-enforcer.md)
 - [E7: the old version ran on the new one's disk](bug-e7-going-back-a-version.md)
-- [Five of seven seats cannot write after all have crashed. No fix is possible](bug-five-of-seven.md)
+- [E8: a connected node stayed stale though it lacked none of its verdicts](bug-e8-stale-with-all-its-verdicts.md)
+- [E9: a keeper's receipt did not wait for its list](bug-e9-a-receipt-before-its-list.md)
+- [E10: dated files that shared a state were read twice](bug-e10-dated-files-read-twice.md)
+- [F1: liars put blocks off after a cut in which nobody could tally. Open](bug-f1-a-log-seconded-after-a-cut.md)
+- [F2: a liar's stalled log used up the wait for an honest one](bug-f2-a-stalled-log-spent-the-budget.md)
+- [F3: `allow add` hung with the disk](bug-f3-allow-on-a-hung-disk.md)
+- [F4: a disk said that it was well while a volume could not be opened](bug-f4-two-volumes-that-cannot-be-opened.md)
+- [F5: a rotated file was skipped after a bookmark at its header](bug-f5-a-bookmark-at-a-header.md)
+- [F6: a node that is cut off ends a hold early. Open](bug-f6-a-hold-ends-early-in-a-cut.md)
+- [Five of seven seats cannot write after all have crashed. Any fix loses entries, or more availability](bug-five-of-seven.md)
 - [The group `repmesh` could read the full token](bug-group-reads-tokens.md)
 - [One guest could cut off the other guests of its seat](bug-guests-share-a-ration.md)
 - [H1: liars lifted a block on answers that a restart had erased](bug-h1-forgotten-answers.md)
@@ -63,7 +72,12 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [H3: one node that heard the clears first let liars lift a block everywhere](bug-h3-clears-heard-first.md)
 - [H4: holders answered for a log whose bucket was empty](bug-h4-empty-bucket.md)
 - [H5: liars alone could make every seat answer for every block](bug-h5-forkers-counted-twice.md)
-- [H6: fresh without a block whose accusers all died untold. Open](bug-h6-fresh-without-the-last-seconds.md)
+- [H6: fresh without a block whose accusers all died untold](bug-h6-fresh-without-the-last-seconds.md)
+- [H7: contests used up honest quotas](bug-h7-contests-use-up-quotas.md)
+- [H8: witnesses that could not write let liars lift a block](bug-h8-answers-without-names.md)
+- [H9: liars alone kept a lift from every node](bug-h9-a-witness-that-never-answers.md)
+- [H10: liars hold up a lift, and every node is stale. Open](bug-h10-liars-hold-up-a-lift.md)
+- [H11: a wait outlived the lag that had stretched it](bug-h11-a-wait-outlived-its-lag.md)
 - [K1: a second entry 1 after a lost disk](bug-k1-second-entry-one.md)
 - [K2 (L4): liars handed a wiped witness a forker's other branch](bug-k2-wiped-witness-took-a-branch.md)
 - [K3: a gap in a mesh of 3](bug-k3-gap-in-a-mesh-of-three.md)
@@ -73,14 +87,15 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [L8: late after a stall, or after a start with little CPU](bug-l8-late-after-a-stall-or-a-start.md)
 - [L9: a block waits for a dead seat's bucket of excerpts](bug-l9-empty-buckets.md)
 - [L11: nodes that stay apart](bug-l11-nodes-that-stay-apart.md)
-- [L11-restarts: late notices split a mesh whose nodes have restarted. Open](bug-l11-restarts.md)
+- [L11-restarts: late notices split a mesh whose nodes have restarted](bug-l11-restarts.md)
 - [L12: blocks that too few nodes hold. Open](bug-l12-blocks-that-few-hold.md)
 - [L16: a node that was cut off with three liars took their word](bug-l16-steered-in-a-minority.md)
 - [L17: lies that cost nothing, and bait that sinks honest seats](bug-l17-lies-that-cost-nothing.md)
 - [L18: a node that started while cut off gave no decision for 30 s, and no pooled block](bug-l18-start-while-cut-off.md)
 - [L19: the promises are not shown at 3,000 real nodes. Not tried](bug-l19-not-shown-at-scale.md)
 - [L20: an attack that few sites see is not blocked everywhere. Open](bug-l20-attacks-that-few-see.md)
-- [A node that has only the lane goes stale in a flood, if answers are slow. Not tried](bug-lane-flood.md)
+- [A node that had only the lane went stale in a flood, if answers were slow](bug-lane-flood.md)
+- [A restarted node was fresh with a lone saved block, if its peers answered late](bug-late-answers-at-a-start.md)
 - [The lift that a replay once reported. Not reproduced](bug-lift-in-a-replay.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
@@ -102,12 +117,20 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Clients could use up a node's file descriptors](bug-out-of-file-descriptors.md)
 - [P1: a true page bore out a forged one across archived pages](bug-p1-forgery-across-the-archive.md)
 - [P2: new witnesses vouched for a forker's other branch](bug-p2-new-witnesses-vouched.md)
-- [P3: liars stop the reads of an honest log by saying that they have archived it](bug-p3-liars-say-archived.md)
+- [P3: liars stopped the reads of an honest log by saying that they had archived it](bug-p3-liars-say-archived.md)
+- [P4: witnesses that had missed a page outvoted those that held it](bug-p4-witnesses-that-missed-a-page.md)
+- [P5: news that had leapt a gap passed for a check of the pages before it](bug-p5-news-that-leaps-a-gap.md)
 - [Pages far apart cost a file each](bug-pages-far-apart.md)
 - [Papers could outgrow a frame, and then reached nobody](bug-papers-outgrow-a-frame.md)
+- [R1, R2: one liar kept a recount going for good, and busy holders ended it too soon](bug-r1-a-recount-without-end.md)
+- [R3: a node took itself to have counted a time that it had not](bug-r3-counted-without-counting.md)
+- [R4: liars picked the pages of a recount. Open while the honest holders are down](bug-r4-pages-that-liars-hid.md)
+- [R5: a block that was lifted a year ahead came back, for a year](bug-r5-decisions-from-ahead.md)
+- [R6: a recount keeps a large mesh stale for up to an hour. Open](bug-r6-what-a-recount-costs.md)
 - [S1: a guest's key stopped every acknowledgement](bug-s1-key-updates.md)
 - [S2: a client with no token froze the API](bug-s2-stranger-freezes-api.md)
 - [S3 (also C5, D5): most clocks ahead for seconds stopped the mesh](bug-s3-clocks-that-step.md)
+- [S3b: a seat with stamps in the future could not write](bug-s3b-stamps-in-the-future.md)
 - [S4: a read token killed the node](bug-s4-read-token-kills-node.md)
 - [S5: a read token silenced the sensor and failed `/healthz`](bug-s5-read-token-silences-sensor.md)
 - [S6: someone with no key made a node stale](bug-s6-hello-in-tiny-records.md)
@@ -119,19 +142,32 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [T2, A3: fresh while a lift was up to 24 s late](bug-t2-fresh-while-a-lift-waits.md)
 - [T3: a lift was missed for the whole hold](bug-t3-rounded-ages.md)
 - [T5, A4: fresh while a block was 12 s late](bug-t5-fresh-while-a-block-waits.md)
-- [T6, L13: a hold ends early after a long outage. Open](bug-t6-hold-ends-early.md)
-- [V2, V3: healthy nodes turn stale for some seconds. Open](bug-v2-healthy-nodes-turn-stale.md)
+- [T6, L13: a hold ended early after a long outage](bug-t6-hold-ends-early.md)
+- [Tiny TLS records were charged to no ration](bug-tiny-tls-records.md)
+- [A power cut could spoil the list of kept pages](bug-torn-list-of-kept-pages.md)
+- [V2, V3: healthy nodes turn stale for some seconds](bug-v2-healthy-nodes-turn-stale.md)
 - [V6: a verdict got 503 at a node that could write](bug-v6-verdict-withdrawn-with-a-confirmation.md)
 - [V7: a retry was logged twice after archiving and a restart](bug-v7-archived-keys.md)
+- [V8: new seats were fresh on each other's word](bug-v8-new-seats-fresh-on-their-own-word.md)
+- [V9: a stack trace on SIGTERM](bug-v9-stack-trace-at-a-stop.md)
+- [V12: a lift waited for seats that had just joined](bug-v12-a-lift-as-seats-join.md)
+- [V13: a rebuilt founder stayed fresh after it had withdrawn true blocks](bug-v13-fresh-after-a-withdrawal.md)
+- [V14: a node that was stale for its decisions read no log to its end](bug-v14-reads-at-a-stale-node.md)
 - [W1: a withdrawn lift uncovered a block that liars had made up](bug-w1-block-under-a-lift.md)
 - [W2: seats with 8% of all credibility kept every restarted node from tallying](bug-w2-heads-by-the-head.md)
-- [W3: liars make a lone block last, by having a second node take it. Open](bug-w3-copied-lone-block.md)
+- [W3: liars make a lone block last, by having a second node take it](bug-w3-copied-lone-block.md)
 - [W4: in an outage, what a liar's unshared vote decided was never withdrawn](bug-w4-lone-vote-in-an-outage.md)
 - [W5: an inherited block could neither spread nor be withdrawn](bug-w5-stranded-inheritance.md)
+- [W6: liars and one new seat had a true block withdrawn everywhere](bug-w6-true-block-refused.md)
+- [W7: old votes that had been confirmed were scored as wrong](bug-w7-right-votes-scored-wrong.md)
+- [W8: liars ended an inherited block by vouching for an expired date](bug-w8-dated-back-by-liars.md)
 - [X1: a stale node called its evidence whole](bug-x1-stale-but-not-partial.md)
 - [X2: a node that was late to see that nobody writes lost the excerpts of the dead](bug-x2-early-excerpts.md)
 - [X3: the rig's throttle let its node overrun](bug-x3-throttle-overrun.md)
-- [X4: three scaled seeds fail. Open](bug-x4-scaled-seeds.md)
-- [Y1: an acknowledged quorum expires untallied. Open](bug-y1-expired-untallied.md)
-- [Y2: after two outages in a row, connected nodes lack the blocks of the first. Open](bug-y2-too-few-holders.md)
-- [Y3: as a bridged cut ends, nodes are fresh a moment too soon. Open](bug-y3-fresh-as-a-bridge-ends.md)
+- [X4: three scaled seeds failed](bug-x4-scaled-seeds.md)
+- [X5: the rig sealed a simulated seat's pages out of order](bug-x5-rig-sealed-out-of-order.md)
+- [Y1: an acknowledged quorum expired untallied](bug-y1-expired-untallied.md)
+- [Y2: after two outages in a row, connected nodes lacked the blocks of the first](bug-y2-too-few-holders.md)
+- [Y3: as a bridged cut ended, nodes were fresh a moment too soon](bug-y3-fresh-as-a-bridge-ends.md)
+- [Y4: a confirmation that was refused as never logged appeared after all](bug-y4-retry-in-a-doubt.md)
+- [Y5: a node that had just started was fresh with a lift over 10 s late](bug-y5-room-taken-twice.md)

@@ -36,8 +36,17 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |
 | S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
 | O1 | A guest needs a new key for its seat |
+| Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
+| T1, H6 | Above 300 seats, [liars and absent seats can hold up a lift](bug-h10-liars-hold-up-a-lift.md), and every node is `stale` meanwhile |
+| V8, V13 | Seats that count before they have caught up can be `stale` for up to 70 minutes |
+| O2 | A node is `stale` while it lacks recent verdicts of its own |
+| C1, K2 | A local read of pages that a node has only on another's word, or of the last seconds, takes a poll, and is a 503 in a cut |
+| C3, P4 | Above 129 seats a read asks every seat. A read can be a 503 with over 30% of the seats silent |
+| B1 | A node that is short of CPU notices faults 1 to 3 s later |
+| E2 | After a loss of the majority, the first page waits up to 3 s |
 
 ## Formats
 
-The protocol is `repmesh/14`, which does not talk to 13, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
-A folder beside the key must be writable. The group `repmesh` can no longer read the config.
+The protocol is `repmesh/15`, which talks to neither 13 nor 14, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
+An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
+A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys and a copy of the bouncers' ledger. The group `repmesh` can no longer read the config.

@@ -32,3 +32,14 @@ The changes for H1 to H5, P1, P2, L9, L17 and E3 were skimmed at most. E4 to E6,
 | `judge.py` `agreement`; `silent_while_syncing` | stricter |
 | the referee's `Reference`, `BlockCheck`, `FreshnessCheck`, `HoldCheck` | stricter. Both bounds go by the weights that nodes show, so an error that all share is left to other checks |
 | its four new excuses | each needs a new episode or conspiracy. `misled` is never taken back, for that one node and prefix. `lackHolders` and `bridgeEnded` excuse the open bugs Y2 and Y3, and must go with them |
+
+## Tests that later attackers changed
+
+Read by someone who wrote none of these changes.
+
+| test | change | verdict |
+|---|---|---|
+| `HiddenPageIT` | Waits until the wiped author shows a block made after its start, and no longer until it says `fresh` | Sound. A node that lacks acknowledged verdicts of its own may lack local blocks, so the old wait demanded O2. The refusals, numbers and reads are asserted as before |
+| `HeldBackPromisesTest.aWaitForPausedAccusers*` | Four slower runs after its own | Stricter |
+| `ForgedPagesTest.aReadGivesNoForgeryWhile*` | Its body is shared with a new test | As strict |
+| `MissedPagesTest`, the case of 10 s | The author lives 10 s longer before the theft | Weaker on availability: a holder's local read of the last seconds before a proved fork is now a 503. That is [C1-moment's cost](bug-c1-pages-beyond-the-end.md). As strict on forgeries |
