@@ -26,6 +26,9 @@ import repmesh.core.wire.Wire;
  *
  * <p>Each member is compared by itself, since the first seats to be back are too few to bear each
  * other out. A liar who claims pages that do not exist only counts as away.
+ *
+ * <p>Pages are given up only while the member is known to hear this node. One that cannot send
+ * pulls in vain, whoever wrote them. So the question is put again with each pull of the last few.
  */
 final class WideCatchUp {
   private static final long ASK_AGAIN_MILLIS = 1_000;
@@ -33,22 +36,29 @@ final class WideCatchUp {
   /** Time for a pull to be answered. As few logs as can be liars' may never come. */
   private static final long PULL_MILLIS = 1_500;
 
+  /** How many pulls the member must have heard: since the last page came, or else in all. */
+  private static final int VAIN_PULLS = 2;
+
+  private static final int MOST_PULLS = 4;
+
   /** Time for the reviews that new pages call for to come due. */
   private static final long REVIEW_MILLIS = 150;
 
   private static final long NOT_YET = Long.MAX_VALUE;
 
-  /** One question, and the pages of its answer that are not here yet, by log. */
+  /** One member's heads, and those of its pages that are not here yet, by log. */
   private static final class Comparison {
-    final AskSummary question;
     final long askedMillis;
+    @Nullable AskSummary question;
+    long questionMillis;
+    int heardPulls;
+    int vainPulls;
     @Nullable Int2LongMap lacking;
     long lackingPages = Long.MAX_VALUE;
     long progressedMillis;
     long sentMillis = LONG_AGO;
 
-    Comparison(AskSummary question, long askedMillis) {
-      this.question = question;
+    Comparison(long askedMillis) {
       this.askedMillis = askedMillis;
     }
   }
@@ -79,7 +89,13 @@ final class WideCatchUp {
 
   void take(int peer, NodeSummary summary) {
     Comparison open = comparisons.get(peer);
-    if (open == null || open.lacking != null || open.question.request() != summary.request()) {
+    if (open == null || open.question == null || open.question.request() != summary.request()) {
+      return;
+    }
+    open.question = null;
+    if (open.lacking != null) {
+      open.heardPulls++;
+      open.vainPulls += open.questionMillis >= open.progressedMillis ? 1 : 0;
       return;
     }
     var lacking = new Int2LongLinkedOpenHashMap();
@@ -115,22 +131,31 @@ final class WideCatchUp {
   private boolean isLevelWith(int seat, long now) {
     Comparison open = comparisons.get(seat);
     if (open == null || now - open.askedMillis > MOST_LAG_MILLIS) {
-      var question =
-          new AskSummary(
-              self.random().nextLong(), AskSummary.Subject.HEADS, tallier.papersDigest());
-      open = new Comparison(question, now);
+      open = new Comparison(now);
       comparisons.put(seat, open);
     }
     Int2LongMap lacking = open.lacking;
     if (now - open.sentMillis >= self.queueing().stretch(ASK_AGAIN_MILLIS)) {
       open.sentMillis = now;
-      if (lacking == null) {
-        self.send(seat, open.question);
-      } else {
+      if (lacking != null) {
         lacking.forEach((log, number) -> gossip.want(seat, log, number));
+      }
+      if (lacking == null || (!lacking.isEmpty() && mayAllBeLiars(lacking))) {
+        ask(seat, open, now);
       }
     }
     return lacking != null && hasAllThatWillCome(open, lacking, now);
+  }
+
+  /** A question that is still open is put again as it was, so that a slow answer still counts. */
+  private void ask(int seat, Comparison open, long now) {
+    if (open.question == null) {
+      open.question =
+          new AskSummary(
+              self.random().nextLong(), AskSummary.Subject.HEADS, tallier.papersDigest());
+      open.questionMillis = now;
+    }
+    self.send(seat, open.question);
   }
 
   private boolean hasAllThatWillCome(Comparison open, Int2LongMap lacking, long now) {
@@ -141,12 +166,23 @@ final class WideCatchUp {
             .intStream()
             .mapToLong(log -> lacks(new Position(log, lacking.get(log))))
             .sum();
-    open.progressedMillis = pages == open.lackingPages ? open.progressedMillis : now;
-    open.lackingPages = pages;
-    return lacking.isEmpty()
-        || (tallier.scales().mayAllBeLiars(lacking.keySet().intStream())
-            && (now - open.progressedMillis >= self.queueing().stretchForAnswer(PULL_MILLIS)
-                || now - open.askedMillis >= FRESH_LAG_MILLIS));
+    if (pages != open.lackingPages) {
+      open.progressedMillis = now;
+      open.lackingPages = pages;
+      open.vainPulls = 0;
+    }
+    return lacking.isEmpty() || (mayAllBeLiars(lacking) && hasPulledEnough(open, now));
+  }
+
+  private boolean hasPulledEnough(Comparison open, long now) {
+    boolean isInVain = open.vainPulls >= VAIN_PULLS;
+    return now - open.askedMillis >= FRESH_LAG_MILLIS
+        ? isInVain || open.heardPulls >= MOST_PULLS
+        : isInVain && now - open.progressedMillis >= self.queueing().stretchForAnswer(PULL_MILLIS);
+  }
+
+  private boolean mayAllBeLiars(Int2LongMap lacking) {
+    return tallier.scales().mayAllBeLiars(lacking.keySet().intStream());
   }
 
   private long lacks(Position head) {
