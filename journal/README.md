@@ -172,3 +172,4 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Y3: as a bridged cut ended, nodes were fresh a moment too soon](bug-y3-fresh-as-a-bridge-ends.md)
 - [Y4: a confirmation that was refused as never logged appeared after all](bug-y4-retry-in-a-doubt.md)
 - [Y5: a node that had just started was fresh with a lift over 10 s late](bug-y5-room-taken-twice.md)
+- [Y6: a node that could not send gave up on honest logs, and said fresh](bug-y6-pulls-that-never-got-out.md)

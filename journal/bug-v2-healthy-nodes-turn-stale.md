@@ -24,3 +24,5 @@ for any that it holds. A log is spoken for once most of its witnesses that still
   Without that rule the test passes. But one node's lag comes within 0.1 s of the limit with no help from it, and a fresh node with a late lift is worse.
 - Witnesses are not prompt if they are short of CPU, have used up their early turns, or always have something to tell. The old wait then applies. That is likely in a large mesh that is both slow and busy.
 - Liars can [keep a lift waiting](bug-h10-liars-hold-up-a-lift.md).
+
+**Seeds that look like it, and were not traced.** On `c213eaf7`, `simulate --profile scaled --seeds 1 --nodes 20`: a node turns stale 8 s after accusers are lost. On `ef3bce42`, scaled seed 33: eight do, as two cuts heal.
