@@ -76,7 +76,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [H7: contests used up honest quotas](bug-h7-contests-use-up-quotas.md)
 - [H8: witnesses that could not write let liars lift a block](bug-h8-answers-without-names.md)
 - [H9: liars alone kept a lift from every node](bug-h9-a-witness-that-never-answers.md)
-- [H10: liars hold up a lift, and every node is stale. Open](bug-h10-liars-hold-up-a-lift.md)
+- [H10: liars hold up a lift, and every node is stale. Fixed in part](bug-h10-liars-hold-up-a-lift.md)
 - [H11: a wait outlived the lag that had stretched it](bug-h11-a-wait-outlived-its-lag.md)
 - [K1: a second entry 1 after a lost disk](bug-k1-second-entry-one.md)
 - [K2 (L4): liars handed a wiped witness a forker's other branch](bug-k2-wiped-witness-took-a-branch.md)

@@ -1,23 +1,24 @@
-# H10: liars hold up a lift, and every node is stale. Open
+# H10: liars hold up a lift, and every node is stale. Fixed in part
 
 **How it showed.** Above 300 seats (simulated). Honest seats cleared a block. The liars accused it anew, and so did one honest seat, which together is 20%. No node lifted.
-By the rule of [T2](bug-t2-fresh-while-a-lift-waits.md) all then say `stale` and refuse confirmations, until the clears are forgotten. An attacker can get the honest accusation by attacking a sensor.
+By the rule of [T2](bug-t2-fresh-while-a-lift-waits.md) all then say `stale` and refuse confirmations, until the clears are forgotten.
+The liars hid a page while one seat was dead, or were most of the witnesses of one of their own logs and left it out of their answers.
 
-| the liars | test, marked |
-|---|---|
-| give no answers and hide one page, while one honest seat is dead | `SilentReportersTest.norWithOneSeatDead` |
-| are most of the witnesses of one of their own logs, and leave it out of their answers. No seat is dead | `ContestsTest.liarsWhoAreMostWitnessesOfALiarsLogHoldUpNoLift` |
+**Cause.** A log that is in doubt counts as an accuser ([T1](bug-t1-topped-up-clears.md)), and the sum was held against 20%. But a block takes some node that finds 21%.
 
-Fewer liars need as many more absent seats for the first, and as many more honest accusers for both.
+**Fix.** A lift waits only if the told accusers, the logs in doubt and the forkers come to 21% at full weight. Under that no node can find a quorum, whatever the pages hold.
 
-**Cause.** A log that most of its witnesses do not speak for counts as an accuser ([T1](bug-t1-topped-up-clears.md)).
+**Tests.** `SilentReportersTest.norWithOneSeatDead` and `ContestsTest.liarsWhoAreMostWitnessesOfALiarsLogHoldUpNoLift`.
 
-**Why no rule on the answers mends it.** Each case has a twin with the same messages, in which a lift would be false.
-In the first, all the silent seats are honest, and one has an acknowledged accusation that only others among them hold. In the second, the witnesses are honest, and the log has answered them in a page that is late here.
-Promise 3 comes first. And in a third twin the missing page has no accusation, so the lift is due and the node must not say `fresh`.
+## What is left. Open
 
-**To try.** None of these has been written.
+Liars who hide pages still hold up a lift **if they could have outdone it by accusing**: over 1% of the seats must be honest and have accused since the clears, where one seat was enough.
+Dead seats count toward that while their pages are unread, or if liars are most of their witnesses. An attacker can get the accusations by attacking so many sensors.
+Every node is then `stale`, as before (`SilentReportersTest.norIfTheyCouldHaveOutdoneTheClearsByAccusing`, marked). Since T1's last fix this needs no dead seat.
 
-- The first twin is unlikely, since keepers are private. A sample's odds would bound how many logs can have no keeper among those that answered. That lifts unless the told support is within so many seats of 20%, which liars can still arrange.
-- The second twin ends if a witness passes on the page that answered it, and loses its vote if it does not.
-- To say `stale` of that prefix alone would take most of the harm away. It changes what the word means to clients.
+A node sees the same in three cases: the hidden pages are liars'; they are honest and make a quorum, and their holders are away or lie; they are honest and make none.
+In the second it must not lift, and in the third it must not be `fresh` without the lift. `LyingWitnessesTest` has both.
+
+- To go by the odds that some private keeper has answered would rule the last two out. But the keepers of a log are slow to answer just because they hold it, and [they can be found](bug-l6-keepers-that-are-captured.md). That is T1 again, so it was not built.
+- To have a witness pass on the page that answered it no longer helps: liars can hide a page instead.
+- **To try.** To say `stale` of that prefix alone would take most of the harm away. It changes what the word means to clients.

@@ -29,8 +29,7 @@ A node that is stale only because it waits goes on with repair, since it may be 
 
 **Tests.** In `SilentReportersTest`: `norIfOnlyAKeeperHoldsWhatTheyHaveAccusedSince`, `aLiftWaitsForPagesThatTheWitnessesLackAndComesIfTheyHoldNoAccusation`, and the guard `pagesThatLiarsHideHoldUpNoLiftByThemselves`.
 
-**Cost.** An answer can list logs (`repmesh/15`). Older pages are still valid. While liars and absent seats together are over 20%, liars who hide pages can hold up a lift that they could have outdone by accusing,
-and **every node says `stale` for that long**, up to a life ([H10](bug-h10-liars-hold-up-a-lift.md)). No node can tell them from dead accusers whose holders are away, and promise 3 comes first.
+**Cost.** An answer can list logs (`repmesh/15`). Older pages are still valid. While liars and absent seats together are over 20%, liars who hide pages can hold up a lift ([H10](bug-h10-liars-hold-up-a-lift.md)).
 
 ## Witnesses answered for logs that had answered them (T1-late-relay)
 
@@ -44,12 +43,24 @@ and **every node says `stale` for that long**, up to a life ([H10](bug-h10-liars
 
 **Cost.** Two bytes in each such answer, and about two more for each silent log that it witnesses. Four logs count as one more answer. A lift waits for a living accuser's page that is late here.
 
+## Witnesses lied
+
+**How it showed.** Liars were most of the witnesses of a dead accuser's log, and said that they had told for it. Every node lifted (simulated).
+
+**Cause.** A majority of witnesses was believed, and liars can be all of them. No rule on the answers alone mends that: to heed one witness that objects lets liars object for every dead log.
+
+**Fix.** No witness is believed about what a page holds. A node has every header, so it knows which pages left entries untold. A log that has not answered, and has such a page from
+between the clears' time and the contest, counts as a certain accuser until **the node has read those pages itself** (`UntoldReader`) and has heard every accusation that it found there.
+It reads only if the lift hangs on such logs. The witnesses' answers are still needed, for pages whose headers may be late here.
+
+**Tests.** `LyingWitnessesTest`, of which the three cases that must lift nothing lifted without the fix, and `ContestsTest.witnessesThatLieDoNotOutvoteOneThatLacksThePages`.
+
+**Cost.** Nothing is read unless the silent seats and the newer accusers together are 21%. Then a lift takes a few round trips more, and nodes say `stale` if that passes 10 s.
+At 3,000 seats, if 40% die a minute after the first of the clears, each node reads up to 100 MB, for 128 lifts at a time, and these can take minutes (arithmetic, not run).
+Each node keeps about 10 MB there on which entries were untold. Hidden pages are no longer overlooked when all but the liars have answered, which is what is left of [H10](bug-h10-liars-hold-up-a-lift.md).
+
 ## What is left
 
-- By reading: an excerpt can be later at a node than the answers of the other witnesses.
-- The answer for held logs is wrong if most of a log's answering witnesses lie (`ContestsTest.witnessesThatLieDoNotOutvoteOneThatLacksThePages`, marked). It takes captures that are aimed at the logs of dead accusers.
-  To let a minority of witnesses object would let liars object for every dead log, and so stop all lifts whenever they and the dead are 20%. No rule on these answers does both: `norDoesOneThatLiesOutvoteTwoThatHaveThem` must lift on the same messages, but for the seats' numbers.
-  Only more witnesses, or secret ones, would help. That was not tried.
 - [More ways](review-held-back.md) were found by attacking this fix, the last being [H8](bug-h8-answers-without-names.md).
-- It shows that the accusations are in the news, not that this node has them. For that there are still only the waits, as in a small mesh.
+- For a page whose header has yet to reach a node, there are only the witnesses' word and the waits. A small mesh has only the waits.
 - A lift that the sample attests needs no answers if this node lacks its clears, or holds the block alone, since none would come. An honest node has then made it.

@@ -45,7 +45,7 @@ By someone who wrote none of them, again in one engine or in the simulator only.
 | attack | result |
 |---|---|
 | Late answers, where the witnesses cannot write | A false lift: [H8](bug-h8-answers-without-names.md), fixed |
-| Most witnesses of a dead log lie | A false lift, as was known. [No rule on the answers](bug-t1-topped-up-clears.md#what-is-left) stops it and still lifts in time |
+| Most witnesses of a dead log lie | A false lift, as was known. [Since fixed](bug-t1-topped-up-clears.md#witnesses-lied) |
 | Liars alone show a witness their pages in turns | No lift: [H9](bug-h9-a-witness-that-never-answers.md), fixed |
 | Liars and one dead seat, or liars who witness a liar | No lift: [H10](bug-h10-liars-hold-up-a-lift.md), marked |
 | Clears that are first seen as a cut heals | Stale for 20 s: [H11](bug-h11-a-wait-outlived-its-lag.md), fixed |

@@ -182,6 +182,7 @@ public final class MeshNode implements Inbox {
         new UntoldVerdicts(
             self,
             vault,
+            fetcher,
             rules.memoryMillis(),
             gossip.logs()::counts,
             needs,

@@ -7,6 +7,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.bytes.Hash;
+import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.Telling;
 import repmesh.core.decision.DecisionEngine;
 import repmesh.core.gossip.Follower;
@@ -43,6 +44,7 @@ class AnswersToClearsTest {
       new UntoldVerdicts(
           node.self,
           node.vault,
+          new Fetcher(node.self, node.vault, node.gossip.forkCheck()),
           RULES.memoryMillis(),
           _ -> true,
           new EngineNeeds(node.self, RULES, engine, teller),

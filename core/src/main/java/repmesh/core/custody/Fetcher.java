@@ -170,6 +170,19 @@ public final class Fetcher {
         silence);
   }
 
+  /** The genuine pages that hold these entries, free to the peer, or none after a timeout. */
+  public void entriesToRead(
+      int peer, int reporter, long fromSeq, int limit, Consumer<List<Page>> done) {
+    entries(
+        peer,
+        reporter,
+        fromSeq,
+        limit,
+        _ -> false,
+        answer -> done.accept(answer.pages()),
+        () -> done.accept(List.of()));
+  }
+
   /** Whom to ask for a log: its author, its witnesses from the nearest on, then the other seats. */
   int source(int reporter, int attempt) {
     Cells cells = self.directory().witnessGroups();

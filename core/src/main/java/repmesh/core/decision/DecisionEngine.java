@@ -266,6 +266,10 @@ public final class DecisionEngine implements Evidence, Demand {
     ownTally.spoke(seat, stampMillis);
   }
 
+  public void setUnreadEntries(UnreadEntries unread) {
+    ownTally.setUnreadEntries(unread);
+  }
+
   /** Names the witnesses of each log. */
   public void setWitnesses(IntFunction<IntList> witnessesOf) {
     ownTally.setWitnesses(witnessesOf);

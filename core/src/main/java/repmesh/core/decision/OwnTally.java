@@ -8,7 +8,6 @@ import static repmesh.core.evidence.Stance.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -57,6 +56,7 @@ final class OwnTally {
   private final AnswerTable answers;
   private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
   private IntFunction<IntList> witnessesOf = _ -> IntList.of();
+  private UnreadEntries unread = UnreadEntries.NONE;
   private boolean waitsToLift;
   private long toldMillis = Long.MAX_VALUE;
   private long[] answeredMillis = {};
@@ -86,6 +86,10 @@ final class OwnTally {
 
   void setWitnesses(IntFunction<IntList> witnessesOf) {
     this.witnessesOf = witnessesOf;
+  }
+
+  void setUnreadEntries(UnreadEntries unread) {
+    this.unread = unread;
   }
 
   void spoke(int seat, long stampMillis) {
@@ -168,7 +172,8 @@ final class OwnTally {
       return dueMillis;
     }
     BitSet own = seatsThatAnswered(prefix, Scope.OWN_LOG, nowMillis);
-    if (areSpokenFor(prefix, own, clearMillis, evidence, nowMillis)) {
+    var window = new UnreadEntries.Window(prefix, clearMillis, askedMillis + ANSWER_MILLIS);
+    if (areSpokenFor(window, own, evidence, nowMillis)) {
       return dueMillis;
     }
     return answeredMillis.length - own.cardinality() <= harmless
@@ -278,42 +283,69 @@ final class OwnTally {
    * <p>A witness does not speak for a log that has answered it, whose page may only be late here.
    * Nor does it for one of which it lacks pages. Liars can seal pages that nobody gets, so that is
    * overlooked once those who have not answered could all be liars.
+   *
+   * <p>All that is only for pages that may be late here, since the witnesses may be liars. What the
+   * pages that are here have left untold, this node must have read itself.
    */
   private boolean areSpokenFor(
-      Prefix prefix, BitSet own, long clearMillis, PrefixEvidence evidence, long nowMillis) {
-    BitSet holders = seatsThatAnswered(prefix, Scope.HELD_LOGS, nowMillis);
-    int liars = scales.seats().liarsAtMost();
-    if (holders.cardinality() <= 2 * liars) {
+      UnreadEntries.Window window, BitSet own, PrefixEvidence evidence, long nowMillis) {
+    BitSet holders = seatsThatAnswered(window.prefix(), Scope.HELD_LOGS, nowMillis);
+    if (holders.cardinality() <= 2 * scales.seats().liarsAtMost()) {
       return false;
     }
-    var answer = new ContestAnswer(prefix, Scope.HELD_LOGS);
+    var answer = new ContestAnswer(window.prefix(), Scope.HELD_LOGS);
+    var doubted = new BitSet();
+    unanswered(own)
+        .filter(log -> !mostWitnessesSpeakFor(log, answer, own, holders, nowMillis))
+        .forEach(doubted::set);
+    if (mayOutdo(doubted, window.sinceMillis(), evidence)) {
+      return false;
+    }
+    unanswered(own).filter(log -> unread.mayAccuse(log, window)).forEach(doubted::set);
+    if (!mayOutdo(doubted, window.sinceMillis(), evidence)) {
+      return true;
+    }
+    unanswered(own).forEach(log -> unread.read(log, window));
+    return false;
+  }
+
+  private IntStream unanswered(BitSet own) {
+    return IntStream.range(0, scales.seats().limit()).filter(log -> counts(log) && !own.get(log));
+  }
+
+  private boolean mostWitnessesSpeakFor(
+      int log, ContestAnswer answer, BitSet own, BitSet holders, long nowMillis) {
+    int liars = scales.seats().liarsAtMost();
     boolean overlooksLacked = answeredMillis.length - holders.cardinality() <= liars;
-    int[] weights = Arrays.copyOf(scales.current().bySeat(), scales.seats().limit());
-    long assumed = scales.current().granted();
-    for (int log = 0; log < scales.seats().limit(); log++) {
-      if (!counts(log) || own.get(log)) {
-        continue;
-      }
-      int through = 0;
-      int atWork = 0;
-      for (int seat : witnessesOf.apply(log)) {
-        if (holders.get(seat)
-            && (answers.speaksFor(seat, answer, log, nowMillis)
-                || (overlooksLacked && answers.hasLacked(seat, answer, log, nowMillis)))) {
-          through++;
-        } else if (holders.get(seat) || own.get(seat)) {
-          atWork++;
-        }
-      }
-      if (atWork > 0 && through <= Math.min(atWork, liars)) {
-        // In place of what it has told, or liars would count twice.
-        assumed += (long) Weights.FULL * Entry.CERTAIN;
-        weights[log] = 0;
+    int through = 0;
+    int atWork = 0;
+    for (int seat : witnessesOf.apply(log)) {
+      if (holders.get(seat)
+          && (answers.speaksFor(seat, answer, log, nowMillis)
+              || (overlooksLacked && answers.hasLacked(seat, answer, log, nowMillis)))) {
+        through++;
+      } else if (holders.get(seat) || own.get(seat)) {
+        atWork++;
       }
     }
-    return assumed == scales.current().granted()
-        || evidence.since(ATTACK, new Scale(weights, assumed), clearMillis)
-            < scales.seats().floor();
+    return atWork == 0 || through > Math.min(atWork, liars);
+  }
+
+  /**
+   * Whether a quorum would be newer than the clears, if those logs held certain accusations. Some
+   * node would have to find it at the threshold, and no seat weighs more than in full there. So
+   * liars hold up only a lift that they could have outdone by accusing.
+   */
+  private boolean mayOutdo(BitSet doubted, long clearMillis, PrefixEvidence evidence) {
+    Seats seats = scales.seats();
+    long forkers =
+        IntStream.range(0, seats.limit()).filter(seats::has).filter(scales::hasForked).count();
+    long certain = (long) doubted.cardinality() * Entry.CERTAIN;
+    long weighed = evidence.since(ATTACK, scales.current().without(doubted), clearMillis);
+    long heads = evidence.since(ATTACK, scales.heads().without(doubted), clearMillis);
+    return certain > 0
+        && weighed + certain * Weights.FULL >= seats.floor()
+        && (heads + certain + forkers * Entry.CERTAIN) * Weights.FULL >= seats.threshold();
   }
 
   private BitSet seatsThatAnswered(Prefix prefix, Scope scope, long nowMillis) {

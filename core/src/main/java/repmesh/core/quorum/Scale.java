@@ -24,6 +24,13 @@ public record Scale(int[] bySeat, long granted) {
     return new Scale(bySeat, granted);
   }
 
+  /** The same, but those seats weigh nothing. */
+  public Scale without(BitSet seats) {
+    int[] rest = bySeat.clone();
+    seats.stream().filter(seat -> seat < rest.length).forEach(seat -> rest[seat] = 0);
+    return new Scale(rest, granted);
+  }
+
   public int of(int seat) {
     return seat < bySeat.length ? bySeat[seat] : 0;
   }

@@ -102,12 +102,7 @@ public final class Scales {
 
   /** The scale without the seats of {@link #leaveOut}. */
   public Scale lessThoseLeftOut(Scale scale) {
-    if (leftOut.isEmpty()) {
-      return scale;
-    }
-    int[] bySeat = scale.bySeat().clone();
-    leftOut.stream().filter(seat -> seat < bySeat.length).forEach(seat -> bySeat[seat] = 0);
-    return new Scale(bySeat, scale.granted());
+    return leftOut.isEmpty() ? scale : scale.without(leftOut);
   }
 
   /**

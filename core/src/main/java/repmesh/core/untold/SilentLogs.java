@@ -53,7 +53,7 @@ final class SilentLogs {
   }
 
   void heard(Header page, News news) {
-    if (page.entryCount() > 0 && page.entryCount() > toldAtOnce(news)) {
+    if (leavesUntold(page, news)) {
       untoldPage.mergeLong(page.reporter(), page.number(), Math::max);
       untoldMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
@@ -64,6 +64,10 @@ final class SilentLogs {
     if (news.owes() != News.Owes.ANYTHING) {
       checkedMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
+  }
+
+  static boolean leavesUntold(Header page, News news) {
+    return page.entryCount() > 0 && page.entryCount() > toldAtOnce(news);
   }
 
   void heardPromptness(int seat, boolean isPrompt, long millis) {

@@ -3,6 +3,7 @@ package repmesh.core.untold;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import repmesh.core.custody.Fetcher;
 import repmesh.core.custody.Telling;
 import repmesh.core.decision.DecisionEngine;
 import repmesh.core.host.Every;
@@ -42,6 +43,7 @@ public final class UntoldVerdicts {
   private final ExcerptFlood flood;
   private final EarlyExcerpts early = new EarlyExcerpts();
   private final Contests contests;
+  private final UntoldReader reader;
   private final Every reviewContests = new Every(100);
   private final Every measure = new Every(200);
   private Header ownHead;
@@ -57,6 +59,7 @@ public final class UntoldVerdicts {
   public UntoldVerdicts(
       Self self,
       Vault vault,
+      Fetcher fetcher,
       long memoryMillis,
       IntPredicate counts,
       Needs needs,
@@ -73,6 +76,8 @@ public final class UntoldVerdicts {
     this.proxy = new ProxyTeller(self, vault, needs, counts, memoryMillis);
     this.flood = new ExcerptFlood(self, counter, needs);
     this.contests = new Contests(self, decisions, teller, proxy, proxy.salt());
+    this.reader = new UntoldReader(self, fetcher, needs, proxy, memoryMillis);
+    decisions.setUnreadEntries(reader);
     decisions.setWitnesses(proxy::witnessesOf);
     decisions.onNear(proxy::near);
     decisions.onContested(contests::contested);
@@ -84,6 +89,7 @@ public final class UntoldVerdicts {
   public void heard(Header page, News news) {
     ownHead = page.reporter() == self.number() ? page : ownHead;
     proxy.heard(page, news);
+    reader.heard(page, news);
     rounds.heard(page.reporter(), news.roundsLeft(), page.stampMillis());
     for (Excerpt excerpt : news.excerpts()) {
       if (counter.count(excerpt, page.stampMillis())) {
@@ -116,6 +122,7 @@ public final class UntoldVerdicts {
       early.takeSome(this::flooded);
     }
     flood.tick();
+    reader.tick();
     if (reviewContests.isDue(self.uptimeMillis())) {
       contests.tick();
     }

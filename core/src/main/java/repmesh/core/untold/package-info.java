@@ -4,6 +4,6 @@
  * allowance pays. Only while most seats cannot write do they go over the links instead.
  *
  * <p>{@code ExcerptCounter} is what every node must do alike. The rest is policy on the sending
- * side, which starts at {@code ProxyTeller}.
+ * side, which starts at {@code ProxyTeller}. {@code UntoldReader} checks that they have told all.
  */
 package repmesh.core.untold;

@@ -8,6 +8,7 @@ import static repmesh.core.log.Kind.CLEAR;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +22,6 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
-import repmesh.testing.KnownBug;
 
 /** Clears against a block whose accusers may be quiet. Of 100 seats, 19 can be liars. */
 class ContestsTest {
@@ -127,23 +127,37 @@ class ContestsTest {
 
   /** Seats 0 to 20 are dead. Two of their three witnesses lie, and the third lacks their pages. */
   @Test
-  @KnownBug("T1")
   void witnessesThatLieDoNotOutvoteOneThatLacksThePages() {
-    assertThat(stateWhereOneWitnessObjects(21, 97, 98)).isEqualTo(State.BLOCK);
+    assertThat(stateWhereOneWitnessObjects(21, 97, 98, false)).isEqualTo(State.BLOCK);
   }
 
-  /** The same messages but for the seats' numbers, and no node knows which seats lie. */
+  /** The same answers but for the seats' numbers. Only the pages tell the two apart. */
   @Test
   void norDoesOneThatLiesOutvoteTwoThatHaveThem() {
-    assertThat(stateWhereOneWitnessObjects(97, 21, 22)).isNotEqualTo(State.BLOCK);
+    assertThat(stateWhereOneWitnessObjects(97, 21, 22, true)).isNotEqualTo(State.BLOCK);
   }
 
-  private static State stateWhereOneWitnessObjects(int objector, int second, int third) {
+  private static State stateWhereOneWitnessObjects(
+      int objector, int second, int third, boolean givePages) {
     TestNode node = TestNode.open(RULES, SEATS);
     node.tell(ATTACK, 0, 21);
     node.pass(1_000);
     node.engine.setAnsweredUntil(new long[SEATS]);
     node.engine.setWitnesses(_ -> IntList.of(objector, second, third));
+    node.engine.setUnreadEntries(
+        new UnreadEntries() {
+          private final BitSet read = new BitSet();
+
+          @Override
+          public boolean mayAccuse(int log, Window window) {
+            return log < 21 && !read.get(log);
+          }
+
+          @Override
+          public void read(int log, Window window) {
+            read.set(log, givePages);
+          }
+        });
 
     node.tell(CLEAR, HONEST - 3, SEATS - 1);
     var own = new ContestAnswer(PREFIX, Scope.OWN_LOG);
@@ -162,7 +176,6 @@ class ContestsTest {
 
   /** No seat is dead. Seat 99 never answers, and two of its three witnesses leave it out. */
   @Test
-  @KnownBug("H10")
   void liarsWhoAreMostWitnessesOfALiarsLogHoldUpNoLift() {
     TestNode node = TestNode.open(RULES, SEATS);
     node.tell(ATTACK, 0, 21);

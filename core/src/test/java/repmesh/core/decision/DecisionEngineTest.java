@@ -422,7 +422,7 @@ class DecisionEngineTest {
     large.engine.setWitnesses(_ -> IntList.of(397, 398, 399));
     large.tell(CLEAR, 200, 284);
     large.pass(100);
-    large.tell(ATTACK, 10, 80);
+    large.tell(ATTACK, 10, 84);
 
     answer(large, Scope.OWN_LOG, 10, 400);
     answer(large, Scope.HELD_LOGS, 10, 398);

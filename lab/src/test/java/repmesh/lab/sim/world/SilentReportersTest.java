@@ -5,27 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import repmesh.core.bytes.ByteWriter;
-import repmesh.core.bytes.Hash;
 import repmesh.core.decision.State;
-import repmesh.core.log.Allowance;
-import repmesh.core.log.Body;
 import repmesh.core.log.Category;
 import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.Entry;
-import repmesh.core.log.EntryTree;
 import repmesh.core.log.Excerpt;
-import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
@@ -33,7 +24,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
-import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Condition;
 import repmesh.core.wire.Message;
 import repmesh.testing.KnownBug;
@@ -57,19 +47,12 @@ class SilentReportersTest {
           new SplittableRandom(1),
           Trace.NONE);
   private final List<Machine> live = world.members().subList(GHOSTS, SEATS);
-  private final Map<Machine, Header> heads = new HashMap<>();
+  private final ScriptedLogs logs = new ScriptedLogs(world);
 
   SilentReportersTest() {
     world.members().forEach(Machine::start);
     runFor(8_000);
-    for (Machine ghost : ghosts(GHOSTS)) {
-      var vault = new Vault(ghost.disk());
-      heads.put(
-          ghost,
-          Objects.requireNonNull(vault.get(ghost.number(), vault.highest(ghost.number())))
-              .header());
-      ghost.kill();
-    }
+    ghosts(GHOSTS).forEach(logs::killAndTakeOver);
     runFor(200);
   }
 
@@ -453,12 +436,31 @@ class SilentReportersTest {
     assertThat(live).allMatch(it -> it.saysFresh() && !blocks(it));
   }
 
-  /** For all that a node knows, the five that do not answer are honest, and hold the page. */
+  /** Whatever the page holds, five accusers are no quorum. */
   @Test
-  @KnownBug("H10")
   void norWithOneSeatDead() {
     liarsHidePagesAsAQuorumClears(GHOSTS - 1);
 
+    runFor(10_000);
+
+    assertThat(live).allMatch(it -> it.saysFresh() && !blocks(it));
+  }
+
+  /** For all that a node knows, those logs are honest, and their hidden pages make a quorum. */
+  @Test
+  @KnownBug("H10")
+  void norIfTheyCouldHaveOutdoneTheClearsByAccusing() {
+    ghosts(GHOSTS - 1).subList(4, GHOSTS - 1).forEach(Machine::start);
+    accuse(live);
+    assertAllBlockInTime();
+    runFor(12_000);
+    post(live.subList(0, 2), CLEAR);
+    runFor(2_000);
+    accuse(live.subList(6, 8));
+    ghosts(4).forEach(liar -> log(liar, List.of(ACCUSATION), News.NONE, List.of()));
+    runFor(2_000);
+
+    post(live.subList(2, 6), CLEAR);
     runFor(10_000);
 
     assertThat(live).allMatch(it -> it.saysFresh() && !blocks(it));
@@ -801,37 +803,12 @@ class SilentReportersTest {
     }
   }
 
-  /** The holders get the whole page, and everyone its news. */
   private void log(Machine ghost, List<Entry> entries, News news, List<Machine> holders) {
-    Page page = next(ghost, entries, news);
-    heads.put(ghost, page.header());
-    holders.forEach(holder -> give(holder, ghost, new Message.Keep(page)));
-    live.forEach(node -> give(node, ghost, new Message.Relay(List.of(page.bulletin()))));
+    logs.append(ghost, entries, news, holders, live);
   }
 
   private Page next(Machine ghost, List<Entry> entries, News news) {
-    Header last = Objects.requireNonNull(heads.get(ghost));
-    byte[] body = ByteWriter.encode(new Body(entries, List.of())::write);
-    byte[] newsBytes = ByteWriter.encode(news::write);
-    long stamp = world.wallMillis();
-    Allowance allowance = Allowance.toWrite(world.roster().roster(), ghost.number());
-    var header =
-        new Header(
-            ghost.number(),
-            last.number() + 1,
-            last.stampMillis(),
-            stamp,
-            allowance.paidUntil(
-                last.paidUntilMillis(), stamp, Math.max(entries.size(), news.size())),
-            allowance.quota().usedUntil(last, stamp, news),
-            last.nextSeq(),
-            entries.size(),
-            last.number() == 0 ? Hash.NONE : last.hash(),
-            EntryTree.hashOf(body),
-            Hash.of(newsBytes));
-    Hash mesh = world.roster().roster().meshId();
-    return new Page(
-        header, newsBytes, body, SealedHeader.sign(header, mesh, ghost.signer()).seal());
+    return logs.next(ghost, entries, news);
   }
 
   private void assertAllBlockInTime() {
