@@ -13,16 +13,33 @@ with those who are silent counted against (`ClockReadings.hasSurelyCome`). Other
 
 **Cost.** After all nodes were down for over a minute, each clock that is over a minute behind, a liar's too, takes one more seat to start the mesh.
 
-**Left: E1-most.** Wrong clocks that are most of the mesh together with the liars still take it ahead, if all nodes were down
-(`FewWrongClocksTest#norDoLiarsAndWrongClocks*`). No fix exists. Take 16 seats, of which nine start and the others are still down:
+## E1-most: liars and wrong clocks that are a majority together
+
+**How it showed.** Three liars and six clocks that are a year ahead start first, and the seven right clocks 6 s later. Most honest clocks are right, and every block ended.
+
+**Cause.** Most clocks sufficed though liars were among them, and nobody waited for the rest.
+
+**Fix.**
+
+- If the seats that have not answered could overturn the time, either way, a node waits 10 s for them (`ClockReadings.mayBeOverturned`). It does not if an honest node keeps the time already, or if the mesh has never run.
+- If more clocks deny a time than can be liars, and the others less the liars do not outnumber them, they may be most of the honest clocks. The node then takes their time (`undisputed`),
+  though none before the newest stamps. A time that is behind ends no block, and a restart on right clocks mends it.
+
+So the mesh does not start ahead if most of the honest clocks are right and answer in those 10 s. Above 129 seats that holds of each node's sample.
+
+**Tests.** `FewWrongClocksTest#norDoLiarsAndWrongClocks*`, `whetherTheRightClocks*` and `slowClocksThatStartFirst*` failed before. `norDoSix*` and `aBareMajorityWaits*` bound the cost.
+
+**Cost.** After all nodes were down, a start with under 60% of the seats takes 10 s longer (under 72% of the sample, above 129 seats).
+And 7 slow clocks of 16, liars included, now always start the mesh behind, by the outage at most, so blocks last longer by that. Before, that took 5 of the first 9 to answer.
+No choice of a time gets both right: 9 right clocks against 7 slow ones look like 6 that are ahead and 3 liars against 7 right ones.
+
+## Left: E1-late
+
+If the right clocks stay down, the others still take the mesh ahead (`FewWrongClocksTest#norIfTheRightClocksStayDownForAMinute`). No fix exists. Take 16 seats, of which nine start and the others are down for another minute:
 
 - In one world two minutes have passed. Six clocks are a year ahead, and three liars act as honest nodes with such clocks.
 - In the other a year has passed, and all nine are honest and right.
 
-Each of the six has the same disk and the same clock in both, and gets the same messages, so it does the same. In the second world they are a connected majority, which must turn `fresh`,
-and without the blocks that ended a year ago. So they do that in the first. To wait for more seats, or to go on from the stamps, only moves the broken promise to the second world, in which nothing is faulty.
-
-The proof needs the other seven to stay down for the minute that a start may take. In the test they start 6 s later. For that case a node could wait for them, and stay `stale` if more
-of them deny the time than can be liars, unless the rest outnumber them by the liars too. That would slow every start after an outage, and stop a mesh with a large minority of slow clocks. It has not been tried.
-
-The same few as above can still start the mesh behind, though no earlier than its newest stamps, so blocks then last longer by the outage.
+Each of the six has the same disk and the same clock in both, and gets the same messages, so it does the same. In the second world they are a connected majority, which must decide within 20 s,
+and without the blocks that ended a year ago. So they do that in the first. To wait longer, or to go on from the stamps, only moves the broken promise to the second world, in which nothing is faulty.
+The wait is half of those 20 s, and the rest is left for catching up. So the proof does not cover right clocks that come 10 to 20 s late.

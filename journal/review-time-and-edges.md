@@ -49,7 +49,7 @@ By someone else who wrote none of them. Nobody has yet tried to break the fixes 
 | V9 | Four stops of a real node under a flood of connections | No stack trace |
 | Papers | All saved in one value again | `ManyPapersTest.noSavedValueGrows...` fails, as it should |
 | F3, F4 | Only read | Nothing beyond what their pages list |
-| E1-most | Its proof | Sound while the other seats stay down for a minute. [Its test's case is not covered](bug-e1-few-clocks-at-a-start.md) |
+| E1-most | Its proof | Sound while the other seats stay down for a minute. Its test's case was not covered, and [has been fixed since](bug-e1-few-clocks-at-a-start.md) |
 
 | changed test | was the old one wrong? | is the new one as strict? |
 |---|---|---|

@@ -114,11 +114,57 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
    * who have answered so far can be the liars and two wrong clocks.
    */
   boolean hasSurelyCome(long time, long ownClock, long ownStampAtStart) {
-    LongPredicate hasReached = other -> other >= time - ROUGH_MILLIS;
-    long[] clocks = sorted(ownClock, readings.stream().mapToLong(it -> it.wallTimeAtStart(time)));
-    return keepers().mapToLong(Reading::latest).filter(hasReached).count() > liars
-        || Arrays.stream(stamps(ownStampAtStart)).filter(hasReached).count() > liars
-        || 2 * Arrays.stream(clocks).filter(hasReached).count() > asked + 1;
+    return reaching(time, keepers().mapToLong(Reading::latest).toArray()) > liars
+        || reaching(time, stamps(ownStampAtStart)) > liars
+        || areMost(reaching(time, clocks(time, ownClock)));
+  }
+
+  /**
+   * Most clocks may have reached a time only with the liars, while most honest clocks have not.
+   * Then this is the latest clock of which that is not so: a time that is behind ends no block.
+   */
+  long undisputed(long time, long ownClock) {
+    long[] clocks = clocks(time, ownClock);
+    LongPredicate isDisputed =
+        it -> mayBeMostHonestClocks(clocks.length - reaching(it, clocks), reaching(it, clocks));
+    return areMost(reaching(time, clocks)) && isDisputed.test(time)
+        ? Arrays.stream(clocks).filter(isDisputed.negate()).max().orElseThrow()
+        : time;
+  }
+
+  /** Whether a node might start at quite another time than this, if the silent seats answered. */
+  boolean mayBeOverturned(long time, long ownClock, long ownStampAtStart) {
+    long[] clocks = clocks(time, ownClock);
+    int silent = asked - readings.size();
+    long reached = reaching(time, clocks);
+    long later = Arrays.stream(clocks).filter(it -> it > time + ROUGH_MILLIS).count();
+    boolean mayBeAhead =
+        reaching(time, stamps(ownStampAtStart)) <= liars
+            && mayBeMostHonestClocks(asked + 1 - reached, reached);
+    return silent > 0
+        && reaching(time, keepers().mapToLong(Reading::latest).toArray()) <= liars
+        && (mayBeAhead || areMost(later + silent));
+  }
+
+  boolean hasAnySealedAPage() {
+    return readings.stream().anyMatch(it -> it.echo().stampMillis() > 0);
+  }
+
+  /** They cannot all be liars, and the others are no more if those include the liars. */
+  private boolean mayBeMostHonestClocks(long these, long others) {
+    return these > liars && these >= others - liars;
+  }
+
+  private boolean areMost(long clocks) {
+    return 2 * clocks > asked + 1;
+  }
+
+  private static long reaching(long time, long[] times) {
+    return Arrays.stream(times).filter(it -> it >= time - ROUGH_MILLIS).count();
+  }
+
+  private long[] clocks(long near, long own) {
+    return sorted(own, readings.stream().mapToLong(it -> it.wallTimeAtStart(near)));
   }
 
   private long[] stamps(long ownAtStart) {
@@ -150,7 +196,7 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
   }
 
   private boolean areMostWithThisNode(long others) {
-    return 2 * (others + 1) > asked + 1;
+    return areMost(others + 1);
   }
 
   private Stream<Reading> keepers() {

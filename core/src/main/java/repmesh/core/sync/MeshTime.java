@@ -13,7 +13,8 @@ import repmesh.core.host.Self;
  * slew it, since a fleet's time service can make them all wrong at once.
  *
  * <pre>
- * unknown   most of the sample have been read             in doubt
+ * unknown   most of the sample have been read, and the    in doubt
+ *           rest cannot overturn them, or have had 10 s
  * in doubt  most keep the same time, in newer readings    sure
  * sure      the machine's clock jumps ahead               in doubt: it may have been suspended
  * known     most keep another time, in two rounds         it takes theirs
@@ -35,6 +36,9 @@ final class MeshTime {
   /** Time for all who come back together to answer. Liars can make a node wait that long. */
   private static final long RETURNING_MILLIS = 3_000;
 
+  /** How long a narrow majority waits for the other clocks. It must be fresh within 20 s. */
+  private static final long LATECOMERS_MILLIS = 10_000;
+
   private final Self self;
   private final Runnable askAgain;
   private long sinceMillis = Lag.LONG_AGO;
@@ -42,6 +46,9 @@ final class MeshTime {
 
   /** From when on the time is good for stamps, after it had not been borne out for a while. */
   private long settledMillis;
+
+  /** Since when enough have answered for a first time. */
+  private long couldStartMillis = Long.MAX_VALUE;
 
   private int stepsBack;
   private long slewedMillis;
@@ -100,10 +107,7 @@ final class MeshTime {
   /** Goes by the first of these samples that has been read well enough. */
   void read(List<ClockReadings> samples) {
     if (!self.knowsTheTime()) {
-      samples.stream()
-          .flatMapToLong(sample -> firstTime(sample).stream())
-          .findFirst()
-          .ifPresent(this::start);
+      readTheFirstTime(samples);
       return;
     }
     samples.stream()
@@ -123,13 +127,40 @@ final class MeshTime {
     warnOfClock();
   }
 
+  private void readTheFirstTime(List<ClockReadings> samples) {
+    long now = self.uptimeMillis();
+    for (ClockReadings sample : samples) {
+      OptionalLong time = firstTime(sample);
+      if (time.isPresent()) {
+        couldStartMillis = Math.min(couldStartMillis, now);
+        if (now - couldStartMillis >= LATECOMERS_MILLIS || !needsMore(sample, time.getAsLong())) {
+          start(time.getAsLong());
+        }
+        return;
+      }
+    }
+    if (step == null) {
+      couldStartMillis = Long.MAX_VALUE;
+    }
+  }
+
+  /** A mesh that has never run has no block to end or to bring back. */
+  private boolean needsMore(ClockReadings sample, long time) {
+    return (self.lastStampMillis() > 0 || sample.hasAnySealedAPage())
+        && sample.mayBeOverturned(time, self.wallTimeAtStart(), ownStampAtStart());
+  }
+
+  private long ownStampAtStart() {
+    return self.lastStampMillis() - self.uptimeMillis();
+  }
+
   private OptionalLong firstTime(ClockReadings sample) {
     OptionalLong byClocks = timeByClocks(sample);
     if (byClocks.isEmpty() && !sample.doKeepersSuffice()) {
       return OptionalLong.empty();
     }
-    long guess = byClocks.orElse(self.wallTimeAtStart());
-    long ownStamp = self.lastStampMillis() - self.uptimeMillis();
+    long guess = sample.undisputed(byClocks.orElse(self.wallTimeAtStart()), self.wallTimeAtStart());
+    long ownStamp = ownStampAtStart();
     long allowed = sample.nearestAtStart(guess, ownStamp);
     if (!sample.hasSurelyCome(allowed, self.wallTimeAtStart(), ownStamp)) {
       warnOfDispute();

@@ -24,6 +24,7 @@ import repmesh.testing.KnownBug;
 class FewWrongClocksTest {
   private static final Prefix ATTACKER = Prefix.parse("192.0.2.0/24");
   private static final long YEAR_MILLIS = 365 * 86_400_000L;
+  private static final long OUTAGE_MILLIS = 86_400_000L;
 
   private final DirectedMesh mesh = DirectedMesh.started(16);
   private final List<Machine> all = mesh.seats(0, 16);
@@ -109,9 +110,71 @@ class FewWrongClocksTest {
   }
 
   @Test
-  @KnownBug("E1-most")
   void norDoLiarsAndWrongClocksThatAreMostOfTheMeshTogether() {
     thoseWhoStartFirstDoNotTakeTheMeshAhead(3, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 9_000})
+  void whetherTheRightClocksStartWithThemOrLate(long lateMillis) {
+    startTheRightClocksAfter(lateMillis);
+  }
+
+  /** The first nine cannot tell this from a year's outage, after which they must be fresh. */
+  @Test
+  @KnownBug("E1-late")
+  void norIfTheRightClocksStayDownForAMinute() {
+    startTheRightClocksAfter(60_000);
+  }
+
+  @Test
+  void slowClocksThatStartFirstDoNotBringBackABlockThatHasEnded() {
+    blockAndStopAllFor(OUTAGE_MILLIS);
+    mesh.seats(0, 5).forEach(it -> it.setClockError(-OUTAGE_MILLIS));
+
+    mesh.start(mesh.seats(0, 9));
+    mesh.start(mesh.seats(9, 16));
+    mesh.pass(30_000);
+
+    assertThat(all).allMatch(DirectedMesh::isFresh);
+    assertThat(blocking(all, ATTACKER)).isEmpty();
+  }
+
+  @Test
+  void norDoSixOfSixteenThatStartWithTheRest() {
+    blockAndStopAllFor(OUTAGE_MILLIS);
+    mesh.seats(0, 6).forEach(it -> it.setClockError(-OUTAGE_MILLIS));
+
+    mesh.start(all);
+    mesh.pass(10_000);
+
+    assertThat(all).allMatch(DirectedMesh::isFresh);
+    assertThat(blocking(all, ATTACKER)).isEmpty();
+  }
+
+  @Test
+  void aBareMajorityWaitsForTheRestOnlySoLongThatItIsBackInTwentySeconds() {
+    blockAndStopAllFor(120_000);
+
+    mesh.seats(0, 9).forEach(Machine::start);
+    mesh.pass(20_000);
+
+    assertThat(mesh.seats(0, 9)).allMatch(Machine::keepsUp);
+    assertThat(blocking(mesh.seats(0, 9), ATTACKER)).hasSize(9);
+  }
+
+  private void startTheRightClocksAfter(long millis) {
+    blockAndStopAllFor(120_000);
+    mesh.seats(0, 3).forEach(this::claimThatAYearHasPassed);
+    mesh.seats(3, 9).forEach(it -> it.setClockError(YEAR_MILLIS));
+
+    mesh.seats(0, 9).forEach(Machine::start);
+    mesh.pass(millis);
+    mesh.start(mesh.seats(9, 16));
+    mesh.pass(30_000);
+
+    assertThat(blocking(all, ATTACKER)).isEqualTo(all);
+    assertThat(all).allMatch(DirectedMesh::isFresh);
   }
 
   /** As a hypervisor does. The machines cannot tell for how long. */
