@@ -22,6 +22,8 @@ fetched ten minutes of its log. If no holder of one of those pages is in reach, 
 A seal waits for its draft, so after a crash the node takes them from its own draft. With neither page nor draft it waits
 (`HeldBackPromisesTest.norIsOneWhoseDiskLacksOnlyItsLastPage`, `theDraftOfALastPage...`).
 
-**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway. Up to 300 seats the wait ends with the news of the last page but one,
-so a wiped node can be `fresh` without the last page's verdicts while all that have that page are out of reach. That is open as O2-last-page, and no fix has been tried.
-`LostLastPageTest` shows it at 50 seats. The seats that lack the page must be a wide majority, or the node is `stale` anyway.
+**The last page, up to 300 seats (O2-last-page).** There the wait ended with the news of the last page but one, since the last seal may never have left the node. So while all that had the last page were out of reach,
+a wiped node was `fresh` without its verdicts. So was one that had only its draft, which was not read. Now a last page with entries is always restored, from the vault or its draft, or else its news is awaited
+(`LostLastPageTest`). The cost: such a wiped node is `stale` until a holder is back, for ten minutes at most.
+
+**What is left.** A key that has lost its last seal too cannot tell what it lacks, and must be replaced anyway.

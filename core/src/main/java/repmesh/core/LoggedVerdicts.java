@@ -31,6 +31,9 @@ final class LoggedVerdicts {
   /** A crash can come between a seal and its page, but a seal waits for its draft. */
   private final @Nullable Page lastFromDraft;
 
+  /** The last seal, until its entries are restored. Its news may have reached nobody. */
+  private @Nullable Header unrestored;
+
   private final Every looks = new Every(500);
 
   LoggedVerdicts(
@@ -46,6 +49,7 @@ final class LoggedVerdicts {
     this.lifeMillis = lifeMillis;
     this.lastFromDraft =
         lastDrafted != null && lastDrafted.header().equals(lastSealed) ? lastDrafted : null;
+    this.unrestored = lastSealed != null && lastSealed.entryCount() > 0 ? lastSealed : null;
     // By a clock that is behind, nothing is restored until the time is known.
     this.awaited =
         lastSealed == null
@@ -68,7 +72,11 @@ final class LoggedVerdicts {
    * @param followed the last page of this node's log whose news it has
    */
   void tick(boolean isReadBack, long followed) {
-    if (awaited == null || !self.knowsTheTime()) {
+    if ((awaited == null && unrestored == null) || !self.knowsTheTime()) {
+      return;
+    }
+    restoreTheLastPage();
+    if (awaited == null) {
       return;
     }
     // Repair brings the pages back also while too few seats answer for the node to write.
@@ -76,10 +84,25 @@ final class LoggedVerdicts {
     if (hasPages) {
       restore();
     }
-    // The last seal may never have left the node.
-    boolean hasAllAsNews = !holdsBack() && followed >= Math.max(1, awaited.number() - 1);
+    // The last seal may never have left the node, so its news is awaited only for its entries.
+    long needed = unrestored == null ? Math.max(1, awaited.number() - 1) : awaited.number();
+    boolean hasAllAsNews = !holdsBack() && followed >= needed;
     if (hasPages || hasAllAsNews || awaited.stampMillis() + lifeMillis <= self.nowMillis()) {
       awaited = null;
+    }
+  }
+
+  private void restoreTheLastPage() {
+    if (unrestored == null) {
+      return;
+    }
+    Page page =
+        lastFromDraft != null ? lastFromDraft : vault.get(self.number(), unrestored.number());
+    if (page != null) {
+      restore(page, self.nowMillis());
+    }
+    if (page != null || awaited == null) {
+      unrestored = null;
     }
   }
 

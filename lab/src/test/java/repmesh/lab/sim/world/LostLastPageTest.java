@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.core.decision.State;
@@ -11,17 +12,27 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.testing.KnownBug;
 
 /** Where no verdict is held back, a wiped node takes its local blocks from its own news. */
 class LostLastPageTest {
   private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
   private static final Entry ACCUSATION = new Entry(Kind.ATTACK, ATTACKER, Category.SCAN, 100);
 
-  /** Only its witnesses have the page. It returns among the others, who are a wide majority. */
   @Test
-  @KnownBug("O2-last-page")
   void aWipedNodeIsNotFreshWithoutTheLocalBlocksOfItsLastPage() {
+    isNotFreshWithoutThemAfter(Logbooks::wipe);
+  }
+
+  @Test
+  void norIsOneThatHasOnlyTheDraftOfThatPage() {
+    isNotFreshWithoutThemAfter(author -> {
+      author.disk().lose(author.number(), Logbooks.pageOfEntry(author, 1).header().number());
+      author.start();
+    });
+  }
+
+  /** Only its witnesses have the page. It returns among the others, who are a wide majority. */
+  private static void isNotFreshWithoutThemAfter(Consumer<Machine> lossAndStart) {
     var mesh = Logbooks.started(50);
     World world = mesh.world();
     Machine author = world.machine(0);
@@ -43,7 +54,7 @@ class LostLastPageTest {
     mesh.runFor(2 * Network.SILENCE_MILLIS);
     heal.run();
 
-    Logbooks.wipe(author);
+    lossAndStart.accept(author);
 
     BooleanSupplier isFreshWithout = () -> author.saysFresh() && !blocksLocally(author);
     boolean wasFreshWithout = world.timeline().runUntil(isFreshWithout, 30_000);
