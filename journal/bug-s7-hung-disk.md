@@ -18,8 +18,12 @@ the disk has a failure, and pages read as missing but are not dropped, as with [
 If it was a named value, the core has taken it for absent, so nothing more is written until a restart. The tests are in `HungDiskTest`. Each read from a file costs a handover between threads.
 
 **On full cores that fix stalled the node.** Each handover waited for the scheduler, turns took up to 12 s, and 48 real nodes on two cores fell minutes behind.
-So once slow handovers take over a tenth of its time, a node reads by itself for 30 s (`WatchedReadsTest`). A read that hangs just then stops its core, as it did before.
-To try: hand over only what is not in the page cache.
+So once slow handovers took over a tenth of its time, a node read by itself for 30 s. A read that hung just then stopped its core (S7-busy).
+
+Now in those 30 s it takes by itself only records that the kernel has in memory, by calls that fail rather than wait (`PageCache`: `openat2` with `RESOLVE_CACHED`, `cachestat`, `preadv2` with `RWF_NOWAIT`).
+All else is handed over. `WatchedReadsTest` has the rule, and `HungDiskOnFullCoresTest` real files that are dropped from the page cache. The hang in it is planted: no real device was hung.
+The cost: on full cores a handover for each read that misses, and for each scan of a volume. Every read misses except on Linux 5.12 or later with ext4, XFS, Btrfs, F2FS or tmpfs, so elsewhere (ZFS, NFS, overlayfs) a node
+on full cores is slow again. Only ext4 and tmpfs were run.
 
 **Renames.** A volume is renamed, once in 4,096 pages, under a lock that the core needs, so a rename that hung stopped the core. It is now watched like a read, on full cores too.
 Until it ends nobody is told the volume's name, so none is opened or made under the wrong one (`HungDiskTest.aRenameThatHangs...`).

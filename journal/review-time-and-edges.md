@@ -44,7 +44,7 @@ By someone else who wrote none of them. Nobody has yet tried to break the fixes 
 | O11 | One state for dated files | [E10](bug-e10-dated-files-read-twice.md), fixed |
 | C6 | A keeper whose list cannot be written | [E9](bug-e9-a-receipt-before-its-list.md), fixed |
 | S7 | Every read of a real node's store hangs for 25 s | Held. It was unready and said why, blocked in 0.2 s, gave whole logs from its peers, and went on by itself. With a read hung it stopped in 0.4 s |
-| | A rename that hangs | [Fixed](bug-s7-hung-disk.md). A read that hangs on full cores is still open, as S7-busy |
+| | A rename that hangs | [Fixed](bug-s7-hung-disk.md). So is a read that hangs on full cores, S7-busy |
 | Tiny records | Five real nodes that post as fast as they may, in batches of 1 to 5,000, and then a wipe | Held. All 396 posts got 200, no message was ignored, and no link was closed |
 | V9 | Four stops of a real node under a flood of connections | No stack trace |
 | Papers | All saved in one value again | `ManyPapersTest.noSavedValueGrows...` fails, as it should |

@@ -63,10 +63,17 @@ public final class FileDisk implements Disk, AutoCloseable {
 
   static FileDisk openWithoutChores(Path dataDir, Executor coreThread, Sizes sizes, Drive drive)
       throws IOException {
+    var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, coreThread);
+    return openWithoutChores(dataDir, coreThread, sizes, drive, reads);
+  }
+
+  static FileDisk openWithoutChores(
+      Path dataDir, Executor coreThread, Sizes sizes, Drive drive, WatchedReads reads)
+      throws IOException {
     FileChannel lock = FolderLock.take(dataDir);
     try {
       Store store = Store.in(dataDir, drive);
-      var disk = new FileDisk(dataDir, lock, store, sizes, coreThread);
+      var disk = new FileDisk(dataDir, lock, store, sizes, coreThread, reads);
       disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
       return disk;
     } catch (IOException e) {
@@ -75,16 +82,23 @@ public final class FileDisk implements Disk, AutoCloseable {
     }
   }
 
-  private FileDisk(Path dataDir, FileChannel lock, Store store, Sizes sizes, Executor coreThread)
+  private FileDisk(
+      Path dataDir,
+      FileChannel lock,
+      Store store,
+      Sizes sizes,
+      Executor coreThread,
+      WatchedReads reads)
       throws IOException {
     this.dataDir = dataDir;
     this.lock = lock;
     this.sizes = sizes;
     this.coreThread = coreThread;
     files = new JournalFiles(store);
-    reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, coreThread);
-    journal = new Journal(dataDir, files, sizes, reads);
-    volumes = new Volumes(store, sizes.volumePages(), reads);
+    this.reads = reads;
+    var cache = new PageCache(store);
+    journal = new Journal(dataDir, files, sizes, reads, cache);
+    volumes = new Volumes(store, sizes.volumePages(), reads, cache);
     vault = new Vault(journal, volumes);
     upkeep = new Upkeep(store, files, vault, volumes);
   }

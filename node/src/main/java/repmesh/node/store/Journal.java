@@ -39,6 +39,7 @@ final class Journal {
   private final JournalFiles files;
   private final Sizes sizes;
   private final WatchedReads reads;
+  private final PageCache cache;
   private final long originNanos = System.nanoTime();
 
   /** Every label that is held. The place is null until the first commit of that label. */
@@ -56,7 +57,9 @@ final class Journal {
   private volatile @Nullable String failure;
   private volatile long committingSinceNanos = NEVER;
 
-  Journal(Path root, JournalFiles files, Sizes sizes, WatchedReads reads) throws IOException {
+  Journal(Path root, JournalFiles files, Sizes sizes, WatchedReads reads, PageCache cache)
+      throws IOException {
+    this.cache = cache;
     this.reads = reads;
     this.root = root;
     this.files = files;
@@ -261,7 +264,11 @@ final class Journal {
 
   private byte @Nullable [] read(Place place, Label label) {
     try {
-      return reads.run(_ -> Optional.ofNullable(place.file.read(place.offset, label))).orElse(null);
+      return reads
+          .run(
+              () -> cache.read(place.file.path(), place.offset, label),
+              _ -> Optional.ofNullable(place.file.read(place.offset, label)))
+          .orElse(null);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

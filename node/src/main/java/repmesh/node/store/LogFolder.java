@@ -86,7 +86,7 @@ final class LogFolder {
     var isDone = new CompletableFuture<Boolean>();
     renaming = new Renaming(volume, isDone);
     try {
-      reads.runWatched(_ -> !isTaken.getAndSet(true) && isDone.complete(rename(old, next, drive)));
+      reads.run(_ -> !isTaken.getAndSet(true) && isDone.complete(rename(old, next, drive)));
     } catch (IOException | HungException _) {
       // One that has not begun by now never will.
       if (!isTaken.getAndSet(true)) {

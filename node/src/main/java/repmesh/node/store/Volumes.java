@@ -39,6 +39,7 @@ final class Volumes {
 
   private final Store store;
   private final WatchedReads reads;
+  private final PageCache cache;
   private final Path folder;
   private final int volumePages;
   private final TreeMap<Integer, LogFolder> logs = new TreeMap<>();
@@ -51,10 +52,11 @@ final class Volumes {
 
   /** For an archive, which no core waits for. */
   Volumes(Store store, int volumePages) throws IOException {
-    this(store, volumePages, new WatchedReads(Long.MAX_VALUE, Runnable::run));
+    this(store, volumePages, new WatchedReads(Long.MAX_VALUE, Runnable::run), new PageCache(store));
   }
 
-  Volumes(Store store, int volumePages, WatchedReads reads) throws IOException {
+  Volumes(Store store, int volumePages, WatchedReads reads, PageCache cache) throws IOException {
+    this.cache = cache;
     this.reads = reads;
     this.store = store;
     this.volumePages = volumePages;
@@ -313,13 +315,15 @@ final class Volumes {
 
   private byte @Nullable [] read(Path path, long offset, Label label) throws IOException {
     Optional<byte[]> found =
-        reads.run(_ -> {
-          try (RecordFile file = store.open(path, READ)) {
-            byte[] page = file.read(offset, label);
-            file.requireOpen();
-            return Optional.ofNullable(page);
-          }
-        });
+        reads.run(
+            () -> cache.read(path, offset, label),
+            _ -> {
+              try (RecordFile file = store.open(path, READ)) {
+                byte[] page = file.read(offset, label);
+                file.requireOpen();
+                return Optional.ofNullable(page);
+              }
+            });
     return found.orElse(null);
   }
 

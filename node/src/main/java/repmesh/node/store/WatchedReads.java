@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -12,13 +13,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Does reads on other threads, since nothing can call a thread back from a disk that hangs. Once a
  * read is overdue, no other is tried until it has ended.
  *
  * <p>On cores that are full, each handover waits for the scheduler, and a node would do little
- * else. There the caller reads by itself for a while.
+ * else. There, for a while, the caller takes by itself what the kernel has in memory.
  */
 final class WatchedReads {
   /** Waiting is counted in steps, so that a pause of the whole process counts as one. */
@@ -33,7 +35,7 @@ final class WatchedReads {
   private static final long MOST_LOST_MILLIS = 500;
 
   private static final int TIMES_LOST = 10;
-  private static final long UNWATCHED_MILLIS = 30_000;
+  private static final long BUSY_MILLIS = 30_000;
 
   private static final ExecutorService THREADS =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-read-", 0).daemon().factory());
@@ -64,7 +66,7 @@ final class WatchedReads {
   private final LongSupplier uptimeMillis;
   private final AtomicInteger overdue = new AtomicInteger();
   private long paidUntilMillis = Long.MIN_VALUE;
-  private volatile long unwatchedUntilMillis = Long.MIN_VALUE;
+  private volatile long busyUntilMillis = Long.MIN_VALUE;
 
   /** A hang ends on the core's thread, so never between a missing page and the question why. */
   WatchedReads(long overdueMillis, Executor coreThread) {
@@ -83,14 +85,15 @@ final class WatchedReads {
     return overdue.get() > 0;
   }
 
-  <T> T run(Read<T> read) throws IOException {
-    return !isHung() && uptimeMillis.getAsLong() < unwatchedUntilMillis
-        ? read.run(() -> {})
-        : runWatched(read);
+  /** {@code fromMemory} never waits for the disk, and is empty if it would have to. */
+  <T> Optional<T> run(Supplier<Optional<T>> fromMemory, Read<Optional<T>> read) throws IOException {
+    boolean isBusy = !isHung() && uptimeMillis.getAsLong() < busyUntilMillis;
+    Optional<T> cached = isBusy ? fromMemory.get() : Optional.empty();
+    return cached.isPresent() ? cached : run(read);
   }
 
-  /** For what is so rare that its handover costs nothing, however full the cores are. */
-  <T> T runWatched(Read<T> read) throws IOException {
+  /** For what is so rare that its handover costs little, however full the cores are. */
+  <T> T run(Read<T> read) throws IOException {
     if (isHung()) {
       throw new HungException();
     }
@@ -131,7 +134,7 @@ final class WatchedReads {
     throw new HungException();
   }
 
-  /** The disk's own time is left out, so a disk that grows slow stays watched. */
+  /** The disk's own time is left out, so a disk that grows slow does not pass for full cores. */
   private synchronized void noteHandover(long millis) {
     if (millis < SLOW_HANDOVER_MILLIS) {
       return;
@@ -139,7 +142,7 @@ final class WatchedReads {
     long now = uptimeMillis.getAsLong();
     paidUntilMillis = Math.max(paidUntilMillis, now) + TIMES_LOST * Math.min(millis, STEP_MILLIS);
     if (paidUntilMillis - now > TIMES_LOST * MOST_LOST_MILLIS) {
-      unwatchedUntilMillis = now + UNWATCHED_MILLIS;
+      busyUntilMillis = now + BUSY_MILLIS;
     }
   }
 }

@@ -3,8 +3,8 @@ package repmesh.node.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import repmesh.testing.KnownBug;
 
 class WatchedReadsTest {
   private final WatchedReads reads =
@@ -48,7 +48,6 @@ class WatchedReadsTest {
 
   /** A read that is not handed over stops its caller if it hangs. */
   @Test
-  @KnownBug("S7-busy")
   void evenOnFullCoresAReadThatWaitsForTheDiskIsWatched() throws IOException {
     handoverMillis = 30;
     read(1_000, 0);
@@ -59,9 +58,12 @@ class WatchedReadsTest {
     assertThat(handovers).isOne();
   }
 
+  /** What takes the disk no time is in memory. */
   private void read(int times, long diskMillis) throws IOException {
     for (int i = 0; i < times; i++) {
-      reads.run(_ -> uptimeMillis += diskMillis);
+      reads.run(
+          () -> diskMillis == 0 ? Optional.of(uptimeMillis) : Optional.empty(),
+          _ -> Optional.of(uptimeMillis += diskMillis));
     }
   }
 
