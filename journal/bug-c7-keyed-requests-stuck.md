@@ -15,12 +15,15 @@ While requests wait for it, their 503 says so.
 
 Keyed requests still waited, for up to an hour, if a page was lost at every seat that answers and another seat was silent. Only that page could tell a new key from a retry.
 
-The node now keeps a fingerprint of each key that it remembers beside its own key, with the hash of the page up to which that is whole (`KeyDigest`). Once the read-back has reached that page, a request whose key is not among them goes on.
-A retry still waits for its page. So a wiped node also takes new keys before it has fetched its last hour.
+The node now keeps each key that it remembers beside its own key (`KeyDigest`). A request whose key is not among them goes on, and a retry waits for its page. So a wiped node also takes new keys before it has fetched its last hour.
 
-`StuckOrTwiceTest.aRequestWithANewKeyDoesNotWait...` and the two tests after it show that.
+At first that was one file, written every 2 to 100 s, so the wait remained if the missing page was newer. It also befell one new key in 17,000, whose fingerprint of 4 bytes was an old one's.
+Now the keys that the file may lack are saved in the same record as the last seal, so no page is sealed whose keys are in neither. A key has the 8 bytes by which the node tells keys apart anyway.
 
-It costs a third file, `last-seal/ID.keys`, of 4 bytes a key and at most 1 MB. It is replaced every 2 s while entries are logged, or more seldom so as to write at most 10 kB/s of keys. No request waits for it. The wire is unchanged.
+**Tests.** `StuckOrTwiceTest.aRequestWithANewKeyDoesNotWait...` and the four after it, of which `butANewKeyDoesNot` showed the rest of the bug. `FileSideRecordTest.norIsALastSeal...`.
 
-**What is left.** The same wait, if the missing page is from after the last digest, so from the last 2 to 100 s (`butANewKeyDoesNot`, expected to fail). The status does not show this. It also befalls one new key in 17,000 at worst, whose fingerprint is an old one's.
-Without some record of that page's keys no rule can do better, since it would log a retry twice. Not tried: syncing them with each seal, which is one more sync for every page.
+**Cost.** A third file, `last-seal/ID.keys`, of at most 2 MB, or twice that while a page is missing. It is replaced every 2 s while entries are logged, or more seldom so as to write at most 10 kB/s, or after 4,096 keys.
+Some 35 keys fit in the last seal's sector, and cost nothing. With more, each seal replaces that file, which takes three syncs in place of one. That is so above some 17 keyed requests a second,
+and at lower rates as the file grows: with 250,000 keys, above one in 6 s. An earlier version takes the longer record for a damaged one. The wire is unchanged.
+
+A retry of a request in the missing page still waits, since its answer is in that page. So do new keys if the files beside the key are lost too, or in the first start after an upgrade.

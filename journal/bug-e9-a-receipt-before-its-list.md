@@ -11,5 +11,13 @@ After a lost disk it would not have fetched those pages again, and would have ca
 
 **Cost.** A keeper's first receipt for a log, and its first after a gap of over 128 pages, waits for three more syncs. The list reaches ahead, so the others do not.
 
-**Left.** An author's own list of its keepers is not waited for. If a power cut takes an entry, and that keeper is later retired, the author names no heir for that page. Its other keepers still have it.
-That is open as E9-author, and no fix has been tried. In `KeptCopiesTest.aRetiredKeeperHasAnHeirThoughTheAuthorsListWasNotSynced` two keepers of three are left, and every node calls itself repaired.
+## The author's list (E9-author)
+
+An author's list of its keepers was not waited for either. If a power cut took an entry and that keeper was later retired, the author named no heir: two keepers of three were left, and every node called itself repaired.
+
+**Fix.** An acknowledgement waits until a synced list has every keeper on whose receipt it rests.
+
+**Tests.** In `KeptCopiesTest`: `aRetiredKeeperHasAnHeirThoughTheAuthorsListWasNotSynced`, and `anAcknowledgementWaitsUntil...`, where the disk is sound and the power goes with the answer.
+
+**Cost.** Only where pages have keepers, so above about 70 seats. The first page that rests on a keeper, and the first after a gap of over 128 pages, wait for three more syncs.
+While the list cannot be written those posts get a 503 that says so. The status then shows `disk_failure`, but still `writable`.

@@ -46,10 +46,13 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | B1 | A node that is short of CPU notices faults 1 to 3 s later |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
+| E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |
+| C7 | A seal takes three syncs in place of one while over some 35 request keys are newer than their file |
 | E2 | After a loss of the majority, the first page waits up to 3 s |
 
 ## Formats
 
 The protocol is `repmesh/15`, which talks to neither 13 nor 14, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
+Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.
 A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys and a copy of the bouncers' ledger. The group `repmesh` can no longer read the config.

@@ -21,12 +21,12 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   private static final long HUNG_SECONDS = 10;
 
   private final SideFile file;
-  private final FileChannel channel;
   private final Executor coreThread;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final ExecutorService writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("side-record").daemon().factory());
 
+  private volatile FileChannel channel;
   private byte @Nullable [] value;
   private volatile @Nullable String error;
   private volatile @Nullable Long writingSinceNanos;
@@ -72,19 +72,22 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   public void close() {
     closed.countDown();
     writer.shutdown();
-    try (channel) {
+    try {
       var _ = writer.awaitTermination(1, SECONDS);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
+    }
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
   private boolean tryWrite(byte[] next) {
     writingSinceNanos = System.nanoTime();
     try {
-      file.save(channel, next);
+      channel = file.save(channel, next);
       error = null;
     } catch (IOException e) {
       error = "cannot write " + file + ": " + e.getMessage();

@@ -73,6 +73,23 @@ class FileSideRecordTest {
     assertThat(kept.read()).hasSize(3_000);
   }
 
+  @Test
+  void norIsALastSealThatOutgrowsItsSectorAndTheNextGoesIntoTheNewFile() throws IOException {
+    save(new byte[] {1});
+    Path oldSectors = Files.createLink(folder.resolve("old"), Path.of(sealFile().toString()));
+    byte[] before = Files.readAllBytes(oldSectors);
+
+    try (var store = new FileSideRecord(sealFile(), Runnable::run)) {
+      var durable = new CompletableFuture<Boolean>();
+      store.save(new byte[2_000], () -> {});
+      store.save(new byte[] {2}, () -> durable.complete(true));
+      durable.orTimeout(60, SECONDS).join();
+    }
+
+    assertThat(oldSectors).hasBinaryContent(before);
+    assertThat(load()).containsExactly(2);
+  }
+
   private void save(byte[] value) {
     save(sealFile(), value);
   }

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayList;
@@ -13,7 +14,7 @@ final class Acknowledgements {
   private final Self self;
   private final Holders holders;
   private final Long2ObjectMap<Waiting> byPage = new Long2ObjectLinkedOpenHashMap<>();
-  private Author.KeeperListener keeperListener = (_, _) -> {};
+  private Author.KeeperListener keeperListener = (_, _, onceListed) -> onceListed.run();
 
   private record Waiting(long number, Round round, List<Post> posts) {}
 
@@ -52,9 +53,12 @@ final class Acknowledgements {
   void tick() {
     for (long number : byPage.keySet().toLongArray()) {
       Waiting waiting = byPage.get(number);
-      waiting
-          .posts()
-          .removeIf(post -> post.expire(self.uptimeMillis(), "too few nodes have stored the page"));
+      String failure = self.besideKey().keptPages().failure();
+      String reason =
+          failure != null && waiting.round().isDurable()
+              ? "this node cannot note who keeps the page: " + failure
+              : "too few nodes have stored the page";
+      waiting.posts().removeIf(post -> post.expire(self.uptimeMillis(), reason));
       if (waiting.round().isOverdue()) {
         waiting.round().judge();
         answerIfDurable(waiting);
@@ -73,9 +77,13 @@ final class Acknowledgements {
 
   private void answerIfDurable(Waiting waiting) {
     if (!waiting.posts().isEmpty() && waiting.round().isDurable()) {
-      waiting.round().neededKeepers().forEach(it -> keeperListener.keeps(it, waiting.number()));
-      waiting.posts().forEach(Post::acknowledge);
-      waiting.posts().clear();
+      keeperListener.keep(
+          IntArrayList.toList(waiting.round().neededKeepers()),
+          waiting.number(),
+          () -> {
+            waiting.posts().forEach(Post::acknowledge);
+            waiting.posts().clear();
+          });
     }
   }
 }

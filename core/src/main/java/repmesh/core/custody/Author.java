@@ -1,6 +1,7 @@
 package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -106,9 +107,10 @@ public final class Author {
     this.keys = new RequestKeys(self, vault, fetcher, telling, last);
   }
 
-  /** Hears of each keeper on whose receipt a page is acknowledged. */
+  /** Hears of the keepers on whose receipts a page is to be acknowledged. */
   public interface KeeperListener {
-    void keeps(int keeper, long number);
+    /** Calls back once a power loss would not make this node forget them. */
+    void keep(IntList keepers, long number, Runnable onceListed);
   }
 
   public void onKept(KeeperListener listener) {
@@ -461,7 +463,7 @@ public final class Author {
   private void seal(Drafting held) {
     isSealing = true;
     var seal = SealedHeader.sign(held.draft().header(), self.roster().meshId(), self.signer());
-    new LastSeal(seal).save(self, () -> publish(held, seal));
+    new LastSeal(seal, keys.recentWith(held.draft().page())).save(self, () -> publish(held, seal));
   }
 
   private void publish(Drafting held, SealedHeader seal) {

@@ -1,5 +1,6 @@
 package repmesh.core.custody;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,16 +26,15 @@ final class KeptPages {
   /** In the record, this is no log's number: a keeper of this node's own log follows. */
   private static final int GIVEN = Integer.MAX_VALUE;
 
-  /** Past this, receipts are dropped. Their authors ask again. */
+  /** Past this, receipts and acknowledgements are dropped. Both are asked for again. */
   private static final int MOST_WAITING = 4_096;
-
-  private record Receipt(Header page, Runnable give) {}
 
   private final Self self;
   private final Map<Integer, Span> spans = new TreeMap<>();
   private final Map<Integer, Span> given = new TreeMap<>();
   private Map<Integer, Span> durableSpans = Map.of();
-  private final List<Receipt> waiting = new ArrayList<>();
+  private Map<Integer, Span> durableGiven = Map.of();
+  private final List<Runnable> waiting = new ArrayList<>();
   private boolean isSaving;
   private boolean hasChanged;
 
@@ -52,6 +52,7 @@ final class KeptPages {
         }
       }
       durableSpans = new TreeMap<>(spans);
+      durableGiven = new TreeMap<>(given);
       return;
     }
     for (var reporter : self.directory().reporters()) {
@@ -68,25 +69,47 @@ final class KeptPages {
     int log = page.reporter();
     if (page.entryCount() > 0 && !isCovered(spans.get(log), page.number()) && !isInTheRoster(log)) {
       widen(spans, log, page.number());
+      save();
     }
   }
 
   /** Gives the receipt for a page that was added, once a power loss would leave it on the list. */
   void onceListed(Header page, Runnable give) {
-    Span span = durableSpans.get(page.reporter());
-    boolean isListed =
-        span != null && span.from() <= page.number() && bounded(page.number()) <= span.to();
-    if (isListed || !isSaving || page.entryCount() == 0 || isInTheRoster(page.reporter())) {
+    if (holds(durableSpans.get(page.reporter()), page.number())
+        || !isSaving
+        || page.entryCount() == 0
+        || isInTheRoster(page.reporter())) {
       give.run();
-    } else if (waiting.size() < MOST_WAITING) {
-      waiting.add(new Receipt(page, give));
+    } else {
+      afterTheWrite(() -> onceListed(page, give));
     }
   }
 
-  /** Takes note that a page of this node's own was acknowledged on that keeper's receipt. */
-  void give(int keeper, long number) {
-    if (!isCovered(given.get(keeper), number)) {
-      widen(given, keeper, number);
+  /**
+   * Takes note that a page of this node's own rests on those keepers, and calls back once a power
+   * loss would leave that on the list. Only the list gets a retired keeper an heir.
+   */
+  void give(IntList keepers, long number, Runnable onceListed) {
+    boolean isWidened = false;
+    for (int keeper : keepers) {
+      if (!isCovered(given.get(keeper), number)) {
+        widen(given, keeper, number);
+        isWidened = true;
+      }
+    }
+    if (isWidened) {
+      save();
+    }
+    if (!isSaving || keepers.intStream().allMatch(it -> holds(durableGiven.get(it), number))) {
+      onceListed.run();
+    } else {
+      afterTheWrite(() -> give(keepers, number, onceListed));
+    }
+  }
+
+  private void afterTheWrite(Runnable retry) {
+    if (waiting.size() < MOST_WAITING) {
+      waiting.add(retry);
     }
   }
 
@@ -126,10 +149,13 @@ final class KeptPages {
     return span != null && span.from() <= number && bounded(number) + PAGES_AHEAD <= span.to();
   }
 
-  private void widen(Map<Integer, Span> list, int key, long number) {
+  private static boolean holds(@Nullable Span span, long number) {
+    return span != null && span.from() <= number && bounded(number) <= span.to();
+  }
+
+  private static void widen(Map<Integer, Span> list, int key, long number) {
     list.merge(
         key, new Span(bounded(number), bounded(number) + 2 * PAGES_AHEAD), KeptPages::joined);
-    save();
   }
 
   private static long bounded(long number) {
@@ -166,17 +192,19 @@ final class KeptPages {
       out.number(span.to());
     });
     var written = new TreeMap<>(spans);
-    self.besideKey().keptPages().save(out.toBytes(), () -> saved(written));
+    var writtenGiven = new TreeMap<>(given);
+    self.besideKey().keptPages().save(out.toBytes(), () -> saved(written, writtenGiven));
   }
 
-  private void saved(Map<Integer, Span> written) {
+  private void saved(Map<Integer, Span> written, Map<Integer, Span> writtenGiven) {
+    durableGiven = writtenGiven;
     durableSpans = written;
     isSaving = false;
     if (hasChanged) {
       save();
     }
-    List<Receipt> due = List.copyOf(waiting);
+    List<Runnable> due = List.copyOf(waiting);
     waiting.clear();
-    due.forEach(receipt -> onceListed(receipt.page, receipt.give));
+    due.forEach(Runnable::run);
   }
 }

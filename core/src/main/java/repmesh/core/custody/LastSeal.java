@@ -12,13 +12,18 @@ import repmesh.core.log.SealedHeader;
  * record, so a node that has lost its data still knows where its log ends, whoever lies.
  *
  * @param seal null if the key has made none
+ * @param recentKeys the request keys up to that seal which the {@link KeyDigest} may lack, if known
  */
-record LastSeal(@Nullable SealedHeader seal) {
+record LastSeal(@Nullable SealedHeader seal, KeyDigest.@Nullable Keys recentKeys) {
   /** On every disk that has been used by a version which keeps the record. */
   private static final String MARK = "expects-last-seal";
 
   /** Neither a seal, nor empty like the record of a new key. */
   private static final byte[] ERASED = {0};
+
+  LastSeal(@Nullable SealedHeader seal) {
+    this(seal, null);
+  }
 
   /** Null if there is none of this log. */
   static @Nullable LastSeal load(Self self) {
@@ -27,10 +32,11 @@ record LastSeal(@Nullable SealedHeader seal) {
       return bytes == null ? null : new LastSeal(null);
     }
     try {
-      SealedHeader seal = ByteReader.decode(bytes, SealedHeader::read);
+      var in = new ByteReader(bytes);
+      SealedHeader seal = SealedHeader.read(in);
       return seal.header().reporter() == self.number()
               && seal.isGenuine(self.directory(), self.verifier())
-          ? new LastSeal(seal)
+          ? new LastSeal(seal, in.remaining() == 0 ? null : KeyDigest.Keys.read(in))
           : null;
     } catch (MalformedException _) {
       return null;
@@ -43,7 +49,7 @@ record LastSeal(@Nullable SealedHeader seal) {
     try {
       return bytes != null
           && bytes.length > 0
-          && ByteReader.decode(bytes, SealedHeader::read).header().reporter() != self.number();
+          && SealedHeader.read(new ByteReader(bytes)).header().reporter() != self.number();
     } catch (MalformedException _) {
       return false;
     }
@@ -70,8 +76,13 @@ record LastSeal(@Nullable SealedHeader seal) {
   }
 
   void save(Self self, Runnable whenDurable) {
-    self.besideKey()
-        .lastSeal()
-        .save(seal == null ? new byte[0] : ByteWriter.encode(seal::write), whenDurable);
+    var out = new ByteWriter();
+    if (seal != null) {
+      seal.write(out);
+    }
+    if (recentKeys != null) {
+      recentKeys.write(out);
+    }
+    self.besideKey().lastSeal().save(out.toBytes(), whenDurable);
   }
 }

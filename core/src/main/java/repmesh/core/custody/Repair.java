@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Map;
@@ -132,9 +133,9 @@ public final class Repair {
     return checked.unsettled().settledUpTo(log);
   }
 
-  /** Hears of each keeper of this node's own pages. */
-  public void given(int keeper, long number) {
-    kept.give(keeper, number);
+  /** See {@link Author.KeeperListener}. */
+  public void given(IntList keepers, long number, Runnable onceListed) {
+    kept.give(keepers, number, onceListed);
   }
 
   /** Call it again whenever the witnesses may have changed. */

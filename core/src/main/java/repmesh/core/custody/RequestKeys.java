@@ -6,8 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.Hash;
+import java.util.stream.LongStream;
 import repmesh.core.host.Self;
 import repmesh.core.log.Body;
 import repmesh.core.log.Header;
@@ -28,11 +27,6 @@ final class RequestKeys {
 
   /** How long seats that do not answer are waited for, if all the others lack a page. */
   private static final long SILENT_SEATS_MILLIS = 3_600_000;
-
-  /** The digest is written whole, so a longer one is written more seldom. */
-  private static final int DIGEST_BYTES_PER_MILLI = 10;
-
-  private static final long LEAST_DIGEST_MILLIS = 2_000;
 
   private static final int PAGES_PER_STEP = 256;
 
@@ -74,17 +68,8 @@ final class RequestKeys {
    */
   private long lostFrom = Long.MAX_VALUE;
 
-  /** The hash of the page {@link #unread}, unless pages have been passed over. */
-  private Hash unreadHash;
-
-  private final @Nullable KeyDigest digest;
-
-  /** Whether the digest has the keys of all the pages that are unread. */
-  private boolean hasReachedDigest;
-
+  private final KeyDigest digest;
   private Header last;
-  private long digestedNextSeq;
-  private long digestDueMillis;
 
   private int attempt;
   private boolean fetching;
@@ -106,14 +91,13 @@ final class RequestKeys {
     this.unread = last.number();
     this.unreadStampMillis = last.stampMillis();
     this.unreadNextSeq = last.nextSeq();
-    this.unreadHash = last.hash();
     this.last = last;
-    this.digest = unread == 0 ? null : KeyDigest.read(self.besideKey().requestKeys().load());
+    this.digest = new KeyDigest(self, last);
   }
 
   /** Whether {@link #pageOf} would know the key if it were in the log. */
   boolean knowsAbout(RequestKey key) {
-    return isComplete() || (hasReachedDigest && digest != null && !digest.mayHave(key));
+    return isComplete() || (digest.covers(unreadNextSeq) && !digest.had(key));
   }
 
   boolean isComplete() {
@@ -169,14 +153,19 @@ final class RequestKeys {
     body.requests().forEach(request -> drafted.add(request.key()));
   }
 
+  /** See {@link KeyDigest#recentWith}. */
+  KeyDigest.Keys recentWith(Page next) {
+    return digest.recentWith(next);
+  }
+
   void sealed(Page page) {
     isPastEarlierLives = hasDrafted;
     drafted.clear();
     last = page.header();
-    page.openBody()
-        .requests()
-        .forEach(
-            request -> pageByKey.putAndMoveToLast(keyOf(request.key()), page.header().number()));
+    for (Body.Request request : page.openBody().requests()) {
+      pageByKey.putAndMoveToLast(keyOf(request.key()), page.header().number());
+      digest.sealed(request.key());
+    }
     while (pageByKey.size() > MAX_KEYS) {
       pageByKey.removeFirstLong();
     }
@@ -191,24 +180,20 @@ final class RequestKeys {
   }
 
   private void saveDigestIfDue() {
-    if (!isComplete()
-        || last.nextSeq() <= Math.max(1, digestedNextSeq)
-        || self.uptimeMillis() < digestDueMillis) {
-      return;
+    if (digest.isDue(last) && (isComplete() || digest.covers(unreadNextSeq))) {
+      LongStream read = pageByKey.keySet().longStream().map(salt::unmix);
+      digest.save(
+          last,
+          isComplete()
+              ? read
+              : LongStream.concat(
+                  read, digest.loaded().filter(key -> !pageByKey.containsKey(salt.mix(key)))));
     }
-    byte[] bytes = KeyDigest.encode(last, salt, pageByKey.keySet());
-    long restMillis = Math.max(LEAST_DIGEST_MILLIS, bytes.length / DIGEST_BYTES_PER_MILLI);
-    digestedNextSeq = last.nextSeq();
-    digestDueMillis = Long.MAX_VALUE;
-    self.besideKey()
-        .requestKeys()
-        .save(bytes, () -> digestDueMillis = self.uptimeMillis() + restMillis);
   }
 
   private void readSomePages() {
     for (int step = 0; step < PAGES_PER_STEP && unread > 0; step++) {
       Page page = vault.get(self.number(), unread);
-      hasReachedDigest |= digest != null && digest.endsAt(unreadHash);
       if (readBackMillis >= KeyWindow.MILLIS
           || pageByKey.size() >= MAX_KEYS
           || (page == null && vault.isArchived(self.number(), unread))) {
@@ -233,7 +218,6 @@ final class RequestKeys {
         unreadStampMillis = page.header().previousStampMillis();
         readBackMillis += KeyWindow.millisOf(page.header());
         unreadNextSeq = page.header().firstSeq();
-        unreadHash = page.header().previous();
       }
     }
   }

@@ -134,9 +134,7 @@ public final class Self {
     return failure == null ? besideKey().lastSeal().failure() : failure;
   }
 
-  /**
-   * That, or else what is wrong with a list beside the key. Its own log does not wait for those.
-   */
+  /** That, or else what is wrong with a list beside the key. Its seals do not wait for those. */
   public @Nullable String anyStorageFailure() {
     String failure = storageFailure();
     failure = failure == null ? besideKey().keptPages().failure() : failure;

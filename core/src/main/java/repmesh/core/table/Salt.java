@@ -17,6 +17,13 @@ public record Salt(long secret) implements Hash.Strategy<Salted> {
     return HashCommon.murmurHash3(value ^ secret);
   }
 
+  /** The value that {@link #mix(long)} was given: MurmurHash3's last steps, backwards. */
+  public long unmix(long mixed) {
+    long value = (mixed ^ (mixed >>> 33)) * 0x9cb4b2f8129337dbL;
+    value = (value ^ (value >>> 33)) * 0x4f74430c22a54005L;
+    return value ^ (value >>> 33) ^ secret;
+  }
+
   public long mix(long first, long second) {
     return mix(mix(first) + second);
   }

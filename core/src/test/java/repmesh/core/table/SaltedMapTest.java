@@ -36,6 +36,13 @@ class SaltedMapTest {
     }
   }
 
+  @Property
+  void mixingCanBeUndone(@ForAll long secret, @ForAll long value) {
+    var salt = new Salt(secret);
+
+    assertThat(salt.unmix(salt.mix(value))).isEqualTo(value);
+  }
+
   @Property(tries = 20)
   void prefixesChosenToCollideDoNot(@ForAll long secret) {
     List<Prefix> chosen =

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 
 /**
- * A file beside a key. A last seal is one sector, and is overwritten in place. A power loss could
+ * A file beside a key. A last seal that fits one sector is overwritten in place. A power loss could
  * tear a longer value, so that goes into a new file. Neither holds an earlier value to fall back
  * on, since damage must read as no record at all.
  */
@@ -98,13 +98,20 @@ public final class SideFile {
     }
   }
 
-  /** Returns once the value would outlive a power loss. The channel is from {@link #open}. */
-  public void save(FileChannel channel, byte[] value) throws IOException {
-    if (isOneSector) {
+  /**
+   * Returns once the value would outlive a power loss.
+   *
+   * @param channel from {@link #open}, or from the last call
+   */
+  public FileChannel save(FileChannel channel, byte[] value) throws IOException {
+    if (isOneSector && sizeFor(value.length) == SECTOR_BYTES && channel.isOpen()) {
       write(channel, value);
-    } else {
-      replace(value);
+      return channel;
     }
+    // It would go on writing to the file that is replaced.
+    channel.close();
+    replace(value);
+    return FileChannel.open(file, WRITE);
   }
 
   private static void write(FileChannel channel, byte[] value) throws IOException {
