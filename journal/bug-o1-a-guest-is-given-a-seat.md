@@ -26,8 +26,28 @@ It goes on once all have denied it, or after three rounds as many as a start wai
 
 It costs nothing unless a key has two numbers. Then each holder of its first page dials every seat once, and that page waits for up to 3 s, or longer while many seats are silent. No format changed.
 
-**What is left.** A guest that an older version seated already has two logs. Its id names the seat's, and the other is read by its number.
+A guest that an older version seated already has two logs. Its id names the seat's, and the other is read by its number.
 
-So it is if the seated key is stolen, and a liar offers the thief's pages to repair (`norDoesAnyoneFetchItFromALiar`, expected to fail). A node that has lost its disk cannot tell that from a thief of a seat's key
-who has it invited, and seals a guest's log with old stamps: it sees the same papers and two logs. Refusing the row's pages, or reads by id, would let any such thief hide a seat's acknowledged entries, with no
-mistake by an operator. So that was not built. Not tried: take an invitation of a key that has a row only from more seats than can be liars.
+## A thief and a liar (O1-thief)
+
+**How it showed.** The seated key was stolen, and a liar offered the thief's page 1 to repair. Every node fetched it, and the id then named that log.
+
+**Cause.** A key's row always came first. Papers and pages cannot show which log is older: the thief of a seat's key can have it invited, and seal a guest's log with old stamps.
+Nor can the order of the papers, since a liar that sees a roster first can invite its new keys.
+
+**Fix.** The seats remember (`FirstLogs`). A node that has the news notes, beside its key, each guest that has written while its key had no other number. A read by id of a key with several numbers asks every seat.
+
+| seats that say that another log came first | the id names |
+|---|---|
+| 70%, so that the honest ones are most seats | that log |
+| more than can be liars | neither: a 503 |
+| fewer, with 70% answering | the first that has begun, as before. A local read needs no answers for that |
+
+A node that has noted the guest fetches no page of the row, unless the last case holds. So the thief of a seat's key gains nothing, unless an honest node that has the news has not heard of the seat yet. Then it gains that 503.
+
+**Tests.** `StuckOrTwiceTest.norDoesAnyoneFetchItFromALiar`, `FirstLogTest`, and through the API `OneKeyOneLogTest.theIdStillNames...`.
+
+**Cost.** Two messages (`repmesh/15`), and a fourth file, `last-seal/ID.guests`. Any seat can give a key a second number. The first read of such an id at a node then asks every seat, and waits 1 s if one is silent.
+
+**What is left (O1-forgotten).** A key that joined after the guest's news was forgotten has noted nothing. If those keys, the liars and the silent are over 30% of the seats, the id gives a 503. If no more seats remember than can be liars,
+it names the thief's log (`FirstLogTest.norTheThiefsOnceAllAre`, expected to fail). Not tried: a new seat fetches a page of each guest, and takes over what 70% of the seats say.

@@ -35,7 +35,8 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | T1, T2, T5 | Above 300 seats, healthy nodes are `stale` for seconds while a lift or a dead seat's verdicts wait |
 | C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |
 | S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
-| O1 | A guest needs a new key for its seat |
+| O1 | A guest needs a new key for its seat. A read by the id of a key with two numbers asks every seat, and can be a 503 |
+| [reads](bug-reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
 | Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
 | T1 | Above 300 seats, a lift that hangs on silent seats waits until each node has read their last pages. After a loss of 40% of 3,000 seats that can be minutes, by arithmetic |
 | T1, H6 | Above 300 seats, [liars and absent seats can hold up a lift](bug-h10-liars-hold-up-a-lift.md), and every node is `stale` meanwhile |
@@ -55,4 +56,4 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 The protocol is `repmesh/15`, which talks to neither 13 nor 14, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
 Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.
-A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys and a copy of the bouncers' ledger. The group `repmesh` can no longer read the config.
+A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys, a list of guests and a copy of the bouncers' ledger. The group `repmesh` can no longer read the config.

@@ -61,5 +61,5 @@ Again by someone who wrote none of them. The fixes that came of it have had no r
 
 By arithmetic, for 3,000 seats. None of it has been run.
 
-- A read at a node that is no witness sends 3,000 questions for each 256 pages, and gets up to 60 copies. So does a local read at a keeper. The API bounds the entries that are being read and not the questions, so a read token can keep a node busy with reads of one entry each.
+- A read at a node that is no witness sends 3,000 questions for each 256 pages, and gets up to 60 copies. So does a local read at a keeper. The API bounds the entries that are being read and not the questions, so a read token could keep a node busy with reads of one entry each. That was [shown and bounded](bug-reads-ask-every-seat.md) later.
 - A wiped node asks every seat about each log that it keeps, all at once: 54,000 questions for 18 logs, and again every second or two until half the seats answer, which takes the 30 s of dialling. Each liar can add its own log to those.

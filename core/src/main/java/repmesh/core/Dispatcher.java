@@ -2,6 +2,7 @@ package repmesh.core;
 
 import repmesh.core.custody.Author;
 import repmesh.core.custody.Fetcher;
+import repmesh.core.custody.FirstLogs;
 import repmesh.core.custody.Repair;
 import repmesh.core.custody.Witness;
 import repmesh.core.gossip.Gossip;
@@ -25,6 +26,7 @@ record Dispatcher(
     Author author,
     Fetcher fetcher,
     Repair repair,
+    FirstLogs firstLogs,
     Inquiries inquiries,
     Recounts recounts,
     Gossip gossip,
@@ -51,6 +53,8 @@ record Dispatcher(
       case Message.Fetched fetched -> fetcher.fetched(peer, fetched);
       case Message.AskInventory ask -> repair.askInventory(peer, ask);
       case Message.Inventory inventory -> repair.inventory(peer, inventory);
+      case Message.AskFirstLog ask -> firstLogs.serve(peer, ask);
+      case Message.FirstLog answer -> firstLogs.take(peer, answer);
       case Message.Search search -> inquiries.search(peer, search);
       case Message.Found found -> inquiries.found(peer, found);
       case Message.AskStretch ask -> recounts.serve(peer, ask);

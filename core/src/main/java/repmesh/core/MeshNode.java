@@ -2,6 +2,7 @@ package repmesh.core;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -11,8 +12,10 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Author;
 import repmesh.core.custody.ChainWalks;
 import repmesh.core.custody.Fetcher;
+import repmesh.core.custody.FirstLogs;
 import repmesh.core.custody.LogRead;
 import repmesh.core.custody.Outcome;
+import repmesh.core.custody.PollQueue;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.Recovery;
 import repmesh.core.custody.Repair;
@@ -105,6 +108,7 @@ public final class MeshNode implements Inbox {
   private final Recounts recounts;
   private final Fetcher fetcher;
   private final LogRead.Sources readSources;
+  private final FirstLogs firstLogs;
   private final Witness witness;
   private final Cellmates cellmates;
   private final Teller teller;
@@ -203,12 +207,16 @@ public final class MeshNode implements Inbox {
             () -> freshness.keepsUp() || freshness.onlyWaits(),
             freshness::hasWholeEvidence);
     author.onKept(repair::given);
+    var polls = new PollQueue(self);
+    this.firstLogs = new FirstLogs(self, polls, recent::hasAny, freshness::hasTheNews);
+    repair.passOver(firstLogs::isSecond);
     this.readSources =
         new LogRead.Sources(
             self,
             vault,
             fetcher,
             new ChainWalks(self, fetcher, gossip.forkCheck()),
+            polls,
             gossip.forkCheck(),
             gossip.logs()::counts,
             repair::settledUpTo,
@@ -230,6 +238,7 @@ public final class MeshNode implements Inbox {
             author,
             fetcher,
             repair,
+            firstLogs,
             inquiries,
             recounts,
             gossip,
@@ -248,6 +257,8 @@ public final class MeshNode implements Inbox {
                 judgement::beginTick,
                 gossip::tick,
                 fetcher::tick,
+                polls::tick,
+                firstLogs::tick,
                 inquiries::tick,
                 recounts::tick,
                 this::tickTelling,
@@ -351,6 +362,11 @@ public final class MeshNode implements Inbox {
   public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
     var query = new LogRead.Query(Math.min(fromSeq, ByteReader.MAX_NUMBER), limit, local);
     new LogRead(readSources, gossip.logs().head(reporter), query, done).start();
+  }
+
+  /** See {@link FirstLogs#find}. Answers once. */
+  public void firstLog(int reporter, boolean local, Consumer<OptionalInt> done) {
+    firstLogs.find(reporter, local, done);
   }
 
   /** The number of the last entry of a log that this node has heard of, or 0. */
@@ -549,6 +565,7 @@ public final class MeshNode implements Inbox {
     judgement.count(page, news);
     untold.heard(page, news);
     recounts.heard(page);
+    firstLogs.heard(page.reporter());
   }
 
   private void witnessed(Page page) {

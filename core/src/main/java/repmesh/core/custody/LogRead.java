@@ -66,6 +66,7 @@ public final class LogRead {
       Vault vault,
       Fetcher fetcher,
       ChainWalks walks,
+      PollQueue polls,
       ForkCheck forkCheck,
       IntPredicate counts,
       IntToLongFunction settledUpTo,
@@ -274,8 +275,22 @@ public final class LogRead {
     poll(witnesses, whomToAsk(witnesses), fromSeq, limit, then);
   }
 
-  /** Ends early once the witnesses have proved all that one answer can hold. */
   private void poll(
+      LogWitnesses witnesses,
+      IntSet asked,
+      long fromSeq,
+      int limit,
+      BiConsumer<EntryPoll, List<Page>> then) {
+    Runnable inItsTurn = () -> ask(witnesses, asked, fromSeq, limit, then);
+    long latestMillis =
+        hasPolled ? deadlineMillis : self.uptimeMillis() + PollQueue.LONGEST_WAIT_MILLIS;
+    if (!sources.polls().offer(asked.size(), latestMillis, inItsTurn)) {
+      fail("this node has too many reads to ask the other seats about entry " + fromSeq);
+    }
+  }
+
+  /** Ends early once the witnesses have proved all that one answer can hold. */
+  private void ask(
       LogWitnesses witnesses,
       IntSet asked,
       long fromSeq,

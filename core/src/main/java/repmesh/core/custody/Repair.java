@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.MissingRange.Span;
 import repmesh.core.host.Every;
@@ -78,6 +79,7 @@ public final class Repair {
   private @Nullable Directory reviewed;
 
   private boolean isRecovered = true;
+  private IntPredicate isPassedOver = _ -> false;
 
   /** {@code heads} gives the last page heard of a log, or its origin. */
   public Repair(
@@ -108,6 +110,11 @@ public final class Repair {
     for (int log : kept.logs()) {
       toRestore.put(log, new RestoreCheck(self, vault, fetcher, log, requireNonNull(kept.of(log))));
     }
+  }
+
+  /** Logs of others that it fetches no page of. It is asked at each review. */
+  public void passOver(IntPredicate logs) {
+    isPassedOver = logs;
   }
 
   /** Hears of each page that an author leaves with this node. */
@@ -295,7 +302,7 @@ public final class Repair {
                   == self.number();
       Span pages =
           isOwed || witness.servedMillis(log) > TAKE_OVER_MILLIS ? LogRepair.ALL : keptOf(log);
-      if (pages != null) {
+      if (pages != null && (log == self.number() || !isPassedOver.test(log))) {
         if (isOwed) {
           owed.add(log);
           branchCheckOf(log);

@@ -6,10 +6,16 @@ package repmesh.core.host;
  * @param lastSeal is made with the key, empty
  * @param keptPages for which pages of other logs the node has given receipts
  * @param requestKeys which idempotency keys its own log has
+ * @param firstLogs which guests it has seen write before their keys had another number
  */
-public record BesideKey(SideRecord lastSeal, SideRecord keptPages, SideRecord requestKeys) {
+public record BesideKey(
+    SideRecord lastSeal, SideRecord keptPages, SideRecord requestKeys, SideRecord firstLogs) {
   /** For a new key that ends with its process. */
   public static BesideKey inMemory() {
-    return new BesideKey(new MemorySideRecord(), new MemorySideRecord(), new MemorySideRecord());
+    return new BesideKey(
+        new MemorySideRecord(),
+        new MemorySideRecord(),
+        new MemorySideRecord(),
+        new MemorySideRecord());
   }
 }

@@ -138,6 +138,7 @@ public final class Self {
   public @Nullable String anyStorageFailure() {
     String failure = storageFailure();
     failure = failure == null ? besideKey().keptPages().failure() : failure;
+    failure = failure == null ? besideKey().firstLogs().failure() : failure;
     return failure == null ? besideKey().requestKeys().failure() : failure;
   }
 

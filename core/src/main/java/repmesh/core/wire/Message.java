@@ -94,6 +94,12 @@ public sealed interface Message {
     }
   }
 
+  /** Asks whether the key of that log was seen to write under another number first. */
+  record AskFirstLog(int reporter) implements Message {}
+
+  /** Answers an {@link AskFirstLog} with that other number, or else with the same. */
+  record FirstLog(int reporter, int first) implements Message {}
+
   /** Asks how much of each of these logs is held. */
   record AskInventory(long request, List<Integer> reporters) implements Message {}
 

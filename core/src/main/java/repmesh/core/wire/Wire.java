@@ -28,6 +28,7 @@ import repmesh.core.wire.Message.Accused;
 import repmesh.core.wire.Message.AllAccused;
 import repmesh.core.wire.Message.AskAccused;
 import repmesh.core.wire.Message.AskChanges;
+import repmesh.core.wire.Message.AskFirstLog;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
@@ -40,6 +41,7 @@ import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Excerpts;
 import repmesh.core.wire.Message.Fetch;
 import repmesh.core.wire.Message.Fetched;
+import repmesh.core.wire.Message.FirstLog;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Found;
 import repmesh.core.wire.Message.Head;
@@ -370,6 +372,17 @@ public final class Wire {
               (m, out) -> {
                 out.fixed64(m.request());
                 out.list(m.pages(), Page::write);
+              }),
+          new Form<>(
+              AskFirstLog.class,
+              in -> new AskFirstLog(Reporter.readNumber(in)),
+              (m, out) -> out.number(m.reporter())),
+          new Form<>(
+              FirstLog.class,
+              in -> new FirstLog(Reporter.readNumber(in), Reporter.readNumber(in)),
+              (m, out) -> {
+                out.number(m.reporter());
+                out.number(m.first());
               }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();

@@ -89,6 +89,8 @@ final class Samples {
         new Message.Lack(299),
         new Message.Fetch(-2, 7, true, 300, 50),
         new Message.Fetched(-2, List.of(page)),
+        new Message.AskFirstLog(7),
+        new Message.FirstLog(7, 65_536),
         new Message.AskInventory(-2, List.of(7, 65_536)),
         new Message.Inventory(
             -2, List.of(new Message.Holding(7, 1, 200, 300, Hash.of(new byte[] {1}))), 5_000));

@@ -114,6 +114,8 @@ final class Peers implements Line.Listener, AutoCloseable {
           line.send(new Message.Fetched(fetch.request(), library.fetch(fetch)));
       case Message.AskInventory ask ->
           line.send(new Message.Inventory(ask.request(), library.holdings(ask.reporters()), 0));
+      case Message.AskFirstLog ask ->
+          line.send(new Message.FirstLog(ask.reporter(), ask.reporter()));
       case Message.Follow follow -> relays.follow(line, follow);
       case Message.Relay relay -> relay.pages().forEach(this::timeRelay);
       case Pull pull -> serve(line, pull);
@@ -133,6 +135,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Kept _,
           Message.Fetched _,
           Message.Inventory _,
+          Message.FirstLog _,
           Message.Search _,
           Message.Found _,
           Message.AskStretch _,

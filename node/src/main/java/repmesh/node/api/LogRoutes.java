@@ -3,6 +3,7 @@ package repmesh.node.api;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -127,7 +128,15 @@ final class LogRoutes {
     if (logs.isEmpty()) {
       throw new Problem(404, "No reporter has that id. See /v1/reporters.");
     }
-    return logs.size() == 1 ? completedFuture(logs.getFirst()) : firstBegun(logs, 0, local);
+    if (logs.size() == 1) {
+      return completedFuture(logs.getFirst());
+    }
+    // Asked first, since a thief's log need not even be readable.
+    return firstLog(logs.getFirst(), local)
+        .thenCompose(first ->
+            first.isPresent() && first.get().number() != logs.getFirst().number()
+                ? completedFuture(first.get())
+                : firstBegun(logs, 0, local));
   }
 
   /** A key that was given several numbers writes under one, so the others must not hide it. */
@@ -137,7 +146,28 @@ final class LogRoutes {
     }
     Reporter log = logs.get(index);
     return hasBegun(log, local)
-        .thenCompose(begun -> begun ? completedFuture(log) : firstBegun(logs, index + 1, local));
+        .thenCompose(begun -> {
+          if (!begun) {
+            return firstBegun(logs, index + 1, local);
+          }
+          return index + 1 == logs.size()
+              ? completedFuture(log)
+              : firstLog(log, local).thenApply(it -> it.orElseThrow(() -> inDoubt(log)));
+        });
+  }
+
+  private CompletableFuture<Optional<Reporter>> firstLog(Reporter log, boolean local) {
+    return core.await((node, done) ->
+        node.firstLog(
+            log.number(),
+            local,
+            first -> done.accept(first.stream().mapToObj(node.directory()::get).findAny())));
+  }
+
+  private static Problem inDoubt(Reporter log) {
+    return unavailable(
+        "the key has several numbers, and the seats within reach do not bear out that its log is /v1/logs/"
+            + log.number());
   }
 
   private CompletableFuture<Boolean> hasBegun(Reporter log, boolean local) {

@@ -54,6 +54,10 @@ public final class SideFile {
     return new SideFile(keyFile, id + ".keys", false);
   }
 
+  public static SideFile ofFirstLogs(Path keyFile, Key id) {
+    return new SideFile(keyFile, id + ".guests", false);
+  }
+
   /** Null if it is missing or damaged. */
   public byte @Nullable [] read() {
     if (Files.notExists(file)) {

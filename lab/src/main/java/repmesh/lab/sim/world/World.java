@@ -247,6 +247,11 @@ public final class World {
     return build(number, guest.site(), guest.signer(), null);
   }
 
+  /** A blank machine for a guest that has the seat's key. */
+  Machine asGuest(Machine seat, Invitation invitation) {
+    return build(invitation.number(), seat.site(), seat.signer(), invitation);
+  }
+
   long wallMillis() {
     return EPOCH_MILLIS + nowMillis();
   }

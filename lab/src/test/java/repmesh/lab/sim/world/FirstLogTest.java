@@ -1,0 +1,148 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.roster.Domain;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Reporter;
+import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.FirstLog;
+import repmesh.core.wire.Message.Papers;
+import repmesh.testing.KnownBug;
+
+/** A thief gives a key a second log. Which of the two does its id name? */
+class FirstLogTest {
+  /** Above 16 seats most nodes never held the guest's log, and this one has lost its disk too. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 24})
+  void aGuestsThoughItsThiefWritesForItsSeat(int seats) {
+    var mesh = Logbooks.started(seats);
+    Machine guest = guestThatHasWritten(mesh);
+    Machine seat = seatAndSteal(mesh, guest);
+
+    assertThat(firstLogAt(mesh, 1, seat)).hasValue(guest.number());
+    assertThat(firstLogAt(mesh, 3, seat)).hasValue(guest.number());
+  }
+
+  @Test
+  void neitherIfManySeatsAreNewerThanTheGuestsLastPage() {
+    var mesh = Logbooks.started(10);
+    Machine guest = guestThatHasWritten(mesh);
+    replaceMachines(mesh, mesh.world().seats().subList(4, 7));
+    Machine seat = seatAndSteal(mesh, guest);
+
+    assertThat(firstLogAt(mesh, 1, seat)).isEmpty();
+  }
+
+  /** The seats then remember just what they do in the next test. */
+  @Test
+  @KnownBug("O1-forgotten")
+  void norTheThiefsOnceAllAre() {
+    var mesh = Logbooks.started(10);
+    Machine guest = guestThatHasWritten(mesh);
+    Machine seat = seatAndSteal(mesh, guest);
+    replaceMachines(mesh, mesh.world().seats().subList(0, 10));
+
+    assertThat(firstLogAt(mesh, mesh.world().seats().getLast().number(), seat))
+        .isNotEqualTo(OptionalInt.of(seat.number()));
+  }
+
+  @Test
+  void aSeatsThoughItsThiefHasItInvitedAndWritesAsAGuest() {
+    var mesh = Logbooks.started(10);
+    Machine seat = mesh.world().machine(0);
+    Machine liar = mesh.world().machine(2);
+    mesh.acknowledges(seat, 1);
+    seat.kill();
+    Invitation invitation = invitation(mesh, liar, seat);
+    Machine guest = mesh.world().asGuest(seat, invitation);
+    mesh.world().members().stream()
+        .filter(Machine::isRunning)
+        .forEach(it -> liar.send(it, new Papers(null, List.of(invitation), List.of())));
+    mesh.runFor(1_000);
+    new Vault(liar.disk()).put(mesh.forge(guest, 1, 0, 1, List.of(NEVER_SAID)));
+    lie(liar, guest.number());
+    Logbooks.wipe(mesh.world().machine(1));
+    mesh.runFor(30_000);
+    Logbooks.restart(mesh.world().machine(3));
+    mesh.runFor(10_000);
+
+    assertThat(mesh.world().machine(3).disk().keeps(guest.number(), 1)).as("set-up").isTrue();
+    assertThat(firstLogAt(mesh, 1, seat)).hasValue(seat.number());
+    assertThat(firstLogAt(mesh, 3, seat)).hasValue(seat.number());
+    assertThat(mesh.world().machine(1).disk().keeps(seat.number(), 1)).isTrue();
+  }
+
+  private static Machine guestThatHasWritten(Logbooks mesh) {
+    Machine guest = mesh.world().addGuest(mesh.world().machine(0));
+    guest.start();
+    mesh.runFor(5_000);
+    mesh.acknowledges(guest, 1);
+    mesh.runFor(2_000);
+    guest.kill();
+    mesh.world().seats().forEach(Logbooks::restart);
+    mesh.runFor(5_000);
+    return guest;
+  }
+
+  /** Node 1 has forgotten the guest, and so takes the roster. Node 2 lies. */
+  private static Machine seatAndSteal(Logbooks mesh, Machine guest) {
+    Machine seat = mesh.world().seat(guest);
+    Logbooks.wipe(mesh.world().machine(1));
+    mesh.world().machine(1).call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+    new Vault(mesh.world().machine(2).disk()).put(mesh.forge(seat, 1, 0, 1, List.of(NEVER_SAID)));
+    lie(mesh.world().machine(2), seat.number());
+    mesh.runFor(10_000);
+    return seat;
+  }
+
+  /** By then the guest's news has been forgotten. */
+  private static void replaceMachines(Logbooks mesh, List<Machine> old) {
+    List<Machine> seats = List.copyOf(old);
+    List<Machine> running = mesh.world().seats().stream().filter(Machine::isRunning).toList();
+    running.forEach(Machine::kill);
+    mesh.runFor(3_600_000);
+    running.forEach(Machine::start);
+    mesh.runFor(10_000);
+    for (Machine seat : seats) {
+      seat.kill();
+      Machine other =
+          mesh.world().seats().stream().filter(Machine::isRunning).findFirst().orElseThrow();
+      mesh.world().rotateKey(seat).start();
+      other.call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+      mesh.runFor(5_000);
+    }
+  }
+
+  private static Invitation invitation(Logbooks mesh, Machine sponsor, Machine seat) {
+    int number = Reporter.FIRST_GUEST + sponsor.number() * Reporter.GUESTS_PER_SEAT;
+    byte[] message =
+        Domain.INVITATION.message(
+            mesh.world().roster().roster().meshId(),
+            out -> {
+              out.number(number);
+              seat.key().write(out);
+              out.text(World.GUEST_NAME);
+            });
+    return new Invitation(number, seat.key(), World.GUEST_NAME, sponsor.signer().sign(message));
+  }
+
+  private static void lie(Machine liar, int first) {
+    liar.tamper((_, message) ->
+        message instanceof FirstLog answer ? new FirstLog(answer.reporter(), first) : message);
+  }
+
+  private static OptionalInt firstLogAt(Logbooks mesh, int reader, Machine seat) {
+    var answers = new ArrayList<OptionalInt>();
+    mesh.world().machine(reader).call(node -> node.firstLog(seat.number(), false, answers::add));
+    mesh.world().timeline().runUntil(() -> !answers.isEmpty(), 5_000);
+    return answers.getFirst();
+  }
+}
