@@ -41,7 +41,9 @@ What a cut or a fork leaves unsettled is noted on the disk.
 **Cost.** A local read of the last 3 to 10 s of another's log takes a poll: with 7 real nodes, reading an entry at all of them took 43 ms where it took 24. It is a 503 at a node that has lost most seats since, until they are back.
 The last seconds before a proved fork always need a poll, so liars who are most of the witnesses can make those a 503. Meshes of up to 5 seats have no liar, and do this only for guests and retired keys. One more named value, `unsettled`. The wire is unchanged.
 
-**What is left.** In both cases the witness sees just what it sees in an honest mesh, where it must show the entry.
+**What is left.** In both cases the witness sees just what it sees in an honest mesh, where it now shows the entry.
 
 - It restarts before it has noticed the cut (`norAfterOneThatComesBeforeItHasNoticedTheCut`, expected to fail). So does a node that lost power with all others just after a 200, and starts alone (`aWitnessShowsWhatItHasWitnessed...`).
+  No promise says that this node must show it, so a fix is possible and has not been tried: a start takes its last pages for unsettled, and a local read of those is a 503 until most seats are back.
 - Liars make its side of the cut a majority (`MissedPagesTest.notEvenInALocalRead`, expected to fail). So it is in an honest mesh of which 7 seats in 16 are dead, which acknowledges entries and must show them (`aBareMajorityShows...`).
+  So no fix exists while a bare majority must acknowledge, as is [promised](../docs/testing.md), and three nodes must show the entry by then.

@@ -26,7 +26,7 @@ tries can be 503s. Read a large mesh's logs at one of their witnesses, which nee
 
 ## What is left
 
-Both are cases that a reader cannot tell from another.
+In both, the answers that a reader gets are those of another case. That is no proof that there is no fix, since a reader could know more.
 
 - **C3.** Where holders differ and no branch has enough witnesses, the read is a 503. Above 80 seats that is so at every node that is no witness (`OldPagesTest.norAtASeatThatIsNoWitness`, expected to fail). One honest holder against 15 liars looks just like one liar against 15 honest holders, since the thief's pages carry whatever time it likes.
   An honest witness knows which it is, and now gives the entries (`oneLyingWitnessCannot...`).
@@ -36,4 +36,5 @@ Both are cases that a reader cannot tell from another.
   It remains where nothing in reach shows the fork, as for any page whose news has been forgotten (`norOnceItsNewsIsForgotten`, expected to fail). That takes over 16 seats. The reader then gets just the answers that it gets for an honest log
   while a few seats that hold nothing are silent. The same rule was tried for every log. It closes the case, and fails `anHonestLogIsReadWhileAFewSeatsAreDown`: above 80 seats any two silent seats, or two liars, would stop all reads but those at a witness, for good.
 
-No rule for readers mends these while a page has fewer honest holders than there can be liars ([L6](bug-l6-keepers-that-are-captured.md)). Not tried: every seat keeps the hash of every 4,096th page of all news, and repairs those too.
+No rule that goes by the answers alone mends these while a page has fewer honest holders than there can be liars ([L6](bug-l6-keepers-that-are-captured.md)).
+But in C3's test the reader has itself followed the true news, and does not use that. Not tried: to use it, and to have every seat keep the hash of every 4,096th page of all news, and repair those too.

@@ -2,7 +2,7 @@
 
 `DocumentedLimitsTest#aMajorityThatComesBackFromACrashOfAllWritesAgain`. Posts get 503 until a sixth seat is back, or an operator vouches for the disks.
 
-Take any rule by which a running author A acknowledges with 4 of 7 seats in reach, as it must with 40% cut away. The other seats are L, three called X, and two called Y.
+Take any rule by which a running author A acknowledges with 4 of 7 seats in reach, as is promised of any majority. The other seats are L, three called X, and two called Y.
 
 1. All crash at t. A, L and X start at T.
 2. X crashes at t. A, L and Y go on for as long as the rule likes, and A acknowledges an entry. Then Y is cut off, A is put back from a snapshot of t, and L, the one liar, behaves as if it had been too. A, L and X start at T.

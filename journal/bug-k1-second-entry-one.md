@@ -27,7 +27,7 @@ data are lost together. A key that was not made in place by `key new` needs `rep
 **Left.** A machine that is put back whole, while nobody in reach knows any later page of its log. `LastSealTest` has it as a known bug.
 A false word of an operator about a key that has also lost its record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone.
 
-## Why no rule closes that
+## Why no rule closes all of that
 
 It cannot be closed while a restarted node writes with even one seat silent. This assumes only that all of a machine's memory can be put back, so no counter in hardware, and that a log's entries are numbered without gaps.
 
@@ -42,5 +42,5 @@ The only safe rule thus waits for every seat, or for a person, after every start
 Fewer machines need be put back where fewer took part in the second run. If A goes on with b seats of n, and writes after a start with a, counting itself in both, then a + b - n - 1 others are sure to be in both groups.
 A fork needs each of those to lie, to be put back or to lose its disk. Up to 32 seats the rule makes them one more than can be liars. Above that only witnesses take part, and those can all lie.
 
-In the test that one seat has lost its disk. It could know that, and decline to answer. But then a restart, one wiped seat and one silent liar would stop a log of a mesh of 6 for good, and a holder that is put back
-would still not know. That was not built. `LastSealTest.forTheSameMachineMustWriteIfItOnlyRestarted` is the first run.
+The argument does not cover the test, where that one seat has lost its disk. It could know that, and decline to answer until it has heard from enough others. Then a restart, one wiped seat and one silent seat would stop a log of a mesh of 5 or 6
+until that seat or an operator spoke, and a holder that is put back would still not know. That costs availability alone, and has not been tried. `LastSealTest.forTheSameMachineMustWriteIfItOnlyRestarted` is the first run.

@@ -14,5 +14,6 @@ A local read is a 503 if more witnesses have checked another page than can be li
 **Cost.** A forked log takes 10 of its 15 other witnesses at 16 seats, where 8 would do. A read without `local` takes 11 of 16, or 5 of 7, where a bare majority would do: it can be a 503 while over 30% of the seats are silent. Nothing changes above 35 seats. No format changed.
 
 **What is left (P4-disputed).** Such an entry stays on its holders' disks, and a disk that is replaced warns. But only a local read gives it, and none if the others took the thief's page before they noticed the cut (`andTheEntryCanBeRead`, expected to fail).
-The two sides then look alike, and nobody can tell which came first. To prevent that, an acknowledgement would take over 60% of the seats.
+The two sides then look alike, and nobody can tell which came first. So no fix exists while a bare majority must acknowledge, as is [promised](../docs/testing.md). With over 60% of the seats the two sides would differ in size,
+but lying holders could still leave a doubt. To rule that out takes over 70%, and a mesh with 40% cut away would then take no verdicts.
 From reading: above 16 seats the true holders can be stand-ins, and above 25 fewer than the liars. They are then still outvoted. To count them, any two liars would have to be able to stop the reads and the repair of a captured seat's log.
