@@ -30,6 +30,10 @@ They leave the log one holder, since the buckets of a mesh of 25 are too large f
 **Left. Open.** An attack with no more told support than liars can give looks just like their decoys, so no order helps it while they keep at it (`norIfTheAttackLacksSeveralOfTheDead`, marked).
 Liars with all their 20% can also make a decoy near, if one honest seat accuses it. Only a cheaper excerpt would mend these, such as one proof for all of a log's verdicts on the wanted prefixes.
 
+**Tried, and left out.** For what is wanted, the logs that owe something shared half of the holder's allowance, in place of a 64th each. The marked test then passes, also with four liars' logs at the same holder and 12,000 decoys.
+But that is because a holder among 25 seats has few logs and a large allowance. At 3,000 seats liars can keep 12 logs owing at each holder (arithmetic, not run). A dead seat's log would then get 35 excerpts a second for 14,
+against 800 decoys, so the block is still late. And liars alone could make every node check 24,000 excerpts a second for 9,000, which is most of a core and would put all blocks off.
+
 ## While most seats cannot write. Not tried
 
 Excerpts then go over the links, out of the same buckets, at about 450 a second for the whole mesh. At 3,000 seats that can be three prefixes a second (arithmetic).

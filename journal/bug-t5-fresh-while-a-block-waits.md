@@ -20,5 +20,19 @@ spoken for since could block it (`AwaitedAccusers`). A seat counts as spoken for
 
 **Cost.** A slow mesh carries up to 20 more excerpts a second, after a burst of 8 for each seat, and its holders begin to read a slow log sooner. This has not been measured on a late mesh of hundreds.
 
-**What is left. Open.** What the early turns do not cover is as late as it was (`alsoIfTheirLastSecondsAreMoreThanAHolderMayPassOnEarly`, marked). Nodes [say `stale`](bug-h6-fresh-without-the-last-seconds.md) meanwhile.
-In a slow mesh, liars can use the early turns up with logs of their own.
+## Seats that died in a burst
+
+**Cause.** Eight early turns cover the last seconds of a log at 3,000 seats. The seats of a smaller mesh seal pages more often, and it has fewer holders.
+
+**Fix.** The burst is 24,000 for the whole mesh, as it was at 3,000 seats: 72 for each of 330. A node that is short of CPU at all keeps to 8.
+
+**Test.** `alsoIfTheirLastSecondsAreMoreThanAHolderMayPassOnEarly`.
+
+**Cost.** Under 3,000 seats, a mesh on slow links can carry that many early excerpts at once. This has not been measured on real nodes.
+
+## What is left. Open
+
+What the early turns do not cover is as late as it was, and at 3,000 seats nothing has changed. Liars can use the turns up with logs of their own (`alsoIfLiarsHaveUsedUpTheEarlyTurns`, marked).
+Nodes [say `stale`](bug-h6-fresh-without-the-last-seconds.md) meanwhile.
+
+Turns for each log would stop that, and were not built. On slow links no holder hears the others in time, so each of a log's 58 would send it all: 460 MB to every node after a loss of 40% (arithmetic).

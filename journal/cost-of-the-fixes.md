@@ -39,6 +39,7 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | [reads](bug-reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
 | Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
 | T1 | Above 300 seats, a lift that hangs on silent seats waits until each node has read their last pages. After a loss of 40% of 3,000 seats that can be minutes, by arithmetic |
+| T5 | From 301 to 3,000 seats, a mesh on slow links can carry 24,000 early excerpts at once, as one of 3,000 could |
 | T1, H6 | Above 300 seats, [liars and absent seats can hold up a lift](bug-h10-liars-hold-up-a-lift.md), and every node is `stale` meanwhile |
 | V8, V13 | Seats that count before they have caught up can be `stale` for up to 70 minutes |
 | O2 | A node is `stale` while it lacks recent verdicts of its own |

@@ -133,7 +133,10 @@ final class ProxyTeller {
     silent.expectEarlyEvery(pace().heartbeatMillis(), queueing.stretchForAnswer(0));
     silent
         .earlyTurns()
-        .set(self.profile().loadOf(self.roster().seatCount()), !self.spareTime().isStarved());
+        .set(
+            self.profile().loadOf(self.roster().seatCount()),
+            !self.spareTime().isStarved(),
+            !self.spareTime().isShortOfCpu());
     if (!needs.isCurrent() || !self.reporter().isSeated()) {
       return;
     }

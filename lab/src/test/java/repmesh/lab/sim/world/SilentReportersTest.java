@@ -81,7 +81,6 @@ class SilentReportersTest {
   }
 
   @Test
-  @KnownBug("T5")
   void alsoIfTheirLastSecondsAreMoreThanAHolderMayPassOnEarly() {
     aQuorumDiesInABurstInASlowMesh();
 
@@ -89,8 +88,21 @@ class SilentReportersTest {
   }
 
   @Test
-  void andThenNoNodeIsFreshWithoutTheBlock() {
-    aQuorumDiesInABurstInASlowMesh();
+  @KnownBug("T5")
+  void alsoIfLiarsHaveUsedUpTheEarlyTurns() {
+    liarsUseUpTheEarlyTurnsAndAQuorumDies();
+
+    assertAllBlockInTime();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andThenNoNodeIsFreshWithoutTheBlock(boolean hasEarlyTurns) {
+    if (hasEarlyTurns) {
+      aQuorumDiesInABurstInASlowMesh();
+    } else {
+      liarsUseUpTheEarlyTurnsAndAQuorumDies();
+    }
 
     runFor(10_000);
     world
@@ -761,6 +773,23 @@ class SilentReportersTest {
   private void aQuorumDiesInABurstInASlowMesh() {
     world.network().setSlower(500);
     heartbeats(ghosts(6), 30, News.NONE);
+    aQuorumDiesInABurst();
+  }
+
+  private void liarsUseUpTheEarlyTurnsAndAQuorumDies() {
+    world.network().setSlower(500);
+    heartbeats(ghosts(GHOSTS), 30, News.NONE);
+    List<Machine> keepers = ghosts(6).stream().map(this::keeperOf).distinct().toList();
+    List<Machine> liars = ghosts(GHOSTS).subList(6, GHOSTS);
+    for (int page = 0; page < 700; page++) {
+      List<Entry> cold = List.of(accusation(Prefix.v4(12 << 24 | page, 32), 1));
+      liars.forEach(it -> log(it, cold, News.NONE, keepers));
+    }
+    heartbeats(ghosts(6), 8, News.NONE);
+    aQuorumDiesInABurst();
+  }
+
+  private void aQuorumDiesInABurst() {
     for (int page = 0; page <= 40; page++) {
       Entry entry = page == 20 ? ACCUSATION : accusation(Prefix.v4(11 << 24 | page, 32), 1);
       ghosts(6).forEach(it -> log(it, List.of(entry), News.NONE, List.of(keeperOf(it))));
