@@ -5,4 +5,8 @@ The cores were shared with two other meshes and the test suite. It was run once.
 
 **Cause.** Not traced. A node turns stale after 8 s, so each had been behind, or waiting for something, since before the pause.
 
-**Test.** None yet.
+**Tried, on `b72dba15`.** It did not recur. The audit's order of faults for its default seed has a crash of all with one disk wiped, then the full disk, then the pause.
+That was played 5 times on real nodes on busy cores, with 6 more pauses while the liar's smears were being exposed. No other node turned stale, and where lags were read they stayed under 2.5 s.
+Nor did one in 60 simulated runs of those faults, or in 36 of the full disk and the pause with syncs up to 5 s slower. The audit's own record was not at hand.
+
+**Test.** None, since nothing that was tried shows it.
