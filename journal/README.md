@@ -124,7 +124,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Papers could outgrow a frame, and then reached nobody](bug-papers-outgrow-a-frame.md)
 - [R1, R2: one liar kept a recount going for good, and busy holders ended it too soon](bug-r1-a-recount-without-end.md)
 - [R3: a node took itself to have counted a time that it had not](bug-r3-counted-without-counting.md)
-- [R4: liars picked the pages of a recount. Open while the honest holders are down](bug-r4-pages-that-liars-hid.md)
+- [R4: liars picked the pages of a recount](bug-r4-pages-that-liars-hid.md)
 - [R5: a block that was lifted a year ahead came back, for a year](bug-r5-decisions-from-ahead.md)
 - [R6: a recount keeps a large mesh stale for up to an hour. Open](bug-r6-what-a-recount-costs.md)
 - [A read token could have a node ask every seat without end](bug-reads-ask-every-seat.md)

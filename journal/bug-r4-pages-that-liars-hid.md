@@ -1,17 +1,22 @@
-# R4: liars picked the pages of a recount. Open while the honest holders are down
+# R4: liars picked the pages of a recount
 
 **How it showed.** Six honest seats of 16 and three liars acknowledge a clear, and then four accusations that renew a block. All stop. The other seven return with the liars, who are now the only holders in reach.
 They show the clear, top it up, and hide the accusations. The recount lifts the block.
 Or they hide a first block in the same way. When the six returned they took the others' count, so all were `fresh` without that block, and nothing would have brought it.
 
-**Cause.** A recount spoke for the whole mesh, for good, whoever had been absent.
+**Cause.** A recount spoke for the whole mesh, for good, whoever had been absent. It took a log to end where the holders in reach said that it did.
 
-**Fix.** If more seats were absent from a recount than can be liars, a node counts that span again as they return (`SecondLook`). It stays `fresh` meanwhile, since a liar can be one of them.
+**Fix.**
 
-**Tests.** `SteeredRecountTest`: `aBlockWhosePages*`. `soDoesOneThat*`, for the lift, passed before the fix too. What is open: `liarsLiftNothingWhile*`, marked as expected to fail.
+- A log may go on if its author has not answered, and so many seats are away that they may be all the honest holders of a page: 6 of 16, or 2 above 32 seats.
+  A recount assumes that each such log has accused. If the clears could then be outdone, it withholds the lift.
+- A node that withholds a lift says `stale`, and closes no other node's gap. It counts again after 10 s, 20 s and so on.
+- If more seats were absent than can be liars, it counts that span again as each returns (`SecondLook`). With no lift withheld it stays `fresh` meanwhile, since a liar can be one of them.
+- Whom it awaits is on its disk, and a later recount adds to that.
 
-**Cost.** A mesh whose nodes start far apart recounts more than once, for up to a life and a hold. Each time, liars can date votes into the gap anew.
+**Tests.** `SteeredRecountTest`: `liarsLiftNothingWhile*`, `aTrueLiftIsWithheld*`, `aBlockWhosePages*` and `itComesThough*`.
 
-**Left.** The lift stands until a holder is back. The seven see just what they would if the six had never accused, and the liars' clears were true. They then owe the lift,
-since ten seats are a wide majority ([Y2](bug-y2-too-few-holders.md)). A rule that lifts only with more seats in reach would trade this for that. It was not tried.
-Nodes forget whom they await when they restart, or begin another recount.
+**Cost.** The seven see just the same if the clears are true. So a true lift from the gap waits too, and all say `stale` and take no confirmations, until enough seats are back or the block ends.
+Enough is 11 of 16, and above 32 seats about 80%. Liars can play absent. A mesh whose nodes start far apart recounts more than once, and each time liars can date votes into the gap anew. One more small value on the disk.
+
+**Left.** A first block that the liars hide comes only with its holders, and nodes are `fresh` without it until then, as in [D9](bug-d9-both-sides-fresh.md).

@@ -12,7 +12,7 @@ When the others were back, all turned `fresh` without the block, or without the 
 | Old weights | It runs only while the node tallies, on the same weights |
 | An old roster | Only keys that count now are read. Verdicts that expired before the roster shrank must reach the bar of the larger one, and a seat's verdicts count from a life before it joined |
 | Pages that a liar shows to some nodes | A find is only backed with a notice, and is held once that is carried |
-| A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. If more logs fall short of their heads than can be liars', it lifts nothing. But see [R4](bug-r4-pages-that-liars-hid.md) |
+| A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. It lifts nothing that the logs which may go on could outdo ([R4](bug-r4-pages-that-liars-hid.md)) |
 | Topped-up clears | Accusations are read up to the present, held-back ones too. Clears of the last 10 minutes are left to the tally |
 | Back-dated votes | It reads no time that more members than can be liars have counted, but for the life before the gap. So liars get no quorum that voting during the gap would not have given them |
 

@@ -317,6 +317,7 @@ public final class MeshNode implements Inbox {
     author.linkUp(peer);
     gossip.linkUp(peer);
     freshness.linkUp(peer);
+    recounts.linkUp(peer);
   }
 
   @Override

@@ -182,6 +182,12 @@ public final class DecisionEngine implements Evidence, Demand {
     return true;
   }
 
+  /** Whether these quorums would end a block that this node holds. */
+  public boolean wouldLift(Quorums found, long nowMillis) {
+    Quorums held = table.get(found.prefix());
+    return held.blocks() && !found.blocks() && times.isAhead(found, held, nowMillis);
+  }
+
   /** Comes before each tick and each roster, so that a step of the time is noticed. */
   public void noteTheTime(long uptimeMillis, long nowMillis) {
     long startMillis = nowMillis - uptimeMillis;

@@ -4,19 +4,23 @@ import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.Quorums;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
 import repmesh.core.table.Salt;
 
@@ -104,8 +108,14 @@ final class PastVerdicts {
     return nextShard < store.shardCount();
   }
 
-  /** The quorums of some more prefixes, on the weights of the present. */
-  List<Quorums> weighSome(boolean mayLift) {
+  /**
+   * The quorums of some more prefixes, on the weights of the present.
+   *
+   * @param shortLogs those that may have pages which could not be had
+   * @param doubted hears of the clears that accusations in such pages may outdo. They are left out
+   */
+  List<Quorums> weighSome(IntSet shortLogs, Consumer<Quorums> doubted) {
+    Scale ifTheyAccuse = granting(shortLogs);
     var prefixes = new ArrayList<Prefix>();
     store.forEachReaching(nextShard++, scales.leastBound(), prefixes::add);
     var found = new ArrayList<Quorums>();
@@ -114,11 +124,32 @@ final class PastVerdicts {
       long attackMillis = quorumMillis(ATTACK, verdicts);
       // Later clears are left to the tally, which lets their accusers answer.
       long clearMillis = Math.min(span.lastMillis, quorumMillis(CLEAR, verdicts));
-      if (ATTACK.wins(attackMillis, clearMillis) || (mayLift && clearMillis != NEVER)) {
-        found.add(new Quorums(prefix, attackMillis, clearMillis, NEVER));
+      var quorums = new Quorums(prefix, attackMillis, clearMillis, NEVER);
+      if (ATTACK.wins(attackMillis, clearMillis)) {
+        found.add(quorums);
+      } else if (clearMillis != NEVER) {
+        boolean mayBeOutdone =
+            ifTheyAccuse.granted() > 0
+                && verdicts.since(ATTACK, ifTheyAccuse, clearMillis) >= scales.seats().floor();
+        if (mayBeOutdone) {
+          doubted.accept(quorums);
+        } else {
+          found.add(quorums);
+        }
       }
     }
     return found;
+  }
+
+  /** Assumes a certain verdict of each of these logs, in place of those that it shows. */
+  private Scale granting(IntSet logs) {
+    int[] weights = scales.current().bySeat().clone();
+    long granted = 0;
+    for (int log : logs) {
+      granted += (long) scales.wordOf(log) * Entry.CERTAIN;
+      weights[log] = 0;
+    }
+    return new Scale(weights, granted);
   }
 
   /** Verdicts that had expired before the roster shrank must be a quorum of the larger one. */

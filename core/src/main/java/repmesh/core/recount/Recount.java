@@ -34,6 +34,8 @@ import repmesh.core.wire.Message.Stretch;
  * <p>If the verdicts outgrow their memory, the first three are done for a slice of the prefixes at
  * a time. They are all done again, with twice the patience, if it has given up on more logs than
  * can be liars'.
+ *
+ * <p>It withholds a lift that accusations may outdo, in pages that it could not have.
  */
 final class Recount {
   private static final int LOGS_AT_ONCE = 16;
@@ -64,6 +66,7 @@ final class Recount {
   private final IntSet shortLogs = new IntOpenHashSet();
   private final IntSet givenUpLogs = new IntOpenHashSet();
   private final List<Quorums> lacking = new ArrayList<>();
+  private final List<Quorums> withheld = new ArrayList<>();
   private final Every back = new Every(500);
   private Slice slice = Slice.ALL;
   private Step step = Step.MISSED;
@@ -93,6 +96,15 @@ final class Recount {
   /** Whether it has found all that it is going to. */
   boolean hasCounted() {
     return step == Step.AGREEING;
+  }
+
+  Span span() {
+    return span;
+  }
+
+  /** The clears that would have lifted a block, had it been sure to have read all accusations. */
+  List<Quorums> withheld() {
+    return withheld;
   }
 
   /** What the others have not backed by then, they have not found. */
@@ -165,7 +177,7 @@ final class Recount {
       if (reader.hasGivenUp()) {
         givenUpLogs.add(reader.log());
       }
-      if (reader.hasGivenUp() || (reader.isOver() && reader.fellShort())) {
+      if (reader.isOver() && reader.mayLackPages()) {
         shortLogs.add(reader.log());
       }
     }
@@ -201,10 +213,8 @@ final class Recount {
   }
 
   private void weigh(PastVerdicts counted) {
-    // The pages that could not be had may hold the accusations that outdo the clears.
-    boolean mayLift = decisions.scales().mayAllBeLiars(shortLogs.intStream());
     for (int i = 0; i < SHARDS_PER_TICK && counted.hasMoreToWeigh(); i++) {
-      counted.weighSome(mayLift).stream()
+      counted.weighSome(shortLogs, this::withhold).stream()
           .filter(found -> decisions.backIfLacking(found, self.nowMillis()))
           .forEach(lacking::add);
     }
@@ -220,7 +230,14 @@ final class Recount {
       patience *= 2;
       givenUpLogs.clear();
       shortLogs.clear();
+      withheld.clear();
       begin(new Slice(0, slice.width()));
+    }
+  }
+
+  private void withhold(Quorums clears) {
+    if (decisions.wouldLift(clears, self.nowMillis())) {
+      withheld.add(clears);
     }
   }
 }

@@ -65,6 +65,10 @@ public final class Recounts {
     secondLook.heard(page);
   }
 
+  public void linkUp(int peer) {
+    secondLook.linkUp(peer);
+  }
+
   public void serve(int peer, AskStretch ask) {
     if (!self.mayServe(peer)) {
       return;
@@ -142,6 +146,7 @@ public final class Recounts {
   private void advance(Recount running) {
     running.tick();
     if (running.isOver()) {
+      secondLook.takeOverFrom(running);
       counted.recounted(isWide);
     }
     recount = running.isOver() ? null : running;

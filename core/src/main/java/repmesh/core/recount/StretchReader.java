@@ -16,6 +16,8 @@ import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.SetBack;
 import repmesh.core.roster.Cells;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.AskStretch;
 import repmesh.core.wire.Message.Stretch;
@@ -72,6 +74,7 @@ final class StretchReader {
   private int silentRounds;
   private boolean isLastHolderOutOfTime;
   private boolean hasGivenUp;
+  private boolean mayHaveBeenHidden;
   private boolean isOver;
 
   /** It waits for holders {@code patience} times as long as usual. */
@@ -113,8 +116,13 @@ final class StretchReader {
     return hasGivenUp;
   }
 
+  /** Once it is over: whether the stretch may have an acknowledged page that it has not read. */
+  boolean mayLackPages() {
+    return hasGivenUp || mayHaveBeenHidden || fellShort();
+  }
+
   /** Whether the log is known to go on beyond what could be read of the stretch. */
-  boolean fellShort() {
+  private boolean fellShort() {
     Header head = gossip.logs().head(log);
     return last == null
         ? head.stampMillis() >= sinceMillis
@@ -213,8 +221,34 @@ final class StretchReader {
       long silent = awaited.intStream().filter(self::isLinked).count();
       isOver = silent == 0 || ++silentRounds >= patience * MOST_SILENT_ROUNDS;
       hasGivenUp = isOver && (isLastHolderOutOfTime || (silent > 0 && fellShort()));
+      mayHaveBeenHidden = isOver && couldTheSilentHoldMore();
     }
     question = null;
+  }
+
+  /**
+   * Whether the author has not answered, and those who are away may be all the honest holders of
+   * its next page. Any seat may have stood in for a witness.
+   */
+  private boolean couldTheSilentHoldMore() {
+    if (holders.contains(log) && !awaited.contains(log)) {
+      return false;
+    }
+    Roster roster = self.roster();
+    // The author and one other, unless a seal takes most of the seats.
+    int honestHolders =
+        self.profile().sealsByMostSeats(roster.seatCount())
+            ? roster.seatCount() / 2 + 1 - roster.liarsAtMost()
+            : 2;
+    long aliveMillis = self.nowMillis() - self.queueing().stretch(ALIVE_MILLIS);
+    return roster.seats().stream()
+            .mapToInt(Reporter::number)
+            .filter(seat ->
+                holders.contains(seat)
+                    ? awaited.contains(seat)
+                    : gossip.logs().stampMillis(seat) < aliveMillis)
+            .count()
+        >= honestHolders;
   }
 
   private void ask(long now) {

@@ -43,6 +43,7 @@ public final class CountedUntil {
   private boolean isWide;
   private boolean hasRecord;
   private boolean hasSentNotices;
+  private boolean withholdsALift;
 
   /** What is saved next. It is a period old, so the decisions that it speaks for are saved. */
   private long toSaveMillis;
@@ -126,6 +127,15 @@ public final class CountedUntil {
     hasSentNotices = has;
   }
 
+  /** While it does, the node says stale, and closes nobody's gap. */
+  public void setWithholdsALift(boolean withholds) {
+    withholdsALift = withholds;
+  }
+
+  boolean withholdsALift() {
+    return withholdsALift;
+  }
+
   /** Whether this node has yet to say what its recount finds. */
   boolean isRecounting() {
     return wantsARecount() && !hasSentNotices;
@@ -133,7 +143,7 @@ public final class CountedUntil {
 
   /** What it tells its peers. */
   long millis() {
-    return self.isSureOfTheTime() && !isAhead() ? wideMillis : 0;
+    return self.isSureOfTheTime() && !isAhead() && !withholdsALift ? wideMillis : 0;
   }
 
   boolean hasAGap() {

@@ -478,7 +478,9 @@ public final class Freshness {
     boolean isAssured = shown == Condition.FRESH ? assurance.holds() : assurance.isRecent();
     Condition next =
         condition == Condition.FRESH
-                && (lacksLocalDecisions || !(isAssured && self.isSureOfTheTime()))
+                && (lacksLocalDecisions
+                    || counted.withholdsALift()
+                    || !(isAssured && self.isSureOfTheTime()))
             ? Condition.STALE
             : condition;
     if (shown != next) {

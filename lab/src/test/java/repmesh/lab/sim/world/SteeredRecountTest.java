@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.custody.Outcome;
@@ -121,6 +123,25 @@ class SteeredRecountTest {
     stopDeciding();
     acknowledge(mesh.seats(3, 7), Kind.ATTACK);
     recountOnTheLiarsPages(List.of());
+    assertThat(mesh.seats(9, 16)).as("set-up").allMatch(DirectedMesh::isFresh);
+
+    mesh.start(mesh.seats(3, 9));
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(3, 16), PREFIX)).hasSize(13);
+  }
+
+  /** One by one, which leaves no gap, or all at once, which makes another recount. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 7})
+  void itComesThoughTheNodesThatAwaitedThemHaveRestarted(int atOnce) {
+    startAndCount();
+    stopDeciding();
+    acknowledge(mesh.seats(3, 7), Kind.ATTACK);
+    recountOnTheLiarsPages(List.of());
+    mesh.pass(30_000);
+    restartThoseWhoRecounted(atOnce);
+    assertThat(mesh.seats(9, 16)).as("set-up").allMatch(DirectedMesh::isFresh);
 
     mesh.start(mesh.seats(3, 9));
     mesh.pass(PROMISED_MILLIS);
@@ -135,15 +156,38 @@ class SteeredRecountTest {
     mesh.start(mesh.seats(3, 9));
     mesh.pass(PROMISED_MILLIS);
 
-    assertThat(blocking(mesh.seats(3, 16), PREFIX)).hasSize(13);
+    assertThat(blocking(mesh.seats(3, 16), PREFIX)).hasSize(13).allMatch(DirectedMesh::isFresh);
   }
 
   @Test
-  @KnownBug("R4")
   void liarsLiftNothingWhileAllHonestHoldersOfItsRenewalAreDown() {
     topUpAClearAndHideTheAccusationsAfterIt();
 
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
+  }
+
+  /** The seven see just the same, so they cannot lift, and must not say fresh. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTrueLiftIsWithheldAtStaleNodesUntilOneHolderIsBack(boolean doTheyRestart) {
+    startAndCount();
+    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    stopDeciding();
+    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    recountOnTheLiarsPages(List.of(3, 4, 5, 6));
+    mesh.pass(30_000);
+    if (doTheyRestart) {
+      restartThoseWhoRecounted(1);
+    }
+    assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7).noneMatch(DirectedMesh::isFresh);
+
+    mesh.world().machine(8).start();
+    for (long millis = 0; millis < PROMISED_MILLIS; millis += 50) {
+      mesh.pass(50);
+      assertThat(blocking(mesh.seats(8, 16), PREFIX)).noneMatch(DirectedMesh::isFresh);
+    }
+
+    assertThat(mesh.seats(8, 16)).allMatch(DirectedMesh::isFresh);
   }
 
   /** Nobody can write, so no page shows how old the mesh is. */
@@ -213,6 +257,17 @@ class SteeredRecountTest {
     mesh.seats(0, 3).forEach(liar -> liar.tamper((_, message) -> message));
     acknowledge(mesh.seats(0, 3), Kind.CLEAR);
     recountOnTheLiarsPages(List.of(0, 1, 2, 3));
+    assertThat(mesh.seats(9, 16)).as("set-up").allMatch(it -> it.node().keepsUp());
+  }
+
+  private void restartThoseWhoRecounted(int atOnce) {
+    for (int first = 9; first < 16; first += atOnce) {
+      List<Machine> nodes = mesh.seats(first, first + atOnce);
+      nodes.forEach(Machine::kill);
+      mesh.pass(atOnce == 1 ? 0 : 40_000);
+      mesh.start(nodes);
+      mesh.pass(PROMISED_MILLIS);
+    }
   }
 
   /** Those who were away return without the six honest seats that had stayed. */
@@ -237,7 +292,6 @@ class SteeredRecountTest {
     mesh.seats(0, 3).forEach(Machine::start);
     mesh.start(mesh.seats(9, 16));
     mesh.pass(PROMISED_MILLIS);
-    assertThat(mesh.seats(9, 16)).as("set-up").allMatch(DirectedMesh::isFresh);
   }
 
   private void assertNobodyIsFreshWithoutTheBlock(List<Machine> nodes, long forMillis) {
