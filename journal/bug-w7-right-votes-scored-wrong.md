@@ -11,4 +11,9 @@ Four minutes after that, one honest seat and three liars confirm that they are n
 
 **Cost.** One more hearing for each block or lift of a prefix that has both old votes and confirmations.
 
-**Left.** An old vote that nobody confirmed can still be found wrong for 16 minutes, where it was 11. From reading: one that was found wrong is scored again, if a second quorum comes after the first is forgotten.
+An old vote that nobody confirmed can be found wrong for 16 minutes, where it was 11. That is what scores a vote that is dated back.
+
+## A wrong vote was scored twice. Fixed
+
+A vote that one quorum had found wrong was scored again, five minutes later, if a second quorum came after the first was forgotten. Liars and one honest seat could so double an honest seat's errors.
+What a prefix has scored is now kept for six minutes after its confirmations, if any verdict was wrong (`UnpaidLiesTest#anOldVoteThatWasFoundWrong*`). That is 4 bytes for each of its claims, in memory only.

@@ -61,6 +61,10 @@ final class Marks {
     marks = next.toIntArray();
   }
 
+  boolean isAnyWrong() {
+    return Arrays.stream(marks).anyMatch(Marks::isWrong);
+  }
+
   /** Returns the claim's mark after a finding. A quorum that arrives late may yet bear it out. */
   private static int enter(int mark, int finding, Findings findings, Ledger ledger) {
     int seat = claim(finding) / 2;

@@ -27,6 +27,9 @@ final class Outcomes {
   private static final int REHEARING_WORK_PER_TICK = 2_000;
   private static final int WORK_PER_HEARING = 30;
 
+  /** For so long after the confirmations that found it wrong, an old vote's minute may be open. */
+  private static final long LAPSED_MILLIS = OldVotes.SHIFT_MILLIS + Minutes.MILLIS;
+
   /** Weights are published less often than this. */
   private static final long REHEARING_MILLIS = 200;
 
@@ -34,15 +37,22 @@ final class Outcomes {
   private static final int CONFIRMERS_PER_MILLI_OF_REST = 2;
 
   private static final class Case {
-    final Marks verdicts = new Marks();
+    final Marks verdicts;
     final Marks confirmations = new Marks();
     long heardMillis;
     long restMillis;
+
+    Case(Marks verdicts) {
+      this.verdicts = verdicts;
+    }
 
     boolean isResting(long nowMillis) {
       return nowMillis > heardMillis && nowMillis < heardMillis + restMillis;
     }
   }
+
+  /** What a case has scored, whose confirmations are gone. Its old votes may outlast those. */
+  private record Lapsed(Marks verdicts, long atMillis) {}
 
   /** When a quorum last confirmed each outcome. */
   private record Quorums(long attackMillis, long benignMillis) {
@@ -89,6 +99,7 @@ final class Outcomes {
   private final SaltedSet<Prefix> waiting;
   private final SaltedSet<Prefix> resting;
   private final SaltedMap<Prefix, Case> cases;
+  private final SaltedMap<Prefix, Lapsed> lapsed;
   private long work;
   private long caughtUpMillis;
   private long rehearingCredit;
@@ -98,6 +109,7 @@ final class Outcomes {
     this.waiting = new SaltedSet<>(salt);
     this.resting = new SaltedSet<>(salt);
     this.cases = new SaltedMap<>(salt);
+    this.lapsed = new SaltedMap<>(salt);
     this.docket = docket;
     this.evidence = evidence;
     this.oldVotes = new OldVotes(evidence, salt);
@@ -135,6 +147,10 @@ final class Outcomes {
   void tick(Say say, long nowMillis) {
     work = 0;
     oldVotes.tick(prefix -> confirmed(prefix, say), nowMillis);
+    while (!lapsed.isEmpty()
+        && Math.abs(nowMillis - lapsed.firstEntry().getValue().atMillis) > LAPSED_MILLIS) {
+      lapsed.removeFirst();
+    }
     rehear(say, nowMillis);
     waiting.addAll(resting);
     resting.clear();
@@ -165,12 +181,16 @@ final class Outcomes {
     int count = Confirmers.count(confirmers);
     work += WORK_PER_HEARING + count;
     if (count <= say.liarsAtMost()) {
-      cases.remove(prefix);
+      Case closed = cases.remove(prefix);
+      if (closed != null && closed.verdicts.isAnyWrong()) {
+        lapsed.put(prefix, new Lapsed(closed.verdicts, nowMillis));
+      }
       return;
     }
     Case heard = cases.getAndMoveToLast(prefix);
     if (heard == null) {
-      heard = new Case();
+      Lapsed earlier = lapsed.remove(prefix);
+      heard = new Case(earlier == null ? new Marks() : earlier.verdicts);
       cases.put(prefix, heard);
     }
     heard.heardMillis = nowMillis;

@@ -49,6 +49,26 @@ class UnpaidLiesTest {
     assertThat(node.trust.conduct(19).errors()).isLessThanOrEqualTo(errors);
   }
 
+  /** The tip may come just after the first quorum has been forgotten, too. */
+  @ParameterizedTest
+  @ValueSource(ints = {480, 655})
+  void anOldVoteThatWasFoundWrongIsNotScoredAgainByALaterQuorum(int tipSeconds) {
+    node.passSeconds(30);
+    node.tell(0, ATTACK, 0, 10);
+    node.tellAll(4, 12, CONFIRM_BENIGN, 0, 10);
+    node.passSeconds(2);
+    assertThat(node.trust.conduct(0).wrongLately()).isEqualTo(10);
+    node.passSeconds(tipSeconds);
+    IntStream.range(0, 10).forEach(n -> node.trust.tipped(Prefix.v4(n << 8, 24)));
+    node.passSeconds(780 - tipSeconds);
+    assertThat(node.trust.conduct(0).wrongLately()).isZero();
+
+    node.tellAll(16, 20, CONFIRM_BENIGN, 0, 10);
+    node.passSeconds(5);
+
+    assertThat(node.trust.conduct(0).wrongLately()).isZero();
+  }
+
   /** One honest seat finds that the attack is over, and the liars make that a quorum. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
