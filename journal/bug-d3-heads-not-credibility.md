@@ -12,10 +12,22 @@ A wiped node starts with every seat in full credit, so a node that was away read
 
 **Cost.** A catch-up begins to read one poll later. Honest seats that bait has sunk no longer help an agreement or a catch-up.
 
-**Left.** A node with no weights takes its peers' median. If only a bare majority answers and most of those lie, it gets their weights. By the answers alone, it sees just what it would if they were honest, and the others slandered them.
-Not tried: the signed confirmations behind a fall would tell the two apart. A node could keep the falls that its own replay finds, and read older pages for the rest.
 A starved node that goes by the lane alone uses the last weights that it had.
-`DiscreditedSeatsTest#norWhileItHearsOnlyThose` shows the first, marked as expected to fail. A rule that took the lowest weights in that case would let three slanderers stop all blocks at such a node.
+
+## Sunk liars gave themselves their weights back. Fixed
+
+A node took its peers' median, as if at most *f* of them lied. By credibility 5 of 16 can: three that are sunk, and two in full credit. A wiped node that heard those and three honest seats took their weights, and then their false block.
+So did a node that had never stopped, and had the right weights.
+
+**Fix.** A seat weighs no more than 6 answers of 16 attest: one more than can be liars of any weight (`Sample.liarsOfAnyWeightAtMost`, `PeerWeights.limit`).
+If that is less than all but *f* answers say, the few may as well be slanderers. The node then takes nothing and asks more seats. If it was away, it takes no block or lift meanwhile, and is not fresh.
+Nine answers of 16 always settle it. And while the answers are so few, those of seats that have lost half their weight have no say in the debts.
+
+**Tests.** `DiscreditedSeatsTest`: `norWhileItHearsOnlyThose`, `itIsFreshOnlyWith*`, `norCanTheyTalk*`.
+
+**Cost.** With a bare majority in reach, *f* slanderers keep a node that was away from deciding until one more seat is back. It could not say `fresh` then anyway. In a large mesh they can make it ask a larger sample.
+
+**Left.** From reading: an honest seat that is wiped too, or was away for the fall, attests the old weights and so counts with the liars.
 
 ## The node kept what it had taken. Fixed
 

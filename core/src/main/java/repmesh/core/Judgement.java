@@ -165,6 +165,11 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public boolean limitWeights(List<byte[]> snapshots, int liarsAtMost, int liarsOfAnyWeight) {
+    return trust.limitWeights(snapshots, liarsAtMost, liarsOfAnyWeight);
+  }
+
+  @Override
   public void followCredibility(List<byte[]> snapshots, int liarsAtMost) {
     trust.follow(snapshots, liarsAtMost, self.nowMillis());
     reweigh();

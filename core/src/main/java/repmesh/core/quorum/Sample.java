@@ -21,21 +21,21 @@ public final class Sample {
   private static final double ODDS = 1e-10;
 
   private final IntList shuffled;
-  private final int liarsInAll;
+  private final int seatsInAll;
   private final IntList seats;
   private final int liarsAtMost;
 
-  private Sample(IntList shuffled, int liarsInAll, int size) {
+  private Sample(IntList shuffled, int seatsInAll, int size) {
     this.shuffled = shuffled;
-    this.liarsInAll = liarsInAll;
+    this.seatsInAll = seatsInAll;
     this.seats = shuffled.subList(0, Math.min(size, shuffled.size()));
-    this.liarsAtMost = liarsAmong(seats.size(), shuffled.size(), liarsInAll);
+    this.liarsAtMost = liarsAmong(seats.size(), shuffled.size(), Roster.liarsAmong(seatsInAll));
   }
 
   public static Sample draw(Roster roster, int ownNumber, int size, RandomGenerator random) {
     IntList others = othersOf(roster, ownNumber);
     Collections.shuffle(others, random);
-    return new Sample(others, roster.liarsAtMost(), size);
+    return new Sample(others, roster.seatCount(), size);
   }
 
   /**
@@ -56,7 +56,7 @@ public final class Sample {
       ranks[seat] = Hash.of(seed.toBytes()).a();
     }
     others.sort((int one, int other) -> Long.compare(ranks[one], ranks[other]));
-    return new Sample(others, roster.liarsAtMost(), size);
+    return new Sample(others, roster.seatCount(), size);
   }
 
   private static IntList othersOf(Roster roster, int ownNumber) {
@@ -66,7 +66,7 @@ public final class Sample {
 
   /** The first so many of the same shuffle. */
   public Sample resized(int size) {
-    return new Sample(shuffled, liarsInAll, size);
+    return new Sample(shuffled, seatsInAll, size);
   }
 
   public IntList seats() {
@@ -83,6 +83,16 @@ public final class Sample {
 
   public int liarsAtMost() {
     return liarsAtMost;
+  }
+
+  /**
+   * The same by credibility: the seats that may have lost theirs, and under 20% of the rest. A node
+   * that does not know the weights cannot tell which those are.
+   */
+  public int liarsOfAnyWeightAtMost() {
+    int fallen = Roster.liarsAmong(seatsInAll);
+    int all = fallen + Roster.liarsAmong(seatsInAll - fallen);
+    return liarsAmong(seats.size(), shuffled.size(), Math.min(all, shuffled.size()));
   }
 
   /** So many answers that the honest outnumber the liars, and with this node are most of it. */

@@ -8,12 +8,14 @@ import static repmesh.core.sync.Lag.MOST_LAG_MILLIS;
 
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.quorum.Sample;
+import repmesh.core.trust.Weights;
 import repmesh.core.wire.Message.AskSummary;
 import repmesh.core.wire.Message.NodeSummary;
 
@@ -80,6 +82,7 @@ final class EvidenceLag {
   private long credibilityPolledMillis = LONG_AGO;
   private long headsDueMillis;
   private long credibilityDueMillis;
+  private long credibilityRetryMillis = LONG_AGO;
   private long unsharedSinceMillis;
 
   EvidenceLag(
@@ -344,6 +347,7 @@ final class EvidenceLag {
 
   private void pollCredibility(long sinceMillis, long now) {
     if (credibility == null
+        && now >= credibilityRetryMillis
         && (credibilityPolledMillis < sinceMillis
             || (now >= credibilityDueMillis && !gossip.isBehindByItsOwnFault()))) {
       credibility = poll(AskSummary.Subject.CREDIBILITY);
@@ -351,7 +355,14 @@ final class EvidenceLag {
     if (credibility == null || !credibility.advance()) {
       return;
     }
-    List<byte[]> answers = List.copyOf(credibility.answers().values());
+    Sample asked = credibility.sample();
+    int liars = asked.liarsOfAnyWeightAtMost();
+    if (!tallier.limitWeights(
+        List.copyOf(credibility.answers().values()), asked.liarsAtMost(), liars)) {
+      askMoreForCredibility(asked, now);
+      return;
+    }
+    List<byte[]> answers = credibleAnswers(credibility, liars);
     if (!wasAway) {
       tallier.alignCredibility(answers, credibility.liarsAtMost());
     } else if (credibility.startedMillis() >= caughtUpMillis) {
@@ -362,6 +373,32 @@ final class EvidenceLag {
     credibilityPolledMillis = credibility.startedMillis();
     credibilityDueMillis = nextPollMillis(now);
     credibility = null;
+  }
+
+  /** Only more answers can tell which side is the honest one. */
+  private void askMoreForCredibility(Sample asked, long now) {
+    self.count("weights_disputed");
+    if (asked.isEverySeat()) {
+      credibility = null;
+      credibilityRetryMillis = now + DOUBT_MILLIS + self.profile().diallingMillis(asked.size());
+      credibilityDueMillis = nextPollMillis(now);
+    } else {
+      credibility =
+          new SamplePoll(
+              self,
+              asked.resized(2 * asked.size()),
+              AskSummary.Subject.CREDIBILITY,
+              tallier.papersDigest());
+    }
+  }
+
+  /** Where they could make up a majority, those who have lost their credibility have no say. */
+  private List<byte[]> credibleAnswers(SamplePoll poll, int liarsOfAnyWeight) {
+    boolean areMostHonest = poll.answers().size() > 2 * liarsOfAnyWeight;
+    return poll.answers().int2ObjectEntrySet().stream()
+        .filter(it -> areMostHonest || 2 * tallier.scales().wordOf(it.getIntKey()) >= Weights.FULL)
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   /** Nodes that started together must not ask together. */

@@ -67,6 +67,10 @@ final class SamplePoll {
     return sample.liarsAtMost();
   }
 
+  Sample sample() {
+    return sample;
+  }
+
   void take(int peer, NodeSummary summary) {
     int largestBytes = LEAST_BYTES + BYTES_PER_ROW * self.roster().rows().size();
     if (summary.request() == question.request()

@@ -15,6 +15,9 @@ public interface Tallier {
   /** The node has missed too much to learn credibility from the news alone. */
   void stopLearning();
 
+  /** Tells whether enough of the peers agree on the weights for their credibility to be taken. */
+  boolean limitWeights(List<byte[]> snapshots, int liarsAtMost, int liarsOfAnyWeight);
+
   /** Takes the peers' credibility, to show while the news that it rests on is still coming. */
   void followCredibility(List<byte[]> snapshots, int liarsAtMost);
 

@@ -21,6 +21,9 @@ final class PeerWeights {
 
   private int[] ceilings = {};
 
+  /** As much as more peers have attested than can be liars of any weight. */
+  private int[] vouched = {};
+
   /** How far each seat was under full weight. */
   private record Table(int[] deficits, long fromMillis) {}
 
@@ -45,7 +48,7 @@ final class PeerWeights {
     while (recent.size() > youngTables + 1) {
       recent.removeLast();
     }
-    return own.under(ceilings);
+    return own.under(ceilings).under(vouched);
   }
 
   /** The tables of a node that was catching up were never those of the mesh. */
@@ -70,6 +73,36 @@ final class PeerWeights {
     int[] weights = new int[in.upTo(Math.min(Reporter.FIRST_GUEST, in.remaining()))];
     Arrays.setAll(weights, _ -> Weights.FULL - in.upTo(Weights.FULL));
     return weights;
+  }
+
+  /**
+   * Seats that have lost their credibility can be most of those who answer, with other liars, and
+   * claim it back. So no weight counts beyond what more peers attest than all of those.
+   *
+   * <p>Tells whether it has taken that. It takes nothing if so few deny the higher weights that
+   * they may be slanderers, since then either side may be the honest one.
+   *
+   * @param mostInDoubt by how much the two sides may differ in all
+   */
+  boolean limit(
+      List<int[]> peers, int rows, int liarsAtMost, int liarsOfAnyWeight, long mostInDoubt) {
+    if (peers.size() <= liarsAtMost || liarsOfAnyWeight <= liarsAtMost) {
+      vouched = new int[0];
+      return true;
+    }
+    int[] next = new int[rows];
+    int[] answers = new int[peers.size()];
+    long inDoubt = 0;
+    for (int seat = 0; seat < rows; seat++) {
+      for (int i = 0; i < answers.length; i++) {
+        answers[i] = seat < peers.get(i).length ? peers.get(i)[seat] : Weights.FULL;
+      }
+      Arrays.sort(answers);
+      next[seat] = answers[Math.max(0, answers.length - 1 - liarsOfAnyWeight)];
+      inDoubt += Math.max(0, answers[liarsAtMost] - next[seat]);
+    }
+    vouched = inDoubt <= mostInDoubt ? next : vouched;
+    return inDoubt <= mostInDoubt;
   }
 
   /** Each ceiling becomes the peers' median. Liars cannot put it under every honest answer. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -279,6 +280,17 @@ public final class Trust {
   }
 
   /**
+   * Comes before the snapshots are used, and tells whether they may be. See {@link
+   * PeerWeights#limit}. To show none is to deny no weight.
+   */
+  public boolean limitWeights(List<byte[]> snapshots, int liarsAtMost, int liarsOfAnyWeight) {
+    List<int[]> peers =
+        snapshots.stream().map(it -> read(it).map(Shown::weights).orElse(new int[0])).toList();
+    long halfAPoint = (long) directory.roster().seatCount() * Weights.FULL / 200;
+    return peerWeights.limit(peers, rows(), liarsAtMost, liarsOfAnyWeight, halfAPoint);
+  }
+
+  /**
    * For a node that has missed nothing. Nodes score a few claims differently, and without this the
    * differences would add up for hours. In open minutes this node's own counts are newer than any
    * snapshot, so there it gives way only to a difference that lasts.
@@ -332,24 +344,26 @@ public final class Trust {
   }
 
   private List<Shown> readAndLimitWeights(List<byte[]> snapshots, int liarsAtMost) {
-    var peers = new ArrayList<Shown>();
-    for (byte[] snapshot : snapshots) {
-      try {
-        var in = new ByteReader(snapshot);
-        peers.add(
-            new Shown(
-                verdicts.readClosed(in),
-                confirmations.readClosed(in),
-                Charges.read(in),
-                in.section(),
-                in.section(),
-                PeerWeights.read(in)));
-      } catch (MalformedException _) {
-        // The peer knows nothing or is lying. Either way the others decide.
-      }
-    }
+    List<Shown> peers = snapshots.stream().flatMap(it -> read(it).stream()).toList();
     peerWeights.adopt(peers.stream().map(Shown::weights).toList(), rows(), liarsAtMost);
     return peers;
+  }
+
+  private Optional<Shown> read(byte[] snapshot) {
+    try {
+      var in = new ByteReader(snapshot);
+      return Optional.of(
+          new Shown(
+              verdicts.readClosed(in),
+              confirmations.readClosed(in),
+              Charges.read(in),
+              in.section(),
+              in.section(),
+              PeerWeights.read(in)));
+    } catch (MalformedException _) {
+      // The peer knows nothing or is lying. Either way the others decide.
+      return Optional.empty();
+    }
   }
 
   private void adoptClosed(List<Shown> peers, int liarsAtMost) {

@@ -28,7 +28,7 @@ public final class Weights {
 
   /** The same weights, attested up to these ceilings. A seat past their end has none. */
   Weights under(int[] ceilings) {
-    int[] lower = bySeat.clone();
+    int[] lower = attested.clone();
     for (int seat = 0; seat < Math.min(lower.length, ceilings.length); seat++) {
       lower[seat] = Math.min(lower[seat], ceilings[seat]);
     }
