@@ -126,8 +126,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [R3: a node took itself to have counted a time that it had not](bug-r3-counted-without-counting.md)
 - [R4: liars picked the pages of a recount](bug-r4-pages-that-liars-hid.md)
 - [R5: a block that was lifted a year ahead came back, for a year](bug-r5-decisions-from-ahead.md)
-- [R6: a recount keeps a large mesh stale for up to an hour. Open](bug-r6-what-a-recount-costs.md)
 - [A read token could have a node ask every seat without end](bug-reads-ask-every-seat.md)
+- [R6: a recount keeps a large mesh stale for up to an hour. Open above 300 seats](bug-r6-what-a-recount-costs.md)
 - [S1: a guest's key stopped every acknowledgement](bug-s1-key-updates.md)
 - [S2: a client with no token froze the API](bug-s2-stranger-freezes-api.md)
 - [S3 (also C5, D5): most clocks ahead for seconds stopped the mesh](bug-s3-clocks-that-step.md)

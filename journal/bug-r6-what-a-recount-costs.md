@@ -1,4 +1,4 @@
-# R6: a recount keeps a large mesh stale for up to an hour. Open
+# R6: a recount keeps a large mesh stale for up to an hour. Open above 300 seats
 
 **How it shows.** By arithmetic. 3,000 seats at 150 verdicts/s were not run. A microbenchmark gave 7 bytes and 65 to 100 ns for each entry, to hash and decode its page. Filing it comes on top.
 
@@ -12,6 +12,12 @@ Liars add to it: a recount holds their pages to the allowance, but not to the qu
 
 **Cause.** A missed quorum begins in a stretch as short as the gap, but the life after it is read whole, by every node, and again for each slice.
 
-**Test.** `SteeredRecountTest.aShortStopOfAllCostsNoMoreThanTwoMinutesOfPages`, marked as expected to fail. It counts pages in a small mesh.
+**Fix, up to 300 seats.** There every verdict is told, so the evidence has all that came after the first stretch, of each log that is alive. A recount copies those, and reads on only in the other logs.
+If the first stretch takes it over 35 s, the evidence no longer joins up with that, and it reads all as before.
+
+**Tests.** `SteeredRecountTest.aShortStopOfAllCostsNoMoreThanTwoMinutesOfPages` counts pages. `RecountTest.aQuorumWhoseOldestVerdictExpires*` needs the copy.
+What is open: `SteeredRecountTest.norInAMeshThatHoldsVerdictsBack`, marked as expected to fail.
+
+**Why not above 300 seats.** The evidence lacks the verdicts that were held back, and the table's first stretch alone may take over 35 s.
 
 **Not tried.** Each slice could be left to a part of the seats that is large enough to carry a notice. Or holders could be asked only for the prefixes of the first stretch.

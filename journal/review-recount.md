@@ -11,7 +11,7 @@ By someone who wrote none of it. All runs are simulated, at 16 seats or fewer, u
 | [R3](bug-r3-counted-without-counting.md) | A node claimed a count that it had not made | fixed |
 | [R4](bug-r4-pages-that-liars-hid.md) | Liars who are the only holders in reach pick the pages, and so lift a block | fixed |
 | [R5](bug-r5-decisions-from-ahead.md) | A block from a year ahead came back | fixed |
-| [R6](bug-r6-what-a-recount-costs.md) | The cost at 3,000 seats | open |
+| [R6](bug-r6-what-a-recount-costs.md) | The cost at 3,000 seats | open above 300 seats |
 
 ## What held
 

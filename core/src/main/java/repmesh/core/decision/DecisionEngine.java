@@ -538,6 +538,11 @@ public final class DecisionEngine implements Evidence, Demand {
     return hasNotices() ? agreement.own().take(max) : List.of();
   }
 
+  /** See {@link EvidenceStore#bound}. */
+  public int bound(Prefix prefix, Stance stance) {
+    return evidence.bound(prefix, stance);
+  }
+
   /** Benign confirmations come as clear verdicts. */
   @Override
   public void forEachVerdict(Prefix prefix, Visitor visitor) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.decision.DecisionEngine;
 import repmesh.core.decision.Quorums;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
@@ -62,17 +63,20 @@ final class PastVerdicts {
   private final Span span;
   private final Slice slice;
   private final long lifeMillis;
+  private final long memoryMillis;
   private final Scales scales;
   private final Salt salt;
   private final boolean holdsBack;
   private final EvidenceStore store;
   private boolean isEmpty = true;
+  private int nextToCopy;
   private int nextShard;
 
   PastVerdicts(Rules rules, Scales scales, Salt salt, Span span, Slice slice) {
     this.span = span;
     this.slice = slice;
     this.lifeMillis = rules.lifeMillis();
+    this.memoryMillis = rules.memoryMillis();
     this.scales = scales;
     this.salt = salt;
     this.holdsBack = rules.profile().holdsBack(span.seats);
@@ -94,6 +98,44 @@ final class PastVerdicts {
     } catch (MalformedException _) {
       // A liar has sealed nonsense.
     }
+  }
+
+  /**
+   * Whether the node's evidence has every verdict after the missed stretch, of a log that is here.
+   */
+  boolean areTheLaterInTheEvidence(long nowMillis) {
+    return !holdsBack && nowMillis - memoryMillis <= span.lastMillis;
+  }
+
+  /**
+   * Takes the later verdicts of some more prefixes from the evidence, and tells whether there are
+   * more prefixes.
+   *
+   * @param unreadLogs how many logs may have more than the evidence shows
+   */
+  boolean copySome(DecisionEngine decisions, int unreadLogs) {
+    var prefixes = new ArrayList<Prefix>();
+    store.forEachReaching(nextToCopy++, 1, prefixes::add);
+    int least = scales.leastBound() - unreadLogs * Entry.CERTAIN;
+    for (Prefix prefix : prefixes) {
+      if (store.bound(prefix, ATTACK) + decisions.bound(prefix, ATTACK) >= least
+          || store.bound(prefix, CLEAR) + decisions.bound(prefix, CLEAR) >= least) {
+        decisions.forEachVerdict(
+            prefix,
+            (seat, attack, confidence, millis) -> {
+              if (millis > span.lastMillis && millis <= span.endMillis && counts(seat, millis)) {
+                store.add(prefix, Stance.of(attack), seat, confidence, millis, span.endMillis);
+              }
+            });
+      }
+    }
+    return nextToCopy < store.shardCount();
+  }
+
+  /** What had expired by the time that its seat joined the count was never in any tally. */
+  boolean counts(int seat, long stampMillis) {
+    return scales.seats().has(seat)
+        && stampMillis + lifeMillis > scales.seats().roster().rows().get(seat).countsFromMillis();
   }
 
   boolean isEmpty() {

@@ -26,14 +26,15 @@ import repmesh.core.wire.Message.Stretch;
  * <pre>
  * step      what it does
  * missed    reads the stretch in which a missed quorum can begin
- * later     reads on to the present, for those prefixes
+ * copying   takes those prefixes' later verdicts from the evidence, if it is sure to have them
+ * later     reads on to the present, in the logs for which it is not
  * weighing  finds the quorums that the node lacks
  * agreeing  backs them with notices, until they are carried or the others have had their say
  * </pre>
  *
- * <p>If the verdicts outgrow their memory, the first three are done for a slice of the prefixes at
- * a time. They are all done again, with twice the patience, if it has given up on more logs than
- * can be liars'.
+ * <p>If the verdicts outgrow their memory, the first four are done for a slice of the prefixes at a
+ * time. They are all done again, with twice the patience, if it has given up on more logs than can
+ * be liars'.
  *
  * <p>It withholds a lift that accusations may outdo, in pages that it could not have.
  */
@@ -48,6 +49,7 @@ final class Recount {
 
   private enum Step {
     MISSED,
+    COPYING,
     LATER,
     WEIGHING,
     AGREEING
@@ -135,6 +137,9 @@ final class Recount {
   void tick() {
     // Never none, or a mesh that stays short of CPU would stay stale.
     read(self.spareTime().hasAny(self.uptimeMillis()) ? LOGS_AT_ONCE : 1);
+    if (step == Step.COPYING && verdicts != null) {
+      copy(verdicts);
+    }
     if (step == Step.WEIGHING && verdicts != null) {
       weigh(verdicts);
     }
@@ -165,7 +170,7 @@ final class Recount {
 
   private void read(int logsAtOnce) {
     PastVerdicts counted = verdicts;
-    if (counted == null || step == Step.WEIGHING) {
+    if (counted == null || step == Step.COPYING || step == Step.WEIGHING) {
       return;
     }
     if (counted.bytes() > mostBytes && slice.width() > 1) {
@@ -187,16 +192,24 @@ final class Recount {
     }
     readers.stream().limit(logsAtOnce).forEach(StretchReader::advance);
     if (readers.isEmpty() && step == Step.MISSED && !counted.isEmpty()) {
-      beginReading(Step.LATER);
+      beginReading(Step.COPYING);
+      unread.removeIf((int log) -> StretchReader.isAlive(gossip.logs().head(log), self));
     } else if (readers.isEmpty()) {
       step = Step.WEIGHING;
     }
   }
 
+  private void copy(PastVerdicts counted) {
+    if (!counted.areTheLaterInTheEvidence(self.nowMillis())) {
+      beginReading(Step.LATER);
+    }
+    for (int i = 0; i < SHARDS_PER_TICK && step == Step.COPYING; i++) {
+      step = counted.copySome(decisions, unread.size()) ? step : Step.LATER;
+    }
+  }
+
   private StretchReader readerOf(int log, PastVerdicts counted) {
     boolean isMissed = step == Step.MISSED;
-    // What had expired by the time that its seat joined the count was never in any tally.
-    long countsMillis = self.directory().get(log).countsFromMillis() - rules.lifeMillis();
     return new StretchReader(
         self,
         gossip,
@@ -206,7 +219,7 @@ final class Recount {
         patience,
         (Page page) -> {
           self.count("pages_recounted");
-          if (page.header().stampMillis() > countsMillis) {
+          if (counted.counts(log, page.header().stampMillis())) {
             counted.count(page);
           }
         });

@@ -274,8 +274,11 @@ final class StretchReader {
     Header head = gossip.logs().head(log);
     return last != null
         && (last.stampMillis() > untilMillis
-            || (last.number() >= head.number()
-                && head.stampMillis() >= self.nowMillis() - ALIVE_MILLIS));
+            || (last.number() >= head.number() && isAlive(head, self)));
+  }
+
+  static boolean isAlive(Header head, Self self) {
+    return head.stampMillis() >= self.nowMillis() - ALIVE_MILLIS;
   }
 
   /** The first pages, as far as they go on from the last one and keep to the allowance. */

@@ -26,6 +26,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.AskStretch;
@@ -230,9 +231,24 @@ class SteeredRecountTest {
 
   /** At 3,000 seats a node reads a second's pages in about a second, and is stale until it has. */
   @Test
-  @KnownBug("R6")
   void aShortStopOfAllCostsNoMoreThanTwoMinutesOfPages() {
     mesh = DirectedMesh.started(5);
+    stopAllAndCountThePagesRead();
+  }
+
+  @Test
+  @KnownBug("R6")
+  void norInAMeshThatHoldsVerdictsBack() {
+    List<Integer> sites = IntStream.range(0, 5).boxed().toList();
+    Rules rules = Rules.DEFAULT.with(Profile.scaledDown(4, 1, 1));
+    mesh =
+        new DirectedMesh(
+            new World(sites, rules, Physics.TYPICAL, new SplittableRandom(1), Trace.NONE));
+    mesh.start(mesh.seats(0, 5));
+    stopAllAndCountThePagesRead();
+  }
+
+  private void stopAllAndCountThePagesRead() {
     List<Machine> all = mesh.seats(0, 5);
     mesh.pass(20_000);
     post(mesh.seats(0, 1), Kind.ATTACK, PREFIX, 50);
