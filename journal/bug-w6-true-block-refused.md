@@ -12,5 +12,12 @@ Until its recount has counted, it is not one of those more than *b*.
 
 **Cost.** Nodes that were misled keep their false block until the new seats have recounted, unless enough other members lack it. No format changes.
 
-**Left.** From reading: the block still goes if the new seat's recount ends without finding its quorum, as when that needs a weight that has since fallen.
-Not tried: founders could recount before they withdraw, or mark nothing when a growth leaves the most liars as it was. A roster that is published before it counts has none of this.
+## An accuser had lost its weight since. Fixed
+
+The new seat weighed the old verdicts by the present, found no quorum, and was the honest word against the block again. All ten founders withdrew it (`#norIfOneOfItsFourAccusers*`).
+Now it also inherits a block that is a quorum of the new seats with all in full credit, if so many hold it that *b* more would be a wide majority. Those went by the weights of its time. It backs no such block.
+
+**Cost.** Liars with over 21% of the seats, sunk ones included, can make a new seat inherit a false block if nearly all honest seats that it reaches were misled, as in [L16](bug-l16-steered-in-a-minority.md).
+
+**Left.** From reading: the block still goes if its quorum needs a key that has forked or been retired since, or a page that nobody in reach holds.
+Not tried: founders could keep the support that they found, and mark no row that reached the new threshold. A roster that is published before it counts has none of this.

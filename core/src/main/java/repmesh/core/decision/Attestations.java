@@ -100,12 +100,16 @@ final class Attestations {
         : held.inherited(true);
   }
 
-  /** Whether many members hold the stance that leads in this row, and some have inherited it. */
-  boolean isWidelyInherited(Quorums row, LaneBars bars) {
+  /**
+   * Whether many members hold the stance that leads in this row, and some have inherited it.
+   *
+   * @param heirs how many it takes at least, whatever they weigh
+   */
+  boolean isWidelyInherited(Quorums row, LaneBars bars, int heirs) {
     List<Attestation> all = byPrefix.getOrDefault(row.prefix(), List.of());
     Quorums held =
         all.stream().anyMatch(one -> one.row.isInherited())
-            ? attested(row.prefix(), bars, all, 1)
+            ? attested(row.prefix(), bars, all, heirs)
             : null;
     return held != null && held.hasTheLeaderOf(row);
   }

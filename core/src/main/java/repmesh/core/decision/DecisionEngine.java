@@ -182,6 +182,16 @@ public final class DecisionEngine implements Evidence, Demand {
     return true;
   }
 
+  /**
+   * Takes a block that a recount has found only with every seat in full credit. It backs no such
+   * thing. But those who have inherited it went by the weights of its time.
+   */
+  public void inheritIfMostHold(Quorums found, long nowMillis) {
+    if (!table.get(found.prefix()).blocks() && lane.isInheritedByAlmostEnough(found)) {
+      adopt(found.inherited(true), nowMillis);
+    }
+  }
+
   /** Whether these quorums would end a block that this node holds. */
   public boolean wouldLift(Quorums found, long nowMillis) {
     Quorums held = table.get(found.prefix());

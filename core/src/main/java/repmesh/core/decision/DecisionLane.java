@@ -396,7 +396,13 @@ public final class DecisionLane {
 
   /** See {@link Attestations#isWidelyInherited}. */
   boolean isWidelyInherited(Quorums row) {
-    return attestations.isWidelyInherited(row, bars());
+    return attestations.isWidelyInherited(row, bars(), 1);
+  }
+
+  /** The same by so many that liars need only join them to make a wide majority. */
+  boolean isInheritedByAlmostEnough(Quorums row) {
+    int heirs = Math.max(1, bars().wideMajority() - members.liarsAtMost());
+    return attestations.isWidelyInherited(row, bars(), heirs);
   }
 
   /**

@@ -24,6 +24,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
 import repmesh.core.table.Salt;
+import repmesh.core.trust.Weights;
 
 /** The verdicts of a recount, for one slice of the prefixes. Its time stands still. */
 final class PastVerdicts {
@@ -155,8 +156,9 @@ final class PastVerdicts {
    *
    * @param shortLogs those that may have pages which could not be had
    * @param doubted hears of the clears that accusations in such pages may outdo. They are left out
+   * @param fallen hears of the blocks that need a weight which may have fallen since
    */
-  List<Quorums> weighSome(IntSet shortLogs, Consumer<Quorums> doubted) {
+  List<Quorums> weighSome(IntSet shortLogs, Consumer<Quorums> doubted, Consumer<Quorums> fallen) {
     Scale ifTheyAccuse = granting(shortLogs);
     var prefixes = new ArrayList<Prefix>();
     store.forEachReaching(nextShard++, scales.leastBound(), prefixes::add);
@@ -167,6 +169,10 @@ final class PastVerdicts {
       // Later clears are left to the tally, which lets their accusers answer.
       long clearMillis = Math.min(span.lastMillis, quorumMillis(CLEAR, verdicts));
       var quorums = new Quorums(prefix, attackMillis, clearMillis, NEVER);
+      long byHeadsMillis = attackMillis == NEVER ? quorumMillisInFullCredit(verdicts) : NEVER;
+      if (ATTACK.wins(byHeadsMillis, clearMillis)) {
+        fallen.accept(new Quorums(prefix, byHeadsMillis, clearMillis, NEVER));
+      }
       if (ATTACK.wins(attackMillis, clearMillis)) {
         found.add(quorums);
       } else if (clearMillis != NEVER) {
@@ -202,6 +208,13 @@ final class PastVerdicts {
     return millis + lifeMillis > span.shrankMillis
         ? millis
         : verdicts.quorumMillis(stance, scales.current(), largerBar, NEVER);
+  }
+
+  private long quorumMillisInFullCredit(PrefixEvidence verdicts) {
+    long bar =
+        Math.ceilDiv(
+            scales.seats().threshold() * span.seats, (long) Weights.FULL * scales.seats().count());
+    return verdicts.quorumMillis(ATTACK, scales.heads(), bar, NEVER);
   }
 
   private void count(Header page, News.Item item) {

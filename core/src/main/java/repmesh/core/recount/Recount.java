@@ -227,7 +227,12 @@ final class Recount {
 
   private void weigh(PastVerdicts counted) {
     for (int i = 0; i < SHARDS_PER_TICK && counted.hasMoreToWeigh(); i++) {
-      counted.weighSome(shortLogs, this::withhold).stream()
+      counted
+          .weighSome(
+              shortLogs,
+              this::withhold,
+              found -> decisions.inheritIfMostHold(found, self.nowMillis()))
+          .stream()
           .filter(found -> decisions.backIfLacking(found, self.nowMillis()))
           .forEach(lacking::add);
     }

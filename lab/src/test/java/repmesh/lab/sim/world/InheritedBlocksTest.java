@@ -37,12 +37,28 @@ class InheritedBlocksTest {
     publishLate(false);
   }
 
+  /** Four of 17 in full credit were a quorum too. */
+  @Test
+  void norIfOneOfItsFourAccusersHasSinceLostItsWeight() {
+    Machine added = mesh.world().addSeat(0, 0);
+    mesh.pass(15_000);
+    post(mesh.seats(12, 16), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
+    mesh.catchLying(mesh.seats(15, 16), honest);
+
+    publish(added, true);
+  }
+
   private void publishLate(boolean arePagesServed) {
-    World world = mesh.world();
-    Machine added = world.addSeat(0, 0);
+    Machine added = mesh.world().addSeat(0, 0);
     mesh.pass(15_000);
     post(mesh.seats(3, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
+    publish(added, arePagesServed);
+  }
+
+  private void publish(Machine added, boolean arePagesServed) {
+    World world = mesh.world();
     mesh.seats(13, 16).forEach(Machine::kill);
     byte[] nothing = Quorums.encode(List.of(), 0);
     for (Machine liar : mesh.seats(0, 3)) {
