@@ -13,10 +13,13 @@ Or they hide a first block in the same way. When the six returned they took the 
 - A node that withholds a lift says `stale`, and closes no other node's gap. It counts again after 10 s, 20 s and so on.
 - If more seats were absent than can be liars, it counts that span again as each returns (`SecondLook`). With no lift withheld it stays `fresh` meanwhile, since a liar can be one of them.
 - Whom it awaits is on its disk, and a later recount adds to that.
+- After an outage of a minute the tally made the same lift. Now clears from before a node's return wait while so many seats are absent, unless they are a quorum without the liars.
+  The node says `stale`, and still takes the lift from peers that were there. Above 300 seats [the accusers must answer](bug-t1-topped-up-clears.md) anyway.
 
-**Tests.** `SteeredRecountTest`: `liarsLiftNothingWhile*`, `aTrueLiftIsWithheld*`, `aBlockWhosePages*` and `itComesThough*`.
+**Tests.** `SteeredRecountTest`: `liarsLiftNothingWhile*`, `norAfterAnOutageOfAMinute`, `aTrueLiftIsWithheld*`, `trueClearsFromBefore*`, `aBlockWhosePages*` and `itComesThough*`.
 
 **Cost.** The seven see just the same if the clears are true. So a true lift from the gap waits too, and all say `stale` and take no confirmations, until enough seats are back or the block ends.
 Enough is 11 of 16, and above 32 seats about 80%. Liars can play absent. A mesh whose nodes start far apart recounts more than once, and each time liars can date votes into the gap anew. One more small value on the disk.
 
 **Left.** A first block that the liars hide comes only with its holders, and nodes are `fresh` without it until then, as in [D9](bug-d9-both-sides-fresh.md).
+From reading: across a cut that liars bridge, the larger side was never away, and lifts on a topped-up clear without the smaller side's accusations. That is D9 too: they could have topped it up before those came.

@@ -251,6 +251,9 @@ public final class DecisionEngine implements Evidence, Demand {
    */
   public void startTally(boolean wasAway, long nowMillis) {
     scales.start(wasAway, nowMillis);
+    if (wasAway) {
+      ownTally.cameBack(nowMillis);
+    }
     reviews.reviewAll();
   }
 
@@ -270,6 +273,11 @@ public final class DecisionEngine implements Evidence, Demand {
   public void setAnsweredUntil(long[] ascendingMillis) {
     ownTally.setAnsweredUntil(ascendingMillis);
     awaited.review(ascendingMillis, this::headroom, lastMillis);
+  }
+
+  /** Whether the absent seats may be all the honest holders of a quorum's pages. */
+  public void setManyAbsent(boolean are, long nowMillis) {
+    ownTally.setManyAbsent(are, nowMillis);
   }
 
   /** From when silent seats may have left a block untold whose prefix looks cold, or no limit. */

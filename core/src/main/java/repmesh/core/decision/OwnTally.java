@@ -34,6 +34,9 @@ import repmesh.core.trust.Weights;
  * <p>A later page is no answer by itself, since its author may not have read the clears. It has to
  * name the prefix ({@link ContestAnswer}). The waits are only for accusations that are on their
  * way.
+ *
+ * <p>In any mesh, clears from before a node's return also wait while the absent seats may be the
+ * only honest holders of what was acknowledged in its absence.
  */
 final class OwnTally {
   /** Time for a page of every accuser, in a mesh that keeps up. */
@@ -58,8 +61,15 @@ final class OwnTally {
   private IntFunction<IntList> witnessesOf = _ -> IntList.of();
   private UnreadEntries unread = UnreadEntries.NONE;
   private boolean waitsToLift;
+  private boolean areManyAbsent;
   private long toldMillis = Long.MAX_VALUE;
   private long[] answeredMillis = {};
+
+  /** When the node was back, for as long as it may lack pages from before. */
+  private long backMillis = NEVER;
+
+  /** When too many seats were last absent since then. */
+  private long absenceMillis = NEVER;
 
   OwnTally(Rules rules, int ownSeat, Scales scales, AnswerTable answers) {
     this.answers = answers;
@@ -74,6 +84,21 @@ final class OwnTally {
    */
   void setWaitsToLift(boolean waits) {
     waitsToLift = waits;
+  }
+
+  void cameBack(long nowMillis) {
+    backMillis = nowMillis;
+    absenceMillis = areManyAbsent ? nowMillis : NEVER;
+  }
+
+  /** Whether they may be all the honest holders of an acknowledged page. */
+  void setManyAbsent(boolean are, long nowMillis) {
+    areManyAbsent = are;
+    if (are) {
+      absenceMillis = nowMillis;
+    } else if (nowMillis - absenceMillis >= ANSWER_MILLIS) {
+      backMillis = NEVER;
+    }
   }
 
   void setToldUntil(long millis) {
@@ -116,7 +141,10 @@ final class OwnTally {
     if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {
       return NOT_DUE;
     }
-    if (!waitsToLift && !accusersMayBeQuiet() && toldMillis >= nowMillis) {
+    if (!waitsToLift
+        && !accusersMayBeQuiet()
+        && toldMillis >= nowMillis
+        && !mayLackAccusationsAfter(warm.overtakingMillis, evidence)) {
       return warm.overtakenMillis;
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
@@ -158,6 +186,9 @@ final class OwnTally {
    */
   long answeredMillis(
       Prefix prefix, long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
+    if (mayLackAccusationsAfter(clearMillis, evidence)) {
+      return nowMillis + LAG_CHECK_MILLIS;
+    }
     if (toldMillis < askedMillis + ANSWER_MILLIS / 2
         && nowMillis >= askedMillis + ANSWER_MILLIS
         && haveAnsweredThemselves(prefix, askedMillis, clearMillis, evidence, nowMillis)) {
@@ -268,6 +299,15 @@ final class OwnTally {
                     || spokeMillis.get(seat) < askedMillis + ANSWER_MILLIS / 2)
             .count();
     return unheard <= harmlessSeats(clearMillis, evidence);
+  }
+
+  /** Clears that are a quorum without the liars have not been topped up. */
+  private boolean mayLackAccusationsAfter(long clearMillis, PrefixEvidence evidence) {
+    return clearMillis != NEVER
+        && clearMillis < backMillis
+        && absenceMillis != NEVER
+        && evidence.quorumMillis(CLEAR, scales.current(), scales.seats().beyondTheLiars(), NEVER)
+            <= evidence.quorumMillis(ATTACK, scales.current(), scales.seats().floor(), NEVER);
   }
 
   private boolean needsNoLiar(long askedMillis, PrefixEvidence evidence) {

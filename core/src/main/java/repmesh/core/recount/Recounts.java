@@ -1,6 +1,7 @@
 package repmesh.core.recount;
 
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.DecisionEngine;
 import repmesh.core.gossip.Gossip;
@@ -10,6 +11,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.SetBack;
 import repmesh.core.quorum.Rules;
 import repmesh.core.recount.PastVerdicts.Span;
+import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
 import repmesh.core.sync.CountedUntil;
 import repmesh.core.sync.Freshness;
@@ -105,6 +107,7 @@ public final class Recounts {
   }
 
   public void tick() {
+    decisions.setManyAbsent(areManyAbsent(), self.nowMillis());
     // A recount speaks only for the seats that it has had in reach all along.
     if (recount != null
         && (!counted.wantsARecount()
@@ -114,14 +117,33 @@ public final class Recounts {
       recount = null;
     }
     // A mesh that cannot keep up with the present gets no work on the past.
-    if (tallies() && counted.wantsARecount() && (recount != null || freshness.isPrompt())) {
+    if (tallies() && counted.wantsARecount() && (recount != null || isPrompt())) {
       talliedMillis = self.nowMillis();
       advance(recount == null ? begin() : recount);
     } else if (recount != null) {
       recount.pause();
     }
-    secondLook.tick(tallies() && !counted.wantsARecount() && freshness.isPrompt());
+    secondLook.tick(tallies() && !counted.wantsARecount() && isPrompt());
     counted.setHasSentNotices(recount != null && recount.hasCounted());
+  }
+
+  /** A mesh that holds verdicts back asks the holders of each log instead. */
+  private boolean areManyAbsent() {
+    if (rules.profile().holdsBack(self.roster().seatCount())) {
+      return false;
+    }
+    int[] absent =
+        self.roster().seats().stream()
+            .mapToInt(Reporter::number)
+            .filter(seat -> seat != self.number() && !freshness.isPresent(seat))
+            .toArray();
+    return absent.length >= StretchReader.fewestHonestHolders(self)
+        && !decisions.scales().mayAllBeLiars(IntStream.of(absent));
+  }
+
+  /** A lift that waits for absent seats is no lack of time. */
+  private boolean isPrompt() {
+    return freshness.isPrompt() || (areManyAbsent() && freshness.onlyWaits());
   }
 
   private boolean tallies() {

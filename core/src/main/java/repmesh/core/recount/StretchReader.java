@@ -234,21 +234,23 @@ final class StretchReader {
     if (holders.contains(log) && !awaited.contains(log)) {
       return false;
     }
-    Roster roster = self.roster();
-    // The author and one other, unless a seal takes most of the seats.
-    int honestHolders =
-        self.profile().sealsByMostSeats(roster.seatCount())
-            ? roster.seatCount() / 2 + 1 - roster.liarsAtMost()
-            : 2;
     long aliveMillis = self.nowMillis() - self.queueing().stretch(ALIVE_MILLIS);
-    return roster.seats().stream()
+    return self.roster().seats().stream()
             .mapToInt(Reporter::number)
             .filter(seat ->
                 holders.contains(seat)
                     ? awaited.contains(seat)
                     : gossip.logs().stampMillis(seat) < aliveMillis)
             .count()
-        >= honestHolders;
+        >= fewestHonestHolders(self);
+  }
+
+  /** Of an acknowledged page: its author and one other, unless a seal takes most of the seats. */
+  static int fewestHonestHolders(Self self) {
+    Roster roster = self.roster();
+    return self.profile().sealsByMostSeats(roster.seatCount())
+        ? roster.seatCount() / 2 + 1 - roster.liarsAtMost()
+        : 2;
   }
 
   private void ask(long now) {

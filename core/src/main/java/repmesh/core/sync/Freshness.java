@@ -373,7 +373,7 @@ public final class Freshness {
       become(Condition.STALE);
       tallier.open();
     }
-    firstHeardMillis = isAway ? firstHeardMillis : Math.min(firstHeardMillis, now);
+    firstHeardMillis = isAway && !onlyWaits() ? firstHeardMillis : Math.min(firstHeardMillis, now);
     if (condition == Condition.SYNCING && now - PROMISED_MILLIS >= firstHeardMillis) {
       become(Condition.STALE);
     }

@@ -167,6 +167,53 @@ class SteeredRecountTest {
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
   }
 
+  /** The clears are then young enough for the tally. */
+  @Test
+  void norAfterAnOutageOfAMinute() {
+    topUpAClearAfterAccusations();
+    killAll();
+    mesh.pass(60_000);
+    for (Machine liar : mesh.seats(0, 3)) {
+      liar.tamper((_, message) ->
+          message instanceof Stretch it
+              ? new Stretch(it.request(), List.of())
+              : FreshButWrongTest.withoutNewsOf(log -> log > 3 && log < 9, message));
+    }
+
+    mesh.seats(0, 3).forEach(Machine::start);
+    mesh.start(mesh.seats(9, 16));
+    mesh.pass(2 * PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
+
+    mesh.world().machine(8).start();
+    for (long millis = 0; millis < 2 * PROMISED_MILLIS; millis += 50) {
+      mesh.pass(50);
+      assertThat(blocking(mesh.seats(9, 16), PREFIX)).as("after %d ms", millis).hasSize(7);
+    }
+    assertThat(mesh.seats(8, 16)).allMatch(DirectedMesh::isFresh);
+  }
+
+  @Test
+  void trueClearsFromBeforeAShortOutageLiftOnceOneHolderIsBack() {
+    startAndCount();
+    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    stopDeciding();
+    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    killAll();
+    mesh.pass(60_000);
+    mesh.seats(0, 3).forEach(liar -> liar.tamper((_, message) -> message));
+    mesh.seats(0, 3).forEach(Machine::start);
+    mesh.start(mesh.seats(9, 16));
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7).noneMatch(DirectedMesh::isFresh);
+
+    mesh.start(mesh.seats(8, 9));
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(8, 16), PREFIX)).isEmpty();
+    assertThat(mesh.seats(8, 16)).allMatch(DirectedMesh::isFresh);
+  }
+
   /** The seven see just the same, so they cannot lift, and must not say fresh. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -265,6 +312,12 @@ class SteeredRecountTest {
   }
 
   private void topUpAClearAndHideTheAccusationsAfterIt() {
+    topUpAClearAfterAccusations();
+    recountOnTheLiarsPages(List.of(0, 1, 2, 3));
+    assertThat(mesh.seats(9, 16)).as("set-up").allMatch(it -> it.node().keepsUp());
+  }
+
+  private void topUpAClearAfterAccusations() {
     startAndCount();
     acknowledge(mesh.seats(9, 13), Kind.ATTACK);
     stopDeciding();
@@ -272,8 +325,6 @@ class SteeredRecountTest {
     acknowledge(mesh.seats(4, 8), Kind.ATTACK);
     mesh.seats(0, 3).forEach(liar -> liar.tamper((_, message) -> message));
     acknowledge(mesh.seats(0, 3), Kind.CLEAR);
-    recountOnTheLiarsPages(List.of(0, 1, 2, 3));
-    assertThat(mesh.seats(9, 16)).as("set-up").allMatch(it -> it.node().keepsUp());
   }
 
   private void restartThoseWhoRecounted(int atOnce) {
