@@ -27,7 +27,9 @@ Nine answers of 16 always settle it. And while the answers are so few, those of 
 
 **Cost.** With a bare majority in reach, *f* slanderers keep a node that was away from deciding until one more seat is back. It could not say `fresh` then anyway. In a large mesh they can make it ask a larger sample.
 
-**Left.** From reading: an honest seat that is wiped too, or was away for the fall, attests the old weights and so counts with the liars.
+**Left (D3-two).** An honest seat that is wiped too, or was away for the fall, denies no weight and so counts with the liars (`#norWhileAnHonestSeat*`, marked as expected to fail).
+The node then sees what it would if six honest seats answered it beside three slanderers, when it must be fresh. Not to count an empty answer would let one slanderer keep a new mesh from starting.
+Not tried: the signed confirmations behind a fall would tell the two apart.
 
 ## The node kept what it had taken. Fixed
 
