@@ -11,5 +11,17 @@ At 3,000 seats that takes liars 31 repeats for each reading, where it took one. 
 
 **Cost.** A claim that came before its evidence may be answered only when it is made again, a second later. Prefixes that are put off stay in memory, at about 200 bytes each.
 
-**Left, and not tried.** `ReviewCostTest` has a marked test, in which 599 liars repeat their clears of 2,500 blocked prefixes, within their quotas, and the tally falls behind. From reading: where honest votes bring very many prefixes within a repeat of the threshold, each repeat still costs a reading. So does a repeat with a claim to go with it, or a clear on a blocked prefix.
-The last two cannot take the work that is kept for blocks, but could make a node say `stale`. Serving the seats in turn would close these, and needs a measure of lag that leaves the liars' queues out.
+## Repeats that no share could pay for
+
+**How it showed.** 599 liars repeated their clears of 2,500 blocked prefixes, within their quotas, and the tally fell behind. So it did with repeats on prefixes that honest votes had brought near the threshold, or with a claim to go with each.
+
+**Cause.** Such a review may change a state, so it cannot be put off. And only a reading could tell a repeat from a new vote.
+
+**Fix.** The node remembers who has voted, and how confidently (`CountedVoters`): for the clears of every block, and for any prefix whose verdicts have called for a review. A repeat then neither raises the bound nor calls for a review.
+It remembers only the newest verdicts, as many as are short of the floor. No repeat of those can make a quorum or move one's time. Any other verdict is handled as before, so nothing that matters is put off.
+
+**Tests.** `ReviewCostTest`: `liarsWhoRepeatTheirClears...` and `norDoTheirRepeats...`. `RepeatsTest` compares the engine with a plain tally.
+
+**Cost.** By arithmetic, about 1.2 kB for each such prefix at 3,000 seats, for up to 11 minutes: 290 MB for the 240,000 of `ReviewBacklogTest`. One more lookup for each verdict. The rig was not run with it.
+
+**Left, from reading, with no test.** Where liars and honest seats together are at the floor, a repeat that is dated back can still cost a reading. So does each accusation of a block while clears contest it.

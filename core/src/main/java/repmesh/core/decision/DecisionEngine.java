@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import repmesh.core.evidence.CountedVoters;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
@@ -116,7 +117,9 @@ public final class DecisionEngine implements Evidence, Demand {
     ownTally = new OwnTally(rules, ownSeat, scales, answers);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
-    reviews = new ReviewQueue(times, scales, evidence, table, salt, this::review);
+    reviews =
+        new ReviewQueue(
+            times, scales, evidence, table, salt, agreement::scaleOthersMayUse, this::review);
     awaited = new AwaitedAccusers(salt);
     states = new StateView(times, salt, evidence, table, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
@@ -574,20 +577,31 @@ public final class DecisionEngine implements Evidence, Demand {
     Stance stance = Stance.of(item.kind() == Kind.ATTACK);
     int confidence = item.confidence();
     int bound = evidence.add(item.prefix(), stance, seat, confidence, stampMillis, nowMillis);
+    int before = bound - confidence;
+    boolean isFirst = before == 0 && !Reporter.isGuest(seat);
+    CountedVoters voters = reviews.votersOf(item.prefix(), stance, isFirst, nowMillis);
+    boolean isRepeat = voters != null && voters.add(seat, confidence, stampMillis);
+    if (voters != null && bound > voters.mostBound()) {
+      bound = voters.mostBound();
+      evidence.limitBound(item.prefix(), stance, bound);
+    }
     Seats seats = scales.seats();
     long warmBound =
         seats.threshold() / Weights.FULL - times.rules().profile().warmHeadroom(seats.count());
-    if (stance == ATTACK && bound >= warmBound && bound - confidence < warmBound) {
+    if (stance == ATTACK && bound >= warmBound && before < warmBound) {
       onWanted.accept(item.prefix());
       if (scales.isCurrent() && ownTally.accusersMayBeQuiet()) {
         awaited.warmed(item.prefix(), reviews.owedFromMillis(), nowMillis);
       }
     }
     int liarsBound = seats.liarsAtMost() * Entry.CERTAIN;
-    if (stance == ATTACK && bound > liarsBound && bound - confidence <= liarsBound) {
+    if (stance == ATTACK && bound > liarsBound && before <= liarsBound) {
       onNear.accept(item.prefix());
     }
-    WarmPrefix warm = reviews.counted(item.prefix(), stance, seat, confidence, bound, nowMillis);
+    WarmPrefix warm =
+        voters != null && isRepeat && scales.isCurrent() && scales.rise() < voters.floorRise()
+            ? reviews.repeated(item.prefix(), stance, bound, voters.floorRise())
+            : reviews.counted(item.prefix(), stance, seat, confidence, before, bound, nowMillis);
     if (warm != null && seats.has(seat)) {
       warm.heard(stance, nowMillis);
     }

@@ -8,12 +8,15 @@ import static repmesh.core.evidence.Stance.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.evidence.CountedVoters;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
 import repmesh.core.evidence.Stance;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
@@ -54,6 +57,8 @@ final class ReviewQueue {
   private final EvidenceStore evidence;
   private final DecisionTable table;
   private final Reviewer reviewer;
+  private final LongFunction<Scale> scaleOthersMayUse;
+  private final Repeats repeats;
   private final SaltedMap<Prefix, WarmPrefix> warmPrefixes;
   private final SaltedMap<Prefix, WarmPrefix> mayBlock;
   private final SaltedMap<Prefix, WarmPrefix> waitingLifts;
@@ -76,12 +81,15 @@ final class ReviewQueue {
       EvidenceStore evidence,
       DecisionTable table,
       Salt salt,
+      LongFunction<Scale> scaleOthersMayUse,
       Reviewer reviewer) {
     this.times = times;
     this.scales = scales;
     this.evidence = evidence;
     this.table = table;
     this.reviewer = reviewer;
+    this.scaleOthersMayUse = scaleOthersMayUse;
+    this.repeats = new Repeats(salt);
     this.mayBlock = new SaltedMap<>(salt);
     this.waitingLifts = new SaltedMap<>(salt);
     this.warmPrefixes = new SaltedMap<>(salt);
@@ -92,13 +100,41 @@ final class ReviewQueue {
   }
 
   /**
-   * A verdict has been added, which has brought its stance to that bound. Most are far too cold.
+   * Those that were known before a verdict, which may be the first of its stance. Liars have every
+   * block to aim at, so its clears are followed from the first.
    */
+  @Nullable CountedVoters votersOf(Prefix prefix, Stance stance, boolean isFirst, long nowMillis) {
+    CountedVoters voters = repeats.find(prefix, stance);
+    if (voters == null && stance == CLEAR && isFirst && table.get(prefix).blocks()) {
+      voters = CountedVoters.none(scales, scaleOthersMayUse.apply(nowMillis));
+      repeats.keep(prefix, stance, voters, nowMillis);
+    }
+    return voters;
+  }
+
+  /** In place of {@link #counted}, for a repeat that can make no difference under that rise. */
+  @Nullable WarmPrefix repeated(Prefix prefix, Stance stance, int bound, long floorRise) {
+    WarmPrefix warm = find(prefix);
+    if (warm != null) {
+      warm.wasPrompted[stance.ordinal()] = true;
+      warm.dueRise = Math.min(warm.dueRise, floorRise);
+      warm.quorumRise = Math.min(warm.quorumRise, floorRise);
+    }
+    return bound < scales.leastBound() ? null : warm;
+  }
+
+  /** A verdict has taken its stance from one bound to the other. Most are far too cold. */
   @Nullable WarmPrefix counted(
-      Prefix prefix, Stance stance, int seat, int confidence, int bound, long nowMillis) {
+      Prefix prefix,
+      Stance stance,
+      int seat,
+      int confidence,
+      int before,
+      int bound,
+      long nowMillis) {
     if (bound < scales.leastBound()) {
       if (stance == CLEAR) {
-        noteFewClears(prefix, confidence, bound, nowMillis);
+        noteFewClears(prefix, before, bound, nowMillis);
       }
       return null;
     }
@@ -110,13 +146,13 @@ final class ReviewQueue {
     if (isNew && (warm.held.leads(stance) || warm.held.blocks())) {
       timers.hasten(warm, nowMillis);
     }
-    if (stance == ATTACK && bound - confidence < scales.leastBound() && warm.held.leads(CLEAR)) {
+    if (stance == ATTACK && before < scales.leastBound() && warm.held.leads(CLEAR)) {
       // It may be blocked elsewhere, so the clears want an answer.
       reviewSoon(warm, nowMillis);
     }
     if (!warm.held.leads(stance)) {
       // The verdicts that brought the bound this far were not taken off the shortfall.
-      boolean wasCold = isNew || bound - confidence < scales.leastBound();
+      boolean wasCold = isNew || before < scales.leastBound();
       long most = scales.seats().has(seat) ? (long) Weights.FULL * confidence : 0;
       warm.dueRise = wasCold ? 0 : warm.dueRise - most;
       long byBound = scales.rise() + scales.seats().threshold() - (long) Weights.FULL * bound;
@@ -125,6 +161,7 @@ final class ReviewQueue {
         reviewOrPutOff(warm, stance, seat, isNew, nowMillis);
       }
     } else if (stance == CLEAR || warm.challengedMillis != NOT_DUE) {
+      warm.wasPrompted[stance.ordinal()] = true;
       reviewSoon(warm, nowMillis);
     } else {
       long recountMillis = times.recountMillis(warm.held.attackMillis(), nowMillis);
@@ -147,6 +184,7 @@ final class ReviewQueue {
     if (warm.isPutOff) {
       return;
     }
+    warm.wasPrompted[stance.ordinal()] = true;
     if (stance == ATTACK) {
       mayBlock.putIfAbsent(warm.prefix, warm);
     } else {
@@ -183,6 +221,7 @@ final class ReviewQueue {
     boolean mayChangeTheState =
         !warm.held.leads(claim.leader())
             && evidence.bound(warm.prefix, claim.leader()) >= scales.leastBoundWithForkers();
+    warm.wasPrompted[claim.leader().ordinal()] |= mayChangeTheState;
     if (mayChangeTheState || mayPrompt(seat, nowMillis)) {
       timers.hasten(warm, nowMillis);
     }
@@ -278,6 +317,7 @@ final class ReviewQueue {
     // One review can cost more than a tick allows, and is paid for by the next.
     urgentWorkLeft = Math.min(urgentWorkLeft, 0) + WORK_PER_TICK;
     dueWorkLeft = Math.min(dueWorkLeft, 0) + WORK_PER_TICK;
+    repeats.forgetBefore(nowMillis - times.rules().memoryMillis());
     if (isSearchDue && nextShard == NO_SEARCH) {
       isSearchDue = false;
       nextShard = 0;
@@ -320,6 +360,8 @@ final class ReviewQueue {
     } else if (!waitingLifts.isEmpty()) {
       waitingLifts.remove(warm.prefix);
     }
+    noteVoters(warm, ATTACK, verdicts, nowMillis);
+    noteVoters(warm, CLEAR, verdicts, nowMillis);
     if (dueMillis == NOT_DUE && !reaches(warm.prefix, scales.leastBound())) {
       timers.schedule(warm, NOT_DUE);
       warmPrefixes.remove(warm.prefix);
@@ -328,6 +370,24 @@ final class ReviewQueue {
       timers.schedule(warm, Math.clamp(dueMillis, nowMillis + 1, coldMillis));
     }
     return work;
+  }
+
+  /** Of the accusers of a block there is no need, since they call for no review of their own. */
+  private void noteVoters(WarmPrefix warm, Stance stance, PrefixEvidence verdicts, long nowMillis) {
+    boolean keeps =
+        warm.held.blocks()
+            ? stance == CLEAR && evidence.bound(warm.prefix, CLEAR) > 0
+            : warm.wasPrompted[stance.ordinal()];
+    warm.wasPrompted[stance.ordinal()] = false;
+    if (keeps && scales.isCurrent()) {
+      repeats.keep(
+          warm.prefix,
+          stance,
+          verdicts.voters(stance, scaleOthersMayUse.apply(nowMillis)),
+          nowMillis);
+    } else {
+      repeats.forget(warm.prefix, stance);
+    }
   }
 
   private void noteRise(WarmPrefix warm, long nowMillis) {
@@ -341,10 +401,11 @@ final class ReviewQueue {
   }
 
   /** With what forkers may have told others, they may have begun to contest a block. */
-  private void noteFewClears(Prefix prefix, int confidence, int bound, long nowMillis) {
+  private void noteFewClears(Prefix prefix, int before, int bound, long nowMillis) {
     int least = scales.leastBoundWithForkers();
     WarmPrefix warm = bound >= least ? find(prefix) : null;
-    if (warm != null && (bound - confidence < least || warm.lacksClears)) {
+    if (warm != null && (before < least || warm.lacksClears)) {
+      warm.wasPrompted[CLEAR.ordinal()] = true;
       reviewSoon(warm, nowMillis);
     }
   }

@@ -25,6 +25,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** Whether it waits for {@link #quorumRise}, or for a seat that has not used up its reviews. */
   boolean isPutOff;
 
+  /** For each stance: whether a verdict has called for a review since the last, or would have. */
+  final boolean[] wasPrompted = new boolean[2];
+
   /** The rise at which a block could have a newer quorum, with no new verdict. */
   long renewalRise = Long.MAX_VALUE;
 

@@ -151,6 +151,16 @@ public final class EvidenceStore {
     return RowSummary.bound(summaryOf(prefix), stance);
   }
 
+  /** For one who knows that repeats have raised the {@link #bound} beyond this. */
+  public void limitBound(Prefix prefix, Stance stance, int most) {
+    long hash = key.set(prefix).hash();
+    Shard shard = shardOf(hash);
+    int row = shard.find(key, hash);
+    if (row != NO_ROW) {
+      shard.setSummary(row, RowSummary.limit(shard.summary(row), stance, most));
+    }
+  }
+
   /** The result is good until the next call other than {@link #bound} or {@link #isWatched}. */
   public PrefixEvidence read(Prefix prefix, long nowMillis) {
     long hash = key.set(prefix).hash();

@@ -3,10 +3,12 @@ package repmesh.core.evidence;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
 import repmesh.core.quorum.Scales;
+import repmesh.core.roster.Reporter;
 import repmesh.core.trust.Evidence;
 import repmesh.core.trust.Weights;
 
@@ -99,6 +101,30 @@ public final class PrefixEvidence {
     return newest;
   }
 
+  /** The scale must be the highest on which any tally is made. */
+  public CountedVoters voters(Stance stance, Scale scale) {
+    long floor = scales.seats().floor();
+    long cutMillis = lastReachingMillis(stance, scale, floor);
+    var voters = new BitSet();
+    var confidences = new byte[end(stance) - start(stance)];
+    int last = -1;
+    for (int i = start(stance), end = end(stance); i < end; i++) {
+      if (millis(i) > cutMillis && !Reporter.isGuest(reporter(i))) {
+        last += voters.get(reporter(i)) ? 0 : 1;
+        voters.set(reporter(i));
+        confidences[last] = (byte) Math.max(confidences[last], confidence(i));
+      }
+    }
+    // A repeat that is dated back may fall into a life that its voter's other verdict is not in.
+    boolean datesMatter = cutMillis != NEVER && spanMillis(stance) >= lifeMillis;
+    return new CountedVoters(
+        voters.toLongArray(),
+        Arrays.copyOf(confidences, last + 1),
+        datesMatter ? newestMillis(stance) : NEVER,
+        scales.rise() + floor - since(stance, scale, cutMillis + 1),
+        cutMillis == NEVER ? verdicts.bound(stance) : Integer.MAX_VALUE);
+  }
+
   /** How many sites have a live accuser of some weight. */
   public int liveSites() {
     return countLiveSites(Integer.MAX_VALUE);
@@ -132,6 +158,24 @@ public final class PrefixEvidence {
       lastSeat = seat;
     }
     return sum;
+  }
+
+  /** The latest time {@link #since} which the bar is reached, or {@link Stance#NEVER}. */
+  private long lastReachingMillis(Stance stance, Scale scale, long bar) {
+    if (sumUpTo(bar, stance, scale, 0) < bar) {
+      return NEVER;
+    }
+    long reaches = verdicts.horizonMillis();
+    long fails = newestMillis(stance) + 1;
+    while (fails - reaches > 1) {
+      long middle = reaches + (fails - reaches) / 2;
+      if (sumUpTo(bar, stance, scale, middle) < bar) {
+        fails = middle;
+      } else {
+        reaches = middle;
+      }
+    }
+    return reaches;
   }
 
   /** From the oldest verdict to the newest. */

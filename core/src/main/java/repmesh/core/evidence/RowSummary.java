@@ -34,6 +34,10 @@ final class RowSummary {
     return summary + ((long) Math.min(by, MAX_BOUND - bound(summary, stance)) << shiftOf(stance));
   }
 
+  static long limit(long summary, Stance stance, int most) {
+    return summary - ((long) Math.max(0, bound(summary, stance) - most) << shiftOf(stance));
+  }
+
   /** {@link #WATCHED}, or the shortfall. */
   static int watch(long summary) {
     return (int) summary & WATCHED;

@@ -15,7 +15,6 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
-import repmesh.testing.KnownBug;
 
 /** So many prefixes at 3,000 seats that one review of each takes several ticks' work. */
 class ReviewCostTest {
@@ -64,7 +63,6 @@ class ReviewCostTest {
 
   /** Each liar stays within its quota of 333 verdicts a second. */
   @Test
-  @KnownBug("D6")
   void liarsWhoRepeatTheirClearsOfBlockedPrefixesDoNotPutTheTallyBehind() {
     accuseAll(0, 630);
     node.pass(5_000);
@@ -73,6 +71,57 @@ class ReviewCostTest {
 
     for (int tick = 0; tick < 5; tick++) {
       repeat(CLEAR);
+      node.pass(TestNode.TICK_MILLIS);
+    }
+    assertThatItKeepsUp();
+  }
+
+  /** With one honest clear they are at the floor, and with 30 a vote short of a quorum. */
+  @ParameterizedTest
+  @CsvSource({"1", "30", "100"})
+  void norDoTheirRepeatsBesideHonestClears(int honest) {
+    accuseAll(0, 630);
+    node.pass(1);
+    prefixes.forEach(it -> node.tell(CLEAR, it, 700, 700 + honest, node.nowMillis));
+    node.pass(5_000);
+    prefixes.forEach(it -> node.tell(CLEAR, it, FIRST_LIAR, FIRST_LIAR + LIARS, node.nowMillis));
+    node.pass(10_000);
+
+    assertThatItKeepsUpUnderRepeats(CLEAR);
+  }
+
+  @Test
+  void norDoTheirRepeatsOnPrefixesThatLackOneAccuserWhichStillBlocksAtOnce() {
+    accuseAll(0, 30);
+    node.pass(1);
+    accuseAll(FIRST_LIAR, FIRST_LIAR + LIARS);
+    node.pass(5_000);
+
+    assertThatItKeepsUpUnderRepeats(ATTACK);
+    assertThat(node.blocks()).isEmpty();
+
+    node.tell(ATTACK, prefixes.getFirst(), 30, 31, node.nowMillis);
+    assertThat(node.blocks()).hasSize(1);
+  }
+
+  @Test
+  void norDoTheirRepeatsWithAClaimToGoWithEach() {
+    accuseAll(FIRST_LIAR, FIRST_LIAR + LIARS);
+    node.pass(5_000);
+
+    for (int tick = 0; tick < 40; tick++) {
+      repeat(ATTACK);
+      prefixes.forEach(it -> node.hearClaim(new Quorums(it, node.nowMillis, NEVER, NEVER)));
+      node.pass(TestNode.TICK_MILLIS);
+    }
+    assertThat(node.engine.reviewLagMillis(node.nowMillis)).isZero();
+    assertThatItKeepsUp();
+  }
+
+  /** The first repeat on each prefix may cost a review. */
+  private void assertThatItKeepsUpUnderRepeats(Kind kind) {
+    for (int tick = 0; tick < 40; tick++) {
+      repeat(kind);
       node.pass(TestNode.TICK_MILLIS);
     }
     assertThatItKeepsUp();
