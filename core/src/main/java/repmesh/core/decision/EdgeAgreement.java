@@ -145,6 +145,7 @@ final class EdgeAgreement {
   private Side side(WarmPrefix warm, Stance stance, PrefixEvidence evidence, long nowMillis) {
     Topic topic = heard.topic(warm.prefix, stance);
     NoticeTable.Count notices = heard.count(topic);
+    own.carried(topic, notices.carried());
     warm.claim(stance, notices.latest());
     long held = warm.held.millisOf(stance);
     long claimed = warm.claimedMillis(stance);

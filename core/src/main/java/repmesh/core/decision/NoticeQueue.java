@@ -2,7 +2,6 @@ package repmesh.core.decision;
 
 import static repmesh.core.evidence.Stance.ATTACK;
 
-import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,12 +10,14 @@ import java.util.function.IntSupplier;
 import repmesh.core.log.Notice;
 import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
 
 /**
  * This node's notices, from when it wants them sent until they have come back in a page.
  *
- * <p>It sends no more in the time of an agreement than other nodes hold of one seat, or the last
- * would push the first out uncounted. All seats send in one order, so those that go are the same.
+ * <p>Other nodes hold only a seat's newest notices. So a new one waits until that which it would
+ * push out has been carried, or has had the time of an agreement. All seats send in one order, so
+ * those that go are the same.
  */
 final class NoticeQueue {
   /** A notice that has not come back by then was lost, and is wanted anew if it still matters. */
@@ -29,13 +30,18 @@ final class NoticeQueue {
       new TreeMap<>(Comparator.comparing(Topic::prefix).thenComparing(Topic::stance));
   private final IntSupplier mostOpen;
 
-  /** When each notice of the last {@link HoldTimes#ROUND_MILLIS} was sent. */
-  private final LongArrayFIFOQueue sentMillis = new LongArrayFIFOQueue();
+  /** The notices of the last {@link HoldTimes#ROUND_MILLIS}, in the order that others drop them. */
+  private final SaltedMap<Topic, Wanted> sent;
+
+  /** Those of them that have been carried. */
+  private final SaltedSet<Topic> carried;
 
   private long lastMillis;
 
   NoticeQueue(IntSupplier mostOpen, Salt salt) {
     recent = new SaltedMap<>(salt);
+    sent = new SaltedMap<>(salt);
+    carried = new SaltedSet<>(salt);
     this.mostOpen = mostOpen;
   }
 
@@ -56,26 +62,51 @@ final class NoticeQueue {
   void dropUnsent() {
     ready.keySet().forEach(recent::remove);
     ready.clear();
+    // Nor is one said again that may have been backed under other seats or weights.
+    sent.clear();
+    carried.clear();
+  }
+
+  /** Enough seats have backed a quorum of that time. */
+  void carried(Topic topic, long quorumMillis) {
+    Wanted last = sent.isEmpty() ? null : sent.get(topic);
+    if (last != null && quorumMillis >= last.notice.quorumMillis()) {
+      carried.add(topic);
+    }
   }
 
   boolean hasReady() {
-    return !ready.isEmpty() && sentMillis.size() < mostOpen.getAsInt();
+    return !ready.isEmpty()
+        && (sent.size() < mostOpen.getAsInt()
+            || carried.contains(sent.firstKey())
+            || 2 * carried.size() >= sent.size());
   }
 
   List<Notice> take(int most) {
     var notices = new ArrayList<Notice>();
     while (hasReady() && notices.size() < most) {
-      notices.add(ready.pollFirstEntry().getValue());
-      sentMillis.enqueue(lastMillis);
+      if (sent.size() < mostOpen.getAsInt()) {
+        var next = ready.pollFirstEntry();
+        sent.putAndMoveToLast(next.getKey(), new Wanted(next.getValue(), lastMillis));
+        carried.remove(next.getKey());
+        notices.add(next.getValue());
+      } else if (carried.remove(sent.firstKey())) {
+        sent.removeFirst();
+      } else {
+        // Said again it is the newest, so a few that liars leave open do not hold up the rest.
+        notices.add(sent.getAndMoveToLast(sent.firstKey()).notice);
+      }
     }
     return notices;
   }
 
   void tick(long nowMillis) {
     lastMillis = nowMillis;
-    while (!sentMillis.isEmpty()
-        && Math.abs(nowMillis - sentMillis.firstLong()) >= HoldTimes.ROUND_MILLIS) {
-      sentMillis.dequeueLong();
+    while (!sent.isEmpty()
+        && Math.abs(nowMillis - sent.values().iterator().next().atMillis)
+            >= HoldTimes.ROUND_MILLIS) {
+      carried.remove(sent.firstKey());
+      sent.removeFirst();
     }
     while (!recent.isEmpty() && hasLapsed(recent.values().iterator().next(), nowMillis)) {
       ready.remove(recent.firstKey());

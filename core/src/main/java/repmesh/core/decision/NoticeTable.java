@@ -26,7 +26,7 @@ import repmesh.core.trust.Weights;
  */
 final class NoticeTable {
   /** Shared equally by the seats. */
-  private static final int MOST_NOTICES = 1 << 19;
+  private static final int MOST_NOTICES = 1 << 21;
 
   private static final int LEAST_FOR_A_SEAT = 2_048;
 
