@@ -25,4 +25,11 @@ for any that it holds. A log is spoken for once most of its witnesses that still
 - Witnesses are not prompt if they are short of CPU, have used up their early turns, or always have something to tell. The old wait then applies. That is likely in a large mesh that is both slow and busy.
 - Liars can [keep a lift waiting](bug-h10-liars-hold-up-a-lift.md).
 
-**Seeds that look like it, and were not traced.** On `c213eaf7`, `simulate --profile scaled --seeds 1 --nodes 20`: a node turns stale 8 s after accusers are lost. On `ef3bce42`, scaled seed 33: eight do, as two cuts heal.
+## Two seeds, traced and fixed
+
+**Seats that are lost one after another** (`simulate --profile scaled --seeds 1 --nodes 20` on `c213eaf7`). One bit spoke for all the logs that a witness holds. The witnesses had told all for two lost seats, but a third fell silent before their next pages, so those said "not prompt", and the wait for the first two went on.
+A page now says up to what time its author is prompt. It costs up to two bytes of `news` (`repmesh/15`). Test: `KeepingUpTest.seatsThatDieOneAfterAnother...`, with 150 ms of added delay.
+With 300 ms the same case still turns nodes stale, so it belongs to what is left above. To seal a page as soon as a witness turns prompt was tried too: it helped less, cost pages, and was left out.
+
+**Two cuts that left a bare majority for 5 s** (scaled seed 33 on `b72dba15`). As they healed, a wait was [dated from their start](bug-y3-fresh-as-a-bridge-ends.md). That rightly made nodes say `stale`. But they also ceased to run as fresh nodes, and caught up anew, which a bare majority must not need.
+How a node runs now goes by the latest time up to which it has been current. What it says, and tells its peers, goes by the dated wait as before. Test: `KeepingUpTest.aBareMajorityKeepsUp...`.

@@ -49,6 +49,7 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | C3, P4 | Above 129 seats a read asks every seat. A read can be a 503 with over 30% of the seats silent |
 | D6 | About 1.2 kB for each prefix whose voters are remembered, at 3,000 seats |
 | D10 | Under 1,024 seats a node holds up to four times as many notices |
+| V2 | Up to two bytes in a page whose author has yet to tell for a silent log |
 | B1 | A node that is short of CPU notices faults 1 to 3 s later |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |

@@ -14,8 +14,8 @@ import repmesh.core.table.Salted;
  * @param owes what it may still owe the mesh, of what was due {@link #SETTLE_MILLIS} ago
  * @param roundsLeft of those in which it tells what is due, each time that its tally starts
  * @param answers to clears that contest a block. They count as of the end of this page
- * @param isPrompt whether all that may block is told, of the logs that it holds and that a mesh at
- *     ease would take for silent
+ * @param promptAgeMillis all that may block and was due so long ago is told, of the logs that it
+ *     holds and that a mesh at ease would take for silent. Or {@link #NOT_PROMPT}
  */
 public record News(
     List<Item> items,
@@ -24,7 +24,7 @@ public record News(
     Owes owes,
     int roundsLeft,
     List<ContestAnswer> answers,
-    boolean isPrompt) {
+    int promptAgeMillis) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
@@ -35,12 +35,18 @@ public record News(
 
   public static final int TELLING_ROUNDS = 2;
 
+  /** The {@link #promptAgeMillis} that says nothing. All others are less. */
+  public static final int NOT_PROMPT = 16_000;
+
   private static final List<Owes> OWES = List.of(Owes.values());
 
   /** Added to the state if answers follow, so that pages from before there were any stay valid. */
   private static final int HAS_ANSWERS = OWES.size() * (TELLING_ROUNDS + 1);
 
   private static final int IS_PROMPT = 2 * HAS_ANSWERS;
+
+  /** In place of that, if an age follows. */
+  private static final int WAS_PROMPT = 2 * IS_PROMPT;
 
   /** What a reporter leaves to the holders of its log. */
   public enum Owes {
@@ -51,7 +57,7 @@ public record News(
   }
 
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), false);
+    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), NOT_PROMPT);
   }
 
   /**
@@ -89,23 +95,24 @@ public record News(
   }
 
   public News owing(Owes untold) {
-    return new News(items, notices, excerpts, untold, roundsLeft, answers, isPrompt);
+    return new News(items, notices, excerpts, untold, roundsLeft, answers, promptAgeMillis);
   }
 
   public News withRoundsLeft(int rounds) {
-    return new News(items, notices, excerpts, owes, rounds, answers, isPrompt);
+    return new News(items, notices, excerpts, owes, rounds, answers, promptAgeMillis);
   }
 
   public News carrying(List<Excerpt> passedOn) {
-    return new News(items, notices, passedOn, owes, roundsLeft, answers, isPrompt);
+    return new News(items, notices, passedOn, owes, roundsLeft, answers, promptAgeMillis);
   }
 
   public News answering(List<ContestAnswer> given) {
-    return new News(items, notices, excerpts, owes, roundsLeft, given, isPrompt);
+    return new News(items, notices, excerpts, owes, roundsLeft, given, promptAgeMillis);
   }
 
-  public News prompt(boolean is) {
-    return new News(items, notices, excerpts, owes, roundsLeft, answers, is);
+  public News promptAsOf(long ageMillis) {
+    return new News(
+        items, notices, excerpts, owes, roundsLeft, answers, Math.clamp(ageMillis, 0, NOT_PROMPT));
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -135,7 +142,11 @@ public record News(
   private static News readAfter(List<Item> items, ByteReader in) {
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
-    int flagged = in.upTo(2 * IS_PROMPT - 1);
+    int flagged = in.upTo(3 * IS_PROMPT - 1);
+    int promptAgeMillis = flagged < IS_PROMPT ? NOT_PROMPT : 0;
+    if (flagged >= WAS_PROMPT) {
+      promptAgeMillis = 1 + in.upTo(NOT_PROMPT - 2);
+    }
     int code = flagged % IS_PROMPT;
     List<ContestAnswer> answers =
         code < HAS_ANSWERS ? List.of() : in.list(MAX_ITEMS, ContestAnswer::read);
@@ -149,7 +160,7 @@ public record News(
         OWES.get(state % OWES.size()),
         state / OWES.size(),
         answers,
-        flagged >= IS_PROMPT);
+        promptAgeMillis);
   }
 
   public void write(ByteWriter out) {
@@ -160,11 +171,16 @@ public record News(
   private void writeAfterItems(ByteWriter out) {
     Notice.writeAll(notices, out);
     out.list(excerpts, Excerpt::write);
+    boolean hasAnAge = promptAgeMillis > 0 && promptAgeMillis < NOT_PROMPT;
     out.number(
         (long) OWES.size() * roundsLeft
             + OWES.indexOf(owes)
             + (answers.isEmpty() ? 0 : HAS_ANSWERS)
-            + (isPrompt ? IS_PROMPT : 0));
+            + (promptAgeMillis == 0 ? IS_PROMPT : 0)
+            + (hasAnAge ? WAS_PROMPT : 0));
+    if (hasAnAge) {
+      out.number(promptAgeMillis - 1L);
+    }
     if (!answers.isEmpty()) {
       out.list(answers, ContestAnswer::write);
     }

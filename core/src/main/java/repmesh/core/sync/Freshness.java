@@ -35,7 +35,8 @@ import repmesh.core.wire.Message.NodeSummary;
  * directly for 30 s. It counts seats, not links: a site that hears only itself is cut off.
  *
  * <p>That is how a node runs. It says {@code fresh} only if it also has the {@link Assurance}, and
- * else {@code stale}.
+ * else {@code stale}. A wait that is dated back, as after a silence of the wide majority, also
+ * changes only what it says.
  */
 public final class Freshness {
 
@@ -80,7 +81,13 @@ public final class Freshness {
   /** The uptime up to which this node has held all that there was to decide. */
   private long currentMillis = LONG_AGO;
 
-  /** The same, but for what it knows of and waits for. */
+  /** The latest that this has been. */
+  private long keptUpMillis = LONG_AGO;
+
+  /** Whether the lag has been too long to say fresh, and is not yet short enough again. */
+  private boolean isLate;
+
+  /** As {@link #currentMillis}, but for what it knows of and waits for. */
   private long heardMillis = LONG_AGO;
 
   /** The uptime from which a wait counts that comes to light now. */
@@ -214,7 +221,7 @@ public final class Freshness {
     evidence.lapse();
     long now = self.uptimeMillis();
     if (condition == Condition.FRESH
-        ? now - currentMillis >= MOST_LAG_MILLIS
+        ? now - keptUpMillis >= MOST_LAG_MILLIS
         : now - progressedMillis >= AWAY_MILLIS) {
       become(Condition.STALE);
     }
@@ -349,6 +356,8 @@ public final class Freshness {
       currentMillis = Math.max(currentMillis, Math.min(byEither, inTouchUntilMillis));
     }
     currentMillis = Math.min(currentMillis, now - tallier.owedForMillis());
+    keptUpMillis = Math.max(keptUpMillis, currentMillis);
+    isLate = isLate && (now - currentMillis > FRESH_LAG_MILLIS || owesALift());
     long fromMillis = Math.min(unowedMillis, assurance.heardAllMillis() + KNOWN_WAIT_MILLIS);
     tallier.setOwedFor(Math.min(now - fromMillis, AWAY_MILLIS));
     counted.measure(currentMillis, probes.wideMajorityAnsweredMillis());
@@ -400,6 +409,7 @@ public final class Freshness {
   /** What has ended by a time that was ahead is alive again, and this node has dropped it. */
   private void catchUpAnew() {
     currentMillis = LONG_AGO;
+    keptUpMillis = LONG_AGO;
     heardMillis = LONG_AGO;
     steadyMillis = self.uptimeMillis();
     evidence.restartPolls();
@@ -475,10 +485,12 @@ public final class Freshness {
   }
 
   private void show() {
+    isLate |= self.uptimeMillis() - currentMillis >= MOST_LAG_MILLIS;
     boolean isAssured = shown == Condition.FRESH ? assurance.holds() : assurance.isRecent();
     Condition next =
         condition == Condition.FRESH
-                && (lacksLocalDecisions
+                && (isLate
+                    || lacksLocalDecisions
                     || counted.withholdsALift()
                     || !(isAssured && self.isSureOfTheTime()))
             ? Condition.STALE

@@ -39,7 +39,7 @@ public final class TellingRounds {
     void answered(int seat, ContestAnswer answer, long millis);
   }
 
-  /** Hears what a page of the seat would have said at that time ({@link News#isPrompt}). */
+  /** Hears whether the seat had a {@link News#promptAgeMillis} of 0 at that time. */
   public interface PromptnessListener {
     void heard(int seat, boolean isPrompt, long millis);
   }

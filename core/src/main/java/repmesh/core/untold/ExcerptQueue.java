@@ -195,12 +195,24 @@ final class ExcerptQueue {
     return isWorthIt && silent.earlyTurns().hasTime() ? millis : turnMillis;
   }
 
-  /** Whether all that may block is told, of what is left to the holders by now. */
-  boolean isPrompt(long nowMillis) {
-    return !hasDropped
-        && Stream.concat(ready.stream(), waiting.stream())
-            .noneMatch(turn ->
-                turn.owed.urgent() && nowMillis >= silent.earlyLeftFromMillis(log, turn.owed));
+  /**
+   * Up to when all that may block is told, of what is left to the holders by now.
+   *
+   * @param readMillis since when wanted prefixes have been looked up in the whole log
+   */
+  long promptMillis(long readMillis, long nowMillis) {
+    long unknownMillis = silent.mayOweFromMillis(log);
+    return hasDropped
+        ? unknownMillis
+        : Stream.concat(ready.stream(), waiting.stream())
+            .map(Turn::owed)
+            .filter(owed -> owed.urgent() && nowMillis >= silent.earlyLeftFromMillis(log, owed))
+            .mapToLong(owed ->
+                owed.wanted() && owed.dueMillis() > readMillis
+                    ? owed.dueMillis() - 1
+                    : unknownMillis)
+            .min()
+            .orElse(nowMillis);
   }
 
   boolean canPassOn(Allowance allowance, long nowMillis) {

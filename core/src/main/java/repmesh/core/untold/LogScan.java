@@ -63,6 +63,7 @@ final class LogScan {
   private long highest;
   private long readEntries;
   private long readUntilMillis;
+  private long newReadMillis;
 
   /** The pages from {@code next} down to just above {@code floor}. */
   private static final class Unread {
@@ -132,6 +133,11 @@ final class LogScan {
     return unread.stream().noneMatch(range -> range.isNew);
   }
 
+  /** When it last read a page for the first time. What it found there may have been due before. */
+  long newReadMillis() {
+    return newReadMillis;
+  }
+
   boolean hasUnread() {
     return !unread.isEmpty();
   }
@@ -142,6 +148,7 @@ final class LogScan {
     var found = new TreeMap<Key, BitSet>(ORDER);
     while (done < entries && hasUnread()) {
       Unread range = unread.getFirst();
+      newReadMillis = range.isNew ? nowMillis : newReadMillis;
       Page page = vault.get(log, range.next);
       done += PAGE_ENTRIES + (page == null ? 0 : page.header().entryCount());
       if (page != null

@@ -79,10 +79,6 @@ final class ProxyTeller {
     ExcerptQueue first() {
       return contested.hasBacklog() ? contested : queue;
     }
-
-    boolean isPrompt(long nowMillis) {
-      return scan.hasReadAll() && queue.isPrompt(nowMillis);
-    }
   }
 
   ProxyTeller(Self self, Vault vault, Needs needs, IntPredicate counts, long memoryMillis) {
@@ -180,17 +176,33 @@ final class ProxyTeller {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** See {@link News#isPrompt}. For a page whose excerpts have been taken. */
-  boolean isPrompt() {
+  /**
+   * See {@link News#promptAgeMillis}. For a page whose excerpts have been taken. It is a time, so
+   * that a log which has just fallen silent does not hold up the word on those before it.
+   */
+  long promptAgeMillis() {
     long now = self.nowMillis();
-    return self.profile().holdsBack(self.roster().seatCount())
-        && needs.hasWeighedTheNews()
-        && now - surveyedMillis <= SilentLogs.NOTICING_MILLIS
-        && hasSurveyedAll
-        && hasLookedUpAll
-        && held.int2ObjectEntrySet().stream()
+    boolean knowsWhatIsOwed =
+        self.profile().holdsBack(self.roster().seatCount())
+            && needs.hasWeighedTheNews()
+            && now - surveyedMillis <= SilentLogs.NOTICING_MILLIS
+            && hasSurveyedAll
+            && hasLookedUpAll;
+    if (!knowsWhatIsOwed) {
+      return News.NOT_PROMPT;
+    }
+    return now
+        - held.int2ObjectEntrySet().stream()
             .filter(log -> now >= silent.earlySilentFromMillis(log.getIntKey()))
-            .allMatch(log -> log.getValue().isPrompt(now));
+            .mapToLong(log -> promptMillis(log.getIntKey(), log.getValue(), now))
+            .min()
+            .orElse(now);
+  }
+
+  private long promptMillis(int number, HeldLog log, long nowMillis) {
+    return log.scan.hasReadAll()
+        ? log.queue.promptMillis(log.scan.newReadMillis(), nowMillis)
+        : silent.mayOweFromMillis(number);
   }
 
   /** Whether this node, whose last page this is, is as silent as most seats. */

@@ -14,7 +14,8 @@ import repmesh.core.log.News;
  * dead, cut off, unable to write, behind with telling or deaf to clears is all the same here.
  *
  * <p>Each wait stretches in a slow mesh. Its <i>early</i> form does not, and is for {@link
- * EarlyTurns}. A page is <i>prompt</i> if its author has nothing left to tell even by those.
+ * EarlyTurns}. A seat is <i>prompt</i> up to the time from which it has nothing left to tell even
+ * by those.
  */
 final class SilentLogs {
   static final long WAVE_MILLIS = 1_000;
@@ -57,7 +58,11 @@ final class SilentLogs {
       untoldPage.mergeLong(page.reporter(), page.number(), Math::max);
       untoldMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
-    heardPromptness(page.reporter(), news.isPrompt(), page.stampMillis());
+    saidMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
+    if (news.promptAgeMillis() != News.NOT_PROMPT) {
+      promptMillis.mergeLong(
+          page.reporter(), page.stampMillis() - news.promptAgeMillis(), Math::max);
+    }
     if (news.owes() == News.Owes.NOTHING) {
       spokeMillis.mergeLong(page.reporter(), page.stampMillis(), Math::max);
     }
@@ -147,6 +152,12 @@ final class SilentLogs {
     return unansweredMillis.containsKey(log)
         ? Math.min(stoppedMillis, unansweredMillis.get(log) + UntoldVerdicts.LATE_MILLIS)
         : stoppedMillis;
+  }
+
+  /** Just before anything of the log can have been left to its holders, at any node. */
+  long mayOweFromMillis(int log) {
+    long lastMillis = Math.min(spokeMillis.get(log), checkedMillis.get(log));
+    return Math.min(earlySilentFromMillis(log), lastMillis + earlyPatienceMillis) - 1;
   }
 
   long earlyLeftFromMillis(int log, Owed owed) {

@@ -128,7 +128,7 @@ public final class UntoldVerdicts {
     }
     if (measure.isDue(self.uptimeMillis())) {
       long toldMillis = rounds.toldMillis();
-      wasPrompt = proxy.isPrompt();
+      wasPrompt = proxy.promptAgeMillis() == 0;
       needs.setAnsweredUntil(
           toldMillis == Long.MAX_VALUE ? new long[0] : proxy.answeredMillis(toldMillis));
       decisions.setUncheckedFrom(
@@ -178,7 +178,7 @@ public final class UntoldVerdicts {
   /** Adds excerpts to the news of this node's next page, which may be of that size at most. */
   News addTo(News own, int room) {
     News news = fill(own, room);
-    return news.prompt(proxy.isPrompt());
+    return news.promptAsOf(proxy.promptAgeMillis());
   }
 
   private News fill(News own, int room) {

@@ -76,7 +76,7 @@ final class PageTarget implements Target {
                         news.owes(),
                         news.roundsLeft(),
                         news.answers(),
-                        news.isPrompt())
+                        news.promptAgeMillis())
                     ::write))
         .isEqualTo(input);
     assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
@@ -92,7 +92,7 @@ final class PageTarget implements Target {
         news.owes(),
         news.roundsLeft(),
         news.answers(),
-        news.isPrompt());
+        news.promptAgeMillis());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */
