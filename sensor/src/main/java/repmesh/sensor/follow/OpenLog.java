@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -96,6 +97,26 @@ final class OpenLog implements Closeable {
     var sum = new CRC32();
     sum.update(bytes.flip());
     return sum.getValue();
+  }
+
+  /** Its length above a sum of its key and its bytes, or 0 if its fingerprint cannot change. */
+  long growingPrint() throws IOException {
+    return gzip == null && channel.size() < FINGERPRINT_BYTES ? growingPrint(channel.size()) : 0;
+  }
+
+  /** Whether this very file had that {@link #growingPrint()}, whatever has been added since. */
+  boolean hasGrownFrom(long print) throws IOException {
+    long length = print >>> Integer.SIZE;
+    return length > 0 && length < FINGERPRINT_BYTES && growingPrint(length) == print;
+  }
+
+  private long growingPrint(long length) throws IOException {
+    var bytes = ByteBuffer.allocate((int) Math.min(length, FINGERPRINT_BYTES));
+    read(bytes, 0);
+    var sum = new CRC32();
+    sum.update(key().getBytes(StandardCharsets.UTF_8));
+    sum.update(bytes.flip());
+    return length << Integer.SIZE | sum.getValue();
   }
 
   void noteEarlier(List<Long> files) {

@@ -128,12 +128,28 @@ final class RotatedFiles {
           found.clear();
           for (Neighbour other : files.neighbours) {
             if (files.isNumbered(other) && !other.key.equals(ownKey)) {
-              passes(other, log -> found.add(log.fingerprint()));
+              passes(other, log -> addPrints(log, found));
             }
           }
           return null;
         });
     return found;
+  }
+
+  /** A writer may add to a file after its rotation. */
+  private static boolean addPrints(OpenLog log, List<Long> prints) throws IOException {
+    long growing = log.growingPrint();
+    prints.add(log.fingerprint());
+    return growing != 0 && prints.add(growing);
+  }
+
+  private static boolean isAmong(OpenLog log, List<Long> prints) throws IOException {
+    for (long print : prints) {
+      if (log.hasGrownFrom(print)) {
+        return true;
+      }
+    }
+    return prints.contains(log.fingerprint());
   }
 
   /** The first that has been rotated since the bookmark was made, if that can tell. */
@@ -145,7 +161,7 @@ final class RotatedFiles {
     Check isNew =
         log ->
             log.holds(mark)
-                && !earlier.contains(log.fingerprint())
+                && !isAmong(log, earlier)
                 && log.fingerprint() != live.fingerprint()
                 && !log.isStartOf(live);
     for (Neighbour other : neighbours.reversed()) {

@@ -193,6 +193,15 @@ class TailTest {
   }
 
   @Test
+  void norIsAnOlderFileThatItsLastWriterHasAddedTo() throws Exception {
+    append("log.1", "head\nold\n");
+    Bookmark mark = readAfterWriting("head\n");
+    append("log.1", "late\n");
+    append("log", "one\n");
+    assertThat(texts(readFrom(mark), false)).doesNotContain("old").contains("one");
+  }
+
+  @Test
   void datedFilesThatShareABookmarkAreEachReadOnce() throws Exception {
     List<String> names = List.of("log-20270101-0000", "log-20270102-0000", "log-20270103-0000");
     for (String name : names) {
