@@ -36,6 +36,11 @@ final class LoggedVerdicts {
 
   private final Every looks = new Every(500);
 
+  /** The time at an uptime of 0, by the machine's clock. */
+  private final long startedMillis;
+
+  private boolean hasKnownTheTime;
+
   LoggedVerdicts(
       Self self,
       Vault vault,
@@ -47,6 +52,7 @@ final class LoggedVerdicts {
     this.vault = vault;
     this.local = local;
     this.lifeMillis = lifeMillis;
+    this.startedMillis = self.nowMillis() - self.uptimeMillis();
     this.lastFromDraft =
         lastDrafted != null && lastDrafted.header().equals(lastSealed) ? lastDrafted : null;
     this.unrestored = lastSealed != null && lastSealed.entryCount() > 0 ? lastSealed : null;
@@ -72,6 +78,13 @@ final class LoggedVerdicts {
    * @param followed the last page of this node's log whose news it has
    */
   void tick(boolean isReadBack, long followed) {
+    // By a clock that was ahead, what is on the disk had expired.
+    if (!hasKnownTheTime && self.knowsTheTime()) {
+      hasKnownTheTime = true;
+      if (holdsBack() && self.nowMillis() < startedMillis + self.uptimeMillis()) {
+        restore();
+      }
+    }
     if ((awaited == null && unrestored == null) || !self.knowsTheTime()) {
       return;
     }
