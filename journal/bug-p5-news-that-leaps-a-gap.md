@@ -5,7 +5,7 @@ A wiped witness was offered none of the true news, since that was passed over. I
 
 **Cause.** [A run counted as checked](bug-c1-pages-beyond-the-end.md) if it led to news that had stood for 2 s. But news goes on across pages that are passed over, or are too old to matter, and nobody has compared those.
 
-**Fix.** If the run is over 10 s old or has a set-back, most witnesses must also say that they have the log up to that news with no gap. An honest one that has the true branch cannot.
+**Fix.** If the run is over 10 s old or has a set-back, most witnesses must also say that they have the log up to that news with no gap. An honest one that has the true branch cannot, unless [that is the longer one](bug-g1-a-shorter-branch.md).
 Liars can be most of them, so if any names another page, that page is fetched, and the run must stand for 2 s more.
 
 **Test.** `ForgedPagesTest.aWipedWitnessDoesNotTakeNewsThatHasLeaptAGapForACheck`.

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -223,6 +225,9 @@ final class BranchCheck {
     /** By voter that has shown the run's last page, how far it has checked its own copy. */
     private final Int2LongMap checkedUpTo = new Int2LongOpenHashMap();
 
+    /** Only their word proves a page. The others may have it from the thief. */
+    private final IntSet vouchers = new IntOpenHashSet();
+
     private int counted;
     private int answered;
     private boolean isOver;
@@ -237,6 +242,9 @@ final class BranchCheck {
     void take(int voter, Fetched answer) {
       answered++;
       for (Page page : answer.pages()) {
+        if (answer.vouchesFor(page)) {
+          vouchers.add(voter);
+        }
         if (page.header().equals(run.getLast().header())) {
           checkedUpTo.put(voter, answer.checkedUpTo());
         }
@@ -255,7 +263,8 @@ final class BranchCheck {
       var witnesses = new LogWitnesses(self.directory(), log, () -> hasForked.test(log));
       Version proved =
           versions.stream()
-              .filter(it -> witnesses.prove(it.holders()::contains))
+              .filter(it ->
+                  witnesses.prove(seat -> it.holders().contains(seat) && vouchers.contains(seat)))
               .findFirst()
               .orElse(null);
       if (!isOver && (counted == voters || proved != null)) {

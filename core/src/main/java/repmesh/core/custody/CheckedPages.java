@@ -113,6 +113,7 @@ final class CheckedPages {
       return;
     }
     Progress progress = byLog.computeIfAbsent(log, _ -> new Progress());
+    uncheckIfPassedOver(log, progress);
     long checked = vault.checkedUpTo(log);
     if (progress.isFollowed && checked >= vault.highest(log)) {
       return;
@@ -137,18 +138,34 @@ final class CheckedPages {
         && (copies != progress.copies || whole != progress.comparedUpTo)) {
       progress.copies = copies;
       progress.comparedUpTo = whole;
-      checkUpTo(log, copies.contradict(vault) ? 0 : Math.min(whole, copies.sharedUpTo(vault)));
+      long shared = copies.nameWhatIsNotIn(vault) ? 0 : Math.min(whole, copies.sharedUpTo(vault));
+      progress.sharedUpTo = Math.max(progress.sharedUpTo, shared);
+      checkUpTo(log, shared);
+    }
+  }
+
+  /** Nobody compares news that is passed over, so waiting would settle such pages unseen. */
+  private void uncheckIfPassedOver(int log, Progress progress) {
+    long settled = unsettled.settledUpTo(log);
+    long passedOver = self.setBackOf(log).first() - 1;
+    if (settled < Math.min(passedOver, vault.checkedUpTo(log))
+        && progress.sharedUpTo < passedOver) {
+      vault.noteChecked(log, settled);
+      progress.isFollowed = false;
+      progress.reached = 0;
     }
   }
 
   /**
    * News goes on across pages that are too old to matter or are passed over. A thief's news then
-   * contradicts nothing that the others hold, though it leads back to another branch.
+   * contradicts nothing that the others hold, though it leads back to another branch. The thief
+   * chooses its own stamps, so only that of the last checked page shows how old the others are.
    */
   private boolean mayHaveBeenLeapt(int log, long checked) {
     SealedHeader first = vault.after(log, checked);
     return self.setBackOf(log).first() > checked
-        || (first != null && first.header().stampMillis() < self.nowMillis() - RECENT_MILLIS);
+        || (first != null
+            && first.header().previousStampMillis() < self.nowMillis() - RECENT_MILLIS);
   }
 
   private void askTheWitnesses(int log, Progress progress) {
@@ -162,14 +179,14 @@ final class CheckedPages {
         found -> {
           // Fetching the page that a seat names proves the fork, if it is the truth.
           found
-              .contradicting(vault)
+              .namingWhatIsNotIn(vault)
               .forEach(seat -> fetcher.pages(seat, log, found.gapFreeUpTo(seat), 1, _ -> {}));
           IntSet holders = IntOpenHashSet.toSet(found.holdersUpTo(number));
           holders.add(self.number());
           if (new LogWitnesses(self.directory(), log, () -> false).areMost(holders::contains)) {
             progress.sharedUpTo = number;
             progress.reachedMillis =
-                found.contradict(vault) ? self.uptimeMillis() : progress.reachedMillis;
+                found.nameWhatIsNotIn(vault) ? self.uptimeMillis() : progress.reachedMillis;
           } else {
             progress.reached = 0;
           }

@@ -119,15 +119,20 @@ final class LogCopies {
 
   /** Whether a seat names another page than this vault has under that number. */
   boolean contradict(Vault vault) {
-    return contradicting(vault).findAny().isPresent();
+    return namingWhatIsNotIn(vault).anyMatch(seat -> vault.has(author.number(), gapFreeUpTo(seat)));
   }
 
-  IntStream contradicting(Vault vault) {
+  /** The same, or one that the vault lacks. A thief's branch can be shorter than the true one. */
+  boolean nameWhatIsNotIn(Vault vault) {
+    return namingWhatIsNotIn(vault).findAny().isPresent();
+  }
+
+  IntStream namingWhatIsNotIn(Vault vault) {
     return seats()
         .filter(seat -> {
           Holding it = holdings.get(seat);
           return !it.hash().equals(Hash.NONE)
-              && vault.has(author.number(), it.gapFreeUpTo())
+              && !vault.isArchived(author.number(), it.gapFreeUpTo())
               && !it.hash().equals(vault.hash(author.number(), it.gapFreeUpTo()));
         });
   }

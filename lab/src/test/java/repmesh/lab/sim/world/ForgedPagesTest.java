@@ -315,6 +315,41 @@ class ForgedPagesTest {
     assertThat(mesh.read(witness, author, 1, 1, true)).isNotEqualTo(FORGERY);
   }
 
+  /** The thief's branch is the longer one, and is set back over all that could be compared. */
+  @ParameterizedTest
+  @CsvSource({"6, 500, 4200", "6, 500, 4800", "6, 500, 5400", "21, 1000, 4800"})
+  void norIfTheThiefSetsTheLogBack(int seats, long cutMillis, long readAfterMillis) {
+    var mesh = Logbooks.started(seats);
+    Machine author = mesh.world().machine(0);
+    Machine witness = mesh.world().witnessesOf(author).getLast();
+    Runnable heal = mesh.world().network().cut(List.of(witness), Way.BOTH);
+    goOnFalsely(mesh, witness, () -> {});
+    var vault = new Vault(witness.disk());
+    Page page = vault.pagesFrom(author.number(), vault.highest(author.number()), 1).getFirst();
+    for (int i = 0; i < 5; i++) {
+      Page next =
+          i < 4 ? mesh.heartbeat(author, page.header()) : mesh.settingBack(author, page.header());
+      witness.call(node -> node.receive(author.number(), new Keep(next)));
+      page = next;
+      mesh.runFor(20);
+    }
+    var news = new Relay(List.of(page.bulletin()));
+    others(mesh.world(), author, _ -> true)
+        .forEach(it -> it.call(node -> node.receive(author.number(), news)));
+    mesh.runFor(cutMillis);
+    heal.run();
+
+    // A read that asks the holders proves the fork, so there is only one.
+    for (long waited = 0; waited <= readAfterMillis; waited += 300) {
+      mesh.runFor(waited == 0 ? 0 : 300);
+      Page next = mesh.heartbeat(author, page.header());
+      page = next;
+      witness.call(node -> node.receive(author.number(), new Keep(next)));
+    }
+
+    assertThat(mesh.read(witness, author, 1, 1, true)).isNotEqualTo(FORGERY);
+  }
+
   @Test
   void norAfterARestartInTheCut() {
     assertThat(readAfterACutAndARestart(10_000)).isNotEqualTo(FORGERY);
