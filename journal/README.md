@@ -20,7 +20,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
 [What the fixes cost](cost-of-the-fixes.md) is summed up apart.
-Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md).
+Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md), [the fixes after those](review-third-fixes.md).
 
 - [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)
 - [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
@@ -65,6 +65,11 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [F5: a rotated file was skipped after a bookmark at its header](bug-f5-a-bookmark-at-a-header.md)
 - [F6: a node that is cut off ends a hold early. Open](bug-f6-a-hold-ends-early-in-a-cut.md)
 - [Five of seven seats cannot write after all have crashed. Any fix loses entries, or more availability](bug-five-of-seven.md)
+- [G1: a thief's shorter branch passed for the log](bug-g1-a-shorter-branch.md)
+- [G2: a node whose clock was ahead was fresh without its local blocks](bug-g2-a-clock-ahead-at-a-start.md)
+- [G3: a lift from a time that the mesh went back from ends a later block. Open](bug-g3-a-lift-from-a-time-that-has-come.md)
+- [G4: a set-back let a thief's page be settled](bug-g4-a-set-back-settled-a-forgery.md)
+- [G5: a late line had a rotated file read twice](bug-g5-a-late-line-in-a-rotated-file.md)
 - [The group `repmesh` could read the full token](bug-group-reads-tokens.md)
 - [One guest could cut off the other guests of its seat](bug-guests-share-a-ration.md)
 - [H1: liars lifted a block on answers that a restart had erased](bug-h1-forgotten-answers.md)

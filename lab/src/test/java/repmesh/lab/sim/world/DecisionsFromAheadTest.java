@@ -1,14 +1,18 @@
 package repmesh.lab.sim.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.core.evidence.Stance.NEVER;
 import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
 import static repmesh.lab.sim.world.DirectedMesh.blocking;
 import static repmesh.lab.sim.world.DirectedMesh.post;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import repmesh.core.decision.Quorums;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.wire.Message.Changes;
+import repmesh.testing.KnownBug;
 
 /** Twelve seats decide a year ahead. Nine are put back from older disks, and the time with them. */
 class DecisionsFromAheadTest {
@@ -20,16 +24,43 @@ class DecisionsFromAheadTest {
 
   @Test
   void aBlockThatWasLiftedThenDoesNotComeBack() {
-    blockAndLiftAheadAndReturn();
+    blockAndLiftAheadAndGoBack(YEAR_MILLIS);
+    start(mesh.seats(0, 3), 0);
 
     assertThat(all).allMatch(DirectedMesh::isFresh);
     assertThat(blocking(all, PREFIX)).isEmpty();
   }
 
-  private void blockAndLiftAheadAndReturn() {
+  /**
+   * Two are down until that time has come, so their rows are not ahead. Three liars second them.
+   */
+  @Test
+  @KnownBug("G3")
+  void norDoesTheLiftEndALaterBlock() {
+    blockAndLiftAheadAndGoBack(200_000);
+    start(mesh.seats(2, 3), 0);
+    post(mesh.seats(2, 16), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(250_000);
+    assertThat(blocking(mesh.seats(2, 16), PREFIX)).as("set-up").hasSize(14);
+
+    long now = mesh.meshMillis();
+    byte[] lift = Quorums.encode(List.of(new Quorums(PREFIX, NEVER, now, NEVER)), now);
+    for (Machine liar : mesh.seats(13, 16)) {
+      liar.tamper((_, message) ->
+          message instanceof Changes it
+              ? new Changes(it.request(), it.next(), lift, 0, 0)
+              : message);
+    }
+    start(mesh.seats(0, 2), 0);
+    mesh.pass(30_000);
+
+    assertThat(DirectedMesh.freshWithout(mesh.seats(0, 13), PREFIX)).isEmpty();
+  }
+
+  private void blockAndLiftAheadAndGoBack(long aheadMillis) {
     all.forEach(Machine::kill);
     List<Runnable> restores = mesh.seats(3, 12).stream().map(it -> it.disk().backUp()).toList();
-    start(mesh.seats(0, 12), YEAR_MILLIS);
+    start(mesh.seats(0, 12), aheadMillis);
     for (Kind kind : List.of(Kind.ATTACK, Kind.CLEAR)) {
       post(mesh.seats(0, 12), kind, PREFIX, 100);
       mesh.pass(PROMISED_MILLIS);
@@ -37,7 +68,6 @@ class DecisionsFromAheadTest {
     all.forEach(Machine::kill);
     restores.forEach(Runnable::run);
     start(mesh.seats(3, 16), 0);
-    start(mesh.seats(0, 3), 0);
   }
 
   private void start(List<Machine> machines, long clockErrorMillis) {
