@@ -24,6 +24,7 @@ Now the keys that the file may lack are saved in the same record as the last sea
 
 **Cost.** A third file, `last-seal/ID.keys`, of at most 2 MB, or twice that while a page is missing. It is replaced every 2 s while entries are logged, or more seldom so as to write at most 10 kB/s, or after 4,096 keys.
 Some 35 keys fit in the last seal's sector, and cost nothing. With more, each seal replaces that file, which takes three syncs in place of one. That is so above some 17 keyed requests a second,
-and at lower rates as the file grows: with 250,000 keys, above one in 6 s. An earlier version takes the longer record for a damaged one. The wire is unchanged.
+and at lower rates as the file grows: with 250,000 keys, above one in 6 s. On 5 real nodes that shared three cores (`bench steady`, one run each) the median acknowledgement took 27 ms before and 56 after, and the p99 189 and 176.
+An earlier version takes the longer record for a damaged one. The wire is unchanged.
 
 A retry of a request in the missing page still waits, since its answer is in that page. So do new keys if the files beside the key are lost too, or in the first start after an upgrade.

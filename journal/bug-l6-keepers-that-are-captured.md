@@ -1,6 +1,6 @@
 # L6: three honest copies hold only at odds in a large mesh
 
-**Open.** `KeepersTest.anAcknowledgedPageHasMoreHoldersThanCanBeCaptured` shows it, and is expected to fail. A fix exists, and was built and run. It is left out for its cost.
+**Open.** `KeepersTest.anAcknowledgedPageHasMoreHoldersThanCanBeCaptured` shows it, and is expected to fail. A fix exists, and was built and run. It is left out since it is not shown to keep promise 2 at 3,000 seats.
 
 At 3,000 seats a page is acknowledged on about 58 disks, and 599 seats may lie. Liars who were chosen before the keepers were drawn are nearly never enough of them.
 But whoever learns a log's keepers can capture just those, the witnesses and the author. From about 180 seats they are few enough for that.
@@ -8,7 +8,9 @@ But whoever learns a log's keepers can capture just those, the witnesses and the
 ## The least that a fix can cost
 
 The keepers are no secret from an attacker who looks. Any seat or guest can ask every seat for an inventory of the log, and the author's key gives their order.
-No rule can hide them either: the attacker can capture the author, who knows whose receipts it counted.
+To tell nobody would not hide them. The attacker can capture the author, who knows whose receipts it counted. Were the author to forget, the attacker could silence it and the witnesses, and read the page.
+Any seat may, so some honest node must hand it over. The attacker captures that node and whoever gave it the page, and reads again. Each round costs it a few seats and takes a holder.
+Only a holder that made new copies whenever it showed itself would escape that. That has not been tried: it needs other rules for heirs, inventories and reads.
 
 So let a page be acknowledged on h disks, with f seats to capture. The attacker takes the author and f - 1 other holders, and h - f honest copies are left. Three need h >= f + 3, and one needs f + 1.
 That is also enough. Every page is then on over a fifth of the seats, so the mean node stores over a fifth of all logs. Shares of a page in an erasure code would take less disk, but no fewer messages, and would not be copies.
@@ -62,5 +64,19 @@ But the quiet run also had a lift of 7.9 s, and memory and disk were the same in
 | waited, s | 286; 186 | 55; 317 |
 
 The cores were nearly full, and the times follow the host's waits, so these runs show no difference. This benchmark does not report the vault's growth.
+
+## Did the fix make the lifts late?
+
+That is not settled. `./repmesh bench rig --nodes 1000 --warmup 40 --seconds 60`, two runs each in turn, with rig and node on three full cores. Every run kept every promise, and in none did the rig keep up.
+
+| | `7c3ba752` | f + 3 holders |
+|---|---|---|
+| median lift, ms | 3,951; 3,429 | 3,797; 3,431 |
+| slowest lift, ms | 8,613; 4,366 | 6,018; 4,399 |
+| the rig's own authors were late at p99, ms | 832; 248 | 510; 199 |
+| cores | 0.61; 0.49 | 0.68; 0.56 |
+
+Here the fix adds nothing to a lift, and the slowest lift follows the rig's own lateness, with the fix or without. So the rig may have caused the late lifts above.
+But this node had CPU to spare, and at 3,000 seats it took 1.12 cores. To tell takes runs at 3,000 seats in which the rig keeps up, with the fix ported to the present code.
 
 Not tried: acknowledge as now, and let the other holders fetch each log once a minute. That saves the messages but not the disk, and leaves a minute open.
