@@ -46,8 +46,9 @@ Nor can the order of the papers, since a liar that sees a roster first can invit
 A node that has noted the guest fetches no page of the row, unless the last case holds. So the thief of a seat's key gains nothing, unless an honest node that has the news has not heard of the seat yet. Then it gains that 503.
 
 **Tests.** `StuckOrTwiceTest.norDoesAnyoneFetchItFromALiar`, `FirstLogTest`, and through the API `OneKeyOneLogTest.theIdStillNames...`.
+That one once got a 503, most likely from a poll that had overtaken the roster. A read that is in doubt now asks again at once (`thoughTheSeatsWereAskedInVain...`).
 
 **Cost.** Two messages (`repmesh/15`), and a fourth file, `last-seal/ID.guests`. Any seat can give a key a second number. The first read of such an id at a node then asks every seat, and waits 1 s if one is silent.
 
-**What is left (O1-forgotten).** A key that joined after the guest's news was forgotten has noted nothing. If those keys, the liars and the silent are over 30% of the seats, the id gives a 503. If no more seats remember than can be liars,
+**What is left (O1-forgotten).** A key that joined after the row has noted nothing, and one that joined after the guest's news was forgotten may not have. If those keys, the liars and the silent are over 30% of the seats, the id gives a 503. If no more seats remember than can be liars,
 it names the thief's log (`FirstLogTest.norTheThiefsOnceAllAre`, expected to fail). Not tried: a new seat fetches a page of each guest, and takes over what 70% of the seats say.

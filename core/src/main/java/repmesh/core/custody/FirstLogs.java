@@ -118,9 +118,15 @@ public final class FirstLogs {
    * @param local whether to go by what this node knows, if too few seats answer
    */
   public void find(int log, boolean local, Consumer<OptionalInt> done) {
-    Poll poll = ask(log);
+    Poll poll = polls.computeIfAbsent(log, _ -> new Poll());
+    boolean isInDoubt = firstBy(poll, log, local).isEmpty();
+    if (isInDoubt && !underWay.contains(poll)) {
+      // The last question may have come before the roster with the key's seat did.
+      poll.restUntilMillis = 0;
+    }
+    ask(log);
     Runnable answer = () -> done.accept(firstBy(poll, log, local));
-    if (underWay.contains(poll) && !(poll.hasEnded && haveEnoughAnswered(poll))) {
+    if (underWay.contains(poll) && (isInDoubt || !poll.hasEnded)) {
       poll.waiting.add(answer);
     } else {
       answer.run();

@@ -13,6 +13,7 @@ import repmesh.core.roster.Domain;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.AskFirstLog;
 import repmesh.core.wire.Message.FirstLog;
 import repmesh.core.wire.Message.Papers;
 import repmesh.testing.KnownBug;
@@ -31,12 +32,27 @@ class FirstLogTest {
     assertThat(firstLogAt(mesh, 3, seat)).hasValue(guest.number());
   }
 
+  /** As when the question overtakes the roster, so that the others do not know the seat yet. */
   @Test
-  void neitherIfManySeatsAreNewerThanTheGuestsLastPage() {
+  void thoughTheSeatsWereAskedInVainAMomentAgo() {
     var mesh = Logbooks.started(10);
     Machine guest = guestThatHasWritten(mesh);
-    replaceMachines(mesh, mesh.world().seats().subList(4, 7));
+    Machine reader = mesh.world().machine(3);
+    reader.tamper((_, message) -> message instanceof AskFirstLog ? null : message);
     Machine seat = seatAndSteal(mesh, guest);
+    assertThat(firstLogAt(mesh, 3, seat)).isEmpty();
+
+    reader.tamper((_, message) -> message);
+
+    assertThat(firstLogAt(mesh, 3, seat)).hasValue(guest.number());
+  }
+
+  @Test
+  void neitherIfManyKeysAreNewerThanItsSeat() {
+    var mesh = Logbooks.started(10);
+    Machine guest = guestThatHasWritten(mesh);
+    Machine seat = seatAndSteal(mesh, guest);
+    replaceMachines(mesh, mesh.world().seats().subList(4, 7));
 
     assertThat(firstLogAt(mesh, 1, seat)).isEmpty();
   }
