@@ -58,7 +58,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [E8: a connected node stayed stale though it lacked none of its verdicts](bug-e8-stale-with-all-its-verdicts.md)
 - [E9: a keeper's receipt did not wait for its list](bug-e9-a-receipt-before-its-list.md)
 - [E10: dated files that shared a state were read twice](bug-e10-dated-files-read-twice.md)
-- [F1: liars put blocks off after a cut in which nobody could tally. Open](bug-f1-a-log-seconded-after-a-cut.md)
+- [F1: liars put blocks off after a cut in which nobody could tally. Open for lifts](bug-f1-a-log-seconded-after-a-cut.md)
 - [F2: a liar's stalled log used up the wait for an honest one](bug-f2-a-stalled-log-spent-the-budget.md)
 - [F3: `allow add` hung with the disk](bug-f3-allow-on-a-hung-disk.md)
 - [F4: a disk said that it was well while a volume could not be opened](bug-f4-two-volumes-that-cannot-be-opened.md)

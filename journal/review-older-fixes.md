@@ -8,7 +8,7 @@ By someone who wrote none of these fixes.
 |---|---|---|
 | X4 | 54 simulated cuts, on quick and slow links, after which two accusers are dead and a liar's log has stood | No node was `fresh` without the block, and none began to tally without an honest log |
 | | a poll that lacks only the liar's log, and then one that lacks an honest log | [F2](bug-f2-a-stalled-log-spent-the-budget.md), fixed |
-| | liars who second their log only after the cut | [F1](bug-f1-a-log-seconded-after-a-cut.md), open |
+| | liars who second their log only after the cut | [F1](bug-f1-a-log-seconded-after-a-cut.md), open for lifts |
 | O12 | a disk that hangs | [F3](bug-f3-allow-on-a-hung-disk.md), fixed, and seen fixed on real nodes |
 | E5 | two volumes | [F4](bug-f4-two-volumes-that-cannot-be-opened.md), fixed |
 | O11, O15 | a bookmark at a header | [F5](bug-f5-a-bookmark-at-a-header.md), fixed. From reading: one `--state` for several dated files can have a later one read twice: [E10](bug-e10-dated-files-read-twice.md), fixed |

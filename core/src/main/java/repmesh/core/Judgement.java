@@ -160,6 +160,11 @@ public final class Judgement implements Tallier {
   }
 
   @Override
+  public void blockDespite(BitSet missingLogs, boolean wasAway) {
+    decisions.blockDespite(missingLogs, wasAway, self.nowMillis());
+  }
+
+  @Override
   public void stopLearning() {
     learns = false;
   }

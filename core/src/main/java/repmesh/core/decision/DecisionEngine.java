@@ -76,6 +76,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final DecisionTable table;
   private final AnswerTable answers;
   private final OwnTally ownTally;
+  private final EarlyBlocks earlyBlocks;
   private final EdgeAgreement agreement;
   private final DecisionLane lane;
   private final ReviewQueue reviews;
@@ -115,6 +116,7 @@ public final class DecisionEngine implements Evidence, Demand {
     table = new DecisionTable(times, salt, this::decided);
     answers = new AnswerTable(rules.tellableMillis() / 2, salt);
     ownTally = new OwnTally(rules, ownSeat, scales, answers);
+    earlyBlocks = new EarlyBlocks(rules, scales);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
     reviews =
@@ -258,6 +260,17 @@ public final class DecisionEngine implements Evidence, Demand {
       ownTally.cameBack(nowMillis);
     }
     reviews.reviewAll();
+  }
+
+  /** Called on every tick, for as long as only these logs keep the node from tallying. */
+  public void blockDespite(BitSet missingLogs, boolean wasAway, long nowMillis) {
+    if (earlyBlocks.allow(missingLogs, wasAway, nowMillis)) {
+      reviews.reviewThose(
+          warm ->
+              !warm.held.blocks()
+                  && evidence.bound(warm.prefix, ATTACK) >= earlyBlocks.leastBound(),
+          nowMillis);
+    }
   }
 
   /** New verdicts on old weights could make a block that no other node would follow. */
@@ -628,6 +641,8 @@ public final class DecisionEngine implements Evidence, Demand {
             && verdicts.since(CLEAR, scales.heads(), 0) < scales.leastBoundWithForkers();
     if (scales.isCurrent()) {
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
+    } else {
+      earlyBlocks.find(warm.held, verdicts, nowMillis).ifPresent(it -> table.merge(it, nowMillis));
     }
     if (hasTheRoster()) {
       table.merge(agreement.carried(warm.prefix), nowMillis);

@@ -261,6 +261,21 @@ final class EvidenceLag {
             : now - caughtUpMillis >= LEARNING_MILLIS);
   }
 
+  /** Liars can keep every node waiting for the same logs, so blocks must not wait with them. */
+  void blockWhileItWaits() {
+    BitSet missing = isPulling && !tallies ? missingPages.lastFew() : new BitSet();
+    if (!missing.isEmpty() && isPollRecent(self.uptimeMillis())) {
+      missing.or(missingPages.givenUp());
+      tallier.blockDespite(missing, wasAway);
+    }
+  }
+
+  /** Whether the last poll of heads shows all that there is to pull. */
+  private boolean isPollRecent(long now) {
+    return headsPolledMillis >= levelMillis
+        && now - headsPolledMillis < Math.max(MOST_LAG_MILLIS, lagToStartMillis());
+  }
+
   void startTally() {
     tallies = true;
     wholeMillis = readMillis;
@@ -285,7 +300,8 @@ final class EvidenceLag {
         now >= levelMillis || now - headsPolledMillis > MOST_LAG_MILLIS * 2 || isStuck;
     boolean isToCatchUp =
         !tallies
-            && !isPulling
+            && (!isPulling
+                || (now >= levelMillis && !isPollRecent(now) && !missingPages.lastFew().isEmpty()))
             && caughtUpMillis == NOT_YET
             && isWorthAsking
             && gossip.isFollowing()
@@ -320,9 +336,7 @@ final class EvidenceLag {
     if (isPulling && missingPages.pull()) {
       isPulling = false;
       // More pages have piled up during a long pull.
-      if (caughtUpMillis == NOT_YET
-          && headsPolledMillis >= levelMillis
-          && now - headsPolledMillis < Math.max(MOST_LAG_MILLIS, lagToStartMillis())) {
+      if (caughtUpMillis == NOT_YET && isPollRecent(now)) {
         caughtUpMillis = now;
       }
     } else if (isPulling && missingPages.giveUpIfStuck()) {

@@ -345,6 +345,8 @@ public final class Freshness {
     // What a node finds, its peers take from it. So it finds nothing long before it shows that too.
     if (isInTouch && hasTheOldDecisions && evidence.isReadyToTally()) {
       evidence.startTally();
+    } else if (isInTouch && hasTheOldDecisions && hasTheRoster) {
+      evidence.blockWhileItWaits();
     }
     if (hasTheOldDecisions && (!isAway || evidence.credibilityPolledMillis() >= steadyMillis)) {
       long byEither = Math.max(lane.currentMillis(), talliedMillis());

@@ -152,6 +152,15 @@ final class MissingPages {
     return targets.isEmpty();
   }
 
+  /** The logs that are still missing, if they may all be liars' and a pull has had its time. */
+  BitSet lastFew() {
+    var logs = new BitSet();
+    if (waitedMillis >= self.queueing().stretchForAnswer(PULL_MILLIS) && mayAllBeLiars()) {
+      targets.keySet().forEach((int log) -> logs.set(log));
+    }
+    return logs;
+  }
+
   /** The uptime at which a missing page last came. */
   long pulledMillis() {
     return pulledMillis;

@@ -12,6 +12,12 @@ public interface Tallier {
 
   void stopTally();
 
+  /**
+   * Only these logs keep the node from tallying. For a moment it makes the blocks that nothing in
+   * them could undo.
+   */
+  void blockDespite(BitSet missingLogs, boolean wasAway);
+
   /** The node has missed too much to learn credibility from the news alone. */
   void stopLearning();
 
