@@ -22,3 +22,7 @@ Also, a mesh of under 1,024 seats holds more of each seat: 2^21 / *N*.
 **Cost.** At most one repeat for each new notice. Under 256 seats liars can fill four times as much memory with notices, by arithmetic about 100 MB. A node that is a round trip behind with many logs may drop notices uncounted, and takes those blocks by the lane.
 
 **Limits.** At 3,000 seats the mesh carries 2,048 agreements in each round trip of pages, and no more than a seat's allowance. If over half of those in hand never end, the rest still wait up to 10 s. No mesh was run with that many.
+
+## What is left. Open
+
+`ManyAgreementsTest.agreementsThatNeverEndHoldUpNoOthers` shows that limit, marked as expected to fail. At one engine of 1,024 seats, the first 1,100 of 2,500 agreements get too few notices. After 10 s only 948 of the other 1,400 have blocked. No fix was tried.

@@ -24,4 +24,9 @@ It remembers only the newest verdicts, as many as are short of the floor. No rep
 
 **Cost.** By arithmetic, about 1.2 kB for each such prefix at 3,000 seats, for up to 11 minutes: 290 MB for the 240,000 of `ReviewBacklogTest`. One more lookup for each verdict. The rig was not run with it.
 
-**Left, from reading, with no test.** Where liars and honest seats together are at the floor, a repeat that is dated back can still cost a reading. So does each accusation of a block while clears contest it.
+## What is left. Open
+
+Where liars and honest seats together are at the floor, a repeat that is dated back still costs a reading, once the prefix's verdicts span a life. So does each accusation of a block while clears contest it. No fix was tried.
+
+**Tests,** marked as expected to fail. `ReviewCostTest`: `norDoRepeatsThatAreDatedBack`, whose case without back-dating passes, and `norDoTheirAccusationsOfBlocksThatClearsContest`.
+With 2,500 such prefixes the tally is 150 and 300 ms behind. They show that lag, and not a late block: for 10 s it would take, by arithmetic, some 100,000 prefixes, each with an honest vote.

@@ -14,6 +14,7 @@ Above 129 seats, the census starts with about 15% away, and near 40% it probes e
 
 **Left.** A side that is wide only with the liars' help stays fresh, and lacks what the smaller side blocks if that has 21% of the seats. It cannot tell this from an outage of under 40%, in which it must be fresh.
 `FreshButWrongTest#norIsTheLargerSide*` shows it, marked as expected to fail.
+So does `#norDoesItLift*`, in which that side lifts a block: liars top up one honest clear, which the smaller side's accusations had outdone. The argument below is made for the first of the two.
 
 **Why no rule mends that.** Split 16 seats into three liars, 6 in the east and 7 in the west, and take three runs.
 

@@ -33,3 +33,15 @@ With 300 ms the same case still turns nodes stale, so it belongs to what is left
 
 **Two cuts that left a bare majority for 5 s** (scaled seed 33 on `b72dba15`). As they healed, a wait was [dated from their start](bug-y3-fresh-as-a-bridge-ends.md). That rightly made nodes say `stale`. But they also ceased to run as fresh nodes, and caught up anew, which a bare majority must not need.
 How a node runs now goes by the latest time up to which it has been current. What it says, and tells its peers, goes by the dated wait as before. Test: `KeepingUpTest.aBareMajorityKeepsUp...`.
+
+## Three more seeds
+
+Each broke `A_CONNECTED_NODE_IS_FRESH` (promise 38), and none is among those that CI runs. All pass on `dff8de2e`, which proves nothing: a change of `core` reshuffles the seeds.
+
+| `simulate` | commit | what happened |
+|---|---|---|
+| `--nodes 7 --seeds 21` | `63d2ea59` | Traced: the cause of seed 33, in a small mesh. What is left of it is [V17](bug-v17-stale-for-a-lift-after-a-short-cut.md) |
+| `--profile scaled --seeds 36` | `b72dba15` | At 93 s node 5 was stale, 20 s after a restart and 6 s after a cut of 6 of 19 seats had changed |
+| `--profile scaled --seeds 69` | `b72dba15` | At 57.5 s node 5 was stale, just after a full disk, a suspension and a cut had ended |
+
+The last two were not traced, and have no test of their own. As in seed 33, the node had ceased to keep up, and a wide majority had been back for 3 s or less.

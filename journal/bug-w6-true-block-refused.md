@@ -19,5 +19,11 @@ Now it also inherits a block that is a quorum of the new seats with all in full 
 
 **Cost.** Liars with over 21% of the seats, sunk ones included, can make a new seat inherit a false block if nearly all honest seats that it reaches were misled, as in [L16](bug-l16-steered-in-a-minority.md).
 
-**Left.** From reading: the block still goes if its quorum needs a key that has forked or been retired since, or a page that nobody in reach holds.
+## An accuser's key has since forked or been retired. Open
+
+The recount gives such a key nothing, so the new seat finds no quorum. Within 18 s all ten honest founders withdraw the block, and they say `fresh`. That breaks promises 7, 36 and 50.
+
+**Tests,** marked as expected to fail. `InheritedBlocksTest`: `norIfOneOfThemHasSinceBeenRetired` and `norIfTheKeyOfOneHasSinceForked`.
+In one run each, a key that was replaced failed in the same way, and a retirement that left 16 seats kept the block. From reading, with no test: the block also goes if its quorum needs a page that nobody in reach holds.
+
 Not tried: founders could keep the support that they found, and mark no row that reached the new threshold. A roster that is published before it counts has none of this.

@@ -15,6 +15,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.testing.KnownBug;
 
 /** So many prefixes at 3,000 seats that one review of each takes several ticks' work. */
 class ReviewCostTest {
@@ -118,6 +119,38 @@ class ReviewCostTest {
     assertThatItKeepsUp();
   }
 
+  /** The liars first accused over a life ago, so the date of a repeat could matter. */
+  @ParameterizedTest
+  @CsvSource({"0", "10000"})
+  @KnownBug(value = "D6", cases = "10000")
+  void norDoRepeatsThatAreDatedBack(long backMillis) {
+    accuseAll(FIRST_LIAR, FIRST_LIAR + 1);
+    node.pass(Rules.DEFAULT.lifeMillis());
+    accuseAll(0, 30);
+    node.pass(1);
+    accuseAll(FIRST_LIAR, FIRST_LIAR + LIARS);
+    node.pass(5_000);
+
+    for (int tick = 0; tick < 40; tick++) {
+      repeat(ATTACK, node.nowMillis - backMillis);
+      node.pass(TestNode.TICK_MILLIS);
+    }
+    assertThatItKeepsUp();
+  }
+
+  /** With one honest clear the liars' are at the floor, and contest every block. */
+  @Test
+  @KnownBug("D6")
+  void norDoTheirAccusationsOfBlocksThatClearsContest() {
+    accuseAll(0, 630);
+    node.pass(1);
+    prefixes.forEach(it -> node.tell(CLEAR, it, 700, 701, node.nowMillis));
+    prefixes.forEach(it -> node.tell(CLEAR, it, FIRST_LIAR, FIRST_LIAR + LIARS, node.nowMillis));
+    node.pass(10_000);
+
+    assertThatItKeepsUpUnderRepeats(ATTACK);
+  }
+
   /** The first repeat on each prefix may cost a review. */
   private void assertThatItKeepsUpUnderRepeats(Kind kind) {
     for (int tick = 0; tick < 40; tick++) {
@@ -127,11 +160,15 @@ class ReviewCostTest {
     assertThatItKeepsUp();
   }
 
-  /** One verdict on each prefix, from the liars in turn. */
   private void repeat(Kind kind) {
+    repeat(kind, node.nowMillis);
+  }
+
+  /** One verdict on each prefix, from the liars in turn. */
+  private void repeat(Kind kind, long stampMillis) {
     for (int i = 0; i < prefixes.size(); i++) {
       int liar = FIRST_LIAR + i % LIARS;
-      node.tell(kind, prefixes.get(i), liar, liar + 1, node.nowMillis);
+      node.tell(kind, prefixes.get(i), liar, liar + 1, stampMillis);
     }
   }
 

@@ -14,6 +14,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Changes;
+import repmesh.testing.KnownBug;
 
 /**
  * A roster with a seventeenth seat is published 11 minutes after its date. In between, every honest
@@ -40,13 +41,39 @@ class InheritedBlocksTest {
   /** Four of 17 in full credit were a quorum too. */
   @Test
   void norIfOneOfItsFourAccusersHasSinceLostItsWeight() {
+    Machine added = addASeatAndBlockByFour();
+    mesh.catchLying(mesh.seats(15, 16), honest);
+
+    publish(added, true);
+  }
+
+  /** One more seat takes its place, so there are 17 again. That one has yet to start. */
+  @Test
+  @KnownBug("W6")
+  void norIfOneOfThemHasSinceBeenRetired() {
+    mesh.world().addSeat(1, 0);
+    Machine added = addASeatAndBlockByFour();
+    mesh.world().retire(mesh.world().machine(15));
+
+    publish(added, true);
+  }
+
+  @Test
+  @KnownBug("W6")
+  void norIfTheKeyOfOneHasSinceForked() {
+    Machine added = addASeatAndBlockByFour();
+    mesh.fork(mesh.world().machine(15), honest.getFirst());
+    mesh.pass(5_000);
+
+    publish(added, true);
+  }
+
+  private Machine addASeatAndBlockByFour() {
     Machine added = mesh.world().addSeat(0, 0);
     mesh.pass(15_000);
     post(mesh.seats(12, 16), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
-    mesh.catchLying(mesh.seats(15, 16), honest);
-
-    publish(added, true);
+    return added;
   }
 
   private void publishLate(boolean arePagesServed) {
