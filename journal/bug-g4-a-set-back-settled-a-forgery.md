@@ -5,7 +5,7 @@ The fork was proved only by the others' repair, up to 6 s after the cut. Before 
 
 **Cause.** [A page is settled](bug-c1-pages-beyond-the-end.md#the-newest-pages-c1-moment) once there has been time to compare its news. Nobody compares news that is passed over.
 
-**Fix.** Unsettled pages from before a set-back count as unchecked again, so they are [put to the witnesses](bug-p5-news-that-leaps-a-gap.md).
+**Fix.** Unsettled pages from before a set-back stay unsettled until they have been [put to the witnesses](bug-p5-news-that-leaps-a-gap.md). At first they counted as unchecked, which caused [M1](bug-m1-a-set-back-unchecked-true-pages.md).
 
 **Test.** `ForgedPagesTest.norIfTheThiefSetsTheLogBack`.
 

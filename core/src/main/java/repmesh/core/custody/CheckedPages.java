@@ -97,7 +97,7 @@ final class CheckedPages {
         && progress.isFollowed
         && page.number() == vault.checkedUpTo(log) + 1
         && !hasForked.test(log)) {
-      checkUpTo(log, page.number());
+      checkUpTo(log, progress, page.number());
     }
   }
 
@@ -113,8 +113,8 @@ final class CheckedPages {
       return;
     }
     Progress progress = byLog.computeIfAbsent(log, _ -> new Progress());
-    uncheckIfPassedOver(log, progress);
-    long checked = vault.checkedUpTo(log);
+    holdIfPassedOver(log, progress);
+    long checked = unsettled.isHeld(log) ? unsettled.settledUpTo(log) : vault.checkedUpTo(log);
     if (progress.isFollowed && checked >= vault.highest(log)) {
       return;
     }
@@ -128,7 +128,7 @@ final class CheckedPages {
         askTheWitnesses(log, progress);
       } else {
         // Pages beyond the news are on the word of whoever gave them.
-        checkUpTo(log, Math.min(whole, Math.max(progress.reached, liveHead)));
+        checkUpTo(log, progress, Math.min(whole, Math.max(progress.reached, liveHead)));
         progress.isFollowed = true;
         progress.reached = 0;
       }
@@ -140,17 +140,20 @@ final class CheckedPages {
       progress.comparedUpTo = whole;
       long shared = copies.nameWhatIsNotIn(vault) ? 0 : Math.min(whole, copies.sharedUpTo(vault));
       progress.sharedUpTo = Math.max(progress.sharedUpTo, shared);
-      checkUpTo(log, shared);
+      checkUpTo(log, progress, shared);
     }
   }
 
-  /** Nobody compares news that is passed over, so waiting would settle such pages unseen. */
-  private void uncheckIfPassedOver(int log, Progress progress) {
-    long settled = unsettled.settledUpTo(log);
+  /**
+   * Nobody compares news that is passed over, so waiting would settle such pages unseen. They stay
+   * checked, or a thief could have every witness take back its word for a true page.
+   */
+  private void holdIfPassedOver(int log, Progress progress) {
     long passedOver = self.setBackOf(log).first() - 1;
-    if (settled < Math.min(passedOver, vault.checkedUpTo(log))
+    if (!unsettled.isHeld(log)
+        && unsettled.settledUpTo(log) < Math.min(passedOver, vault.checkedUpTo(log))
         && progress.sharedUpTo < passedOver) {
-      vault.noteChecked(log, settled);
+      unsettled.hold(log);
       progress.isFollowed = false;
       progress.reached = 0;
     }
@@ -193,7 +196,11 @@ final class CheckedPages {
         });
   }
 
-  private void checkUpTo(int log, long number) {
+  private void checkUpTo(int log, Progress progress, long number) {
+    if (unsettled.isHeld(log)
+        && Math.min(number, progress.sharedUpTo) >= self.setBackOf(log).first() - 1) {
+      unsettled.release(log);
+    }
     if (number > vault.checkedUpTo(log)) {
       unsettled.noteMore(log);
       vault.noteChecked(log, number);

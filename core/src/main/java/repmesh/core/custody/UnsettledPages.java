@@ -2,6 +2,8 @@ package repmesh.core.custody;
 
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.function.IntPredicate;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
@@ -24,11 +26,14 @@ final class UnsettledPages {
   /** For each log that has unsettled pages, the last one before them. */
   private final Int2LongMap settledUpTo = new Int2LongLinkedOpenHashMap();
 
-  /** Those of them that were left by a cut or a fork. The others are settled by a restart. */
+  /** Those of them that were left by a cut, a fork or a hold. A restart settles the others. */
   private final Int2LongMap saved = new Int2LongLinkedOpenHashMap();
 
   /** By log, the last of the pages that are next to be settled. */
   private final Int2LongMap waiting = new Int2LongLinkedOpenHashMap();
+
+  /** The logs whose pages no wait settles. */
+  private final IntSet held = new IntOpenHashSet();
 
   private long askedFromMillis;
   private boolean haveAnsweredOnce;
@@ -63,7 +68,26 @@ final class UnsettledPages {
     }
   }
 
+  /** Keeps the log's unsettled pages so, until they are released. */
+  void hold(int log) {
+    held.add(log);
+    waiting.remove(log);
+    keepOverARestart(log);
+  }
+
+  boolean isHeld(int log) {
+    return held.contains(log);
+  }
+
+  void release(int log) {
+    held.remove(log);
+  }
+
   void noteFork(int log) {
+    keepOverARestart(log);
+  }
+
+  private void keepOverARestart(int log) {
     if (settledUpTo.containsKey(log) && !saved.containsKey(log)) {
       saved.put(log, settledUpTo.get(log));
       save();
@@ -74,7 +98,11 @@ final class UnsettledPages {
   void advance(long reachedMillis) {
     long now = self.uptimeMillis();
     if (waiting.isEmpty()) {
-      settledUpTo.keySet().forEach((int log) -> waiting.put(log, vault.checkedUpTo(log)));
+      for (int log : settledUpTo.keySet()) {
+        if (!isHeld(log)) {
+          waiting.put(log, vault.checkedUpTo(log));
+        }
+      }
       askedFromMillis = now;
       haveAnsweredOnce = false;
     } else if (reachedMillis >= askedFromMillis && !haveAnsweredOnce) {
