@@ -133,9 +133,14 @@ public final class FirstLogs {
     }
   }
 
-  /** Whether this node has seen another log of the key come first, and no poll has overruled it. */
+  /**
+   * Whether this node has seen another log of a row's key come first, and no poll has overruled it.
+   * Never of a guest's: liars can add thousands, and would keep a poll going for each.
+   */
   public boolean isSecond(int log) {
-    return firstSeenHere(log) != log && !firstBy(ask(log), log, false).equals(OptionalInt.of(log));
+    return !Reporter.isGuest(log)
+        && firstSeenHere(log) != log
+        && !firstBy(ask(log), log, false).equals(OptionalInt.of(log));
   }
 
   private OptionalInt firstBy(Poll poll, int log, boolean local) {
@@ -192,7 +197,7 @@ public final class FirstLogs {
     int before = noted.size();
     for (int guest : heard) {
       Reporter first = self.directory().find(self.directory().get(guest).key());
-      if (first != null && first.number() == guest && hasBegun.test(guest)) {
+      if (first != null && first.number() == guest && isItsKeysOnlyLog(guest)) {
         noted.add(guest);
       }
     }
@@ -202,6 +207,12 @@ public final class FirstLogs {
       byte[] bytes = ByteWriter.encode(out -> noted.forEach(out::number));
       self.besideKey().firstLogs().save(bytes, () -> isSaving = false);
     }
+  }
+
+  /** A liar can choose the order in which a wiped or a new node gets the key's invitations. */
+  private boolean isItsKeysOnlyLog(int guest) {
+    return hasBegun.test(guest)
+        && !self.directory().hasAnotherLog(guest, it -> noted.contains(it) || hasBegun.test(it));
   }
 
   private int firstSeenHere(int log) {

@@ -6,6 +6,7 @@ import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,17 @@ class FirstLogTest {
     assertThat(firstLogAt(mesh, 1, seat)).isEmpty();
   }
 
+  /** Whether such keys have noted the guest is chance, so it is the guest's or neither. */
+  @Test
+  void notTheThiefsIfManyAreNewerThanTheGuestsLastPage() {
+    var mesh = Logbooks.started(10);
+    Machine guest = guestThatHasWritten(mesh);
+    replaceMachines(mesh, mesh.world().seats().subList(4, 7));
+    Machine seat = seatAndSteal(mesh, guest);
+
+    assertThat(firstLogAt(mesh, 1, seat)).isIn(OptionalInt.empty(), OptionalInt.of(guest.number()));
+  }
+
   /** The seats then remember just what they do in the next test. */
   @Test
   @KnownBug("O1-forgotten")
@@ -94,6 +106,72 @@ class FirstLogTest {
     assertThat(firstLogAt(mesh, 1, seat)).hasValue(seat.number());
     assertThat(firstLogAt(mesh, 3, seat)).hasValue(seat.number());
     assertThat(mesh.world().machine(1).disk().keeps(seat.number(), 1)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 24})
+  void aGuestsFirstThoughAWipedSeatHearsOfItsSecondNumberFirst(int seats) {
+    misleadOneSeat(seats, false);
+  }
+
+  @Test
+  @KnownBug("M4-new-seat")
+  void orThoughANewSeatDoes() {
+    misleadOneSeat(10, true);
+  }
+
+  /** No key is stolen. Such polls share their turns with reads. */
+  @Test
+  void aLiarsInvitationsStartNoPollsThatNeverEnd() {
+    var mesh = Logbooks.started(10);
+    Machine guest = guestThatHasWritten(mesh);
+    Machine liar = mesh.world().machine(2);
+    liar.tamper((_, message) -> message instanceof FirstLog ? null : message);
+    var papers = new Papers(null, List.of(invitation(mesh, liar, guest)), List.of());
+    mesh.world().seats().forEach(it -> liar.send(it, papers));
+    mesh.runFor(10_000);
+    var questions = new AtomicInteger();
+    mesh.world()
+        .machine(3)
+        .tamper((_, message) -> {
+          questions.addAndGet(message instanceof AskFirstLog ? 1 : 0);
+          return message;
+        });
+
+    mesh.runFor(20_000);
+
+    assertThat(questions).hasValue(0);
+  }
+
+  /** That seat gets the liar's invitation of the guest's key, and the thief's page, first. */
+  private static void misleadOneSeat(int seats, boolean isNew) {
+    var mesh = Logbooks.started(seats);
+    World world = mesh.world();
+    Machine guest = guestThatHasWritten(mesh);
+    Machine liar = world.machine(2);
+    Invitation second = invitation(mesh, liar, guest);
+    Machine thief = world.asGuest(guest, second);
+    Machine misled = isNew ? world.addSeat(0) : world.witnessesOf(thief).getLast();
+    if (isNew) {
+      liar.call(node -> node.enrol(world.roster(), _ -> {}));
+      misled.start();
+    } else {
+      Logbooks.wipe(misled);
+    }
+    misled.call(node -> node.receive(liar.number(), new Papers(null, List.of(second), List.of())));
+    new Vault(misled.disk()).put(mesh.forge(thief, 1, 0, 1, List.of(NEVER_SAID)));
+    world
+        .seats()
+        .subList(2, 2 + world.roster().roster().liarsAtMost())
+        .forEach(it -> lie(it, thief.number()));
+    mesh.runFor(30_000);
+    Logbooks.restart(misled);
+    mesh.runFor(10_000);
+
+    assertThat(misled.node().directory().find(guest.key()))
+        .as("set-up")
+        .matches(it -> it.number() == thief.number());
+    assertThat(firstLogAt(mesh, 0, guest)).hasValue(guest.number());
   }
 
   private static Machine guestThatHasWritten(Logbooks mesh) {
