@@ -20,7 +20,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
 [What the fixes cost](cost-of-the-fixes.md) is summed up apart.
-Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md), [the fixes after those](review-third-fixes.md).
+Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md), [the fixes after those](review-third-fixes.md), [the latest of the logs](review-third-log-fixes.md).
 
 - [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)
 - [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
@@ -102,6 +102,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [A node that had only the lane went stale in a flood, if answers were slow](bug-lane-flood.md)
 - [A restarted node was fresh with a lone saved block, if its peers answered late](bug-late-answers-at-a-start.md)
 - [The lift that a replay once reported. Not reproduced](bug-lift-in-a-replay.md)
+- [M1: a thief's set-back made an acknowledged entry unreadable](bug-m1-a-set-back-unchecked-true-pages.md)
+- [M2: a liar's invitations kept polls of all seats going for ever](bug-m2-invitations-that-kept-polls-going.md)
+- [M3: liars whose clocks wander kept a mesh from starting](bug-m3-liars-whose-clocks-wander.md)
+- [M4: one misled seat made a guest's id a 503 everywhere](bug-m4-one-seat-that-notes-a-second-number.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
 - [O3: a rotation by copying and emptying counted records twice](bug-o3-copying-and-emptying-counted-twice.md)

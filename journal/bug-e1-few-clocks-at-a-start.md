@@ -22,7 +22,7 @@ with those who are silent counted against (`ClockReadings.hasSurelyCome`). Other
 **Fix.**
 
 - If the seats that have not answered could overturn the time, either way, a node waits 10 s for them (`ClockReadings.mayBeOverturned`). It does not if an honest node keeps the time already, or if the mesh has never run.
-- If more clocks deny a time than can be liars, and the others less the liars do not outnumber them, they may be most of the honest clocks. The node then takes their time (`undisputed`),
+- If more clocks deny a time than can be liars, and the others less the liars do not outnumber them, they may be most of the honest clocks. The node then takes [their median](bug-m3-liars-whose-clocks-wander.md) (`undisputed`),
   though none before the newest stamps. A time that is behind ends no block, and a restart on right clocks mends it.
 
 So the mesh does not start ahead if most of the honest clocks are right and answer in those 10 s. Above 129 seats that holds of each node's sample.

@@ -53,6 +53,7 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | V2 | Up to two bytes in a page whose author has yet to tell for a silent log |
 | B1 | A node that is short of CPU notices faults 1 to 3 s later |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
+| M3 | A mesh that starts behind takes the median of the slow clocks, not the latest |
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
 | E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |
 | C7 | A seal takes three syncs in place of one while over some 35 request keys are newer than their file |

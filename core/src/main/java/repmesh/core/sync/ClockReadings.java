@@ -121,15 +121,18 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
 
   /**
    * Most clocks may have reached a time only with the liars, while most honest clocks have not.
-   * Then this is the latest clock of which that is not so: a time that is behind ends no block.
+   * Then this is the median of the clocks of which that is not so: a time that is behind ends no
+   * block. The latest of them could be a liar's, and another in each round.
    */
   long undisputed(long time, long ownClock) {
     long[] clocks = clocks(time, ownClock);
     LongPredicate isDisputed =
         it -> mayBeMostHonestClocks(clocks.length - reaching(it, clocks), reaching(it, clocks));
-    return areMost(reaching(time, clocks)) && isDisputed.test(time)
-        ? Arrays.stream(clocks).filter(isDisputed.negate()).max().orElseThrow()
-        : time;
+    if (!areMost(reaching(time, clocks)) || !isDisputed.test(time)) {
+      return time;
+    }
+    long[] earlier = Arrays.stream(clocks).filter(isDisputed.negate()).toArray();
+    return earlier[earlier.length / 2];
   }
 
   /** Whether a node might start at quite another time than this, if the silent seats answered. */

@@ -163,6 +163,37 @@ class FewWrongClocksTest {
     assertThat(blocking(mesh.seats(0, 9), ATTACKER)).hasSize(9);
   }
 
+  @Test
+  void liarsDoNotKeepAMeshWithFourSlowClocksFromStarting() {
+    startAmongWanderingLiars(4);
+  }
+
+  /** The median of all the clocks is then a liar's. */
+  @Test
+  @KnownBug("M3-median")
+  void norOneWithFive() {
+    startAmongWanderingLiars(5);
+  }
+
+  /** All are up. Each answer of the three liars is other seconds later than the slow clocks. */
+  private void startAmongWanderingLiars(int slowClocks) {
+    blockAndStopAllFor(OUTAGE_MILLIS);
+    mesh.seats(3, 3 + slowClocks).forEach(it -> it.setClockError(-300_000));
+    for (Machine liar : mesh.seats(0, 3)) {
+      liar.tamper((_, message) -> {
+        long clock = mesh.world().wallMillis() - 298_000 + mesh.world().nowMillis() * 137 % 50_000;
+        return message instanceof Echo echo
+            ? new Echo(echo.nonce(), clock, 0, 0, echo.rosterVersion())
+            : message;
+      });
+    }
+
+    mesh.start(all);
+    mesh.pass(30_000);
+
+    assertThat(mesh.seats(3, 16)).allMatch(DirectedMesh::isFresh);
+  }
+
   private void startTheRightClocksAfter(long millis) {
     blockAndStopAllFor(120_000);
     mesh.seats(0, 3).forEach(this::claimThatAYearHasPassed);
