@@ -179,6 +179,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [X3: the rig's throttle let its node overrun](bug-x3-throttle-overrun.md)
 - [X4: three scaled seeds failed](bug-x4-scaled-seeds.md)
 - [X5: the rig sealed a simulated seat's pages out of order](bug-x5-rig-sealed-out-of-order.md)
+- [X6: a node that was out of touch never warned that its log had too few copies](bug-x6-no-warning-out-of-touch.md)
 - [Y1: an acknowledged quorum expired untallied](bug-y1-expired-untallied.md)
 - [Y2: after two outages in a row, connected nodes lacked the blocks of the first](bug-y2-too-few-holders.md)
 - [Y3: as a bridged cut ended, nodes were fresh a moment too soon](bug-y3-fresh-as-a-bridge-ends.md)

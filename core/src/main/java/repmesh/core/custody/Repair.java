@@ -216,7 +216,8 @@ public final class Repair {
         .filter(log ->
             repairOf(log).isShortOfCopies()
                 || branchCheckOf(log).isInDoubt()
-                || (log == self.number() && (lacksOnlyItsEnd || handover.isDue())))
+                || (log == self.number()
+                    && (lacksOnlyItsEnd || handover.isDue() || reachesTooFewDisks())))
         .forEach(shortOfCopies::add);
     for (var entry : toRestore.entrySet()) {
       int log = entry.getKey();
@@ -228,6 +229,18 @@ public final class Repair {
       }
     }
     return new RepairStatus(isChecked && isRecovered && logsLeft == 0, logsLeft, shortOfCopies);
+  }
+
+  /** A node that is out of touch takes no inventory, but its links may show what one would find. */
+  private boolean reachesTooFewDisks() {
+    if (isInTouch.getAsBoolean() || vault.highest(self.number()) == 0) {
+      return false;
+    }
+    long linked =
+        self.directory().reporters().stream()
+            .filter(it -> it.number() != self.number() && self.isLinked(it.number()))
+            .count();
+    return 1 + linked < Round.COPIES;
   }
 
   private void verify(int log) {
