@@ -25,13 +25,19 @@ with those who are silent counted against (`ClockReadings.hasSurelyCome`). Other
 - If more clocks deny a time than can be liars, and the others less the liars do not outnumber them, they may be most of the honest clocks. The node then takes [their median](bug-m3-liars-whose-clocks-wander.md) (`undisputed`),
   though none before the newest stamps. A time that is behind ends no block, and a restart on right clocks mends it.
 
-So the mesh does not start ahead if most of the honest clocks are right and answer in those 10 s. Above 129 seats that holds of each node's sample.
+So the mesh does not start ahead by over ten minutes if most of the honest clocks are right and answer in those 10 s. Above 129 seats that holds of each node's sample.
 
 **Tests.** `FewWrongClocksTest#norDoLiarsAndWrongClocks*`, `whetherTheRightClocks*` and `slowClocksThatStartFirst*` failed before. `norDoSix*` and `aBareMajorityWaits*` bound the cost.
 
 **Cost.** After all nodes were down, a start with under 60% of the seats takes 10 s longer (under 72% of the sample, above 129 seats).
 And 7 slow clocks of 16, liars included, now always start the mesh behind, by the outage at most, so blocks last longer by that. Before, that took 5 of the first 9 to answer.
 No choice of a time gets both right: 9 right clocks against 7 slow ones look like 6 that are ahead and 3 liars against 7 right ones.
+
+## Left: E1-near
+
+The wait kept a bare majority from showing its blocks within 10 s of a two-minute outage (`SeatsThatCannotWriteTest#theSurvivorsOfACrash*`), since catching up takes over 6 s more. A wait of 7 s failed that test too.
+So if no clock that has answered says that the outage was over ten minutes, the wait is 2 s. Liars and wrong clocks that start before the right ones can then still take the mesh ahead by under ten minutes,
+and its blocks end that much early (`FewWrongClocksTest#norByAFewMinutes*`, marked as expected to fail). Not tried: to catch up during the wait.
 
 ## Left: E1-late
 

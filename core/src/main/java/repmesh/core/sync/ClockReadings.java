@@ -149,6 +149,10 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
         && (mayBeAhead || areMost(later + silent));
   }
 
+  long latestClock(long near, long ownClock) {
+    return Arrays.stream(clocks(near, ownClock)).max().orElseThrow();
+  }
+
   boolean hasAnySealedAPage() {
     return readings.stream().anyMatch(it -> it.echo().stampMillis() > 0);
   }

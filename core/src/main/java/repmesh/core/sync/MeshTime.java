@@ -14,7 +14,7 @@ import repmesh.core.host.Self;
  *
  * <pre>
  * unknown   most of the sample have been read, and the    in doubt
- *           rest cannot overturn them, or have had 10 s
+ *           rest cannot overturn them, or have had time
  * in doubt  most keep the same time, in newer readings    sure
  * sure      the machine's clock jumps ahead               in doubt: it may have been suspended
  * known     most keep another time, in two rounds         it takes theirs
@@ -38,6 +38,11 @@ final class MeshTime {
 
   /** How long a narrow majority waits for the other clocks. It must be fresh within 20 s. */
   private static final long LATECOMERS_MILLIS = 10_000;
+
+  /** After an outage up to this long, less is at stake, and blocks are to be back within 10 s. */
+  private static final long SHORT_OUTAGE_MILLIS = 600_000;
+
+  private static final long LATECOMERS_AFTER_SHORT_OUTAGE_MILLIS = 2_000;
 
   private final Self self;
   private final Runnable askAgain;
@@ -133,7 +138,8 @@ final class MeshTime {
       OptionalLong time = firstTime(sample);
       if (time.isPresent()) {
         couldStartMillis = Math.min(couldStartMillis, now);
-        if (now - couldStartMillis >= LATECOMERS_MILLIS || !needsMore(sample, time.getAsLong())) {
+        if (now - couldStartMillis >= waitMillis(sample, time.getAsLong())
+            || !needsMore(sample, time.getAsLong())) {
           start(time.getAsLong());
         }
         return;
@@ -142,6 +148,13 @@ final class MeshTime {
     if (step == null) {
       couldStartMillis = Long.MAX_VALUE;
     }
+  }
+
+  private long waitMillis(ClockReadings sample, long time) {
+    long latest = Math.max(time, sample.latestClock(time, self.wallTimeAtStart()));
+    return latest - ownStampAtStart() <= SHORT_OUTAGE_MILLIS
+        ? LATECOMERS_AFTER_SHORT_OUTAGE_MILLIS
+        : LATECOMERS_MILLIS;
   }
 
   /** A mesh that has never run has no block to end or to bring back. */

@@ -127,6 +127,22 @@ class FewWrongClocksTest {
     startTheRightClocksAfter(60_000);
   }
 
+  /** Three of the nine are liars, who act as honest nodes with such clocks. */
+  @Test
+  @KnownBug("E1-near")
+  void norByAFewMinutesAfterAShortOutage() {
+    blockAndStopAllFor(120_000);
+    mesh.seats(0, 9).forEach(it -> it.setClockError(300_000));
+
+    mesh.start(mesh.seats(0, 9));
+    mesh.start(mesh.seats(9, 16));
+    mesh.pass(30_000);
+
+    assertThat(mesh.seats(9, 16))
+        .allSatisfy(
+            it -> assertThat(it.node().status().clockErrorMillis()).isBetween(-60_000L, 60_000L));
+  }
+
   @Test
   void slowClocksThatStartFirstDoNotBringBackABlockThatHasEnded() {
     blockAndStopAllFor(OUTAGE_MILLIS);
