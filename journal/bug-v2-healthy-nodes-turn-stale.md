@@ -19,7 +19,8 @@ for any that it holds. A log is spoken for once most of its witnesses that still
 
 - `HeldBackPromisesTest.toppedUpClearsMakeNoHealthyNodeStale` is still marked. Its wait now ends after 5.4 s. But ten seats of 26 stop at once there, and the others' next pages then take 8 s. It fails the same with no clear at all.
   **Tried:** to ask each silent member for its last page as soon as it falls silent. The question to all seats still came a round trip too late. What is left to try is to send a draft to stand-ins sooner.
-- So V2 is not fixed. With only the accusers paused, 0.5 s more delay is on the edge (`aWaitForPausedAccusersMakesNoHealthyNodeStale`, marked). One or two nodes of 15 turn stale, so the test tries five delays, lest it pass by luck.
+- So V2 is not fixed. With only the accusers paused, 0.5 s more delay is on the edge (`aWaitForPausedAccusersMakesNoHealthyNodeStale`). One or two nodes of 15 turned stale, so the test tries five delays, lest it pass by luck.
+  It has passed since `3b04ce38` at the latest, and is no longer marked. Which change did that was not traced, so it may still be luck.
   What tipped it is the rule that [dates a wait from a silence of the wide majority](bug-y3-fresh-as-a-bridge-ends.md): six paused seats silence a sample of 15 for up to 7.7 s, until the census has answered, which looks just like a short cut.
   Without that rule the test passes. But one node's lag comes within 0.1 s of the limit with no help from it, and a fresh node with a late lift is worse.
 - Witnesses are not prompt if they are short of CPU, have used up their early turns, or always have something to tell. The old wait then applies. That is likely in a large mesh that is both slow and busy.
