@@ -238,6 +238,20 @@ class SteeredRecountTest {
     assertThat(mesh.seats(8, 16)).allMatch(DirectedMesh::isFresh);
   }
 
+  /** What that costs: the liars show the clears here, and the promise is a lift in 10 s. */
+  @Test
+  @KnownBug("V18")
+  void aTrueLiftComesThoughItsHoldersStayAway() {
+    startAndCount();
+    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    stopDeciding();
+    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    recountOnTheLiarsPages(List.of(3, 4, 5, 6));
+    mesh.pass(30_000);
+
+    assertThat(blocking(mesh.seats(9, 16), PREFIX)).isEmpty();
+  }
+
   /** Nobody can write, so no page shows how old the mesh is. */
   @Test
   void nodesThatStoppedBeforeTheyHadSavedACountDoNotTakeTheMeshForNew() {
