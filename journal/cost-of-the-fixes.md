@@ -58,6 +58,7 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |
 | C7 | A seal takes three syncs in place of one while over some 35 request keys are newer than their file |
 | E2 | After a loss of the majority, the first page waits up to 3 s |
+| L16 | A node that learns late of a roster is `stale` until what it has decided since is borne out or withdrawn, some 4 s |
 
 ## Formats
 

@@ -224,7 +224,9 @@ public final class DecisionEngine implements Evidence, Demand {
       inherit(seatsBefore.numbers(), nowMillis - lane.sinceOldSeatsStoodMillis(), nowMillis);
       // A node that learns late of seats that have joined has been wrong ever since they did.
       long changedMillis = Math.min(nowMillis, roster.firstJoinedAfter(before));
-      table.ledSince(changedMillis - SPREADING_MILLIS).forEach(lane::doubt);
+      table
+          .ledSince(changedMillis - SPREADING_MILLIS)
+          .forEach(it -> lane.doubt(it, false, nowMillis));
     }
   }
 
@@ -758,9 +760,12 @@ public final class DecisionEngine implements Evidence, Demand {
       }
     }
     if (changedMillis != NOT_DUE) {
+      boolean isLate = changedMillis < nowMillis - ON_TIME_MILLIS;
       // A node that is late may also have been behind the others' time.
-      long marginMillis = nowMillis - changedMillis > ON_TIME_MILLIS ? HoldTimes.AHEAD_MILLIS : 0;
-      table.inheritSince(changedMillis - marginMillis, nowMillis).forEach(lane::doubt);
+      long marginMillis = isLate ? HoldTimes.AHEAD_MILLIS : 0;
+      table
+          .inheritSince(changedMillis - marginMillis, nowMillis)
+          .forEach(it -> lane.doubt(it, isLate, nowMillis));
     }
     oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;
   }

@@ -367,6 +367,11 @@ public final class DecisionLane {
     return lone.anyIsDenied();
   }
 
+  /** See {@link LoneDecisions#anyIsUnchecked}. */
+  public boolean holdsAnUncheckedDecision() {
+    return lone.anyIsUnchecked();
+  }
+
   /** No comparison with the members holds that is from that uptime, or from before. */
   public long givenUpMillis() {
     return lone.givenUpMillis();
@@ -434,9 +439,13 @@ public final class DecisionLane {
     attestations.decided(after, nowMillis);
   }
 
-  /** The decision is to be borne out again, by members that have yet to be read. */
-  void doubt(Prefix prefix) {
-    lone.add(prefix, new RowHolders(), false, uptimeMillis);
+  /**
+   * The decision is to be borne out again, by members that have yet to be read.
+   *
+   * @param isLate whether it may be from well after the seats had changed for other nodes
+   */
+  void doubt(Prefix prefix, boolean isLate, long nowMillis) {
+    lone.doubt(prefix, isLate, uptimeMillis, nowMillis);
   }
 
   /** Until when the node may have missed decisions, in mesh time. */

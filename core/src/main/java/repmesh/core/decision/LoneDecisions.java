@@ -44,6 +44,9 @@ final class LoneDecisions {
   /** Time for the members that are only a little slower than the first. */
   private static final long GRACE_MILLIS = 500;
 
+  /** By then a node that is fresh has been answered by a wide majority of the new seats. */
+  private static final long LINKING_MILLIS = 10_000;
+
   /** How many members are looked at in one check, for all decisions together. */
   private static final int MOST_CHECKED = 16_000;
 
@@ -62,6 +65,12 @@ final class LoneDecisions {
 
     /** Whether it is here only for being opposed. The members that hold it are then not known. */
     boolean wasBorneOut;
+
+    /** Whether this node made it under seats that had gone, and members have yet to vouch. */
+    boolean isOfOldSeats;
+
+    /** Whether it is such, and may be withdrawn for all that this node knows. */
+    boolean isUnchecked;
 
     Lone(RowHolders holders, boolean isVouched, long decidedMillis) {
       this.holders = holders;
@@ -112,6 +121,7 @@ final class LoneDecisions {
   private final Reader reader;
   private final IntPredicate isLinked;
   private int denied;
+  private int unchecked;
 
   /** Whether the last check met one that most members may lack, though they may not deny it yet. */
   private boolean isOneLacked;
@@ -141,6 +151,16 @@ final class LoneDecisions {
     lone.put(prefix, new Lone(holders, isVouched, uptimeMillis));
   }
 
+  /** See {@link DecisionLane#doubt}. */
+  void doubt(Prefix prefix, boolean isLate, long uptimeMillis, long nowMillis) {
+    Lone before = lone.get(prefix);
+    var one = new Lone(new RowHolders(), false, uptimeMillis);
+    remove(prefix);
+    lone.put(prefix, one);
+    one.isOfOldSeats = isLate || (before != null && before.isOfOldSeats);
+    setUnchecked(one, one.isOfOldSeats && !owner.couldCarry(table.get(prefix), nowMillis));
+  }
+
   /** Whether no honest member is known to hold the row, or one opposes it. */
   boolean isLone(Prefix prefix) {
     Lone one = lone.isEmpty() ? null : lone.get(prefix);
@@ -150,6 +170,7 @@ final class LoneDecisions {
   void remove(Prefix prefix) {
     Lone gone = lone.remove(prefix);
     denied -= gone != null && gone.deniedMillis != NOT_DUE ? 1 : 0;
+    unchecked -= gone != null && gone.isUnchecked ? 1 : 0;
   }
 
   /** Another stance leads here now, or none. */
@@ -207,6 +228,15 @@ final class LoneDecisions {
   /** Whether one is about to be withdrawn, unless it spreads. */
   boolean anyIsDenied() {
     return denied > 0 || isOneLacked;
+  }
+
+  /**
+   * Whether one that this node made under other seats is borne out neither by its evidence nor by
+   * its members, and those who lack it or have yet to answer are enough to have it withdrawn. Liars
+   * alone never are.
+   */
+  boolean anyIsUnchecked() {
+    return unchecked > 0;
   }
 
   /**
@@ -278,6 +308,11 @@ final class LoneDecisions {
               || (lacking > 0 && awaited > 0 && lacking + awaited > enough);
       isOneLacked =
           isOneLacked || (mayBeDenied && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
+      setUnchecked(
+          one,
+          one.isOfOldSeats
+              && (isDenied || mayYetBeDenied(feeds, one, held, bars, enough, uptimeMillis))
+              && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
@@ -300,6 +335,36 @@ final class LoneDecisions {
       }
     }
     return shown;
+  }
+
+  private void setUnchecked(Lone one, boolean is) {
+    unchecked += (is ? 1 : 0) - (one.isUnchecked ? 1 : 0);
+    one.isUnchecked = is;
+  }
+
+  /** Whether it would be if all who are awaited lacked it, and all who lack it were current. */
+  private boolean mayYetBeDenied(
+      Collection<PeerFeed> feeds,
+      Lone one,
+      Quorums held,
+      LaneBars bars,
+      int enough,
+      long uptimeMillis) {
+    boolean isEarly = uptimeMillis - one.decidedMillis < LINKING_MILLIS;
+    var against = new IntOpenHashSet();
+    int deniers = 0;
+    for (PeerFeed feed : feeds) {
+      boolean isAwaited = isAwaited(feed, one, isEarly);
+      boolean isRead = feed.progress().readMillis() >= one.decidedMillis;
+      if ((isAwaited || isRead) && !one.holders.has(feed.seat)) {
+        against.add(feed.seat);
+        deniers += isAwaited || lacks(feed, one, held) ? 1 : 0;
+      }
+    }
+    // The lane may have yet to be given its members.
+    return (isEarly && feeds.isEmpty())
+        || (bars.reach(against, bars.beyondLiars())
+            && (deniers > enough || owner.beganUnderOldSeats(held)));
   }
 
   private boolean isJustAfterTheFirstAnswer(Collection<PeerFeed> feeds, long uptimeMillis) {
@@ -325,6 +390,8 @@ final class LoneDecisions {
               : one.holders.vouch(bars);
       one.wasVouched |= isVouched;
       if (isVouched) {
+        one.isOfOldSeats = false;
+        setUnchecked(one, false);
         table.setInherited(prefix, false, nowMillis);
       } else if (one.wasTaken && one.holders.borneMillis(bars) == NEVER) {
         table.setInherited(prefix, true, nowMillis);

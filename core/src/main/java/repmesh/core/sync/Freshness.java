@@ -34,9 +34,9 @@ import repmesh.core.wire.Message.NodeSummary;
  * <p>Pages can be relayed by anyone, so a node is also stale once most seats have not answered it
  * directly for 30 s. It counts seats, not links: a site that hears only itself is cut off.
  *
- * <p>That is how a node runs. It says {@code fresh} only if it also has the {@link Assurance}, and
- * else {@code stale}. A wait that is dated back, as after a silence of the wide majority, also
- * changes only what it says.
+ * <p>That is how a node runs. It says {@code fresh} only if it also has the {@link Assurance} and
+ * holds no unchecked decision of other seats, and else {@code stale}. A wait that is dated back, as
+ * after a silence of the wide majority, also changes only what it says.
  */
 public final class Freshness {
 
@@ -494,6 +494,7 @@ public final class Freshness {
                 && (isLate
                     || lacksLocalDecisions
                     || counted.withholdsALift()
+                    || lane.holdsAnUncheckedDecision()
                     || !(isAssured && self.isSureOfTheTime()))
             ? Condition.STALE
             : condition;
