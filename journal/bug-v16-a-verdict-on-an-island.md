@@ -11,4 +11,15 @@ The simulator [excuses such a verdict](../docs/testing.md) until a majority can 
 
 **Test.** `IslandVerdictTest.noNodeIsFreshWithoutTheBlock`, marked as expected to fail.
 
-**Left to try.** Acknowledge only while a majority of all seats answers. That narrows the case to the first seconds of a cut, and an island's clients would get 503. Nothing was tried.
+**Tried: acknowledge only with a majority in reach.** An author already drafts nothing once it has had links to only a minority for 2 s. This verdict was acknowledged 3.6 s into the cut.
+Two stricter conditions were built into `Acknowledgements`, and run against `IslandVerdictTest` alone. Neither is in the code.
+
+| condition | result |
+|---|---|
+| a majority has answered probes within 6 s | The test still fails: the island acknowledges in the first seconds of the cut, as it did on real nodes. |
+| a majority has answered probes that were sent after the page was sealed | The island answers 503, so this case is gone. Both tests then fail in their set-up, which needs the 200. With nine liars echoing across the cut, it acknowledged again, after 2.9 s. |
+
+The second makes every post above 32 seats wait for a round of probes, which is 1 to 3 s unless each page sends its own. Nor does it close the class, since an echo does not show that its sender has the verdict.
+By reading, a [cold verdict](../docs/telling.md) that was acknowledged before any cut is only with its witnesses and its cell. If just those are then cut off, the others are `fresh` without it as here.
+
+**Left to try.** The second condition with probes for each page, for this case alone. For the class, a node would have to say `stale` while all honest holders of some log may be absent, which an ordinary outage can bring about.
