@@ -67,7 +67,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Five of seven seats cannot write after all have crashed. Any fix loses entries, or more availability](bug-five-of-seven.md)
 - [G1: a thief's shorter branch passed for the log](bug-g1-a-shorter-branch.md)
 - [G2: a node whose clock was ahead was fresh without its local blocks](bug-g2-a-clock-ahead-at-a-start.md)
-- [G3: a lift from a time that the mesh went back from ends a later block. Open](bug-g3-a-lift-from-a-time-that-has-come.md)
+- [G3: a lift from a time that the mesh went back from ended a later block. Partly open](bug-g3-a-lift-from-a-time-that-has-come.md)
 - [G4: a set-back let a thief's page be settled](bug-g4-a-set-back-settled-a-forgery.md)
 - [G5: a late line had a rotated file read twice](bug-g5-a-late-line-in-a-rotated-file.md)
 - [The group `repmesh` could read the full token](bug-group-reads-tokens.md)

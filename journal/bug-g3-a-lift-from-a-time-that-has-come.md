@@ -1,14 +1,34 @@
-# G3: a lift from a time that the mesh went back from ends a later block. Open
+# G3: a lift from a time that the mesh went back from ended a later block. Partly open
 
-**How it shows.** Twelve of 16 seats run 200 s ahead, and block and lift a prefix. Nine are put back from older disks, and the time with them. Fourteen then accuse the prefix, and all block it.
+**How it showed.** Twelve of 16 seats run 200 s ahead, and block and lift a prefix. Nine are put back from older disks, and the time with them. Fourteen then accuse the prefix, and all block it.
 The other two return after five minutes. One of them was `fresh` without the block. When three liars seconded the lift, every node lifted.
 
 **Cause.** [R5's fix](bug-r5-decisions-from-ahead.md) drops only what is still ahead. By now the old lift is not, and it is dated after the new accusations.
-A node that starts also replays its vault before it hears of the set-backs, so it counts the pages that the others have passed over, and finds the lift borne out.
+A node that starts also replays its vault before it hears of the [set-backs](bug-s3b-stamps-in-the-future.md), so it counted the pages that the others had passed over, and found the lift borne out.
 
-**Test.** `DecisionsFromAheadTest.norDoesTheLiftEndALaterBlock`, expected to fail.
+**Fix.** Every node hears of a set-back within seconds. So a quorum that is dated after one, and was held without hearing of it, may be from the time that was given up.
 
-**No fix has been tried.** It would take two steps. A node that learns at a start that most logs were set back to before its own last page must drop its saved rows from after that time, before it answers in the lane.
-And it must forget the evidence of the pages that are passed over, for which the store has no way.
+- A node saves with its decisions which set-backs it knew when it was last fresh. If it hears of more new ones than liars can make, it drops the quorums that are dated after them. What was true comes back by the tally or the lane.
+- A node that is not fresh forgets the verdicts and notices of pages that turn out to be passed over.
+- Once there are more set-backs than liars can make, nodes that know of different ones do not answer each other in the lane. So the old lift is not shown in the moment before it is dropped.
+- Among the papers, the page that sets a log back replaces any later one, since only its stamp tells when that was.
 
-From reading: a block that is uncovered when such a lift is withdrawn is still not checked.
+With the lane held up for any set-back, one liar kept three nodes stale for over 10 s after a cut (`SetBackTest`). And an open question that was put again as it was got round the third rule.
+
+**Tests.** `DecisionsFromAheadTest.norDoesTheLiftEndALaterBlock` and `.norIfTheyReturnJustAfterThatTime`.
+
+**Cost.** None in a mesh without set-backs. Otherwise `decisions` on the disk has one more field, and a node that is not fresh rewrites its evidence for each log that it had followed too far.
+Once more seats have set back than can be liars, each further one holds up the lane until its paper has spread, which can take over 10 s after a cut. A liar can do that once for each key.
+
+## Left (G3-own)
+
+The two that return never set their own logs back, since their stamps are no longer ahead. So their clears count at every node, dated after the new accusations, and three liars can top them up to a lift.
+`DecisionsFromAheadTest.norDoTheirOwnClearsIfLiarsTopThemUp` is expected to fail.
+
+No fix has been tried. Such a node would have to set its log back too, and nobody may serve its pages before comparing papers.
+
+From reading, and not tested:
+
+- If 21% of the seats return that late, their own clears need no liars.
+- If no more logs were set back than there can be liars, nothing is dropped.
+- A block that is uncovered when such a lift is withdrawn is not checked.

@@ -8,7 +8,7 @@ By someone who wrote none of them. All runs are simulated, or tests of one class
 |---|---|---|
 | P5, P4 | A branch that is shorter than the true one, or all new. After a growth it was read everywhere, and replaced true pages | [G1](bug-g1-a-shorter-branch.md), fixed |
 | E8 | A start with a clock that is ahead | [G2](bug-g2-a-clock-ahead-at-a-start.md), fixed |
-| R5 | Nodes that return once the time that was ahead has come | [G3](bug-g3-a-lift-from-a-time-that-has-come.md), open |
+| R5 | Nodes that return once the time that was ahead has come | [G3](bug-g3-a-lift-from-a-time-that-has-come.md), partly open |
 | C1-moment | A set-back over the thief's page | [G4](bug-g4-a-set-back-settled-a-forgery.md), fixed |
 | F5 | A late line in a small rotated file | [G5](bug-g5-a-late-line-in-a-rotated-file.md), fixed |
 

@@ -267,6 +267,7 @@ public final class MeshNode implements Inbox {
                 this::tickRepair,
                 this::savePapersIfDue));
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
+    registry.setBacks().forEach(this::noteSetBack);
     self.know(directory);
     registry.forked().forEach(repair::forked);
     this.loggedVerdicts =
@@ -569,6 +570,10 @@ public final class MeshNode implements Inbox {
     firstLogs.heard(page.reporter());
   }
 
+  private void noteSetBack(Header page) {
+    judgement.decisions().setBack(page.reporter(), page.stampMillis(), self.nowMillis());
+  }
+
   private void witnessed(Page page) {
     repair.setReachesAMajority(probes.mayReachAMajority());
     repair.witnessed(page.header());
@@ -662,6 +667,22 @@ public final class MeshNode implements Inbox {
       judgement.forked(reporter);
       untold.forked(reporter.number());
       repair.forked(reporter.number());
+    }
+
+    @Override
+    public void passedOver(Header page) {
+      int log = page.reporter();
+      long kept = page.setBack().kept();
+      if (gossip.logs().reached(log) > kept) {
+        long keptMillis =
+            page.setsBack() ? page.previousStampMillis() : recent.stampMillis(log, kept);
+        judgement.decisions().passOver(log, keptMillis, self.nowMillis());
+      }
+    }
+
+    @Override
+    public void setBack(Header page) {
+      noteSetBack(page);
     }
 
     @Override

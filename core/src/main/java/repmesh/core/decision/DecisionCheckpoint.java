@@ -29,16 +29,19 @@ public final class DecisionCheckpoint {
    * What was saved.
    *
    * @param seats the numbers of the keys that counted then; none if an older version saved it
+   * @param setBacks see {@link SetBackTimes#heeded}
    */
-  record Contents(Collection<Quorums> rows, long savedMillis, BitSet seats) {}
+  record Contents(Collection<Quorums> rows, long savedMillis, BitSet seats, BitSet setBacks) {}
 
   private final Disk disk;
   private final DecisionTable table;
   private final Scales scales;
+  private final BitSet setBacks;
   private final Salt salt;
   private long number;
   private long savedSerial;
   private long savedSeats;
+  private int savedSetBacks;
 
   /** The serial of the newest base that is known to be on the disk. */
   private long baseSerial;
@@ -48,7 +51,8 @@ public final class DecisionCheckpoint {
 
   private long dueMillis;
 
-  DecisionCheckpoint(Disk disk, DecisionTable table, Scales scales, Salt salt) {
+  DecisionCheckpoint(Disk disk, DecisionTable table, Scales scales, BitSet setBacks, Salt salt) {
+    this.setBacks = setBacks;
     this.scales = scales;
     this.disk = disk;
     this.table = table;
@@ -66,7 +70,7 @@ public final class DecisionCheckpoint {
       changes.contents.rows.forEach(row -> rows.put(row.prefix(), row));
     }
     Contents last = (changes.number > base.number ? changes : base).contents;
-    return new Contents(rows.values(), last.savedMillis, last.seats);
+    return new Contents(rows.values(), last.savedMillis, last.seats, last.setBacks);
   }
 
   public void saveIfDue(long uptimeMillis, long nowMillis) {
@@ -84,11 +88,14 @@ public final class DecisionCheckpoint {
       return 0;
     }
     // Rows that were last saved under other seats would all be inherited after a restart.
-    if (serial == savedSerial && (serial == 0 || savedSeats == scales.seats().digest())) {
+    boolean isUnderTheSame =
+        savedSeats == scales.seats().digest() && savedSetBacks == setBacks.cardinality();
+    if (serial == savedSerial && (serial == 0 || isUnderTheSame)) {
       return 0;
     }
     savedSerial = serial;
     savedSeats = scales.seats().digest();
+    savedSetBacks = setBacks.cardinality();
     boolean isBase = bytesUntilNextBase <= 0;
     List<Quorums> rows =
         table.changedAfter(isBase ? 0 : baseSerial, null, Integer.MAX_VALUE).rows();
@@ -97,6 +104,9 @@ public final class DecisionCheckpoint {
     out.bytes(Quorums.encode(rows, nowMillis));
     out.number(nowMillis);
     out.bytes(scales.seats().numbers().toByteArray());
+    if (!setBacks.isEmpty()) {
+      out.bytes(setBacks.toByteArray());
+    }
     disk.save(isBase ? BASE : CHANGES, out.toBytes());
     disk.syncSoon(() -> baseSerial = isBase ? Math.max(baseSerial, serial) : baseSerial);
     bytesUntilNextBase = isBase ? out.size() : bytesUntilNextBase - out.size();
@@ -106,14 +116,18 @@ public final class DecisionCheckpoint {
   private Saved load(String name) {
     byte[] bytes = disk.load(name);
     return bytes == null
-        ? new Saved(0, new Contents(List.of(), 0, new BitSet()))
+        ? new Saved(0, new Contents(List.of(), 0, new BitSet(), new BitSet()))
         : ByteReader.decode(bytes, in -> new Saved(in.number(), read(in)));
   }
 
   private static Contents read(ByteReader in) {
     List<Quorums> rows = Quorums.decode(in.bytes(), Integer.MAX_VALUE);
     return in.remaining() == 0
-        ? new Contents(rows, 0, new BitSet())
-        : new Contents(rows, in.number(), BitSet.valueOf(in.bytes()));
+        ? new Contents(rows, 0, new BitSet(), new BitSet())
+        : new Contents(
+            rows,
+            in.number(),
+            BitSet.valueOf(in.bytes()),
+            in.remaining() == 0 ? new BitSet() : BitSet.valueOf(in.bytes()));
   }
 }

@@ -83,6 +83,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final AwaitedAccusers awaited;
   private final StateView states;
   private final LocalDecisions local;
+  private final SetBackTimes setBacks = new SetBackTimes();
   private final Every forgetNotices = new Every(10_000);
 
   private Consumer<Prefix> onWanted = _ -> {};
@@ -90,6 +91,10 @@ public final class DecisionEngine implements Evidence, Demand {
   private Consumer<Prefix> onTipped = _ -> {};
   private Consumer<Prefix> onNear = _ -> {};
   private boolean isFresh;
+  private boolean isRestored;
+
+  /** The quorums after this have been dropped for set-backs, since the node was last fresh. */
+  private long droppedAfterMillis = NOT_DUE;
 
   /** The present as of the last call, for the calls that do not give it. */
   private long lastMillis;
@@ -342,6 +347,7 @@ public final class DecisionEngine implements Evidence, Demand {
     isFresh = fresh;
     ownTally.setWaitsToLift(fresh);
     if (fresh) {
+      heedSetBacks(nowMillis);
       lastRanMillis = 0;
       awayUntilMillis = Math.min(awayUntilMillis, nowMillis);
       lane.setAwayUntil(awayUntilMillis);
@@ -393,13 +399,33 @@ public final class DecisionEngine implements Evidence, Demand {
     table.dropAfter(nowMillis + Rules.MOST_AHEAD_MILLIS, nowMillis);
   }
 
+  /** A seat set its log back in a page of that stamp. */
+  public void setBack(int seat, long stampMillis, long nowMillis) {
+    setBacks.add(seat, stampMillis);
+    heedSetBacks(nowMillis);
+  }
+
+  /**
+   * The pages that were counted of a log after that stamp are passed over. A fresh node keeps them,
+   * since it counted them along with its peers, and a liar is to be scored for them.
+   */
+  public void passOver(int log, long keptMillis, long nowMillis) {
+    if (!isFresh) {
+      evidence.forgetAfter(log, keptMillis, nowMillis);
+      agreement.heard().forgetAfter(log, keptMillis);
+      agreement.own().dropUnsent();
+      reviews.forgetVoters();
+      reviews.reviewAll();
+    }
+  }
+
   public void lastRanAt(long millis) {
     lastRanMillis = millis;
   }
 
   /** Merges back what was saved on this disk, and returns what keeps it there from now on. */
   public DecisionCheckpoint restore(Disk disk, long nowMillis) {
-    var checkpoint = new DecisionCheckpoint(disk, table, scales, salt);
+    var checkpoint = new DecisionCheckpoint(disk, table, scales, setBacks.heeded(), salt);
     DecisionCheckpoint.Contents contents = checkpoint.load();
     for (Quorums saved : contents.rows()) {
       table.merge(saved, Math.min(nowMillis, saved.leadingMillis() + times.rules().lifeMillis()));
@@ -412,12 +438,15 @@ public final class DecisionEngine implements Evidence, Demand {
     if (!contents.seats().isEmpty() && !contents.seats().equals(scales.seats().numbers())) {
       inherit(contents.seats(), NEVER, nowMillis);
     }
+    isRestored = true;
+    setBacks.heeded().or(contents.setBacks());
+    heedSetBacks(nowMillis);
     return checkpoint;
   }
 
   /** Only to be shown. A {@link #restore} brings back the rows that a wrong clock has ended. */
   public void copySaved(Disk disk, long nowMillis) {
-    new DecisionCheckpoint(disk, table, scales, salt)
+    new DecisionCheckpoint(disk, table, scales, setBacks.heeded(), salt)
         .load()
         .rows()
         .forEach(saved -> table.merge(saved, nowMillis));
@@ -770,6 +799,25 @@ public final class DecisionEngine implements Evidence, Demand {
     oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;
   }
 
+  /** What is dropped and was true comes back by the tally, or by the lane. */
+  private void heedSetBacks(long nowMillis) {
+    if (!isRestored) {
+      return;
+    }
+    if (isFresh) {
+      setBacks.heedAll();
+      droppedAfterMillis = NOT_DUE;
+      return;
+    }
+    long millis = setBacks.unheededMillis(scales.seats());
+    if (millis < droppedAfterMillis) {
+      droppedAfterMillis = millis;
+      table.dropAfter(millis, nowMillis);
+      lane.restart(lane.members());
+      reviews.reviewAll();
+    }
+  }
+
   /** Forgets what this node was about to back, and weighs the notices again. */
   private void agreeAnew(long nowMillis) {
     agreement.own().dropUnsent();
@@ -824,6 +872,11 @@ public final class DecisionEngine implements Evidence, Demand {
     @Override
     public void attested(Quorums quorums, long nowMillis) {
       adopt(quorums, nowMillis);
+    }
+
+    @Override
+    public long setBacksDigest() {
+      return setBacks.digest(scales.seats());
     }
 
     @Override

@@ -74,6 +74,9 @@ public final class DecisionLane {
     /** An honest node holds these quorums. */
     void attested(Quorums quorums, long nowMillis);
 
+    /** See {@link SetBackTimes#digest}. */
+    long setBacksDigest();
+
     /** A seat says that it holds these quorums. */
     void claimed(int seat, Quorums quorums, long nowMillis);
   }
@@ -166,9 +169,7 @@ public final class DecisionLane {
           && feed.isDue(
               periodMillis, TIMEOUT_MILLIS + 2 * queueingMillis + backoffMillis, uptimeMillis)) {
         feed.hasRoom();
-        sender.send(
-            feed.seat,
-            feed.ask(random.nextLong(), room, shown, scales.seats().digest(), uptimeMillis));
+        sender.send(feed.seat, feed.ask(random.nextLong(), room, shown, terms(), uptimeMillis));
       }
     }
   }
@@ -244,9 +245,12 @@ public final class DecisionLane {
         Math.clamp(informedSinceMillis, 0, ByteReader.MAX_NUMBER));
   }
 
-  /** What this node has decided under its seats says nothing to one that goes by others. */
+  /**
+   * What this node has decided under its seats says nothing to one that goes by others. Nor does it
+   * if either has missed a set-back, and so may hold quorums from a time that was given up.
+   */
   public boolean isUnderOtherSeats(AskChanges ask) {
-    return ask.seats() != 0 && ask.seats() != scales.seats().digest();
+    return ask.seats() != 0 && ask.seats() != terms();
   }
 
   /** The most rows in the answer. If more have changed, the table is scanned for them. */
@@ -511,6 +515,10 @@ public final class DecisionLane {
     } catch (MalformedException _) {
       return List.of();
     }
+  }
+
+  private long terms() {
+    return scales.seats().digest() ^ owner.setBacksDigest();
   }
 
   private int quota() {

@@ -126,6 +126,16 @@ final class NoticeTable {
     });
   }
 
+  /** Drops the seat's notices of quorums that are later than this. */
+  void forgetAfter(int seat, long millis) {
+    for (Topic topic : List.copyOf(byTopic.keySet())) {
+      if (timesOf(topic).getOrDefault(seat, NEVER) > millis) {
+        bySeat.get(seat).remove(topic);
+        forget(seat, topic);
+      }
+    }
+  }
+
   /** Drops every notice on the topic. */
   void forget(Topic topic) {
     Int2LongMap times = byTopic.remove(topic);

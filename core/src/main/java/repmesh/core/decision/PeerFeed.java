@@ -119,9 +119,12 @@ final class PeerFeed {
     sentMillis = LONG_AGO;
   }
 
-  /** A question that is still open is put again as it was, so that a slow answer still counts. */
+  /**
+   * A question that is still open is put again as it was, so that a slow answer still counts. Not
+   * under other {@code seats}, which decide who may answer.
+   */
   AskChanges ask(long request, int limit, byte[] lone, long seats, long uptimeMillis) {
-    if (open == null) {
+    if (open == null || open.seats() != seats) {
       open = new AskChanges(request, cursor, limit, lone, seats);
       askedMillis = uptimeMillis;
     }

@@ -273,6 +273,11 @@ final class ReviewQueue {
     }
   }
 
+  /** Verdicts have been forgotten, so their voters' next ones are no repeats. */
+  void forgetVoters() {
+    repeats.forgetBefore(Long.MAX_VALUE);
+  }
+
   void reviewThose(Predicate<WarmPrefix> test, long nowMillis) {
     warmPrefixes.values().stream().filter(test).forEach(warm -> timers.hasten(warm, nowMillis));
   }

@@ -227,7 +227,14 @@ public final class EvidenceStore {
     for (; sweptUntilMillis + stepMillis <= nowMillis; sweptUntilMillis += stepMillis) {
       splitIfLarge(nowMillis);
       nextToSweep = (nextToSweep + 1) % shards.size();
-      rewrite(nextToSweep, nowMillis, nowMillis);
+      rewrite(nextToSweep, _ -> {}, nowMillis, nowMillis);
+    }
+  }
+
+  /** Forgets the reporter's verdicts after that time. It rewrites the whole store. */
+  public void forgetAfter(int reporter, long millis, long nowMillis) {
+    for (int index = 0; index < shards.size(); index++) {
+      rewrite(index, list -> list.forgetAfter(reporter, millis), nowMillis, nowMillis);
     }
   }
 
@@ -239,7 +246,7 @@ public final class EvidenceStore {
   private void makeRoom(long hash, long stampMillis, long nowMillis) {
     splitIfLarge(nowMillis);
     if (!shardOf(hash).hasRoomFor(stampMillis)) {
-      rewrite(indexOf(hash), stampMillis, nowMillis);
+      rewrite(indexOf(hash), _ -> {}, stampMillis, nowMillis);
     }
   }
 
@@ -251,15 +258,15 @@ public final class EvidenceStore {
     int index = added - Integer.highestOneBit(added);
     Shard old = shards.get(index);
     shards.add(old);
-    shards.set(added, copy(old, added, 2, nowMillis, nowMillis));
-    shards.set(index, copy(old, index, 2, nowMillis, nowMillis));
+    shards.set(added, copy(old, added, 2, _ -> {}, nowMillis, nowMillis));
+    shards.set(index, copy(old, index, 2, _ -> {}, nowMillis, nowMillis));
     old.release();
     announceFlips();
   }
 
-  private void rewrite(int index, long stampMillis, long nowMillis) {
+  private void rewrite(int index, Consumer<VerdictList> edit, long stampMillis, long nowMillis) {
     Shard old = shards.get(index);
-    shards.set(index, copy(old, index, 1, stampMillis, nowMillis));
+    shards.set(index, copy(old, index, 1, edit, stampMillis, nowMillis));
     old.release();
     announceFlips();
   }
@@ -268,7 +275,13 @@ public final class EvidenceStore {
    * Packs the rows that belong at that index, which are one of so many parts of the old shard. The
    * result has room for the stamp.
    */
-  private Shard copy(Shard old, int index, int parts, long stampMillis, long nowMillis) {
+  private Shard copy(
+      Shard old,
+      int index,
+      int parts,
+      Consumer<VerdictList> edit,
+      long stampMillis,
+      long nowMillis) {
     long horizonMillis = nowMillis - memoryMillis;
     long newestMillis = Math.max(old.newestMillis(), horizonMillis);
     long lastMillis =
@@ -287,6 +300,7 @@ public final class EvidenceStore {
       int row = (int) rowsByBucket.getLong(i);
       verdicts.reset(horizonMillis);
       old.read(row, verdicts);
+      edit.accept(verdicts);
       old.readKey(row, key);
       int watch = judgeWatch();
       if ((watch == RowSummary.WATCHED) != RowSummary.isWatched(old.summary(row))) {

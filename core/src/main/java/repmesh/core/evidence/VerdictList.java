@@ -57,6 +57,19 @@ final class VerdictList {
     countBounds();
   }
 
+  /** Takes a reporter's verdicts after that time out of a finished list. */
+  void forgetAfter(int reporter, long millis) {
+    int kept = 0;
+    for (int i = 0; i < size; i++) {
+      if (PackedVerdict.reporter(verdicts[i]) != reporter || stampMillis(i) <= millis) {
+        verdicts[kept++] = verdicts[i];
+      }
+    }
+    size = kept;
+    repeats = 0;
+    finish(0);
+  }
+
   int size() {
     return size;
   }

@@ -42,6 +42,12 @@ public final class Registry {
 
     void forked(Reporter reporter);
 
+    /** The first that is heard of a log's set-back, before any page after it is followed. */
+    default void passedOver(Header page) {}
+
+    /** The page that sets a seat's log back, and so tells when that was. */
+    default void setBack(Header page) {}
+
     /** These papers were new here, so they may be new to others. */
     void spread(Papers papers);
   }
@@ -122,6 +128,14 @@ public final class Registry {
 
   public List<Integer> forked() {
     return List.copyOf(forks.keySet());
+  }
+
+  /** The pages that {@link Listener#setBack} has heard of, or would have before a restart. */
+  public List<Header> setBacks() {
+    return setBacks.values().stream()
+        .map(SealedHeader::header)
+        .filter(Registry::tellsWhen)
+        .toList();
   }
 
   /** The same at two nodes when neither has anything to learn from the other. */
@@ -239,17 +253,23 @@ public final class Registry {
     return false;
   }
 
-  /** Takes the set-back that the page shows, if it is new. A second one is a fork. */
+  /**
+   * Takes the set-back that the page shows, if it is new. A second one is a fork. Its first page
+   * takes the place of a later one.
+   */
   void noteSetBack(SealedHeader page, int from) {
     Header header = page.header();
-    if (!header.setBack().exists()
-        || header.setBack().equals(self.setBackOf(header.reporter()))
+    if (!header.setBack().exists()) {
+      return;
+    }
+    SealedHeader known = setBacks.get(header.reporter());
+    boolean isKnown = known != null && known.header().setBack().equals(header.setBack());
+    if ((known != null && isKnown && (known.header().setsBack() || !tellsWhen(header)))
         || self.directory().find(header.reporter()) == null
         || (from != self.number() && !self.rations().hasAny(from))) {
       return;
     }
-    SealedHeader known = setBacks.get(header.reporter());
-    if (known != null) {
+    if (known != null && !isKnown) {
       accuse(
           known.header().number() <= header.number()
               ? new ForkProof(known, page)
@@ -257,8 +277,18 @@ public final class Registry {
           from);
     } else if (self.isGenuine(page, from)) {
       hold(page);
+      if (!isKnown) {
+        listener.passedOver(header);
+      }
+      if (tellsWhen(header)) {
+        listener.setBack(header);
+      }
       changed(new Papers(null, List.of(), List.of(), List.of(page)));
     }
+  }
+
+  private static boolean tellsWhen(Header page) {
+    return page.setsBack() && !Reporter.isGuest(page.reporter());
   }
 
   private void hold(SealedHeader setBack) {
@@ -369,6 +399,7 @@ public final class Registry {
               out.list(forked, (reporter, w) -> w.number(reporter));
               // A guest's place can have two keys, and then no paper of its would suit all nodes.
               setBacks.keySet().stream().filter(log -> !Reporter.isGuest(log)).forEach(out::number);
+              setBacks().forEach(page -> out.number(Reporter.FIRST_GUEST + page.reporter()));
             }))
         .a();
   }

@@ -149,6 +149,13 @@ public final class RecentNews {
     }
   }
 
+  /** The stamp of a page, or 0 if it is not here. */
+  public long stampMillis(int reporter, long number) {
+    Bulletin followed = followed(reporter, number);
+    Bulletin page = followed == null ? witnessed(reporter, number) : followed;
+    return page == null ? 0 : page.header().stampMillis();
+  }
+
   /** Whether any page of the log is here. */
   public boolean hasAny(int reporter) {
     return highest(reporter) > 0;

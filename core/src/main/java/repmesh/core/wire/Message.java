@@ -258,8 +258,8 @@ public sealed interface Message {
    * Asks for up to {@code limit} decisions that have changed since the cursor.
    *
    * @param lone some decisions of the sender that too few of its peers hold, or no bytes
-   * @param seats the digest of the sender's seats, or 0 for any. A node under others does not
-   *     answer
+   * @param seats the digest of the sender's seats and their set-backs, or 0 for any. A node under
+   *     others does not answer
    */
   record AskChanges(long request, Cursor cursor, int limit, byte[] lone, long seats)
       implements Message {

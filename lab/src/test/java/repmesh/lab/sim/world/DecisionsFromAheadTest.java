@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message.Changes;
 import repmesh.testing.KnownBug;
 
@@ -35,14 +36,62 @@ class DecisionsFromAheadTest {
    * Two are down until that time has come, so their rows are not ahead. Three liars second them.
    */
   @Test
-  @KnownBug("G3")
   void norDoesTheLiftEndALaterBlock() {
+    blockAgainWithoutTwo(250_000);
+    secondTheLift();
+    start(mesh.seats(0, 2), 0);
+    mesh.pass(30_000);
+
+    assertThat(DirectedMesh.freshWithout(mesh.seats(0, 13), PREFIX)).isEmpty();
+    assertThat(mesh.seats(0, 13)).allMatch(DirectedMesh::isFresh);
+  }
+
+  /** Their last stamps are then so recent that they read their disks before they ask anyone. */
+  @Test
+  void norIfTheyReturnJustAfterThatTime() {
+    blockAgainWithoutTwo(180_000);
+    secondTheLift();
+    start(mesh.seats(0, 2), 0);
+    mesh.pass(30_000);
+
+    assertThat(blocking(mesh.seats(0, 13), PREFIX)).hasSize(13);
+  }
+
+  /** The two never set their own logs back, so their clears count as of the time that was ahead. */
+  @Test
+  @KnownBug("G3-own")
+  void norDoTheirOwnClearsIfLiarsTopThemUp() {
+    blockAgainWithoutTwo(250_000);
+    post(mesh.seats(13, 16), Kind.CLEAR, PREFIX, 100);
+    start(mesh.seats(0, 2), 0);
+    mesh.pass(30_000);
+
+    assertThat(DirectedMesh.freshWithout(mesh.seats(0, 13), PREFIX)).isEmpty();
+  }
+
+  @Test
+  void aBlockFromAfterTheSetBacksOutlivesARestartOfAll() {
+    blockAndLiftAheadAndGoBack(YEAR_MILLIS);
+    start(mesh.seats(0, 3), 0);
+    post(all, Kind.ATTACK, PREFIX, 100);
+    mesh.pass(PROMISED_MILLIS);
+    all.forEach(Machine::losePower);
+    // No news is left to make the block again.
+    mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
+    start(all, 0);
+
+    assertThat(blocking(all, PREFIX)).isEqualTo(all);
+  }
+
+  private void blockAgainWithoutTwo(long forMillis) {
     blockAndLiftAheadAndGoBack(200_000);
     start(mesh.seats(2, 3), 0);
     post(mesh.seats(2, 16), Kind.ATTACK, PREFIX, 100);
-    mesh.pass(250_000);
+    mesh.pass(forMillis);
     assertThat(blocking(mesh.seats(2, 16), PREFIX)).as("set-up").hasSize(14);
+  }
 
+  private void secondTheLift() {
     long now = mesh.meshMillis();
     byte[] lift = Quorums.encode(List.of(new Quorums(PREFIX, NEVER, now, NEVER)), now);
     for (Machine liar : mesh.seats(13, 16)) {
@@ -51,10 +100,6 @@ class DecisionsFromAheadTest {
               ? new Changes(it.request(), it.next(), lift, 0, 0)
               : message);
     }
-    start(mesh.seats(0, 2), 0);
-    mesh.pass(30_000);
-
-    assertThat(DirectedMesh.freshWithout(mesh.seats(0, 13), PREFIX)).isEmpty();
   }
 
   private void blockAndLiftAheadAndGoBack(long aheadMillis) {
