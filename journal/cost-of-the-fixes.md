@@ -37,8 +37,8 @@ By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the targe
 | S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
 | O1 | A guest needs a new key for its seat. A read by the id of a key with two numbers asks every seat, and can be a 503 |
 | [reads](bug-reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
-| R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or about 80% above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
-| D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back |
+| R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
+| D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back. Those who have answered are [asked again](bug-j2-slanderers-who-answer-first.md) every 8 s |
 | Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
 | T1 | Above 300 seats, a lift that hangs on silent seats waits until each node has read their last pages. After a loss of 40% of 3,000 seats that can be minutes, by arithmetic |
 | T5 | From 301 to 3,000 seats, a mesh on slow links can carry 24,000 early excerpts at once, as one of 3,000 could |

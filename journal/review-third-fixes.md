@@ -38,3 +38,38 @@ By someone who wrote none of them. All runs are simulated, or tests of one class
 
 - R3 has G3's shape: a count from a time that was ahead is believed once that time has come.
 - After a growth, `LogWitnesses` reckons a page's honest holders by the new roster, though the page was acknowledged by a majority of the old one.
+
+## A second review: the lifts, the recount and the tally
+
+By another who wrote none of them. The fixes of J1 and J2 have had no review of their own.
+
+| fix | attack | state |
+|---|---|---|
+| R4 | Liars hide pages of their own from a recount, with every seat back | [J1](bug-j1-hidden-pages-held-up-a-recount.md), new with the fix, fixed |
+| D3 | Slanderers are among the first to answer | [J2](bug-j2-slanderers-who-answer-first.md), new with the fix, fixed |
+| R4 | Above 32 seats, liars stay away from a recount | [J3](bug-j3-absent-liars-hold-up-a-recount.md), new with the fix, open |
+| R4 | A cut of 5 or 20 s in place of an outage | [J4](bug-j4-a-top-up-after-a-short-cut.md), older, open |
+| T1 | All honest nodes in reach restart before the top-up | [J5](bug-j5-a-header-that-all-forgot.md), older, open |
+
+**Held in a run.** R4: the one holder that returns dies again after 0.3 to 4 s, or the links are up to 550 ms slower.
+T1: three nodes restart, are wiped, or are cut off for 35 s before the top-up.
+
+**Held by reading only.**
+
+| fix | looked for |
+|---|---|
+| H10 | A quorum of 21% that the logs in doubt and the forkers could make, though the sum says none |
+| R6 | A verdict that the evidence drops between two others; a first stretch that takes too long |
+| W6 | A false block that sunk liars give a recount. They can make the time of an inherited one later, at that node |
+| D6 | A repeat that matters after a rise of weights, a verdict that is too old to be added, or a guest's |
+| D10 | A `take` that never ends; a notice that is said twice in a page, or under other seats |
+| V2, T5 | A node that says `fresh` though its wait is dated back; a witness's age that runs past what it has read |
+
+### The tests that these fixes changed
+
+- `DecisionEngineTest.aLiftWaitsForTheWitnesses*` has 74 accusers for 70. It no longer demands a wait between 20% and 21%, so it is weaker there. No promise needs that wait, and H10's tests demand the opposite.
+  It sits exactly on the new bar, so a bar that is one seat too high fails it.
+- `ContestsTest`: the two set-ups now differ in whether the pages can be had, which they had to. The second no longer demands a lift without them: that is H10's open case. The reader is a stub there, and `LyingWitnessesTest` has the real one.
+- `SteeredRecountTest` asks for `keepsUp()` in a set-up that asked for `fresh`. That still shows that the recount is over, and `liarsLiftNothingWhile*` still fails without R4's fix, at its own assertion.
+- `ManyAgreementsTest.aSeatBacks2500*` is unchanged, but passes by a larger constant alone, as [its page](bug-d10-many-agreements.md) says.
+- The other changes move code, or add cases.

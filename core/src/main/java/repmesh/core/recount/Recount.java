@@ -75,6 +75,9 @@ final class Recount {
   private @Nullable PastVerdicts verdicts;
   private int patience = 1;
 
+  /** Whether all the honest holders of a page may have been silent, for one of the short logs. */
+  private boolean wereManySilent;
+
   /** The uptime at which it, or too many of its peers, had last not sent all their notices. */
   private long unsaidMillis;
 
@@ -184,6 +187,7 @@ final class Recount {
       }
       if (reader.isOver() && reader.mayLackPages()) {
         shortLogs.add(reader.log());
+        wereManySilent |= reader.wereManySilent();
       }
     }
     readers.removeIf(StretchReader::isOver);
@@ -226,10 +230,13 @@ final class Recount {
   }
 
   private void weigh(PastVerdicts counted) {
+    // Liars can hide pages of their own at will. One that was acknowledged has honest holders.
+    boolean mayLackAccusations =
+        wereManySilent || !decisions.scales().mayAllBeLiars(shortLogs.intStream());
     for (int i = 0; i < SHARDS_PER_TICK && counted.hasMoreToWeigh(); i++) {
       counted
           .weighSome(
-              shortLogs,
+              mayLackAccusations ? shortLogs : IntSet.of(),
               this::withhold,
               found -> decisions.inheritIfMostHold(found, self.nowMillis()))
           .stream()
@@ -248,6 +255,7 @@ final class Recount {
       patience *= 2;
       givenUpLogs.clear();
       shortLogs.clear();
+      wereManySilent = false;
       withheld.clear();
       begin(new Slice(0, slice.width()));
     }

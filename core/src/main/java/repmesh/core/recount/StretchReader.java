@@ -75,6 +75,7 @@ final class StretchReader {
   private boolean isLastHolderOutOfTime;
   private boolean hasGivenUp;
   private boolean mayHaveBeenHidden;
+  private boolean wereManySilent;
   private boolean isOver;
 
   /** It waits for holders {@code patience} times as long as usual. */
@@ -119,6 +120,11 @@ final class StretchReader {
   /** Once it is over: whether the stretch may have an acknowledged page that it has not read. */
   boolean mayLackPages() {
     return hasGivenUp || mayHaveBeenHidden || fellShort();
+  }
+
+  /** Whether it has ended while those who are away may be all the honest holders of a page. */
+  boolean wereManySilent() {
+    return wereManySilent;
   }
 
   /** Whether the log is known to go on beyond what could be read of the stretch. */
@@ -221,19 +227,17 @@ final class StretchReader {
       long silent = awaited.intStream().filter(self::isLinked).count();
       isOver = silent == 0 || ++silentRounds >= patience * MOST_SILENT_ROUNDS;
       hasGivenUp = isOver && (isLastHolderOutOfTime || (silent > 0 && fellShort()));
-      mayHaveBeenHidden = isOver && couldTheSilentHoldMore();
+      wereManySilent = isOver && couldTheSilentHoldMore();
+      mayHaveBeenHidden = wereManySilent && (!holders.contains(log) || awaited.contains(log));
     }
     question = null;
   }
 
   /**
-   * Whether the author has not answered, and those who are away may be all the honest holders of
-   * its next page. Any seat may have stood in for a witness.
+   * Whether those who are away may be all the honest holders of the next page. Any seat may have
+   * stood in for a witness.
    */
   private boolean couldTheSilentHoldMore() {
-    if (holders.contains(log) && !awaited.contains(log)) {
-      return false;
-    }
     long aliveMillis = self.nowMillis() - self.queueing().stretch(ALIVE_MILLIS);
     return self.roster().seats().stream()
             .mapToInt(Reporter::number)

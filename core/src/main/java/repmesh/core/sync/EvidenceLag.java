@@ -82,7 +82,6 @@ final class EvidenceLag {
   private long credibilityPolledMillis = LONG_AGO;
   private long headsDueMillis;
   private long credibilityDueMillis;
-  private long credibilityRetryMillis = LONG_AGO;
   private long unsharedSinceMillis;
 
   EvidenceLag(
@@ -361,7 +360,6 @@ final class EvidenceLag {
 
   private void pollCredibility(long sinceMillis, long now) {
     if (credibility == null
-        && now >= credibilityRetryMillis
         && (credibilityPolledMillis < sinceMillis
             || (now >= credibilityDueMillis && !gossip.isBehindByItsOwnFault()))) {
       credibility = poll(AskSummary.Subject.CREDIBILITY);
@@ -373,7 +371,7 @@ final class EvidenceLag {
     int liars = asked.liarsOfAnyWeightAtMost();
     if (!tallier.limitWeights(
         List.copyOf(credibility.answers().values()), asked.liarsAtMost(), liars)) {
-      askMoreForCredibility(asked, now);
+      askMoreForCredibility(credibility, now);
       return;
     }
     List<byte[]> answers = credibleAnswers(credibility, liars);
@@ -390,11 +388,11 @@ final class EvidenceLag {
   }
 
   /** Only more answers can tell which side is the honest one. */
-  private void askMoreForCredibility(Sample asked, long now) {
+  private void askMoreForCredibility(SamplePoll poll, long now) {
     self.count("weights_disputed");
+    Sample asked = poll.sample();
     if (asked.isEverySeat()) {
-      credibility = null;
-      credibilityRetryMillis = now + DOUBT_MILLIS + self.profile().diallingMillis(asked.size());
+      poll.awaitAnotherAnswer();
       credibilityDueMillis = nextPollMillis(now);
     } else {
       credibility =

@@ -31,6 +31,7 @@ final class SamplePoll {
   private final long startedMillis;
   private final Int2ObjectMap<byte[]> answers = new Int2ObjectLinkedOpenHashMap<>();
   private Sample sample;
+  private int tooFewAnswers;
   private long askAtMillis;
   private long progressedMillis;
   private long enoughAtMillis = Long.MAX_VALUE;
@@ -88,6 +89,12 @@ final class SamplePoll {
     }
   }
 
+  /** The answers so far settle nothing. A new poll would only hear the quickest again. */
+  void awaitAnotherAnswer() {
+    tooFewAnswers = answers.size();
+    enoughAtMillis = Long.MAX_VALUE;
+  }
+
   /** Asks those who have yet to answer, and tells whether enough have. */
   boolean advance() {
     long now = self.uptimeMillis();
@@ -119,6 +126,7 @@ final class SamplePoll {
   private boolean hasEnough() {
     // A node that has never caught up shows no credibility.
     return answers.size() >= sample.majority()
+        && answers.size() > tooFewAnswers
         && (question.subject() != AskSummary.Subject.CREDIBILITY
             || InformedQuorum.isReached(
                 self.roster(),

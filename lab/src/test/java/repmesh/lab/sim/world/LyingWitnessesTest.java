@@ -20,6 +20,7 @@ import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
+import repmesh.testing.KnownBug;
 
 /**
  * Of 25 seats four lie, and a log has seven witnesses. Two honest seats have cleared a block, five
@@ -65,6 +66,22 @@ class LyingWitnessesTest {
     paused.forEach(Machine::resume);
     mesh.pass(15_000);
     assertThat(honest).allMatch(it -> it.saysFresh() && DirectedMesh.blocks(it, PREFIX));
+  }
+
+  /** The header of that page was only in their memory. */
+  @Test
+  @KnownBug("J5")
+  void norIfAllWhoHeardOfItHaveRestarted() {
+    fiveAccuseAfterOldClears(LIARS);
+    lastPageGoesToAKeeperThatPauses(ACCUSATION);
+    honest.forEach(Machine::kill);
+    mesh.start(honest);
+    mesh.pass(9_000);
+
+    liarsTopUp(List.of(dead.number()), List.of());
+    world.timeline().runUntil(() -> blocking(honest, PREFIX).size() < honest.size(), 15_000);
+
+    assertThat(blocking(honest, PREFIX)).hasSameSizeAs(honest);
   }
 
   /** The honest witness gives the page to whoever asks, but its own pages are not getting out. */

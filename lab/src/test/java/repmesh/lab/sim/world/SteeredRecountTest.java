@@ -252,6 +252,83 @@ class SteeredRecountTest {
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).isEmpty();
   }
 
+  /** Every seat is back. The liars hide a page each, which no honest seat has acknowledged. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesThatOnlyLiarsHoldKeepNobodyStale(boolean doTheyAnswer) {
+    startAndCount();
+    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    stopDeciding();
+    acknowledge(mesh.seats(3, 7), Kind.CLEAR);
+    acknowledge(mesh.seats(7, 8), Kind.ATTACK);
+    killAll();
+    for (Machine liar : mesh.seats(0, 3)) {
+      long last = new Vault(liar.disk()).highest(liar.number());
+      mesh.seats(3, 16).forEach(node -> node.disk().lose(liar.number(), last - 5));
+      liar.tamper((_, message) ->
+          switch (message) {
+            case Stretch it -> doTheyAnswer ? new Stretch(it.request(), List.of()) : null;
+            case Message.Fetched _, Message.Inventory _, Message.Keep _ -> null;
+            default -> message;
+          });
+    }
+    mesh.pass(OUTAGE_MILLIS);
+
+    mesh.start(mesh.seats(0, 16));
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    assertThat(mesh.seats(3, 16)).allMatch(DirectedMesh::isFresh);
+    assertThat(blocking(mesh.seats(3, 16), PREFIX)).isEmpty();
+  }
+
+  /** Of 33 seats, six lie and stay away. A page may have as few as two honest holders. */
+  @Test
+  @KnownBug("J3")
+  void norDoLiarsWhoStayAwayFromALargerMesh() {
+    mesh = DirectedMesh.started(33);
+    acknowledge(mesh.seats(17, 24), Kind.ATTACK);
+    mesh.pass(15_000);
+    mesh.seats(17, 33).forEach(Machine::kill);
+    mesh.seats(0, 6).forEach(SteeredRecountTest::writeNothing);
+    mesh.pass(40_000);
+    acknowledge(mesh.seats(6, 13), Kind.CLEAR);
+    acknowledge(mesh.seats(13, 14), Kind.ATTACK);
+    assertThat(blocking(mesh.seats(6, 17), PREFIX)).as("set-up").hasSize(11);
+    killAll();
+    mesh.pass(OUTAGE_MILLIS);
+
+    mesh.start(mesh.seats(6, 33));
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    assertThat(mesh.seats(6, 33)).allMatch(DirectedMesh::isFresh);
+    assertThat(blocking(mesh.seats(6, 33), PREFIX)).isEmpty();
+  }
+
+  /** The seven miss four accusations in a cut of 5 s, at whose end the six others die. */
+  @Test
+  @KnownBug("J4")
+  void liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds() {
+    startAndCount();
+    acknowledge(mesh.seats(9, 13), Kind.ATTACK);
+    acknowledge(mesh.seats(3, 4), Kind.CLEAR);
+    Runnable heal = mesh.world().network().cut(mesh.seats(9, 16), Network.Way.BOTH);
+    acknowledge(mesh.seats(4, 8), Kind.ATTACK);
+    mesh.seats(3, 9).forEach(Machine::kill);
+    for (Machine liar : mesh.seats(0, 3)) {
+      liar.tamper((_, message) ->
+          message instanceof Message.Changes it
+              ? new Message.Changes(it.request(), it.next(), Quorums.encode(List.of(), 0), 0, 0)
+              : FreshButWrongTest.withoutNewsOf(log -> log > 3 && log < 9, message));
+    }
+    heal.run();
+    mesh.pass(PROMISED_MILLIS);
+
+    acknowledge(mesh.seats(0, 3), Kind.CLEAR);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
+  }
+
   /** Nobody can write, so no page shows how old the mesh is. */
   @Test
   void nodesThatStoppedBeforeTheyHadSavedACountDoNotTakeTheMeshForNew() {
@@ -391,14 +468,16 @@ class SteeredRecountTest {
   /** The liars give receipts and write nothing, so nobody tallies. */
   private void stopDeciding() {
     mesh.seats(9, 16).forEach(Machine::kill);
-    for (Machine liar : mesh.seats(0, 3)) {
-      liar.tamper((_, message) ->
-          switch (message) {
-            case Message.Hold _, Message.LastPage _, Message.Changes _ -> null;
-            default -> message;
-          });
-    }
+    mesh.seats(0, 3).forEach(SteeredRecountTest::writeNothing);
     mesh.pass(40_000);
+  }
+
+  private static void writeNothing(Machine liar) {
+    liar.tamper((_, message) ->
+        switch (message) {
+          case Message.Hold _, Message.LastPage _, Message.Changes _ -> null;
+          default -> message;
+        });
   }
 
   private void acknowledge(List<Machine> reporters, Kind kind) {
