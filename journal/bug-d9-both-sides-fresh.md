@@ -28,3 +28,9 @@ So one of the two duties has to go: with *A* seats enough to acknowledge and *F*
 Each breaks another [promise](../docs/promise-list.md), in outages that need no liar. And above 32 seats neither is enough, since an island with a witness in most cells can acknowledge too.
 
 **A first try** allowed the 30 s of promise 4. On real processes (`liars-bridge`) the smaller side was then fresh for 27 s without a block that was due.
+
+## Seen on real processes
+
+In `bridged` (seed 303, on `b72dba15`, 16 nodes on four full cores), three nodes of the larger side said `fresh` with a block for up to 11.4 s after its deciding clear was acknowledged.
+Their side had 14.9% of clears. The rest was one verdict of the smaller side, which could cross only through liars who drop pages. Blocks took 5 to 9 s to cross the other way at that time, and a lift then waits 3 s or more.
+The three other lifts in the cut needed no verdict from across it, and came within 4 s of their last acknowledgement. The record does not show when the page arrived.
