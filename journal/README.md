@@ -172,7 +172,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [V16: nodes were fresh without a block whose last verdict was on an island. Open](bug-v16-a-verdict-on-an-island.md)
 - [V17: a lift just after a short cut made connected nodes stale. Open](bug-v17-stale-for-a-lift-after-a-short-cut.md)
 - [V18: a true lift waited for absent seats. Open](bug-v18-a-true-lift-waits-for-absent-seats.md)
-- [V19: SIGTERM during a start exits with 143. Open](bug-v19-sigterm-during-a-start.md)
+- [V19: SIGTERM during a start exited with 143](bug-v19-sigterm-during-a-start.md)
 - [W1: a withdrawn lift uncovered a block that liars had made up](bug-w1-block-under-a-lift.md)
 - [W2: seats with 8% of all credibility kept every restarted node from tallying](bug-w2-heads-by-the-head.md)
 - [W3: liars make a lone block last, by having a second node take it](bug-w3-copied-lone-block.md)

@@ -7,7 +7,9 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.lab.hostile.Trick;
@@ -47,13 +49,35 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Config loaded = Config.load(config);
     if (checkOnly) {
-      StartCheck.run(loaded);
+      StartCheck.run(Config.load(config));
       return 0;
     }
+    var started = new AtomicReference<Node>();
+    // Without the halt, the JVM would report a clean stop as death by a signal.
+    var stop =
+        new Thread(
+            () -> {
+              Optional.ofNullable(started.get()).ifPresent(NodeCommand::closeInTime);
+              Runtime.getRuntime().halt(0);
+            },
+            "stop");
+    Runtime.getRuntime().addShutdownHook(stop);
+    try {
+      run(started);
+    } catch (IOException | RuntimeException | Error failure) {
+      // A failure must not exit 0, and a failed core's half-made change must not be saved.
+      Runtime.getRuntime().removeShutdownHook(stop);
+      throw failure;
+    }
+    return 0;
+  }
+
+  private void run(AtomicReference<Node> started) throws IOException {
+    Config loaded = Config.load(config);
     Tap tap = tricks.isEmpty() && !takesOrders ? Tap.NONE : new HostileTap(loaded, tricks);
     Node node = Node.start(loaded, tap);
+    started.set(node);
     if (takesOrders && tap instanceof HostileTap hostile) {
       hostile.obey(System.in);
     }
@@ -64,23 +88,7 @@ final class NodeCommand implements Callable<Integer> {
           "a group can read the tokens in {}; give it to the node's user, with mode 600", config);
     }
     HeapTrim.start();
-    // Without the halt, the JVM would report a clean stop as death by a signal.
-    var stop =
-        new Thread(
-            () -> {
-              closeInTime(node);
-              Runtime.getRuntime().halt(0);
-            },
-            "stop");
-    Runtime.getRuntime().addShutdownHook(stop);
-    try {
-      node.awaitEnd();
-    } catch (IllegalStateException failure) {
-      // A failed core may be half way through a change, which must not be saved.
-      Runtime.getRuntime().removeShutdownHook(stop);
-      throw failure;
-    }
-    return 0;
+    node.awaitEnd();
   }
 
   /** Any thread of the node may be stuck on a disk that hangs. */

@@ -1,0 +1,37 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How a node ends before it has started. */
+final class StopDuringStartIT {
+  @TempDir Path folder;
+
+  /** The config is a pipe: opening it returns once the node reads it, and then the node waits. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void sigtermExitsWithZero() throws Exception {
+    Path config = folder.resolve("config");
+    assertThat(new ProcessBuilder("mkfifo", config.toString()).start().waitFor()).isZero();
+    Process node = Run.start(List.of(), "node", "--config", config);
+
+    try (OutputStream _ = Files.newOutputStream(config)) {
+      node.toHandle().destroy();
+      Run.finish(node).succeeds();
+    } finally {
+      node.destroyForcibly();
+    }
+  }
+
+  @Test
+  void aStartThatFailsDoesNot() {
+    assertThat(Run.repmesh("node", "--config", folder.resolve("missing")).status()).isNotZero();
+  }
+}
