@@ -15,7 +15,7 @@ Each [bug's page](README.md#bugs) has its own cost. This is the sum so far.
 The host was busy during the third pair. The cause of the 300 ms was not traced, and the rig's own view was also later, by 30 to 65 ms at p99. The runs are too short to show
 steady memory. `bench burst --nodes 100` was not run on these two.
 
-The same command and kind of machine, for the later fixes up to `a9adc814`. Those after it are not measured. Every run kept every promise.
+The same command and kind of machine, for the later fixes up to `a9adc814`. Every run kept every promise.
 
 | commit | p99, ms | cores | MiB | Mbit/s in | disk written, MB/s | vault, GiB a day |
 |---|---|---|---|---|---|---|
@@ -24,6 +24,15 @@ The same command and kind of machine, for the later fixes up to `a9adc814`. Thos
 
 By the medians they cost some 50 ms and 0.04 core, which leaves p99 at the target of 1 s. The cause was not traced.
 [L6's page](bug-l6-keepers-that-are-captured.md#at-3000-seats-and-on-100-real-nodes) has the cost of a fix that was left out, and two runs of 100 real nodes on `7c3ba752`.
+
+The same again, for the fixes from `b72dba15` to `1e177e0a`. Every run kept every promise. The overall p99 was not kept, and cores and MiB are from samples, so these figures compare only with each other.
+
+| commit | p99 of slow blocks, ms | cores, mean | MiB, highest |
+|---|---|---|---|
+| `b72dba15` | 1,083; 1,076; 1,159 | 0.86; 0.84; 0.85 | 409; 394; 411 |
+| `1e177e0a` | 1,034; 1,077; 1,048 | 0.86; 0.87; 0.87 | 409; 423; 420 |
+
+The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 
 ## Availability
 
