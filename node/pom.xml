@@ -105,7 +105,8 @@
   </build>
 
   <profiles>
-    <!-- For scripts/fuzz alone, so that no other build has to fetch Jazzer. -->
+    <!-- For scripts/fuzz alone, so that no other build has to fetch Jazzer. It searches the decoders
+         for bad inputs: use it after changing one. Its finds are in journal/fuzzing.md. -->
     <profile>
       <id>fuzz</id>
       <dependencies>

@@ -107,6 +107,8 @@ public final class Main {
     return 2;
   }
 
+  // Shows where an error came from. Off, since a user should never see a stack trace. Set it for a
+  // bug report. Not measured; no journal entry.
   /** A user gets one line, and a script one object. REPMESH_DEBUG brings back the stack trace. */
   private static int report(Exception failure, CommandLine command) {
     if (isExiting()) {

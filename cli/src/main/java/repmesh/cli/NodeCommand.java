@@ -35,12 +35,17 @@ final class NodeCommand implements Callable<Integer> {
           "The node's settings; deploy/repmesh.toml, or /usr/share/repmesh/repmesh.toml, explains them.")
   private Path config;
 
+  // Finds a bad config with no downtime. Off, since the node then does not run. Use it before a
+  // restart. The gain was not measured: journal/bugs-found-from-outside.md.
   @Option(
       names = "--check",
       description =
           "Only say what would stop a start, other than a port or a folder that is in use.")
   private boolean checkOnly;
 
+  // These two make the node a liar, so that tests can attack a real mesh. Off and hidden, since it
+  // then harms its mesh. Use them only in a test cluster. The gain was not measured:
+  // journal/links.md, journal/bugs-found.md.
   @Option(names = "--hostile", hidden = true, split = ",", paramLabel = "TRICK")
   private List<Trick> tricks = new ArrayList<>();
 

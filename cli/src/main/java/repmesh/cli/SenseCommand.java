@@ -62,9 +62,13 @@ final class SenseCommand implements Callable<Integer> {
       description = "eve, zeek, nfdump or flows.")
   private Format format;
 
+  // Reports attacks as they are logged. Off, so that a run on a finished file ends. Use it for a
+  // live log. The gain was not measured: journal/sensor.md.
   @Option(names = "--follow", description = "Go on as the file grows and is rotated.")
   private boolean follow;
 
+  // Shows what a log would accuse. Off, since nothing reaches the mesh. Use it before connecting a
+  // new source. Not measured; no journal entry.
   @Option(
       names = "--dry-run",
       description = "Print the verdicts, whatever the records' age, and use no node and no state.")
@@ -77,6 +81,10 @@ final class SenseCommand implements Callable<Integer> {
           "Where it keeps its place in the log. Default: a file under ~/.local/state/repmesh.")
   private @Nullable Path state;
 
+  // Keeps weak evidence, and the prefixes of its traces, inside the sensor. Off, since the second
+  // look took the mixed attackers blocked at 16 sites from 5% to 50%, and blocked none of 200
+  // smeared prefixes. Use it where weak evidence is often wrong. That gain was not measured:
+  // journal/second-look.md.
   @Option(
       names = "--no-second-look",
       description = "Keep weak evidence back even when the mesh watches its prefix.")

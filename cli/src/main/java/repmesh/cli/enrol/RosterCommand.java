@@ -248,6 +248,9 @@ public final class RosterCommand {
   void publish(
       @Mixin Target target,
       @Mixin RunningNode node,
+      // Skips the check that a roster is overdue. Off, since readers would hold authors to a
+      // smaller allowance than they knew of. Use it only for a roster that the mesh already has.
+      // Not measured; no journal entry.
       @Option(
               names = "--again",
               description = "The mesh has it already, and this node has missed it.")

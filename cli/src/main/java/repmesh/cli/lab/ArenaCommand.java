@@ -58,6 +58,8 @@ public final class ArenaCommand implements Callable<Integer> {
       description = "Draw the studies attacks, camouflage and sparse into this folder.")
   @Nullable Path plots;
 
+  // Gives a result that a script can parse; use it there. Off, since people read text. Not
+  // measured; no journal entry.
   @Option(names = "--json", description = "End with all the tables as one JSON object.")
   boolean json;
 

@@ -38,6 +38,8 @@ public final class BenchCommand {
     @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For each node's JVM.")
     private List<String> jvmFlags = new ArrayList<>();
 
+    // Shows whether hostile peers slow the mesh. Off, since the benchmark's liars only lie in
+    // verdicts. Use it after changing gossip or links. The gain was not measured: journal/links.md.
     @Option(
         names = "--tricks",
         split = ",",
@@ -45,6 +47,8 @@ public final class BenchCommand {
         description = "Make the liars' nodes hostile: any of ${COMPLETION-CANDIDATES}.")
     private List<Trick> tricks = new ArrayList<>();
 
+    // Shows what an open console costs: a p99 of 70 ms with it, and 70 to 71 without. Off, since
+    // the benchmark has no console. Use it after changing one. journal/console.md.
     @Option(names = "--console", description = "Keep a console's requests going to one node.")
     private boolean console;
 

@@ -36,6 +36,8 @@ public final class ClusterCommand {
     @Parameters(index = "0", paramLabel = "DIR", description = "The cluster's folder.")
     private Path dir;
 
+    // Gives a result that a script can parse; use it there. Off, since people read text. Not
+    // measured; no journal entry.
     @Option(names = "--json", description = "Print the result as one JSON object.")
     private boolean json;
   }

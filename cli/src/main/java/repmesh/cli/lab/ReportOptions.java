@@ -8,6 +8,8 @@ import repmesh.lab.check.judge.Findings;
 /** How the report of a run is shown. */
 @Command
 final class ReportOptions {
+  // Gives a result that a script can parse; use it there. Off, since people read text. Not
+  // measured; no journal entry.
   @Option(names = "--json", description = "Print the result as one JSON object.")
   private boolean json;
 

@@ -27,12 +27,17 @@ final class RigOptions {
           "steady, burst, all-cross, hot-prefix, or crash-at-peak, in which a simulated site dies.")
   private Scenario scenario = Scenario.BURST;
 
+  // This and --keep-warm show the worst that liars can make a node hold: 1,416 MiB with --flood
+  // 1000 and both on. Off, since they are not the benchmark's traffic. Use them after changing how
+  // evidence is kept. journal/second-core.md, journal/packed-evidence.md.
   @Option(names = "--flood", paramLabel = "R", description = "One-off prefixes a second per liar.")
   private int flood;
 
   @Option(names = "--keep-warm", description = "Liars repeat what an honest sensor accuses.")
   private boolean keepWarm;
 
+  // This and --withhold show how gossip copes with bad relays. Off, since they are not the
+  // benchmark's traffic. Use them after changing gossip. No gain is on record: journal/gossip.md.
   @Option(names = "--relay-delay", paramLabel = "MS", description = "Liars relay this much late.")
   private long relayDelayMillis;
 
@@ -69,6 +74,8 @@ final class RigOptions {
   @Option(names = "--jvm-flag", paramLabel = "FLAG", description = "For the node's JVM.")
   private List<String> jvmFlags = new ArrayList<>();
 
+  // Shows what an open console costs: 0.61 and 0.57 core with it, 0.60 and 0.58 without. Off, since
+  // the benchmark has no console. Use it after changing one. journal/console.md.
   @Option(names = "--console", description = "Keep a console's requests going to the node.")
   private boolean console;
 

@@ -79,6 +79,8 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Fail a seed that has not ended by then (default: ${DEFAULT-VALUE}).")
   int cpuSeconds;
 
+  // Gives a result that a script can parse; use it there. Off, since people read text. Not
+  // measured; no journal entry.
   @Option(names = "--json", description = "End with the summary as one JSON object.")
   boolean json;
 

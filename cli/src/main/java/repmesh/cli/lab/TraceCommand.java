@@ -27,9 +27,13 @@ public final class TraceCommand implements Callable<Integer> {
 
   @Mixin private WorkloadOptions traffic;
 
+  // Saves writing the traffic. Off, since a replay needs it. Use it to lay out a cluster. Not
+  // measured; no journal entry.
   @Option(names = "--sensors-only", description = "Write only sensors.csv, to lay out a cluster.")
   private boolean sensorsOnly;
 
+  // Gives a result that a script can parse; use it there. Off, since people read text. Not
+  // measured; no journal entry.
   @Option(names = "--json", description = "Print the result as one JSON object.")
   private boolean json;
 

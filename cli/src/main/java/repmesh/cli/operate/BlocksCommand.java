@@ -53,9 +53,14 @@ public final class BlocksCommand implements Callable<Integer> {
       description = "Only the newest N. Default: " + SCREENFUL + ", but all with --json.")
   private @Nullable Integer limit;
 
+  // Lists every block. Off, since 400,000 held up other requests for 74 to 124 ms, and the newest
+  // 100 for 2 to 4. Use it for an export. journal/console.md.
   @Option(names = "--all", description = "All of them.")
   private boolean all;
 
+  // Shows what the allowlist hides. Off, so that the list is what is in force. Use it to see
+  // whether liars aim at a partner. The gain was not measured:
+  // journal/bug-o7-why-forgot-retired-accusers.md.
   @Option(names = "--allowed", description = "Also pooled blocks that the allowlist overrides.")
   private boolean allowed;
 

@@ -59,9 +59,14 @@ public final class LogCommand implements Callable<Integer> {
       description = "The most entries. Default: ${DEFAULT-VALUE}.")
   private long limit;
 
+  // Reads a log to its end. Off, since logs are long. Use it for an audit. Not measured; no journal
+  // entry.
   @Option(names = "--all", description = "No limit.")
   private boolean all;
 
+  // Answers with no peer in reach. Off, since one disk may hold only part of a log, and no peer
+  // bears it out. Use it in a cut, or to count copies. The gain was not measured:
+  // journal/bug-c4-short-reads.md.
   @Option(names = "--local", description = "Only what the node's own disk holds.")
   private boolean local;
 

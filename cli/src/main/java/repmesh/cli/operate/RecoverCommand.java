@@ -24,6 +24,9 @@ import tools.jackson.databind.node.JsonNodeFactory;
     footerHeading = "%nExamples:%n",
     footer = {"  repmesh recover --disk-is-current"})
 public final class RecoverCommand implements Callable<Integer> {
+  // Lets a node write without waiting for its witnesses. Never implied, since a wrong word forks
+  // the log. Give it only when the disk was surely not restored. The gain was not measured:
+  // journal/recovery-quorum.md.
   @Option(
       names = "--disk-is-current",
       required = true,

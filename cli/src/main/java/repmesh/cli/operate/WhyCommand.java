@@ -39,6 +39,8 @@ public final class WhyCommand implements Callable<Integer> {
       description = "If a prefix around it matters more, that one is explained.")
   private Prefix asked;
 
+  // Explains a prefix that lies inside a blocked one. Off, since the wider block is mostly the
+  // answer. Use it for the prefix's own accusers. The gain was not measured: journal/why.md.
   @Option(names = "--exact", description = "Explain this very prefix, and no wider one.")
   private boolean exact;
 
@@ -50,6 +52,8 @@ public final class WhyCommand implements Callable<Integer> {
       description = "Write the signed evidence, for `repmesh verify`. Default: proof.json.")
   private @Nullable Path proof;
 
+  // Names every accuser. Off, since there can be 3,000. Use it for an audit. The gain was not
+  // measured: journal/why.md.
   @Option(names = "--all", description = "List every verdict, however many there are.")
   private boolean all;
 

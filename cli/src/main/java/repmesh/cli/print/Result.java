@@ -13,6 +13,8 @@ public final class Result {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command;
 
+  // Gives a result that a script can parse; use it there. Off, since people read text. Not
+  // measured; no journal entry.
   @Option(names = "--json", description = "Print the result as one JSON object.")
   private boolean json;
 

@@ -71,6 +71,9 @@ final class DecisionRoutes {
   }
 
   private CompletableFuture<Answer> blocks(Request request) {
+    // Off, so that the list is the mesh's blocks that are in force here. Ask for local to mirror a
+    // firewall (journal/bugs-found-from-outside.md), and for allowed to see what the allowlist
+    // hides (journal/bug-o7-why-forgot-retired-accusers.md). The gains were not measured.
     boolean withLocal = request.flag("local");
     Function<MeshNode, List<Block>> pooled =
         request.flag("allowed") ? MeshNode::blocksAllowedOrNot : MeshNode::blocks;
@@ -88,6 +91,7 @@ final class DecisionRoutes {
     String within = request.parameter("within");
     Prefix network = within == null ? null : Fields.parse("within", within, Prefix::parseAnyLength);
     var pooled = new NewestBlocks(limit, network);
+    // Off by default: see local in blocks, above.
     NewestBlocks local = request.flag("local") ? new NewestBlocks(limit, network) : null;
     return slicedPool
         .pass(1, () -> walk(null, pooled).thenCompose(_ -> addLocal(local)))

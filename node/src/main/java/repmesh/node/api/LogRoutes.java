@@ -104,6 +104,8 @@ final class LogRoutes {
     Function<Directory, List<Reporter>> named = named(request.subject());
     long fromSeq = request.positiveNumber("from", 1);
     int limit = (int) Math.min(MAX_LIMIT, request.positiveNumber("limit", DEFAULT_LIMIT));
+    // Answers with no peer in reach. Off, since no peer bears the answer out. Ask for it in a cut,
+    // or to count copies. The gain was not measured: journal/bug-c4-short-reads.md.
     boolean local = request.flag("local");
     return entriesBeingRead
         .pass(

@@ -33,6 +33,8 @@ final class WhyRoute {
 
   private CompletableFuture<Answer> explain(Request request) {
     Prefix asked = Fields.parse("prefix", request.subject(), Prefix::parseOrAddress);
+    // For exact, see WhyCommand. With proof, a third party can verify the answer. Off, since it
+    // carries whole pages; ask for it in a dispute. The gain was not measured: journal/why.md.
     var question = new Question(asked, request.flag("exact"), request.flag("proof"));
     return core.<Explanation>await(
             (node, done) -> {

@@ -98,6 +98,9 @@ public record Config(
   private static InetSocketAddress apiListen(Fields in) {
     var usual = new InetSocketAddress(InetAddress.getLoopbackAddress(), API_PORT);
     InetSocketAddress listen = address(in, "api.listen", usual);
+    // Lets other machines use the API with no certificate. Off, since tokens then travel in the
+    // clear. Turn it on only on a private test network. The gain was not measured:
+    // journal/package.md.
     boolean anywhere = in.has("api.plain_off_loopback") && in.flag("api.plain_off_loopback");
     in.require(
         anywhere || listen.getAddress().isLoopbackAddress(),
@@ -109,6 +112,9 @@ public record Config(
   }
 
   private static @Nullable ApiTls apiTls(Fields in, Path folder) {
+    // HTTPS lets clients on other machines use the API safely. Off, since it needs the operator's
+    // certificate and opens a port. Turn it on for a remote console, scraper or sensor. Neither
+    // gain nor cost was measured: journal/package.md.
     if (KEYS.stream().noneMatch(key -> key.startsWith("api.tls_") && in.has(key))) {
       return null;
     }

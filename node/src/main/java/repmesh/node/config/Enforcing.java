@@ -56,9 +56,23 @@ public record Enforcing(long leaseMillis, List<Plan> plans) {
 
   static Enforcing read(Fields in, Path folder, long holdMillis) {
     var plans = new ArrayList<Plan>();
+    // Each enforcer is off, since it drops traffic, and only the operator knows the device and what
+    // must be on the allowlist. Its mode "shadow" shows what would be dropped and drops nothing:
+    // use it first. Its state "watch" acts sooner, but is off since three lying sites can put
+    // anything on watch: add it only in shadow mode. The gains of those two were not measured:
+    // journal/enforcing.md, journal/second-look.md.
+
+    // Drops packets here, 5 ms after a block at p99 with 400,000 loaded, for 0.06 core. Turn it on
+    // where this machine is the firewall; it needs CAP_NET_ADMIN. journal/nftables.md.
     plan(in, "nftables", key -> nftables(in, key), plans);
+    // Gives a router a blackhole route in 32 to 165 ms from the verdict, among 400,000. Turn it on
+    // where BIRD routes the traffic. journal/bird.md.
     plan(in, "bird", key -> bird(in, key), plans);
+    // Serves CrowdSec's bouncers; a first pull of 400,000 took 0.6 and 0.9 s. Turn it on where
+    // bouncers are deployed. journal/enforcing.md.
     plan(in, "crowdsec", key -> bouncers(in, key), plans);
+    // Feeds any device that reads a file; through BIRD a block took 378 to 712 ms, among 400,000.
+    // Turn it on where no other enforcer fits. journal/bird.md.
     plan(in, "list", key -> list(in, key, folder), plans);
     long leaseSeconds =
         in.has("enforce.lease_seconds")
