@@ -12,7 +12,8 @@ final class Exhibits {
   /** Some 4,000 pages of a busy sensor. Past this the largest go, so liars cannot fill it. */
   static final int MOST_PAGE_BYTES = 16 << 20;
 
-  private record Voice(int seat, boolean attack) {}
+  /** A former key that weighs nothing must not displace its seat's present one. */
+  private record Voice(int seat, boolean attack, boolean isFormer) {}
 
   private final Map<Voice, Exhibit> byVoice = new LinkedHashMap<>();
   private final Comparator<Exhibit> strength;
@@ -42,7 +43,7 @@ final class Exhibits {
   }
 
   boolean isSigned(int seat, boolean attack) {
-    Exhibit exhibit = byVoice.get(new Voice(seat, attack));
+    Exhibit exhibit = byVoice.get(new Voice(seat, attack, false));
     return exhibit != null && exhibit.signed();
   }
 
@@ -63,7 +64,10 @@ final class Exhibits {
   }
 
   private static Voice voiceOf(Exhibit exhibit) {
-    return new Voice(exhibit.reporter().seat(), exhibit.said().attack());
+    return new Voice(
+        exhibit.reporter().seat(),
+        exhibit.said().attack(),
+        exhibit.reporter().retired() && exhibit.credibility() == 0);
   }
 
   private static int pageBytes(Exhibit exhibit) {

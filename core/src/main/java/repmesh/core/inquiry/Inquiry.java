@@ -17,7 +17,7 @@ import repmesh.core.trust.Weights;
  * One question's search for signed verdicts. For a live verdict the evidence says whose log to look
  * in, and when. For a block whose quorum is no longer alive, every seat's log is searched around
  * the quorum's time. For a cold prefix, which is mostly untold, every seat's is searched over a
- * life.
+ * life, and so is each retired key's for a block whose quorum is alive.
  *
  * <p>A witness can hide a page but not invent one. So the witnesses in this node's cell are asked
  * first, and while something is missing those of another cell, for a few rounds.
@@ -62,6 +62,10 @@ final class Inquiry {
       leadToQuorum(quorumMillis);
     } else if (subject.partial() || mayBeUntold(subject.decision().support())) {
       roster.seats().forEach(this::leadToUntold);
+    }
+    if (block != null && !isHeldOver) {
+      // The evidence has forgotten what retired keys said, but they may have begun the block.
+      roster.rows().stream().filter(Reporter::retired).forEach(this::leadToUntold);
     }
     this.sweep = new Sweep(means, subject.prefix(), round, List.copyOf(leads), this::found);
   }
@@ -160,7 +164,8 @@ final class Inquiry {
   }
 
   private void found(Lead lead, Statement said, Page page) {
-    double credibility = credibility(lead.log().seat());
+    // A live tally has nothing of a key that was replaced, though its seat has weight.
+    double credibility = lead.log().retired() && !isHeldOver ? 0 : credibility(lead.log().seat());
     exhibits.add(new Exhibit(lead.log(), credibility, said, true, keepsPages ? page : null));
   }
 

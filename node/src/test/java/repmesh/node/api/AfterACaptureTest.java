@@ -1,6 +1,7 @@
 package repmesh.node.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 import static repmesh.node.http.Served.await;
 
 import java.io.IOException;
@@ -12,6 +13,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.roster.Roster;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
@@ -49,6 +52,34 @@ final class AfterACaptureTest {
         mesh.roster()
             .rotate("node-5", Ed25519.generate().key())
             .rotate("node-6", Ed25519.generate().key()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theyAreNamedBesideALiveQuorumTooAndAddNothingToIt(boolean byRotation) {
+    mesh.say("attack", List.of(VICTIM), 1, 2);
+    await("four accusers", () -> why().get("verdicts").size() == 4);
+    double all = why().get("support").asDouble();
+    Roster next =
+        byRotation
+            ? mesh.roster()
+                .rotate("node-5", Ed25519.generate().key())
+                .rotate("node-6", Ed25519.generate().key())
+            : mesh.roster().retire("node-5").retire("node-6");
+    client.post("/v1/roster", RosterFile.format(mesh.sign(next)));
+    await(
+        "their verdicts no longer count",
+        () -> client.read("/v1/prefixes/" + VICTIM).get("support").asDouble() < all);
+    JsonNode why =
+        Awaitility.await()
+            .atMost(Duration.ofSeconds(60))
+            .until(this::why, answer -> answer.at("/search/done").asBoolean());
+
+    assertThat(why.get("verdicts").findValuesAsString("id"))
+        .containsExactlyInAnyOrder(mesh.id(1), mesh.id(2), mesh.id(5), mesh.id(6));
+    assertThat(why.at("/evidence/support").asDouble())
+        .isCloseTo(why.get("support").asDouble(), within(1e-6));
+    assertThat(why.get("summary").asString()).contains("4 reporters", "2 retired keys");
   }
 
   @Test
