@@ -70,6 +70,12 @@ final class SenseCommand implements Callable<Integer> {
   // Shows what a log would accuse. Off, since nothing reaches the mesh. Use it before connecting a
   // new source. Not measured; no journal entry.
   @Option(
+      names = "--olddir",
+      paramLabel = "DIR",
+      description = "As logrotate's olddir, unless that is directly below the log's folder.")
+  private @Nullable Path oldDir;
+
+  @Option(
       names = "--dry-run",
       description = "Print the verdicts, whatever the records' age, and use no node and no state.")
   private boolean dryRun;
@@ -96,7 +102,7 @@ final class SenseCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (follow && file.toString().endsWith(".gz")) {
+    if (follow && Feed.isCompressed(file)) {
       throw new ParameterException(command.commandLine(), "A compressed file cannot be followed.");
     }
     Networks known = networks.read();
@@ -160,7 +166,7 @@ final class SenseCommand implements Callable<Integer> {
   private Feed feed(Outlet outlet) throws IOException {
     return file.equals(STDIN)
         ? Feed.of(System.in)
-        : Feed.open(file, follow, outlet.bookmark(), this::note);
+        : Feed.open(file, oldDir, follow, outlet.bookmark(), this::note);
   }
 
   /** By default, one for each pair of a log and a node. */

@@ -20,26 +20,42 @@ public interface Feed extends Closeable {
     return open(file, follow, from, _ -> {});
   }
 
-  /**
-   * A file can be resumed, and followed unless its name ends in .gz. A pipe is read once. {@code
-   * notes} hears of records that may have been skipped.
-   */
   static Feed open(Path file, boolean follow, @Nullable Bookmark from, Consumer<String> notes)
+      throws IOException {
+    return open(file, null, follow, from, notes);
+  }
+
+  /**
+   * A file can be resumed, and followed unless it is compressed. A pipe is read once.
+   *
+   * @param oldDir where it is rotated to, unless that is its own folder or one directly below
+   * @param notes hears of records that may have been skipped
+   */
+  static Feed open(
+      Path file,
+      @Nullable Path oldDir,
+      boolean follow,
+      @Nullable Bookmark from,
+      Consumer<String> notes)
       throws IOException {
     try {
       if (Files.isDirectory(file)) {
         throw new IOException(file + " is a folder; name a log in it");
       }
       if (Files.isRegularFile(file)) {
-        return new Tail(file, follow, from, notes);
+        return new Tail(file, oldDir, follow, from, notes);
       }
       InputStream in = Files.newInputStream(file);
-      return of(file.toString().endsWith(OpenLog.COMPRESSED) ? new GZIPInputStream(in) : in);
+      return of(file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in);
     } catch (NoSuchFileException e) {
       throw new IOException("there is no file " + file, e);
     } catch (AccessDeniedException e) {
       throw new IOException("this user may not read " + file, e);
     }
+  }
+
+  static boolean isCompressed(Path file) {
+    return Compression.isCompressed(file.toString());
   }
 
   static Feed of(InputStream in) {

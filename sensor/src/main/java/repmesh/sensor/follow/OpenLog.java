@@ -21,10 +21,8 @@ final class OpenLog implements Closeable {
 
   private static final int FINGERPRINT_BYTES = 8 * CHECKED_BYTES;
 
-  static final String COMPRESSED = ".gz";
-
   private final FileChannel channel;
-  private final @Nullable GzipContent gzip;
+  private final @Nullable CompressedContent compressed;
   private final Splitter splitter = new Splitter();
   private final ByteBuffer piece = ByteBuffer.allocate(Splitter.PIECE_BYTES);
   private Bookmark mark;
@@ -34,7 +32,7 @@ final class OpenLog implements Closeable {
   OpenLog(Path file) throws IOException {
     mark = new Bookmark(keyOf(file), 0, 0, 0);
     channel = FileChannel.open(file);
-    gzip = file.toString().endsWith(COMPRESSED) ? new GzipContent(channel) : null;
+    compressed = Compression.isCompressed(file.toString()) ? new CompressedContent(channel) : null;
   }
 
   static String keyOf(Path file) throws IOException {
@@ -69,21 +67,21 @@ final class OpenLog implements Closeable {
 
   /** Whether the file was emptied in place since that mark, even if it has grown again. */
   boolean wasOverwritten(Bookmark earlier) throws IOException {
-    return gzip == null && !holds(earlier);
+    return compressed == null && !holds(earlier);
   }
 
   /** Whether it begins like the file of the bookmark. It may be shorter than that was. */
   boolean beginsLike(Bookmark place) throws IOException {
     Long head = place.headChecksum();
     return head == null
-        ? gzip == null && holds(place)
+        ? compressed == null && holds(place)
         : head == checksum(Math.min(CHECKED_BYTES, place.offsetBytes()));
   }
 
   /** Whether all of this is also at the start of the other file. */
   boolean isStartOf(OpenLog other) throws IOException {
     long size = channel.size();
-    return gzip == null && checksum(size) == other.checksum(size);
+    return compressed == null && checksum(size) == other.checksum(size);
   }
 
   boolean holds(Bookmark place) throws IOException {
@@ -99,22 +97,41 @@ final class OpenLog implements Closeable {
     return sum.getValue();
   }
 
-  /** Its length above a sum of its key and its bytes, or 0 if its fingerprint cannot change. */
-  long growingPrint() throws IOException {
-    return gzip == null && channel.size() < FINGERPRINT_BYTES ? growingPrint(channel.size()) : 0;
+  /**
+   * None if its fingerprint cannot change. Otherwise two, each its length above a sum: of its key
+   * and its bytes, and of its bytes alone.
+   */
+  List<Long> growingPrints() throws IOException {
+    long length = channel.size();
+    return compressed == null && length > 0 && length < FINGERPRINT_BYTES
+        ? List.of(growingPrint(key(), length), growingPrint("", length))
+        : List.of();
   }
 
-  /** Whether this very file had that {@link #growingPrint()}, whatever has been added since. */
+  /** Whether this very file had that print, whatever has been added since. */
   boolean hasGrownFrom(long print) throws IOException {
-    long length = print >>> Integer.SIZE;
-    return length > 0 && length < FINGERPRINT_BYTES && growingPrint(length) == print;
+    return hasPrint(key(), print);
   }
 
-  private long growingPrint(long length) throws IOException {
-    var bytes = ByteBuffer.allocate((int) Math.min(length, FINGERPRINT_BYTES));
+  /** Whether it begins with all that the file of that print held, as a copy of that would. */
+  boolean beginsWith(long print) throws IOException {
+    return hasPrint("", print);
+  }
+
+  static long lengthOf(long print) {
+    return print >>> Integer.SIZE;
+  }
+
+  private boolean hasPrint(String key, long print) throws IOException {
+    long length = lengthOf(print);
+    return length > 0 && length < FINGERPRINT_BYTES && growingPrint(key, length) == print;
+  }
+
+  private long growingPrint(String key, long length) throws IOException {
+    var bytes = ByteBuffer.allocate((int) length);
     read(bytes, 0);
     var sum = new CRC32();
-    sum.update(key().getBytes(StandardCharsets.UTF_8));
+    sum.update(key.getBytes(StandardCharsets.UTF_8));
     sum.update(bytes.flip());
     return length << Integer.SIZE | sum.getValue();
   }
@@ -149,7 +166,11 @@ final class OpenLog implements Closeable {
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      if (compressed != null) {
+        compressed.close();
+      }
+    }
   }
 
   /** The start of the file, which has its headers, and then the stretch before the bookmark. */
@@ -180,7 +201,7 @@ final class OpenLog implements Closeable {
   }
 
   private int read(ByteBuffer into, long fromBytes) throws IOException {
-    return gzip == null ? channel.read(into, fromBytes) : gzip.read(into, fromBytes);
+    return compressed == null ? channel.read(into, fromBytes) : compressed.read(into, fromBytes);
   }
 
   private Lines advance(List<String> texts) throws IOException {

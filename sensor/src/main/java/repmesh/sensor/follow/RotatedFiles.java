@@ -1,9 +1,9 @@
 package repmesh.sensor.follow;
 
-import static repmesh.sensor.follow.OpenLog.COMPRESSED;
-
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -13,66 +13,119 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
-/** The files beside a log at one moment, and which of them it was rotated to, in what order. */
+/** The files around a log at one moment, and which of them it was rotated to, in what order. */
 final class RotatedFiles {
-  /** A larger number in a name is a date, which rises with time. A count of rotations falls. */
+  /** A larger number in a name is a date, which rises with time. A count mostly falls. */
   private static final int MOST_COUNT_DIGITS = 3;
 
   private static final int MOST_TRIES = 20;
 
   private final String liveName;
+  private final Path home;
 
   /** Newest first. */
   private final List<Neighbour> neighbours = new ArrayList<>();
 
   /** {@code name} has no ending for compression. */
-  record Neighbour(Path path, String name, String key, FileTime modified, long sizeBytes) {}
+  record Neighbour(
+      Path path, String name, String key, FileTime created, FileTime modified, long sizeBytes) {
+    boolean isCompressed() {
+      return Compression.isCompressed(path.toString());
+    }
+  }
+
+  /**
+   * Rotated files are looked for beside the log, in the folders directly below, and in {@code
+   * oldDir}.
+   */
+  record Places(Path live, @Nullable Path oldDir) {}
 
   interface Search {
     @Nullable Neighbour in(RotatedFiles files) throws IOException;
   }
 
-  private RotatedFiles(Path live) throws IOException {
-    liveName = live.getFileName().toString();
-    var paths = new TreeSet<Path>();
-    try (Stream<Path> all = Files.list(live.toAbsolutePath().getParent())) {
-      all.forEach(paths::add);
-    } catch (AccessDeniedException _) {
-      return;
+  private RotatedFiles(Places places) throws IOException {
+    liveName = places.live.getFileName().toString();
+    home = Objects.requireNonNull(places.live.toAbsolutePath().getParent());
+    Set<Path> beside = list(home);
+    add(beside);
+    var others = new TreeSet<Path>();
+    for (Path path : beside) {
+      // A folder with a log of the same name has that one's rotated files.
+      if (Files.isDirectory(path) && !Files.exists(path.resolve(liveName))) {
+        others.add(path.toRealPath());
+      }
     }
+    if (places.oldDir != null && Files.isDirectory(home.resolve(places.oldDir))) {
+      others.add(home.resolve(places.oldDir).toRealPath());
+    }
+    others.remove(home.toRealPath());
+    for (Path folder : others) {
+      try {
+        Set<Path> paths = list(folder);
+        paths.removeIf(path -> !path.getFileName().toString().startsWith(stem()));
+        add(paths);
+      } catch (NoSuchFileException e) {
+        throw e;
+      } catch (IOException | UncheckedIOException _) {
+        // A broken folder that may have nothing to do with the log must not stop the sensor.
+      }
+    }
+    neighbours.sort(Comparator.comparing(Neighbour::modified).thenComparing(this::rank).reversed());
+  }
+
+  private static Set<Path> list(Path folder) throws IOException {
+    try (Stream<Path> all = Files.list(folder)) {
+      return all.collect(Collectors.toCollection(TreeSet::new));
+    } catch (AccessDeniedException _) {
+      return new TreeSet<>();
+    }
+  }
+
+  private void add(Set<Path> paths) throws IOException {
     for (Path path : paths) {
       String whole = path.getFileName().toString();
-      String name = withoutCompression(whole);
+      String name = Compression.withoutEnding(whole);
       // Both are there while the one is being made from the other.
       boolean isUnfinished = !name.equals(whole) && paths.contains(path.resolveSibling(name));
       if (!whole.equals(liveName) && !isUnfinished && Files.isReadable(path)) {
         var seen = Files.readAttributes(path, BasicFileAttributes.class);
         if (seen.isRegularFile()) {
           String key = String.valueOf(seen.fileKey());
-          neighbours.add(new Neighbour(path, name, key, seen.lastModifiedTime(), seen.size()));
+          neighbours.add(
+              new Neighbour(
+                  path, name, key, seen.creationTime(), seen.lastModifiedTime(), seen.size()));
         }
       }
     }
-    neighbours.sort(Comparator.comparing(Neighbour::modified).thenComparing(this::rank).reversed());
+  }
+
+  private String stem() {
+    int dot = liveName.lastIndexOf('.');
+    return dot > 0 ? liveName.substring(0, dot) : liveName;
   }
 
   /**
    * Opens what the search finds. A rotation renames many files in turn, so a search that overlaps
    * one is made again.
    */
-  static @Nullable OpenLog open(Path live, Search search) throws IOException {
+  static @Nullable OpenLog open(Places places, Search search) throws IOException {
     for (int tries = 1; tries <= MOST_TRIES; tries++) {
       OpenLog opened = null;
       try {
-        var files = new RotatedFiles(live);
+        var files = new RotatedFiles(places);
         Neighbour found = search.in(files);
         opened = found == null ? null : new OpenLog(found.path);
-        if (tries == MOST_TRIES || files.keys().equals(new RotatedFiles(live).keys())) {
+        if (tries == MOST_TRIES || files.keys().equals(new RotatedFiles(places).keys())) {
           return opened;
         }
       } catch (NoSuchFileException _) {
@@ -102,15 +155,16 @@ final class RotatedFiles {
       return renamed;
     }
     // Another log may have the same stem and the same header, but not the same records.
-    int dot = liveName.lastIndexOf('.');
     boolean isDistinct = mark.offsetBytes() >= OpenLog.CHECKED_BYTES;
-    String start = isDistinct && dot > 0 ? liveName.substring(0, dot) : liveName;
+    String start = isDistinct ? stem() : liveName;
     var alike = new ArrayList<Neighbour>();
     for (Neighbour other : neighbours) {
       if (other.name.startsWith(start) && passes(other, log -> log.beginsLike(mark))) {
         alike.add(other);
       }
     }
+    // What is in another folder too is a backup, and may lack the later files.
+    alike.sort(Comparator.comparing(other -> !home.equals(other.path.getParent())));
     for (Neighbour other : alike) {
       if (alike.size() == 1 || passes(other, log -> log.holds(mark))) {
         return other;
@@ -120,10 +174,10 @@ final class RotatedFiles {
   }
 
   /** Of those that are named like a rotated log, but for the file with that key. */
-  static List<Long> fingerprints(Path live, String ownKey) throws IOException {
+  static List<Long> fingerprints(Places places, String ownKey) throws IOException {
     var found = new ArrayList<Long>();
     open(
-        live,
+        places,
         files -> {
           found.clear();
           for (Neighbour other : files.neighbours) {
@@ -138,14 +192,20 @@ final class RotatedFiles {
 
   /** A writer may add to a file after its rotation. */
   private static boolean addPrints(OpenLog log, List<Long> prints) throws IOException {
-    long growing = log.growingPrint();
+    List<Long> growing = log.growingPrints();
     prints.add(log.fingerprint());
-    return growing != 0 && prints.add(growing);
+    return prints.addAll(growing);
   }
 
-  private static boolean isAmong(OpenLog log, List<Long> prints) throws IOException {
+  private static boolean isEarlier(OpenLog log, List<Long> prints, Bookmark mark, OpenLog live)
+      throws IOException {
     for (long print : prints) {
-      if (log.hasGrownFrom(print)) {
+      // A compressed file has another key. Its bytes say as much, unless they are only a header.
+      boolean isCopy =
+          OpenLog.lengthOf(print) > mark.offsetBytes()
+              && log.beginsWith(print)
+              && !live.beginsWith(print);
+      if (isCopy || log.hasGrownFrom(print)) {
         return true;
       }
     }
@@ -161,7 +221,7 @@ final class RotatedFiles {
     Check isNew =
         log ->
             log.holds(mark)
-                && !isAmong(log, earlier)
+                && !isEarlier(log, earlier, mark, live)
                 && log.fingerprint() != live.fingerprint()
                 && !log.isStartOf(live);
     for (Neighbour other : neighbours.reversed()) {
@@ -174,18 +234,50 @@ final class RotatedFiles {
 
   /** The next that was rotated after it, by both its name and its time, unless that is empty. */
   @Nullable Neighbour after(Neighbour known) {
-    return neighbours.stream()
-        .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
-        .filter(other -> rank(other).compareTo(rank(known)) > 0)
-        .filter(other -> other.modified.compareTo(known.modified) >= 0)
-        .filter(other -> !liesBeyondTheLog(other, known))
-        .min(Comparator.comparing(this::rank))
+    List<Neighbour> series =
+        neighbours.stream()
+            .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
+            .filter(other -> other.path.resolveSibling("").equals(known.path.resolveSibling("")))
+            .filter(other -> !liesBeyondTheLog(other, known))
+            .toList();
+    Optional<Neighbour> higher =
+        series.stream()
+            .filter(other -> number(other).compareTo(number(known)) > 0)
+            .min(Comparator.comparing(this::number));
+    return higher
+        .filter(other -> hasRisen(known, other))
+        .or(() ->
+            series.stream()
+                .filter(other -> rank(other).compareTo(rank(known)) > 0)
+                .filter(other -> other.modified.compareTo(known.modified) >= 0)
+                .min(Comparator.comparing(this::rank)))
         .orElse(null);
+  }
+
+  /**
+   * Whether the higher number is the later file. A late line can make an older file look so, but it
+   * does not change which was made first, or that older files are compressed first.
+   */
+  private static boolean hasRisen(Neighbour lower, Neighbour higher) {
+    int written = higher.modified.compareTo(lower.modified);
+    int made =
+        lower.isCompressed() == higher.isCompressed()
+            ? higher.created.compareTo(lower.created)
+            : Boolean.compare(lower.isCompressed(), higher.isCompressed());
+    return written >= 0 && made >= 0 && (written > 0 || made > 0);
+  }
+
+  private BigInteger number(Neighbour file) {
+    return new BigInteger("0" + digits(file));
+  }
+
+  private String digits(Neighbour file) {
+    return file.name.substring(sharedChars(file)).replaceAll("[^0-9]", "");
   }
 
   /** The log can itself be one of a series of dated files. The later ones get runs of their own. */
   private boolean liesBeyondTheLog(Neighbour other, Neighbour known) {
-    String live = withoutCompression(liveName);
+    String live = Compression.withoutEnding(liveName);
     Comparator<String> order =
         Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
     return live.replaceAll("[0-9]+", "/").equals(known.name.replaceAll("[0-9]+", "/"))
@@ -195,10 +287,6 @@ final class RotatedFiles {
   private boolean isNumbered(Neighbour file) {
     return file.name.startsWith(liveName)
         && file.name.substring(liveName.length()).matches("[.-][0-9][-0-9._T]*");
-  }
-
-  private static String withoutCompression(String name) {
-    return name.substring(0, name.length() - (name.endsWith(COMPRESSED) ? COMPRESSED.length() : 0));
   }
 
   private interface Check {
@@ -224,7 +312,7 @@ final class RotatedFiles {
 
   /** Among names of one shape, the later file's sorts last. */
   private String rank(Neighbour file) {
-    String digits = file.name.substring(sharedChars(file)).replaceAll("[^0-9]", "");
+    String digits = digits(file);
     return digits.isEmpty() || digits.length() > MOST_COUNT_DIGITS
         ? digits
         : Integer.toString(9_999 - Integer.parseInt(digits));

@@ -23,6 +23,7 @@ final class Tail implements Feed {
   private static final Duration SEARCH = Duration.ofSeconds(1);
 
   private final Path file;
+  private final RotatedFiles.Places places;
   private final boolean follow;
   private final Consumer<String> notes;
   private OpenLog log;
@@ -33,9 +34,15 @@ final class Tail implements Feed {
   private long searchedNanos = System.nanoTime() - SEARCH.toNanos();
   private long caughtUpNanos = searchedNanos;
 
-  Tail(Path file, boolean follow, @Nullable Bookmark from, Consumer<String> notes)
+  Tail(
+      Path file,
+      @Nullable Path oldDir,
+      boolean follow,
+      @Nullable Bookmark from,
+      Consumer<String> notes)
       throws IOException {
     this.file = file;
+    this.places = new RotatedFiles.Places(file, oldDir);
     this.follow = follow;
     this.notes = notes;
     log = new OpenLog(file);
@@ -45,7 +52,7 @@ final class Tail implements Feed {
       OpenLog renamed = rotatedSince(from);
       if (renamed == null && !log.key().equals(from.fileKey())) {
         renamed =
-            RotatedFiles.open(file, files -> isDistinct ? files.renamed(from) : files.find(from));
+            RotatedFiles.open(places, files -> isDistinct ? files.renamed(from) : files.find(from));
       }
       if (renamed != null) {
         resumeIn(renamed, from, true);
@@ -126,18 +133,18 @@ final class Tail implements Feed {
     if (after == null || after.offsetBytes() >= OpenLog.CHECKED_BYTES || !isLive()) {
       return lines;
     }
-    log.noteEarlier(RotatedFiles.fingerprints(file, log.key()));
+    log.noteEarlier(RotatedFiles.fingerprints(places, log.key()));
     return new Lines(lines.texts(), lines.firstNumber(), false, log.mark());
   }
 
   private @Nullable OpenLog rotatedSince(Bookmark mark) throws IOException {
     return mark.earlier() == null
         ? null
-        : RotatedFiles.open(file, files -> files.firstSince(mark, log));
+        : RotatedFiles.open(places, files -> files.firstSince(mark, log));
   }
 
   private void resumeInCopy(Bookmark from, boolean withReplay) throws IOException {
-    OpenLog copy = RotatedFiles.open(file, files -> files.find(from));
+    OpenLog copy = RotatedFiles.open(places, files -> files.find(from));
     if (copy == null) {
       spentAt = from;
     } else {
@@ -174,7 +181,7 @@ final class Tail implements Feed {
     var isPlaced = new boolean[1];
     OpenLog between =
         RotatedFiles.open(
-            file,
+            places,
             files -> {
               Neighbour finished = files.find(end);
               isPlaced[0] = finished != null;
@@ -183,8 +190,8 @@ final class Tail implements Feed {
     if (between == null) {
       if (live != null && !isPlaced[0] && !isRecent(caughtUpNanos)) {
         notes.accept(
-            ("%s was rotated or replaced, and what was being read is not beside it, plain or as"
-                    + " .gz. Records from before the present file may be skipped")
+            ("%s was rotated or replaced, and what was being read cannot be found. Records from"
+                    + " before the present file may be skipped; if it is rotated to another folder, give --olddir")
                 .formatted(file));
       }
       return live;

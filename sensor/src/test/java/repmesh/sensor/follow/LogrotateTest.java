@@ -40,13 +40,25 @@ class LogrotateTest {
         .flatMap(how -> Stream.of(how, how + ";dateext", how + ";extension .csv"));
   }
 
+  static Stream<String> otherPlacesAndCompressors() {
+    return Stream.of("create", "copytruncate", "renamecopy")
+        .flatMap(how ->
+            Stream.of(
+                how + ";olddir old;createolddir",
+                how + ";olddir old;createolddir;compress;delaycompress;dateext",
+                how + ";compress;compresscmd /usr/bin/xz;compressext .xz",
+                how + ";compress;compresscmd /usr/bin/xz;compressext .gz",
+                how + ";compress;delaycompress;compresscmd /usr/bin/bzip2;compressext .bz2",
+                how + ";compress;compresscmd /usr/bin/zstd;compressext .zst"));
+  }
+
   @BeforeEach
   void logrotateIsThere() {
     assumeTrue(Files.isExecutable(LOGROTATE), "skipped: install logrotate first");
   }
 
   @ParameterizedTest
-  @MethodSource("modes")
+  @MethodSource({"modes", "otherPlacesAndCompressors"})
   void aSensorThatKeepsUpOrFallsBehindReadsEachLineOnce(String mode) throws Exception {
     write();
     try (Feed feed = open()) {
@@ -66,7 +78,7 @@ class LogrotateTest {
   }
 
   @ParameterizedTest
-  @MethodSource("modes")
+  @MethodSource({"modes", "otherPlacesAndCompressors"})
   void soDoesOneThatWasStoppedMeanwhile(String mode) throws Exception {
     for (int missed : List.of(0, 1, 3, 0)) {
       for (int i = 0; i < missed; i++) {
@@ -95,6 +107,22 @@ class LogrotateTest {
     assertThat(read).isEqualTo(written);
   }
 
+  @Test
+  void aFolderElsewhereIsSearchedOnceItIsNamed(@TempDir Path elsewhere) throws Exception {
+    for (int missed : List.of(0, 3)) {
+      for (int i = 0; i < missed; i++) {
+        write();
+        rotate("create;compress;olddir " + elsewhere);
+      }
+      write();
+      try (Feed feed = Feed.open(log(), elsewhere, false, bookmark, notes::add)) {
+        drain(feed);
+      }
+    }
+    assertThat(read).isEqualTo(written);
+    assertThat(notes).isEmpty();
+  }
+
   private Feed open() throws IOException {
     return Feed.open(log(), false, bookmark, notes::add);
   }
@@ -118,6 +146,11 @@ class LogrotateTest {
 
   /** Each rotation has a date of its own. */
   private void rotate(String mode) throws Exception {
+    for (String word : mode.split("[ ;]", -1)) {
+      assumeTrue(
+          !word.startsWith("/usr/bin/") || Files.isExecutable(Path.of(word)),
+          "skipped: install " + word);
+    }
     Path config = folder.resolve("config");
     Files.writeString(
         config,

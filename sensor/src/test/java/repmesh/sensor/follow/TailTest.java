@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
@@ -202,6 +203,81 @@ class TailTest {
   }
 
   @Test
+  void evenIfThatIsThenCompressed() throws Exception {
+    append("log.1", "head\nold\n");
+    Bookmark mark = readAfterWriting("head\n");
+    append("log.1", "late\n");
+    compress("log.1");
+    append("log", "one\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("one");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "head\nmore\ntwo\n"})
+  void anOlderFileWithOnlyAHeaderHidesNoLaterOne(String present) throws Exception {
+    append("log.2", "head\nmore\n");
+    Bookmark mark = readAfterWriting(present.isEmpty() ? "head\nmore\n" : "head\n");
+    append("log", present.isEmpty() ? "one\n" : "more\none\n");
+    rotateTo("log.1.gz", true);
+    append("log", present);
+    assertThat(texts(readFrom(mark), false)).containsOnlyOnce("one");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8, 997, 9_997})
+  void filesWhoseNumbersRiseAreEachReadOnce(int first) throws Exception {
+    Bookmark mark = null;
+    for (int i = 0; i < 5; i++) {
+      if (i == 1) {
+        mark = readAfterWriting("x".repeat(2_000) + "\n");
+      }
+      append("log", "file " + i + "\n");
+      age(Files.move(log(), folder.resolve("log." + (first + i))), 10 - i);
+    }
+    append("log", "present\n");
+    assertThat(texts(readFrom(mark), false))
+        .containsExactly("file 1", "file 2", "file 3", "file 4", "present");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLateLineDoesNotMakeFallingNumbersRise(boolean compressed) throws Exception {
+    append("log.2", "old\n");
+    // Files are dated by a clock that moves in ticks.
+    Thread.sleep(20);
+    Bookmark mark = readAfterWriting("x".repeat(2_000) + "\n");
+    age(Files.move(log(), folder.resolve("log.1")), 1);
+    append("log.2", "late\n");
+    if (compressed) {
+      compress("log.2");
+    }
+    append("log", "present\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("present");
+  }
+
+  @Test
+  void aLogOfTheSameNameInAFolderBelowIsAnotherLog() throws Exception {
+    Bookmark mark = readAfterWriting("head\n");
+    Files.createDirectory(folder.resolve("other"));
+    append("other/log.1", "head\ntheirs\n");
+    append("other/log", "head\n");
+    append("log", "one\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("one");
+  }
+
+  @Test
+  void aBackupInAFolderBelowHidesNoLaterFile() throws Exception {
+    Bookmark mark = readAfterWriting("x".repeat(2_000) + "\n");
+    rotateTo("log.2.gz", true);
+    age(folder.resolve("log.2.gz"), 1);
+    Files.createDirectory(folder.resolve("backup"));
+    Files.copy(folder.resolve("log.2.gz"), folder.resolve("backup/log.2.gz"));
+    append("log.1", "one\n");
+    append("log", "two\n");
+    assertThat(texts(readFrom(mark), false)).containsExactly("one", "two");
+  }
+
+  @Test
   void datedFilesThatShareABookmarkAreEachReadOnce() throws Exception {
     List<String> names = List.of("log-20270101-0000", "log-20270102-0000", "log-20270103-0000");
     for (String name : names) {
@@ -212,6 +288,18 @@ class TailTest {
       all.addAll(read(folder.resolve(name), all.isEmpty() ? null : all.getLast().after()));
     }
     assertThat(texts(all, false)).isEqualTo(names);
+  }
+
+  private static void age(Path file, int minutes) throws IOException {
+    Files.setLastModifiedTime(
+        file, FileTime.fromMillis(System.currentTimeMillis() - minutes * 60_000L));
+  }
+
+  private void compress(String name) throws IOException {
+    try (var out = new GZIPOutputStream(Files.newOutputStream(folder.resolve(name + ".gz")))) {
+      Files.copy(folder.resolve(name), out);
+    }
+    Files.delete(folder.resolve(name));
   }
 
   private void rotateTo(String compressed, boolean byCopying) throws IOException {

@@ -3,13 +3,11 @@ package repmesh.sensor.follow;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a compressed file at any position. Going back further than a piece starts it afresh. */
-final class GzipContent {
+final class CompressedContent {
   private static final int KEPT_BYTES = 2 * Splitter.PIECE_BYTES;
 
   private final FileChannel channel;
@@ -18,14 +16,15 @@ final class GzipContent {
   private long startBytes;
   private int filled;
 
-  GzipContent(FileChannel channel) {
+  CompressedContent(FileChannel channel) {
     this.channel = channel;
   }
 
   /** Fills the buffer, which has room for a piece at most, unless the content ends first. */
   int read(ByteBuffer into, long positionBytes) throws IOException {
     if (in == null || positionBytes < startBytes) {
-      in = new GZIPInputStream(Channels.newInputStream(channel.position(0)), Splitter.PIECE_BYTES);
+      close();
+      in = Compression.open(channel);
       startBytes = 0;
       filled = 0;
     }
@@ -46,5 +45,13 @@ final class GzipContent {
       into.put(window, (int) (positionBytes - startBytes), length);
     }
     return length;
+  }
+
+  /** Leaves the channel open. */
+  void close() throws IOException {
+    if (in != null) {
+      in.close();
+      in = null;
+    }
   }
 }
