@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Left.** It is shown, not mended. An `allow add` in those first 10 s gives no warning.
+**Left.** A device that hangs is shown, not mended. A ledger [no longer holds up its enforcer](bug-f3-allow-on-a-hung-disk.md). An `allow add` in those first 10 s gives no warning.

@@ -61,6 +61,9 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | D10 | Under 1,024 seats a node holds up to four times as many notices |
 | V2 | Up to two bytes in a page whose author has yet to tell for a silent log |
 | B1 | A node that is short of CPU notices faults 1 to 3 s later |
+| O5 | Loading or rebuilding the nftables sets takes about twice as long |
+| O6, O12, F3 | A second ledger for BIRD; a reserve as large as the list; a thread for each such file |
+| O7, O11 | `why` searches retired keys' logs for any block. The sensor lists the folders below its log's |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | M3 | A mesh that starts behind takes the median of the slow clocks, not the latest |
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
@@ -75,4 +78,4 @@ The protocol is `repmesh/15`, which talks to neither 13 nor 14, so all nodes upg
 After the mesh has [gone back in time](bug-g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
 Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.
-A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys, a list of guests and a copy of the bouncers' ledger. The group `repmesh` can no longer read the config.
+A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys, a list of guests and a copy of the bouncers' and BIRD's ledgers. The group `repmesh` can no longer read the config.

@@ -54,6 +54,7 @@ class BirdIT {
 
         edge.kill();
         edge.wipe();
+        edge.loseSecondLedger();
         edge.lift("100.64.0.0/24");
         outside.awaitDropped(REFORMED);
         edge.configure("enforce.lease_seconds=10");
@@ -70,6 +71,32 @@ class BirdIT {
             .until(() -> Namespace.shell("ip -6 route show type blackhole").isEmpty());
       }
       outside.assertNeverDropped(PARTNER);
+    }
+  }
+
+  @Test
+  void aNetworkThatIsPutInTheConfigWhileTheDiskIsLostIsFreedAtOnce() throws IOException {
+    try (var outside = new Outside(ATTACKER, PARTNER, REFORMED);
+        var _ = new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"));
+        var edge = new Edge("enforce.bird.mode=enforce")) {
+      Namespace.shell("nft '" + Daemon.documented("nft") + "'");
+      edge.block("198.51.100.0/24", "203.0.113.0/24", "100.64.0.0/24");
+      outside.awaitDropped(REFORMED);
+      outside.awaitDropped(ATTACKER);
+      outside.awaitDropped(PARTNER);
+      long passed = outside.passed(ATTACKER);
+
+      edge.kill();
+      edge.wipe();
+      edge.configure("allowlist=[\"203.0.0.0/16\"]");
+      edge.startAlone(() -> outside.awaitPassing(PARTNER));
+
+      edge.kill();
+      edge.wipe();
+      edge.loseSecondLedger();
+      edge.configure("allowlist=[\"100.64.0.7/32\"]");
+      edge.startAlone(() -> outside.awaitPassing(REFORMED));
+      assertThat(outside.passed(ATTACKER)).isEqualTo(passed);
     }
   }
 }

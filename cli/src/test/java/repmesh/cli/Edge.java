@@ -2,10 +2,14 @@ package repmesh.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import repmesh.lab.cluster.Api;
 import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Faults;
@@ -92,6 +96,15 @@ final class Edge implements AutoCloseable {
 
   void wipe() {
     faults.wipe(NAME);
+  }
+
+  /** The copy beside its key. */
+  void loseSecondLedger() throws IOException {
+    try (Stream<Path> all = Files.walk(cluster.member(NAME).data().resolveSibling("last-seal"))) {
+      List<Path> ledgers = all.filter(file -> file.toString().endsWith(".enforced-bird")).toList();
+      assertThat(ledgers).hasSize(1);
+      Files.delete(ledgers.getFirst());
+    }
   }
 
   void start() {

@@ -3,6 +3,7 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,40 @@ class NftablesIT {
               + " ip saddr 192.0.2.1 accept");
       Mesh.within(Mesh.PROMISED).until(() -> !ruleset().contains("192.0.2.1"));
       outside.awaitDropped(ATTACKER);
+    }
+  }
+
+  @Test
+  void soAreElementsThatAreChangedByHandButOtherTablesAreNotItsBusiness() throws IOException {
+    try (var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.18.7.0/24");
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("198.18.7.0 "));
+      edge.block("198.51.100.0/24");
+      Namespace.shell("nft 'add table inet other; add set inet other s { type ipv4_addr; }'");
+      String flood =
+          "(echo 'flush set inet other s'; seq 20000 | sed 's/.*/add element inet other s { & }/')"
+              + " | split -l 500 --filter 'nft -f -'";
+      Namespace.shell(flood);
+      Mesh.within(Mesh.PROMISED)
+          .during(Duration.ofSeconds(2))
+          .until(() -> ruleset().contains("198.51.100.0 "));
+      assertThat(edge.node().get("/metrics").body().asString())
+          .containsPattern("repmesh_enforcer_failures_total\\S* 0");
+
+      String add = "add element inet repmesh v4_24 { 203.0.113.0 }";
+      for (String byHand :
+          List.of(
+              "nft 'delete element inet repmesh v4_24 { 198.51.100.0 }'",
+              "nft 'add element inet other s { 192.0.2.1 }; " + add + "'",
+              flood + "; nft '" + add + "'")) {
+        Namespace.shell(byHand);
+        Mesh.within(Mesh.PROMISED)
+            .untilAsserted(() ->
+                assertThat(ruleset())
+                    .contains("198.51.100.0 ")
+                    .doesNotContain("203.0.113.0", "spare"));
+        edge.awaitWorking();
+      }
     }
   }
 

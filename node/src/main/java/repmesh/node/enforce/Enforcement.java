@@ -117,6 +117,9 @@ public final class Enforcement implements AutoCloseable {
         .forEach(old -> counts.merge(old, 1, Integer::sum));
     List<Prefix> added =
         networks.stream().filter(network -> counts.merge(network, -1, Integer::sum) < 0).toList();
+    if (allowed == null) {
+      enforcers.forEach(enforcer -> enforcer.startsWith(networks));
+    }
     allowed = networks;
     enforcers.forEach(enforcer -> enforcer.allow(next, added));
     CompletableFuture.runAsync(() -> core().allow(networks), coreThread).join();

@@ -33,6 +33,7 @@ final class Enforcer {
   private final Mailbox mailbox = new Mailbox();
   private final Selection selection;
   private final Supply supply;
+  private final Ledger ledger;
   private final @Nullable Weigher weigher;
   private final Thread thread;
   private final long sureAtMillis;
@@ -48,6 +49,7 @@ final class Enforcer {
     List<Prefix> leftovers =
         Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
+    this.ledger = ledger;
     this.sureAtMillis = Uptime.millis() + legacy.vouchedMillis() + leaseMillis - wallMillis;
     this.selection = new Selection(plan.cap(), legacy.held());
     this.supply =
@@ -80,7 +82,7 @@ final class Enforcer {
   Health health(long nowMillis) {
     Health last = health;
     return busySinceMillis < nowMillis - HUNG_MILLIS
-        ? last.withProblem("it has hung for over 10 s; check its device and the data folder's disk")
+        ? last.withProblem("it has hung for over 10 s; check its device")
         : last;
   }
 
@@ -94,6 +96,11 @@ final class Enforcer {
   /** The node has caught up, and has told of all that it has decided. */
   void caughtUp() {
     mailbox.send(this::becomeSure);
+  }
+
+  /** The networks of the first allowlist. Call it before {@link #start()}. */
+  void startsWith(List<Prefix> allowed) {
+    supply.startsWith(allowed);
   }
 
   /** The allowlist with which the node starts. */
@@ -157,6 +164,7 @@ final class Enforcer {
       // The node is stopping.
     } finally {
       supply.close();
+      ledger.finish();
       health = measure("it has stopped; restart the node");
       busySinceMillis = IDLE;
     }

@@ -6,7 +6,6 @@ import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -21,6 +20,7 @@ import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 import repmesh.node.config.TextFile;
 import repmesh.node.enforce.device.Device;
+import repmesh.node.enforce.device.DiskThread;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
 
@@ -29,14 +29,15 @@ import repmesh.node.logbook.Logbook;
  * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
  * which the node stood behind all of it. {@code shadow;} says that none of it was enforced. Nothing
  * is synced, and a failure stops no enforcing: without a ledger, the next run leaves the device as
- * it is until it can sweep. A device that cannot be swept has a second copy, which outlasts the
- * data folder.
+ * it is until it can sweep. A device that cannot be read has a second copy, which outlasts the data
+ * folder. A change is written before the device gets it, unless the disk is slow: then it follows.
  */
 final class Ledger {
   private static final Logbook LOG = Logbook.of(Ledger.class);
   private static final int SPARE_LINES = 10_000;
   private static final long VOUCH_MILLIS = 2_000;
   private static final long RETRY_MILLIS = 10_000;
+  private static final long PATIENCE_MILLIS = 500;
   private static final int MOST_LIFTS = 1_000_000;
   private static final String SHADOW = "shadow;";
 
@@ -58,7 +59,7 @@ final class Ledger {
   /** {@code spare} is outside the data folder. */
   Ledger(Path file, Path spare, Device device) {
     this.copies =
-        device.canSweep() ? List.of(new Copy(file)) : List.of(new Copy(file), new Copy(spare));
+        device.canRead() ? List.of(new Copy(file)) : List.of(new Copy(file), new Copy(spare));
   }
 
   /**
@@ -127,6 +128,18 @@ final class Ledger {
     }
   }
 
+  /** Writes what a slow or failing disk has missed. Call it when there is no difference to take. */
+  void catchUp(Collection<Prefix> all) {
+    copies.stream()
+        .filter(Copy::isBehind)
+        .forEach(copy -> copy.write(Selection.Difference.NONE, all));
+  }
+
+  /** Ends a run. A slow disk gets a little more time. */
+  void finish() {
+    copies.forEach(Copy::finish);
+  }
+
   private void write(Selection.Difference difference, Collection<Prefix> all) {
     long wallMillis = System.currentTimeMillis();
     while (!lifts.isEmpty()
@@ -141,9 +154,19 @@ final class Ledger {
 
   private final class Copy {
     private final Path file;
+    private final DiskThread disk = new DiskThread();
+
+    /** What the disk has yet to be handed. It is never more than the file is let grow to. */
+    private StringBuilder unwritten = new StringBuilder();
+
+    private boolean replaces;
     private long lines;
     private boolean appendable;
-    private long retryAtMillis;
+
+    /** Set by the disk's thread, and taken back only while that is idle. */
+    private volatile boolean hasFailed;
+
+    private volatile long retryAtMillis;
 
     Copy(Path file) {
       this.file = file;
@@ -166,44 +189,77 @@ final class Ledger {
       return newest;
     }
 
+    boolean isBehind() {
+      return !disk.isBusy() && (hasFailed || !unwritten.isEmpty());
+    }
+
     void write(Selection.Difference difference, Collection<Prefix> all) {
-      if (Uptime.millis() < retryAtMillis) {
-        return;
-      }
-      try {
-        if (appendable && lines < 2L * (all.size() + lifts.size()) + SPARE_LINES) {
-          try (Writer out = Files.newBufferedWriter(file, ISO_8859_1, APPEND)) {
-            print(difference.added(), difference.removed(), out);
-          }
-        } else {
-          rewrite(all);
+      boolean isIdle = !disk.isBusy();
+      if (isIdle && hasFailed) {
+        if (Uptime.millis() < retryAtMillis) {
+          return;
         }
+        hasFailed = false;
+        appendable = false;
+      }
+      if (appendable && lines < 2L * (all.size() + lifts.size()) + SPARE_LINES) {
+        print(difference.added(), difference.removed());
+      } else {
+        unwritten = new StringBuilder(shadow ? SHADOW + "\n" : "");
+        lines = 0;
+        print(all, lifts.keySet());
+        replaces = true;
         appendable = true;
+      }
+      if (isIdle) {
+        handOver();
+      }
+    }
+
+    void finish() {
+      if (disk.awaitIdle(2 * PATIENCE_MILLIS) && !hasFailed && !unwritten.isEmpty()) {
+        handOver();
+      }
+    }
+
+    private void handOver() {
+      StringBuilder text = unwritten;
+      boolean isWhole = replaces;
+      unwritten = new StringBuilder();
+      replaces = false;
+      try {
+        disk.call(() -> store(text, isWhole), PATIENCE_MILLIS);
+      } catch (IOException e) {
+        LOG.warn("{} is behind, and a restart needs it: {}", file, e.getMessage());
+      }
+    }
+
+    /** On the disk's thread. */
+    private boolean store(CharSequence text, boolean isWhole) {
+      try {
+        if (isWhole) {
+          Path next = file.resolveSibling(file.getFileName() + ".new");
+          Files.writeString(next, text, ISO_8859_1);
+          Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
+        } else {
+          Files.writeString(file, text, ISO_8859_1, APPEND);
+        }
+        return true;
       } catch (IOException e) {
         LOG.warn("{}, which a restart needs", TextFile.failure("write", file, e).getMessage());
-        appendable = false;
         retryAtMillis = Uptime.millis() + RETRY_MILLIS;
+        hasFailed = true;
+        return false;
       }
     }
 
-    private void rewrite(Collection<Prefix> held) throws IOException {
-      Path next = file.resolveSibling(file.getFileName() + ".new");
-      lines = 0;
-      try (Writer out = Files.newBufferedWriter(next, ISO_8859_1)) {
-        out.write(shadow ? SHADOW + "\n" : "");
-        print(held, lifts.keySet(), out);
-      }
-      Files.move(next, file, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    private void print(Collection<Prefix> held, Collection<Prefix> lifted, Writer out)
-        throws IOException {
-      out.write("@" + vouchedMillis + ";\n");
+    private void print(Collection<Prefix> held, Collection<Prefix> lifted) {
+      unwritten.append('@').append(vouchedMillis).append(";\n");
       for (Prefix prefix : lifted) {
-        out.write("-" + prefix + "@" + lifts.get(prefix) + ";\n");
+        unwritten.append('-').append(prefix).append('@').append(lifts.get(prefix)).append(";\n");
       }
       for (Prefix prefix : held) {
-        out.write("+" + prefix + ";\n");
+        unwritten.append('+').append(prefix).append(";\n");
       }
       lines += 1L + held.size() + lifted.size();
     }

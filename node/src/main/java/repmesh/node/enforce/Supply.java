@@ -55,6 +55,9 @@ final class Supply {
   /** Networks that have been allowed, and not yet looked for among the strays. */
   private final List<Prefix> newlyAllowed = new ArrayList<>();
 
+  /** Those with which the node started, if nothing else can name the strays that hold them. */
+  private List<Prefix> allowedAtStart = List.of();
+
   private final long blindUntilMillis;
   private boolean hasAllowlist;
   private boolean suspectsStrays;
@@ -86,9 +89,19 @@ final class Supply {
   /** The selection has a new allowlist. At a start, none of its networks counts as added. */
   void allowed(boolean isEmpty, List<Prefix> added) {
     hasAllowlist = !isEmpty;
+    if (!added.isEmpty()) {
+      retryAtMillis = 0;
+    }
     added.stream()
         .limit(Math.max(0, MOST_NEWLY_ALLOWED - newlyAllowed.size()))
         .forEach(newlyAllowed::add);
+  }
+
+  /** Any of these may have been allowed since the last run. Call it before the first poll. */
+  void startsWith(List<Prefix> allowed) {
+    if (suspectsStrays && !device.canRead()) {
+      allowedAtStart = allowed.stream().limit(MOST_NEWLY_ALLOWED).toList();
+    }
   }
 
   /** Whether the device may hold strays that cannot be named or swept. For any thread. */
@@ -139,6 +152,7 @@ final class Supply {
       renewAtMillis = nowMillis;
     }
     sendDifference(nowMillis);
+    ledger.catchUp(selection.pieces());
     renew(nowMillis);
     if (!renewals.isEmpty()) {
       device.tend(nowMillis);
@@ -162,8 +176,10 @@ final class Supply {
   }
 
   private void freeAllowedStrays(boolean sure, long nowMillis) throws IOException {
+    liftWhatMayHold(allowedAtStart, nowMillis);
+    allowedAtStart = List.of();
     if (isBlind(nowMillis)) {
-      liftWhatMayHoldThem(nowMillis);
+      liftWhatMayHold(newlyAllowed, nowMillis);
     } else if (!sure && hasAllowlist && (suspectsStrays || !newlyAllowed.isEmpty())) {
       Optional<List<Prefix>> held = device.read();
       if (held.isPresent()) {
@@ -179,9 +195,9 @@ final class Supply {
   }
 
   /** A stray around a network has one of a few names, unless the node knows which. */
-  private void liftWhatMayHoldThem(long nowMillis) throws IOException {
+  private void liftWhatMayHold(List<Prefix> networks, long nowMillis) throws IOException {
     var guesses = new ArrayList<Prefix>();
-    for (Prefix network : newlyAllowed) {
+    for (Prefix network : networks) {
       List<Prefix> around = Stream.iterate(network, Prefix::isReportable, Prefix::wider).toList();
       if (around.stream().noneMatch(selection::knows)) {
         around.stream().filter(guess -> !selection.pieces().contains(guess)).forEach(guesses::add);

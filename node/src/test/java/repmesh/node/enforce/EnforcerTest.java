@@ -7,6 +7,7 @@ import static repmesh.core.decision.State.NONE;
 import static repmesh.core.decision.State.WATCH;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -18,17 +19,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.awaitility.Awaitility;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.Enforcing;
+import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Uptime;
+import repmesh.testing.KnownBug;
 
 /** An enforcer and its thread, with a device in memory. */
 final class EnforcerTest {
@@ -40,6 +46,7 @@ final class EnforcerTest {
   private final Memory device = new Memory();
   private final Map<Prefix, Double> supports = new ConcurrentHashMap<>();
   private final List<Enforcer> started = new ArrayList<>();
+  private List<Prefix> allowedAtStart = List.of();
 
   @TempDir Path folder;
 
@@ -119,6 +126,90 @@ final class EnforcerTest {
     soonHolds(A, B);
     enforcer.allow(new Allowlist(List.of(A, C)), List.of(A));
     soonHolds(B);
+  }
+
+  @Test
+  void afterALostDiskANetworkOfTheConfigIsFreedAtADeviceThatCannotBeRead()
+      throws InterruptedException, IOException {
+    leaveEnforced(A, B, C);
+    Files.delete(folder.resolve("ledger"));
+    Enforcer enforcer = start();
+    enforcer.allow(
+        new Allowlist(List.of(Prefix.parse("10.0.0.0/23"), Prefix.parse("10.0.2.0/25"))));
+    enforcer.stop();
+
+    assertThat(device.held).containsOnly(Prefix.parse("10.0.2.128/25"), C);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ifBothLedgersAreLostWhatHoldsItIsTakenBack(boolean sweepable) throws InterruptedException {
+    device.sweepable = sweepable;
+    device.held.addAll(List.of(A, B));
+    allowedAtStart = List.of(Prefix.parse("10.0.1.7/32"));
+    start().stop();
+
+    assertThat(device.held).containsOnly(B);
+  }
+
+  @Test
+  @KnownBug("O6-inside")
+  void andSoIsWhatLiesInsideIt() throws InterruptedException {
+    device.held.addAll(List.of(C, B));
+    allowedAtStart = List.of(Prefix.parse("2001:db8::/32"));
+    start().stop();
+
+    assertThat(device.held).containsOnly(B);
+  }
+
+  @Test
+  void whileTheLedgerHangsTheDeviceIsServedAndAfterwardsTheLedgerCatchesUp() throws Exception {
+    device.readable = true;
+    Enforcer enforcer = start();
+    enforcer.changed(A, NONE, BLOCK);
+    soonHolds(A);
+    Path ledger = folder.resolve("ledger");
+    soon(() -> assertThat(ledger).exists());
+    Files.delete(ledger);
+    makePipe(ledger);
+
+    enforcer.changed(B, NONE, BLOCK);
+    enforcer.allow(new Allowlist(List.of(A)), List.of(A));
+    soonHolds(B);
+    enforcer.changed(C, NONE, BLOCK);
+    soonHolds(B, C);
+
+    Path pipe = Files.move(ledger, folder.resolve("pipe"));
+    Files.createFile(ledger);
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      soon(() -> assertThat(ledger).content().contains("+" + C));
+    }
+  }
+
+  @Test
+  void aListWhoseDiskHangsSaysSoAndCanStillBeFetched() throws Exception {
+    makePipe(folder.resolve(".list.new"));
+    var target = new Enforcing.ToList(folder.resolve("list"), "{}", List.of());
+    var list = new CidrList(target);
+    var enforcer =
+        new Enforcer(
+            new Enforcing.Plan("list", false, Set.of(BLOCK), Enforcing.NO_CAP, target),
+            list,
+            new Ledger(folder.resolve("ledger"), folder.resolve("spare"), list),
+            HOUR_MILLIS,
+            new Weigher.Scales(Runnable::run, _ -> 0.0));
+    started.add(enforcer);
+    enforcer.changed(A, NONE, BLOCK);
+    enforcer.changed(B, NONE, BLOCK);
+    enforcer.start();
+    soon(() -> assertThat(enforcer.obstacle()).contains("may still drop it"));
+    enforcer.allow(new Allowlist(List.of(A)), List.of(A));
+
+    assertThat(enforcer.pieces()).succeedsWithin(5, TimeUnit.SECONDS).isEqualTo(List.of(B));
+    Path pipe = Files.move(folder.resolve(".list.new"), folder.resolve("pipe"));
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      soon(() -> assertThat(folder.resolve("list")).hasContent(B + "\n"));
+    }
   }
 
   @Test
@@ -288,6 +379,11 @@ final class EnforcerTest {
     assertThat(device.held).isEmpty();
   }
 
+  /** Whoever opens it to write hangs, until someone opens it to read. */
+  private static void makePipe(Path file) throws IOException, InterruptedException {
+    assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor()).isZero();
+  }
+
   private void leaveEnforced(Prefix... prefixes) throws InterruptedException {
     Enforcer first = start();
     List.of(prefixes).forEach(prefix -> first.changed(prefix, NONE, BLOCK));
@@ -312,6 +408,8 @@ final class EnforcerTest {
             leaseMillis,
             scales);
     started.add(enforcer);
+    enforcer.startsWith(allowedAtStart);
+    enforcer.allow(new Allowlist(allowedAtStart));
     enforcer.start();
     return enforcer;
   }

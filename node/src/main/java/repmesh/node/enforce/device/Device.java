@@ -26,6 +26,11 @@ public interface Device {
     return Optional.empty();
   }
 
+  /** Whether {@link #read()} can tell. If not, only a ledger names what it holds. */
+  default boolean canRead() {
+    return false;
+  }
+
   /** If not, it lets go only of what is named to it, or of what has outlived its lease. */
   default boolean canSweep() {
     return true;

@@ -3,6 +3,7 @@ package repmesh.node.enforce.device;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_SHORT;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -27,8 +28,9 @@ final class Netlink {
   static final int BUFFER_BYTES = 192 << 10;
 
   static final int HEADER_BYTES = 16;
+  static final int PORT_OFFSET = 12;
+  static final int FAMILY_BYTES = 4;
 
-  private static final int FAMILY_BYTES = 4;
   private static final int AF_NETLINK = 16;
   private static final int SOCK_RAW_CLOEXEC = 3 | 0x80000;
   private static final int NETLINK_NETFILTER = 12;
@@ -38,6 +40,13 @@ final class Netlink {
   private static final int EPERM = 1;
   private static final int ENOENT = 2;
   private static final int EAGAIN = 11;
+  private static final int ENOBUFS = 105;
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_ATTACH_FILTER = 26;
+  private static final int ADDRESS_BYTES = 12;
+
+  /** A listener reads no more than this at a time, however busy others are. */
+  private static final int MOST_DATAGRAMS = 1_000;
 
   private static final FunctionDescriptor TRANSFER =
       FunctionDescriptor.of(JAVA_LONG, JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
@@ -45,6 +54,12 @@ final class Netlink {
       function("socket", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
   private static final MethodHandle SEND = function("send", TRANSFER);
   private static final MethodHandle RECEIVE = function("recv", TRANSFER);
+  private static final MethodHandle BIND =
+      function("bind", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
+  private static final MethodHandle SET_OPTION =
+      function(
+          "setsockopt",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS, JAVA_INT));
   private static final MethodHandle CLOSE =
       function("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
   private static final long ERRNO_OFFSET =
@@ -55,6 +70,12 @@ final class Netlink {
   private final MemorySegment memory = arena.allocate(BUFFER_BYTES, Long.BYTES);
   private final ByteBuffer buffer = memory.asByteBuffer().order(ByteOrder.nativeOrder());
   private final int socket;
+  private int port;
+
+  /** Sees a message of a group, for that moment only. */
+  interface Listener {
+    void heard(int type, byte family, ByteBuffer attributes);
+  }
 
   Netlink() throws IOException {
     socket = (int) call(SOCKET, AF_NETLINK, SOCK_RAW_CLOEXEC, NETLINK_NETFILTER);
@@ -88,6 +109,7 @@ final class Netlink {
       }
       for (int at = 0; at < length; at += (buffer.getInt(at) + 3) & ~3) {
         int type = buffer.getChar(at + 4);
+        port = buffer.getInt(at + PORT_OFFSET);
         if (type == NLMSG_ERROR) {
           throw refusal(-buffer.getInt(at + HEADER_BYTES));
         }
@@ -95,6 +117,45 @@ final class Netlink {
           int skipped = HEADER_BYTES + FAMILY_BYTES;
           objects.accept(buffer.slice(at + skipped, buffer.getInt(at) - skipped));
         }
+      }
+    }
+  }
+
+  /** By which the kernel names this socket. Known once it has answered. */
+  int port() {
+    return port;
+  }
+
+  /** From now on it gets those datagrams of the group that a classic BPF program accepts. */
+  void join(int group, byte[] program) throws IOException {
+    MemorySegment steps = arena.allocate(program.length, Long.BYTES);
+    steps.asByteBuffer().put(program);
+    MemorySegment filter = arena.allocate(ADDRESS, 2);
+    filter.set(JAVA_SHORT, 0, (short) (program.length / Long.BYTES));
+    filter.setAtIndex(ADDRESS, 1, steps);
+    request().putChar((char) AF_NETLINK).putChar((char) 0).putInt(0).putInt(1 << (group - 1));
+    if (call(SET_OPTION, socket, SOL_SOCKET, SO_ATTACH_FILTER, filter, (int) filter.byteSize()) < 0
+        || call(BIND, socket, memory, ADDRESS_BYTES) < 0) {
+      throw refusal(errno());
+    }
+  }
+
+  /** Shows what has come. What found the socket's buffer full is lost. */
+  void listen(Listener listener) throws IOException {
+    for (int i = 0; i < MOST_DATAGRAMS; i++) {
+      long length = call(RECEIVE, socket, memory, (long) BUFFER_BYTES, MSG_DONTWAIT);
+      if (length < 0 && errno() == EAGAIN) {
+        return;
+      }
+      if (length < 0 && errno() != ENOBUFS) {
+        throw refusal(errno());
+      }
+      for (int at = 0; at < length; at += (buffer.getInt(at) + 3) & ~3) {
+        int skipped = HEADER_BYTES + FAMILY_BYTES;
+        listener.heard(
+            buffer.getChar(at + 4),
+            buffer.get(at + HEADER_BYTES),
+            buffer.slice(at + skipped, buffer.getInt(at) - skipped));
       }
     }
   }

@@ -22,20 +22,20 @@ final class NftElements {
 
   private static final int BATCH_BEGIN = 0x10;
   private static final int BATCH_END = 0x11;
-  private static final int SUBSYSTEM = 10;
+  static final int SUBSYSTEM = 10;
   private static final int GET_TABLE = SUBSYSTEM << 8 | 1;
   private static final int GET_RULE = SUBSYSTEM << 8 | 7;
-  private static final int NEW_ELEMENTS = SUBSYSTEM << 8 | 12;
+  static final int NEW_ELEMENTS = SUBSYSTEM << 8 | 12;
   private static final int GET_ELEMENTS = SUBSYSTEM << 8 | 13;
-  private static final int DELETE_ELEMENTS = SUBSYSTEM << 8 | 14;
+  static final int DELETE_ELEMENTS = SUBSYSTEM << 8 | 14;
 
   private static final int REQUEST = 1;
   private static final int DUMP = 0x300;
   private static final int CREATE = 0x400;
-  private static final byte INET = 1;
+  static final byte INET = 1;
 
   private static final int NESTED = 0x8000;
-  private static final int TABLE = 1;
+  static final int TABLE = 1;
   private static final int CHAIN = 2;
   private static final int SET = 2;
   private static final int ELEMENTS = NESTED | 3;
@@ -134,6 +134,11 @@ final class NftElements {
     return marks(RULE_HANDLE, RULE_EXPRESSIONS);
   }
 
+  /** The kernel's name for the maker of these edits. Known once it has answered a question. */
+  int port() {
+    return netlink.port();
+  }
+
   void close() {
     netlink.close();
   }
@@ -156,7 +161,7 @@ final class NftElements {
   }
 
   /** The values of the attributes of that type, in network order. */
-  private static Stream<ByteBuffer> values(ByteBuffer attributes, int type) {
+  static Stream<ByteBuffer> values(ByteBuffer attributes, int type) {
     ByteBuffer in = attributes.duplicate().order(ByteOrder.nativeOrder());
     Stream.Builder<ByteBuffer> found = Stream.builder();
     for (int at = 0; at + 4 <= in.limit(); at += (in.getChar(at) + 3) & ~3) {

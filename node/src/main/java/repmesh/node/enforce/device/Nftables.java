@@ -42,6 +42,7 @@ public final class Nftables implements Device {
   private final boolean drops;
   private final Set<NftSet> sets = new LinkedHashSet<>();
   private @Nullable NftElements elements;
+  private @Nullable NftEvents events;
 
   /** Whether sets were there before, and so may hold anything. */
   private boolean inherited;
@@ -81,6 +82,7 @@ public final class Nftables implements Device {
     elements = new NftElements(table);
     tableMarks = elements.tableMarks();
     ruleMarks = elements.ruleMarks(CHAIN);
+    events = new NftEvents(table, elements.port());
   }
 
   @Override
@@ -124,6 +126,11 @@ public final class Nftables implements Device {
   }
 
   @Override
+  public boolean canRead() {
+    return true;
+  }
+
+  @Override
   public Optional<List<Prefix>> read() throws IOException {
     var held = new ArrayList<Prefix>();
     for (NftSet set : sets) {
@@ -141,6 +148,9 @@ public final class Nftables implements Device {
       if (ruleMarks.size() != EXEMPTIONS.size() + sets.size()) {
         throw new IOException("something else has changed the rules in the node's table");
       }
+      if (Objects.requireNonNull(events).wasEdited()) {
+        throw new IOException("something else has changed the elements in the node's table");
+      }
       for (var sample : samples.entrySet()) {
         elements().require(sample.getKey().name(), sample.getValue());
       }
@@ -153,6 +163,10 @@ public final class Nftables implements Device {
     if (elements != null) {
       elements.close();
       elements = null;
+    }
+    if (events != null) {
+      events.close();
+      events = null;
     }
   }
 
