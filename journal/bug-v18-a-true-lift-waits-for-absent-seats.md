@@ -1,15 +1,35 @@
-# V18: a true lift waited for absent seats. Open
+# V18: a true lift waited for absent seats. Fixed in part
+
+Found by an independent checker of the promises, on real processes.
 
 **How it showed.** In the black-box check (`two-outages`, seed 404, on `dff8de2e`), with no liars and idle cores. Two blocks were lifted while 5 seats of 11 were away. Those came back after 12 minutes, as 4 others left.
-The five kept both blocks and said `stale` until the four were back, 80 s later. They lifted about 5 s after that, and were fresh after 8 s. The two that had stayed were `fresh` and right. That breaks promises 33 and 38.
-On `b72dba15`, with seed 303, the five were fresh in 10 s.
+The five kept both blocks and said `stale` until the four were back, 80 s later. That breaks promises 33 and 38.
 
-**Cause,** from the record and the code. It is the cost of [R4's fix](bug-r4-pages-that-liars-hid.md), `c438c7fa`. Four seats of 11 may be all the honest holders of a page (`StretchReader.fewestHonestHolders`).
-So the recount assumes that their logs have accused, and withholds the lift. The two that have lifted are no more than can be liars. It lasts until enough seats are back, or the block ends.
+**Cause.** [R4's fix](bug-r4-pages-that-liars-hid.md). Four seats of 11 may be all the honest holders of a page, so the recount assumed that their logs had accused, at any time.
+But it had read those logs up to 12 minutes after the clears, and a hidden page can only come after the last that was read.
 
-Undoing that fix would bring back a false lift, which is worse.
+**Fix.** A recount makes a lift that **was owed, whatever the unread pages hold** (`OwedLift`). That takes two things.
 
-**Test.** `SteeredRecountTest.aTrueLiftComesThoughItsHoldersStayAway`, marked as expected to fail.
+- The clears are a quorum without the liars, who can date theirs back. To hide an acknowledged page, some liars must be among the holders that answered, so only the rest can be among the absent.
+  With 4 of 11 away, 21% is enough if the absent have cleared. At most it takes 21% and *f* seats.
+- Up to 10 s after the last clear that is needed, the accusations that were read and the logs that end sooner are under 20%.
 
-**Left to try.** The tally lifts on clears that are a quorum without the liars, since those were not topped up. The recount has no such rule, and the clears here were 45%.
-But hidden accusations could outdo those too, so it may not be safe. Nothing was tried.
+It backs the time of those clears, and no later top-up. Any other lift is withheld as before.
+
+**Tests.** `OwedLiftsTest`. `thoseWhoReturnLift*` is the real case, and fails without the fix. Three guards have liars hide a renewal.
+
+**Cost.** Accusations from after an owed lift make a new block. If liars hide those, nodes lift and are `fresh` without it until one honest holder is back (`aNewBlockThatLiarsHide*`).
+That is so of any block that they hide ([D9](bug-d9-both-sides-fresh.md)). The five of the real run saw just the same, so every fix of that run has this cost.
+
+## What is left. Open
+
+A lift still waits, at nodes that say `stale`, if its clears may need a liar, or if the absent logs end within 10 s of them.
+After an absence of under some 10 minutes it is the tally that decides, and that waits unless the clears are 21% and *f* seats. It does not yet ask who can be the liars.
+
+**Tests,** marked as expected to fail: `SteeredRecountTest.aTrueLiftComesThoughItsHoldersStayAway` and `andTheSevenAreFreshMeanwhile`.
+
+**No fix passes the first.** Its six stop 5 s after the clears. Let four of them accuse in one more second, and the liars leave those pages out. The seven then get the same messages, the block is true, and no lift was ever owed.
+To lift breaks promise 3 in that world, and to be `fresh` with the block breaks promise 36 in this one.
+It was tried with 3 s in place of the 10: the test passed, and `OwedLiftsTest.norDoHonestClearsThatWereOutdone*` lifted falsely.
+
+The second asks for `fresh` with the block, after a top-up. Its liars are clumsy. But if they leave out only the accusations and what follows, and date their clears before that, the seven see four true clears and six seats that stopped.

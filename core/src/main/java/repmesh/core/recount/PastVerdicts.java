@@ -4,8 +4,8 @@ import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.CLEAR;
 import static repmesh.core.evidence.Stance.NEVER;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import repmesh.core.bytes.MalformedException;
@@ -155,11 +155,14 @@ final class PastVerdicts {
    * The quorums of some more prefixes, on the weights of the present.
    *
    * @param shortLogs those that may have pages which could not be had
-   * @param doubted hears of the clears that accusations in such pages may outdo. They are left out
+   * @param doubted hears of the clears that accusations in such pages may outdo. They are left out,
+   *     but for a lift that was owed
    * @param fallen hears of the blocks that need a weight which may have fallen since
    */
-  List<Quorums> weighSome(IntSet shortLogs, Consumer<Quorums> doubted, Consumer<Quorums> fallen) {
+  List<Quorums> weighSome(
+      BitSet shortLogs, OwedLift owed, Consumer<Quorums> doubted, Consumer<Quorums> fallen) {
     Scale ifTheyAccuse = granting(shortLogs);
+    Scale byHeads = grantingInFullCredit(shortLogs);
     var prefixes = new ArrayList<Prefix>();
     store.forEachReaching(nextShard++, scales.leastBound(), prefixes::add);
     var found = new ArrayList<Quorums>();
@@ -178,9 +181,15 @@ final class PastVerdicts {
       } else if (clearMillis != NEVER) {
         boolean mayBeOutdone =
             ifTheyAccuse.granted() > 0
-                && verdicts.since(ATTACK, ifTheyAccuse, clearMillis) >= scales.seats().floor();
+                && verdicts.since(ATTACK, ifTheyAccuse, clearMillis) >= scales.seats().floor()
+                && verdicts.since(ATTACK, byHeads, clearMillis) * Weights.FULL
+                    >= scales.seats().threshold();
         if (mayBeOutdone) {
           doubted.accept(quorums);
+          long owedMillis = Math.min(clearMillis, owed.clearMillis(verdicts));
+          if (CLEAR.wins(owedMillis, attackMillis)) {
+            found.add(new Quorums(prefix, attackMillis, owedMillis, NEVER));
+          }
         } else {
           found.add(quorums);
         }
@@ -190,14 +199,23 @@ final class PastVerdicts {
   }
 
   /** Assumes a certain verdict of each of these logs, in place of those that it shows. */
-  private Scale granting(IntSet logs) {
+  private Scale granting(BitSet logs) {
     int[] weights = scales.current().bySeat().clone();
     long granted = 0;
-    for (int log : logs) {
+    for (int log : logs.stream().toArray()) {
       granted += (long) scales.wordOf(log) * Entry.CERTAIN;
       weights[log] = 0;
     }
     return new Scale(weights, granted);
+  }
+
+  /** The same in heads, with the forkers. No node finds a quorum that is under the threshold so. */
+  private Scale grantingInFullCredit(BitSet logs) {
+    long granted =
+        scales.seats().numbers().stream()
+            .filter(it -> logs.get(it) || scales.hasForked(it))
+            .count();
+    return new Scale(scales.heads().without(logs).bySeat(), granted * Entry.CERTAIN);
   }
 
   /** Verdicts that had expired before the roster shrank must be a quorum of the larger one. */

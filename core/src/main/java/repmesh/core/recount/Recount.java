@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.DecisionEngine;
@@ -13,6 +14,7 @@ import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Page;
 import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Scales;
 import repmesh.core.recount.PastVerdicts.Slice;
 import repmesh.core.recount.PastVerdicts.Span;
 import repmesh.core.roster.Reporter;
@@ -36,7 +38,8 @@ import repmesh.core.wire.Message.Stretch;
  * time. They are all done again, with twice the patience, if it has given up on more logs than can
  * be liars'.
  *
- * <p>It withholds a lift that accusations may outdo, in pages that it could not have.
+ * <p>It withholds a lift that accusations may outdo, in pages that it could not have, unless that
+ * was an {@link OwedLift}.
  */
 final class Recount {
   private static final int LOGS_AT_ONCE = 16;
@@ -65,7 +68,6 @@ final class Recount {
   private final Salt salt;
   private final IntArrayList unread = new IntArrayList();
   private final List<StretchReader> readers = new ArrayList<>();
-  private final IntSet shortLogs = new IntOpenHashSet();
   private final IntSet givenUpLogs = new IntOpenHashSet();
   private final List<Quorums> lacking = new ArrayList<>();
   private final List<Quorums> withheld = new ArrayList<>();
@@ -75,8 +77,7 @@ final class Recount {
   private @Nullable PastVerdicts verdicts;
   private int patience = 1;
 
-  /** Whether all the honest holders of a page may have been silent, for one of the short logs. */
-  private boolean wereManySilent;
+  private ShortLogs shortLogs;
 
   /** The uptime at which it, or too many of its peers, had last not sent all their notices. */
   private long unsaidMillis;
@@ -91,6 +92,7 @@ final class Recount {
     this.mostBytes = mostBytes;
     this.roster = self.roster();
     this.salt = Salt.draw(self.random());
+    this.shortLogs = new ShortLogs(roster);
     begin(Slice.ALL);
   }
 
@@ -186,8 +188,7 @@ final class Recount {
         givenUpLogs.add(reader.log());
       }
       if (reader.isOver() && reader.mayLackPages()) {
-        shortLogs.add(reader.log());
-        wereManySilent |= reader.wereManySilent();
+        shortLogs.add(reader);
       }
     }
     readers.removeIf(StretchReader::isOver);
@@ -230,13 +231,17 @@ final class Recount {
   }
 
   private void weigh(PastVerdicts counted) {
-    // Liars can hide pages of their own at will. One that was acknowledged has honest holders.
-    boolean mayLackAccusations =
-        wereManySilent || !decisions.scales().mayAllBeLiars(shortLogs.intStream());
+    Scales scales = decisions.scales();
+    BitSet mayAccuse =
+        shortLogs.mayHoldAccusations(scales) ? shortLogs.unreadBy(Long.MAX_VALUE) : new BitSet();
+    var owed =
+        new OwedLift(
+            scales, shortLogs, span, rules.lifeMillis(), StretchReader.fewestHonestHolders(self));
     for (int i = 0; i < SHARDS_PER_TICK && counted.hasMoreToWeigh(); i++) {
       counted
           .weighSome(
-              mayLackAccusations ? shortLogs : IntSet.of(),
+              mayAccuse,
+              owed,
               this::withhold,
               found -> decisions.inheritIfMostHold(found, self.nowMillis()))
           .stream()
@@ -254,8 +259,7 @@ final class Recount {
     } else {
       patience *= 2;
       givenUpLogs.clear();
-      shortLogs.clear();
-      wereManySilent = false;
+      shortLogs = new ShortLogs(roster);
       withheld.clear();
       begin(new Slice(0, slice.width()));
     }

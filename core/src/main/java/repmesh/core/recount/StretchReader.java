@@ -127,6 +127,16 @@ final class StretchReader {
     return wereManySilent;
   }
 
+  /** No page that it has not read is stamped before this. */
+  long readUntilMillis() {
+    return last == null ? sinceMillis : last.stampMillis();
+  }
+
+  /** Once it is over: whether the seat has said that it has no more, and nothing shows more. */
+  boolean hasDeniedHavingMore(int seat) {
+    return !hasGivenUp && !fellShort() && holders.contains(seat) && !awaited.contains(seat);
+  }
+
   /** Whether the log is known to go on beyond what could be read of the stretch. */
   private boolean fellShort() {
     Header head = gossip.logs().head(log);

@@ -167,6 +167,20 @@ class SteeredRecountTest {
     assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
   }
 
+  /** The seven are connected, so they are promised to be fresh. */
+  @Test
+  @KnownBug("V18")
+  void andTheSevenAreFreshMeanwhile() {
+    topUpAClearAndHideTheAccusationsAfterIt();
+    assertThat(mesh.seats(9, 16)).allMatch(DirectedMesh::isFresh);
+    assertThat(blocking(mesh.seats(9, 16), PREFIX)).hasSize(7);
+
+    mesh.start(mesh.seats(3, 9));
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(3, 16), PREFIX)).hasSize(13);
+  }
+
   /** The clears are then young enough for the tally. */
   @Test
   void norAfterAnOutageOfAMinute() {
@@ -377,13 +391,26 @@ class SteeredRecountTest {
   @Test
   @KnownBug("R6")
   void norInAMeshThatHoldsVerdictsBack() {
+    startAMeshThatHoldsVerdictsBack();
+    stopAllAndCountThePagesRead();
+  }
+
+  /** Its accusers have been quiet since, as in any busy mesh. */
+  @Test
+  @KnownBug("R6")
+  void norIfABlockBeganInTheMissedStretch() {
+    startAMeshThatHoldsVerdictsBack();
+    mesh.world().timeline().after(20_000, () -> post(mesh.seats(1, 3), Kind.ATTACK, PREFIX, 100));
+    stopAllAndCountThePagesRead();
+  }
+
+  private void startAMeshThatHoldsVerdictsBack() {
     List<Integer> sites = IntStream.range(0, 5).boxed().toList();
     Rules rules = Rules.DEFAULT.with(Profile.scaledDown(4, 1, 1));
     mesh =
         new DirectedMesh(
             new World(sites, rules, Physics.TYPICAL, new SplittableRandom(1), Trace.NONE));
     mesh.start(mesh.seats(0, 5));
-    stopAllAndCountThePagesRead();
   }
 
   private void stopAllAndCountThePagesRead() {
@@ -472,7 +499,7 @@ class SteeredRecountTest {
     mesh.pass(40_000);
   }
 
-  private static void writeNothing(Machine liar) {
+  static void writeNothing(Machine liar) {
     liar.tamper((_, message) ->
         switch (message) {
           case Message.Hold _, Message.LastPage _, Message.Changes _ -> null;
