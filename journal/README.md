@@ -85,7 +85,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [H11: a wait outlived the lag that had stretched it](bug-h11-a-wait-outlived-its-lag.md)
 - [J1: liars' own pages kept every node stale after a recount](bug-j1-hidden-pages-held-up-a-recount.md)
 - [J2: slanderers who answered first kept a node from catching up](bug-j2-slanderers-who-answer-first.md)
-- [J3: absent liars hold up a recount's lift, and every node is stale. Open](bug-j3-absent-liars-hold-up-a-recount.md)
+- [J3: absent liars hold up a recount's lift, and every node is stale. Fixed in part](bug-j3-absent-liars-hold-up-a-recount.md)
 - [J4: liars top up a clear at nodes that were cut off for seconds. Open](bug-j4-a-top-up-after-a-short-cut.md)
 - [J5: after a restart of all, lying witnesses lift a block again. Open](bug-j5-a-header-that-all-forgot.md)
 - [K1: a second entry 1 after a lost disk](bug-k1-second-entry-one.md)
@@ -170,8 +170,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [V14: a node that was stale for its decisions read no log to its end](bug-v14-reads-at-a-stale-node.md)
 - [V15: all nodes were stale for 4 s when one was paused. Open](bug-v15-all-stale-after-one-pause.md)
 - [V16: nodes were fresh without a block whose last verdict was on an island. Open](bug-v16-a-verdict-on-an-island.md)
-- [V17: a lift just after a short cut made connected nodes stale. Open](bug-v17-stale-for-a-lift-after-a-short-cut.md)
-- [V18: a true lift waited for absent seats. Open](bug-v18-a-true-lift-waits-for-absent-seats.md)
+- [V17: a lift just after a short cut made connected nodes stale](bug-v17-stale-for-a-lift-after-a-short-cut.md)
+- [V18: a true lift waited for absent seats. Fixed in part](bug-v18-a-true-lift-waits-for-absent-seats.md)
 - [V19: SIGTERM during a start exited with 143](bug-v19-sigterm-during-a-start.md)
 - [W1: a withdrawn lift uncovered a block that liars had made up](bug-w1-block-under-a-lift.md)
 - [W2: seats with 8% of all credibility kept every restarted node from tallying](bug-w2-heads-by-the-head.md)

@@ -41,7 +41,7 @@ Each broke `A_CONNECTED_NODE_IS_FRESH` (promise 38), and none is among those tha
 
 | `simulate` | commit | what happened |
 |---|---|---|
-| `--nodes 7 --seeds 21` | `63d2ea59` | Traced: the cause of seed 33, in a small mesh. What is left of it is [V17](bug-v17-stale-for-a-lift-after-a-short-cut.md) |
+| `--nodes 7 --seeds 21` | `63d2ea59` | Traced: the cause of seed 33, in a small mesh. The rest of it was [V17](bug-v17-stale-for-a-lift-after-a-short-cut.md) |
 | `--profile scaled --seeds 36` | `b72dba15` | At 93 s node 5 was stale, 20 s after a restart and 6 s after a cut of 6 of 19 seats had changed |
 | `--profile scaled --seeds 69` | `b72dba15` | At 57.5 s node 5 was stale, just after a full disk, a suspension and a cut had ended |
 

@@ -227,8 +227,9 @@ public final class Judgement implements Tallier {
   }
 
   @Override
-  public void setOwedFor(long millis) {
+  public void setOwedFor(long millis, long ifUnheardMillis) {
     decisions.setOwedFrom(self.nowMillis() - millis);
+    decisions.setUnheardFrom(self.nowMillis() - ifUnheardMillis);
   }
 
   @Override

@@ -327,6 +327,11 @@ public final class DecisionEngine implements Evidence, Demand {
     reviews.setOwedFrom(millis);
   }
 
+  /** But what was complete during a silence that has just ended may be owed from that time. */
+  public void setUnheardFrom(long millis) {
+    reviews.setUnheardFrom(millis);
+  }
+
   /** From when the oldest block or lift that the tally waits for may have been owed, if any. */
   public long owedSinceMillis() {
     return scales.isCurrent() ? Math.min(reviews.liftOwedMillis(), awaited.owedMillis()) : NOT_DUE;

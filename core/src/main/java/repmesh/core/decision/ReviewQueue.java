@@ -68,6 +68,7 @@ final class ReviewQueue {
   private long dueWorkLeft;
   private long urgentWorkLeft = WORK_PER_TICK;
   private long owedFromMillis = NOT_DUE;
+  private long unheardFromMillis = NOT_DUE;
   private long checkedRise;
   private long riseCheckedMillis;
   private boolean isSearchDue;
@@ -188,7 +189,7 @@ final class ReviewQueue {
     if (stance == ATTACK) {
       mayBlock.putIfAbsent(warm.prefix, warm);
     } else {
-      warm.liftOwedMillis = Math.min(warm.liftOwedMillis, owedFromMillis);
+      noteOwed(warm);
       timers.hasten(warm, isNew ? nowMillis : nowMillis + BATCH_MILLIS);
     }
   }
@@ -251,6 +252,7 @@ final class ReviewQueue {
         warm.overtakenMillis = NOT_DUE;
         warm.liftAttestedMillis = NOT_DUE;
         warm.liftOwedMillis = NOT_DUE;
+        warm.unheardMillis = NOT_DUE;
         warm.behindMillis = NOT_DUE;
         reviewSoon(warm, nowMillis);
       }
@@ -296,8 +298,33 @@ final class ReviewQueue {
     owedFromMillis = millis;
   }
 
+  void setUnheardFrom(long millis) {
+    unheardFromMillis = millis;
+  }
+
   long owedFromMillis() {
-    return owedFromMillis;
+    return Math.min(owedFromMillis, unheardFromMillis);
+  }
+
+  private void noteOwed(WarmPrefix warm) {
+    warm.liftOwedMillis = Math.min(warm.liftOwedMillis, owedFromMillis);
+    warm.unheardMillis = Math.min(warm.unheardMillis, unheardFromMillis);
+  }
+
+  /**
+   * A lift is not owed before its clears were logged. Clears that are still on their way may show
+   * that this was sooner, and bring another review.
+   */
+  private void dateTheWait(WarmPrefix warm, PrefixEvidence verdicts) {
+    noteOwed(warm);
+    if (warm.unheardMillis < warm.liftOwedMillis) {
+      long loggedMillis =
+          warm.held.blocks() && warm.liftAttestedMillis == NOT_DUE
+              ? verdicts.firstReachedMillis(
+                  CLEAR, scales.leastBoundWithForkers(), warm.held.attackMillis())
+              : NEVER;
+      warm.liftOwedMillis = Math.clamp(loggedMillis, warm.unheardMillis, warm.liftOwedMillis);
+    }
   }
 
   /** From when the oldest lift that waits may have been owed. */
@@ -359,11 +386,15 @@ final class ReviewQueue {
             && (warm.held.blocks()
                 ? warm.waitingClearMillis != NEVER || warm.liftAttestedMillis != NOT_DUE
                 : warm.mayLackABlock);
-    warm.liftOwedMillis = waits ? Math.min(warm.liftOwedMillis, owedFromMillis) : NOT_DUE;
     if (waits) {
+      dateTheWait(warm, verdicts);
       waitingLifts.put(warm.prefix, warm);
-    } else if (!waitingLifts.isEmpty()) {
-      waitingLifts.remove(warm.prefix);
+    } else {
+      warm.liftOwedMillis = NOT_DUE;
+      warm.unheardMillis = NOT_DUE;
+      if (!waitingLifts.isEmpty()) {
+        waitingLifts.remove(warm.prefix);
+      }
     }
     noteVoters(warm, ATTACK, verdicts, nowMillis);
     noteVoters(warm, CLEAR, verdicts, nowMillis);

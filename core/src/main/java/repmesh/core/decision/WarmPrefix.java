@@ -64,6 +64,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** From when the lift that waits may have been owed. Its clears may have lain unread. */
   long liftOwedMillis = NOT_DUE;
 
+  /** The same, should its clears turn out to be from a silence that had just ended as they came. */
+  long unheardMillis = NOT_DUE;
+
   /** Since when a peer has claimed a quorum that this node finds plausible, and lacks. */
   long behindMillis = NOT_DUE;
 

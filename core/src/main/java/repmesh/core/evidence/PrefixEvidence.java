@@ -101,6 +101,31 @@ public final class PrefixEvidence {
     return newest;
   }
 
+  /**
+   * A time before which the verdicts after {@code afterMillis} had not reached this bound, or
+   * {@link Stance#NEVER}. A seat counts from its oldest verdict, since repeats may have been
+   * dropped.
+   */
+  public long firstReachedMillis(Stance stance, int bound, long afterMillis) {
+    steps.clear();
+    for (int from = start(stance), end = end(stance), to; from < end; from = to) {
+      int highest = 0;
+      for (to = from; to < end && reporter(to) == reporter(from); to++) {
+        highest = Math.max(highest, millis(to) > afterMillis ? confidence(to) : 0);
+      }
+      addStep(millis(from), scales.seats().has(reporter(from)) ? highest : 0, NEVER);
+    }
+    sorter.sort(steps, CHANGE_BITS);
+    long sum = 0;
+    for (int i = 0; i < steps.size(); i++) {
+      sum += changeOf(steps.getLong(i));
+      if (sum >= bound) {
+        return verdicts.horizonMillis() + (steps.getLong(i) >> CHANGE_BITS);
+      }
+    }
+    return NEVER;
+  }
+
   /** The scale must be the highest on which any tally is made. */
   public CountedVoters voters(Stance stance, Scale scale) {
     long floor = scales.seats().floor();

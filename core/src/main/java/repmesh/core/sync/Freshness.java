@@ -361,7 +361,8 @@ public final class Freshness {
     keptUpMillis = Math.max(keptUpMillis, currentMillis);
     isLate = isLate && (now - currentMillis > FRESH_LAG_MILLIS || owesALift());
     long fromMillis = Math.min(unowedMillis, assurance.heardAllMillis() + KNOWN_WAIT_MILLIS);
-    tallier.setOwedFor(Math.min(now - fromMillis, AWAY_MILLIS));
+    tallier.setOwedFor(
+        Math.min(now - unowedMillis, AWAY_MILLIS), Math.min(now - fromMillis, AWAY_MILLIS));
     counted.measure(currentMillis, probes.wideMajorityAnsweredMillis());
     assurance.measure(currentMillis);
     laneSample.setLacksAssurance(assurance.lacksMembers());

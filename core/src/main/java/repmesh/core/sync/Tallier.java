@@ -53,8 +53,12 @@ public interface Tallier {
   /** Whether a lift is still waiting, though its quorum is that old. */
   boolean owesALiftOlderThan(long millis);
 
-  /** Whatever comes to light from now on has been owed for no longer than this. */
-  void setOwedFor(long millis);
+  /**
+   * Whatever comes to light from now on has been owed for no longer than this.
+   *
+   * @param ifUnheardMillis the same, if it may have been complete during a silence that just ended
+   */
+  void setOwedFor(long millis, long ifUnheardMillis);
 
   /** For how long the oldest block or lift that the tally waits for may have been owed, or 0. */
   long owedForMillis();

@@ -22,6 +22,7 @@ import repmesh.core.log.Notice;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
+import repmesh.testing.KnownBug;
 
 /** Clears against a block whose accusers may be quiet. Of 100 seats, 19 can be liars. */
 class ContestsTest {
@@ -128,36 +129,55 @@ class ContestsTest {
   /** Seats 0 to 20 are dead. Two of their three witnesses lie, and the third lacks their pages. */
   @Test
   void witnessesThatLieDoNotOutvoteOneThatLacksThePages() {
-    assertThat(stateWhereOneWitnessObjects(21, 97, 98, false)).isEqualTo(State.BLOCK);
+    assertThat(stateWhereOneWitnessObjects(21, 97, 98, pagesOfTheDead(false)))
+        .isEqualTo(State.BLOCK);
   }
 
-  /** The same answers but for the seats' numbers. Only the pages tell the two apart. */
+  /** The same answers but for the seats' numbers, and no node knows which seats lie. */
   @Test
   void norDoesOneThatLiesOutvoteTwoThatHaveThem() {
-    assertThat(stateWhereOneWitnessObjects(97, 21, 22, true)).isNotEqualTo(State.BLOCK);
+    assertThat(stateWhereOneWitnessObjects(97, 21, 22, UnreadEntries.NONE))
+        .isNotEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void norIfThosePagesLeftEntriesUntold() {
+    assertThat(stateWhereOneWitnessObjects(97, 21, 22, pagesOfTheDead(true)))
+        .isNotEqualTo(State.BLOCK);
+  }
+
+  /** The two have read them, but cannot hand them out. Nothing tells that from the first test. */
+  @Test
+  @KnownBug("H10")
+  void norIfTheyCannotBeFetched() {
+    assertThat(stateWhereOneWitnessObjects(97, 21, 22, pagesOfTheDead(false)))
+        .isNotEqualTo(State.BLOCK);
+  }
+
+  private static UnreadEntries pagesOfTheDead(boolean canBeFetched) {
+    return new UnreadEntries() {
+      private final BitSet read = new BitSet();
+
+      @Override
+      public boolean mayAccuse(int log, Window window) {
+        return log < 21 && !read.get(log);
+      }
+
+      @Override
+      public void read(int log, Window window) {
+        read.set(log, canBeFetched);
+      }
+    };
   }
 
   private static State stateWhereOneWitnessObjects(
-      int objector, int second, int third, boolean givePages) {
+      int objector, int second, int third, UnreadEntries unread) {
     TestNode node = TestNode.open(RULES, SEATS);
     node.tell(ATTACK, 0, 21);
     node.pass(1_000);
     node.engine.setAnsweredUntil(new long[SEATS]);
     node.engine.setWitnesses(_ -> IntList.of(objector, second, third));
-    node.engine.setUnreadEntries(
-        new UnreadEntries() {
-          private final BitSet read = new BitSet();
-
-          @Override
-          public boolean mayAccuse(int log, Window window) {
-            return log < 21 && !read.get(log);
-          }
-
-          @Override
-          public void read(int log, Window window) {
-            read.set(log, givePages);
-          }
-        });
+    node.engine.setUnreadEntries(unread);
 
     node.tell(CLEAR, HONEST - 3, SEATS - 1);
     var own = new ContestAnswer(PREFIX, Scope.OWN_LOG);

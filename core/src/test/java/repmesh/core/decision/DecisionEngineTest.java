@@ -412,9 +412,50 @@ class DecisionEngineTest {
     assertThat(large.heard() != BLOCK).isEqualTo(lifts);
   }
 
-  /** A few more accusers would outdo the clears. Holders of other logs know nothing of those. */
   @Test
-  void aLiftWaitsForTheWitnessesOfTheLogsThatHaveNotAnswered() {
+  void aWaitIsDatedBackIntoASilenceOnlyAsFarAsItsClearsGo() {
+    node.tell(ATTACK, 0, 21);
+    node.pass(20_000);
+    long endedMillis = node.nowMillis;
+    node.engine.setOwedFrom(endedMillis);
+    node.engine.setUnheardFrom(endedMillis - 7_000);
+    node.tell(CLEAR, PREFIX, 21, 31, endedMillis - 6_000);
+    node.tell(CLEAR, PREFIX, 31, 42, endedMillis);
+    node.pass(500);
+    assertThat(node.engine.owedSinceMillis()).isEqualTo(endedMillis);
+
+    node.engine.setUnheardFrom(endedMillis);
+    node.tell(CLEAR, PREFIX, 42, 53, endedMillis - 5_000);
+    node.pass(500);
+
+    assertThat(node.engine.owedSinceMillis()).isEqualTo(endedMillis - 5_000);
+  }
+
+  /** A few more accusers would outdo the clears. Holders of other logs know nothing of those. */
+  @ParameterizedTest
+  @CsvSource({"70, 14", "74, 10", "83, 1"})
+  void aLiftWaitsForTheWitnessesOfTheLogsThatHaveNotAnswered(int accusers, int silentLogs) {
+    TestNode large = twoOfThreeWitnessesDoNotAnswer(accusers, silentLogs);
+    large.pass(20_000);
+    assertThat(large.heard()).isEqualTo(BLOCK);
+
+    answer(large, Scope.HELD_LOGS, 398, 399);
+    large.pass(2_000);
+    assertThat(large.heard()).isNotEqualTo(BLOCK);
+  }
+
+  /** No block is owed under 21%, and the lift may be. The two may be liars, who never answer. */
+  @ParameterizedTest
+  @CsvSource({"70, 10", "70, 13", "73, 10"})
+  void butNotIfThoseLogsCouldMakeNoQuorum(int accusers, int silentLogs) {
+    TestNode large = twoOfThreeWitnessesDoNotAnswer(accusers, silentLogs);
+
+    large.pass(9_000);
+
+    assertThat(large.heard()).isNotEqualTo(BLOCK);
+  }
+
+  private static TestNode twoOfThreeWitnessesDoNotAnswer(int accusers, int silentLogs) {
     TestNode large = TestNode.open(Rules.DEFAULT, 400);
     large.tell(ATTACK, 0, 84);
     large.pass(1_000);
@@ -422,16 +463,11 @@ class DecisionEngineTest {
     large.engine.setWitnesses(_ -> IntList.of(397, 398, 399));
     large.tell(CLEAR, 200, 284);
     large.pass(100);
-    large.tell(ATTACK, 10, 84);
+    large.tell(ATTACK, silentLogs, silentLogs + accusers);
 
-    answer(large, Scope.OWN_LOG, 10, 400);
-    answer(large, Scope.HELD_LOGS, 10, 398);
-    large.pass(20_000);
-    assertThat(large.heard()).isEqualTo(BLOCK);
-
-    answer(large, Scope.HELD_LOGS, 398, 399);
-    large.pass(2_000);
-    assertThat(large.heard()).isNotEqualTo(BLOCK);
+    answer(large, Scope.OWN_LOG, silentLogs, 400);
+    answer(large, Scope.HELD_LOGS, silentLogs, 398);
+    return large;
   }
 
   private static void answer(TestNode node, Scope scope, int fromSeat, int toSeat) {

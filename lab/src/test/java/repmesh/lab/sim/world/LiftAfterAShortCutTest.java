@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.testing.KnownBug;
 
 /** Three of seven seats are cut off for some seconds. A second later, two others clear a block. */
 class LiftAfterAShortCutTest {
@@ -17,7 +16,6 @@ class LiftAfterAShortCutTest {
 
   /** It turns on when the probes fall, so several cuts are tried, each also without the clears. */
   @Test
-  @KnownBug("V17")
   void clearsFromAfterTheCutMakeNoConnectedNodeStale() {
     IntStream cuts = IntStream.iterate(6_000, millis -> millis <= 7_800, millis -> millis + 300);
 
