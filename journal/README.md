@@ -124,6 +124,13 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [O11: a file between two rotations was skipped](bug-o11-a-file-skipped-between-rotations.md)
 - [O12: `allow add` was refused on a full disk](bug-o12-allow-on-a-full-disk.md)
 - [O13: a bouncer missed a lift](bug-o13-a-bouncer-missed-a-lift.md)
+- [Q1: a bouncer missed changes after a pause of the node](bug-q1-requests-that-were-given-up.md)
+- [Q2 = U3: an old copy of the data folder flushed the firewall](bug-q2-an-old-copy-flushed-the-firewall.md)
+- [Q3: bouncers never heard of a change that a hung disk held up](bug-q3-a-ban-dated-before-a-hang.md)
+- [Q4: the sensor took half a line for a whole one](bug-q4-half-a-line.md)
+- [Q5: a restarted sensor never renewed its verdict](bug-q5-no-renewal-after-a-restart.md)
+- [Q6: after a lost disk the list was empty](bug-q6-an-empty-list-after-a-lost-disk.md)
+- [Q7: `log --json` printed broken JSON when a read failed](bug-q7-broken-json-from-log.md)
 - [O14: leaving shadow mode dropped what was only watched](bug-o14-leaving-shadow-mode.md)
 - [O15: a compressed file was logged twice](bug-o15-a-compressed-file-read-twice.md)
 - [O16: `repmesh log` did not know a former guest](bug-o16-the-log-of-a-former-guest.md)

@@ -15,4 +15,4 @@ puts the position back.
 read.
 
 **What is left.** The protocol acknowledges nothing, so whole answers that are sent and lost for over 25 s are still
-missed.
+missed: [Q1-lost](bug-q1-requests-that-were-given-up.md).

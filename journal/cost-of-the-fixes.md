@@ -79,4 +79,4 @@ The protocol is `repmesh/15`, which talks to neither 13 nor 14, so all nodes upg
 After the mesh has [gone back in time](bug-g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
 Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.
-A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys, a list of guests and a copy of the bouncers' and BIRD's ledgers. The group `repmesh` can no longer read the config.
+A folder beside the key must be writable, and also holds the list of kept pages, a digest of request keys, a list of guests and a copy of each enforcer's ledger. The group `repmesh` can no longer read the config.

@@ -107,8 +107,6 @@ public final class Main {
     return 2;
   }
 
-  // Shows where an error came from. Off, since a user should never see a stack trace. Set it for a
-  // bug report. Not measured; no journal entry.
   /** A user gets one line, and a script one object. REPMESH_DEBUG brings back the stack trace. */
   private static int report(Exception failure, CommandLine command) {
     if (isExiting()) {
@@ -119,6 +117,8 @@ public final class Main {
     if (command.getParseResult().hasMatchedOption("--json")) {
       command.getOut().println(JsonMapper.shared().writeValueAsString(Map.of("error", message)));
     }
+    // Shows where an error came from. Off, since a user should never see a stack trace. Set it for
+    // a bug report. Not measured; no journal entry.
     if (System.getenv("REPMESH_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }

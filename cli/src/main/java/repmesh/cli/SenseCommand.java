@@ -166,7 +166,7 @@ final class SenseCommand implements Callable<Integer> {
   private Feed feed(Outlet outlet) throws IOException {
     return file.equals(STDIN)
         ? Feed.of(System.in)
-        : Feed.open(file, oldDir, follow, outlet.bookmark(), this::note);
+        : Feed.open(file, oldDir, follow, dryRun, outlet.bookmark(), this::note);
   }
 
   /** By default, one for each pair of a log and a node. */

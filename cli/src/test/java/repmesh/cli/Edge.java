@@ -101,7 +101,8 @@ final class Edge implements AutoCloseable {
   /** The copy beside its key. */
   void loseSecondLedger() throws IOException {
     try (Stream<Path> all = Files.walk(cluster.member(NAME).data().resolveSibling("last-seal"))) {
-      List<Path> ledgers = all.filter(file -> file.toString().endsWith(".enforced-bird")).toList();
+      List<Path> ledgers =
+          all.filter(file -> file.toString().matches(".*\\.enforced-[a-z]+")).toList();
       assertThat(ledgers).hasSize(1);
       Files.delete(ledgers.getFirst());
     }

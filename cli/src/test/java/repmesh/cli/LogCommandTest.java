@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Against a stand-in for a node, which can give the first entry of a log but not the second. */
 class LogCommandTest {
@@ -28,6 +29,12 @@ class LogCommandTest {
 
       run.failsWith(1, "holds entry 2");
       assertThat(run.out()).contains("192.0.2.0/24");
+
+      Run json = repmesh("log", "liar", "--all", "--json", "--api", api, "--token", "token");
+      assertThat(json.out().lines().map(JsonMapper.shared()::readTree))
+          .satisfiesExactly(
+              entries -> assertThat(entries.get("incomplete").asBoolean()).isTrue(),
+              last -> assertThat(last.get("error").asString()).contains("holds entry 2"));
     } finally {
       node.stop(0);
     }

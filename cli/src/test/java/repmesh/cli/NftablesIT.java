@@ -90,6 +90,7 @@ class NftablesIT {
       edge.start();
       edge.kill();
       edge.wipe();
+      edge.loseSecondLedger();
       edge.lift("203.0.113.0/24");
       outside.awaitDropped(PARTNER);
       edge.start();
@@ -191,6 +192,7 @@ class NftablesIT {
       outside.awaitDropped(ATTACKER_V6);
       edge.kill();
       edge.wipe();
+      edge.loseSecondLedger();
       edge.startAlone(() -> {
         edge.allow("add", NEIGHBOUR);
         outside.awaitPassing(NEIGHBOUR);
@@ -210,6 +212,7 @@ class NftablesIT {
       Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("203.0.113.0 "));
       edge.kill();
       edge.wipe();
+      edge.loseSecondLedger();
       edge.lift("203.0.113.0/24");
       edge.configure("enforce.nftables.mode=enforce");
       edge.startAlone(

@@ -41,6 +41,7 @@ public final class Sensor {
     detectors = new Detectors(networks);
     intake = new Intake(format, networks, detectors, notes);
     intake.resume(outlet.bookmark());
+    detectors.recall(outlet.keepToldTimes(detectors::toldTimes));
   }
 
   /** Reads to the end with no node, whatever the records' age. */

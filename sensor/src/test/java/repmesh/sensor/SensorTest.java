@@ -65,6 +65,30 @@ class SensorTest {
   }
 
   @Test
+  void aLastingAttackIsToldAgainAfterFiveMinutesHoweverOftenTheSensorStarts() throws Exception {
+    long beganMillis = System.currentTimeMillis() - 400_000;
+    for (int minute = 0; minute <= 6; minute++) {
+      append(
+          probes("198.51.100.77", 25 * minute, 25)
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000)));
+      run();
+      assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
+    }
+  }
+
+  @Test
+  void aLineThatItsWriterHasNotFinishedIsLeftForTheNextRun() throws Exception {
+    String scan = probes("198.51.100.77", 0, 20);
+    append(scan.substring(0, scan.length() - 30));
+    assertThat(run().records()).isEqualTo(19);
+    append(scan.substring(scan.length() - 30));
+
+    assertThat(run().records()).isEqualTo(1);
+    assertThat(node.logged()).containsExactly(SCAN);
+    assertThat(notes).singleElement().asString().contains("left for the next run");
+  }
+
+  @Test
   void aScanThatStraddlesARestartIsFound() throws Exception {
     append("src,dst,dst_port,state,at_ms\n");
     for (int run = 0; run < 2; run++) {
@@ -115,7 +139,7 @@ class SensorTest {
     NodeApi api = node.api();
     try (var outbox = new Outbox(api, folder.resolve("state"), notes::add)) {
       return new Sensor(Format.FLOWS, Networks.usual(), outbox, notes::add)
-          .run(Feed.open(log(), false, outbox.bookmark()), api, true);
+          .run(Feed.open(log(), null, false, false, outbox.bookmark(), notes::add), api, true);
     }
   }
 

@@ -131,6 +131,9 @@ public final class LogCommand implements Callable<Integer> {
         }
         entries = read(id, first + shown, most - shown);
       }
+    } catch (IOException | RuntimeException failure) {
+      out.printf(result.isJson() ? "],\"incomplete\":true}%n" : "");
+      throw failure;
     }
     out.printf(result.isJson() ? "]}%n" : "");
   }

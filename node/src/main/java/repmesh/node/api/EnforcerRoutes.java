@@ -85,6 +85,10 @@ final class EnforcerRoutes {
   }
 
   private CompletableFuture<Answer> list(String name) {
+    if (enforcement.isListPartial(name)) {
+      throw Problem.unavailable(
+          "This node is new, and has not caught up. Keep the list that you have.");
+    }
     return enforcement
         .prefixesOf(name)
         .orElseThrow(() ->

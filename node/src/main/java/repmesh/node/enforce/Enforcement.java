@@ -41,8 +41,7 @@ public final class Enforcement implements AutoCloseable {
       Device device = device(plan.target(), leaseMillis);
       String name = "enforced-" + plan.name();
       var ledger =
-          new Ledger(
-              config.dataDir().resolve(name), SideFile.beside(config.keyFile(), name), device);
+          new Ledger(config.dataDir().resolve(name), SideFile.beside(config.keyFile(), name));
       enforcers.add(new Enforcer(plan, device, ledger, leaseMillis, scales));
     }
   }
@@ -82,6 +81,12 @@ public final class Enforcement implements AutoCloseable {
   /** Why an allowed network may still be dropped, in a sentence for each such enforcer. */
   public List<String> obstacles() {
     return enforcers.stream().flatMap(enforcer -> Stream.ofNullable(enforcer.obstacle())).toList();
+  }
+
+  /** Whether a device that fetched its list now could lose blocks that it has. */
+  public boolean isListPartial(String name) {
+    return name.equals("list")
+        && enforcers.stream().anyMatch(one -> one.name().equals(name) && one.isPartial());
   }
 
   /** What the device of that name is to hold, or would be but for shadow mode, in order. */

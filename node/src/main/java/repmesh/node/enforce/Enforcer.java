@@ -37,7 +37,8 @@ final class Enforcer {
   private final @Nullable Weigher weigher;
   private final Thread thread;
   private final long sureAtMillis;
-  private boolean sure;
+  private final boolean hasLedger;
+  private volatile boolean sure;
   private volatile Health health;
   private volatile long busySinceMillis = IDLE;
 
@@ -50,6 +51,7 @@ final class Enforcer {
         Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
     this.ledger = ledger;
+    this.hasLedger = !legacy.isMissing();
     this.sureAtMillis = Uptime.millis() + legacy.vouchedMillis() + leaseMillis - wallMillis;
     this.selection = new Selection(plan.cap(), legacy.held());
     this.supply =
@@ -126,6 +128,11 @@ final class Enforcer {
         ? "This node's data folder is new. If it replaces one, restart the bouncers: they may hold"
             + " bans within this network that the node can no longer name."
         : null;
+  }
+
+  /** Whether {@link #pieces()} may lack what an earlier run enforced. */
+  boolean isPartial() {
+    return !hasLedger && !sure;
   }
 
   /** What the device is to hold, in order. */

@@ -19,7 +19,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.table.SaltedMap;
 import repmesh.core.table.SaltedSet;
 import repmesh.node.config.TextFile;
-import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.DiskThread;
 import repmesh.node.enforce.device.Uptime;
 import repmesh.node.logbook.Logbook;
@@ -29,8 +28,8 @@ import repmesh.node.logbook.Logbook;
  * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
  * which the node stood behind all of it. {@code shadow;} says that none of it was enforced. Nothing
  * is synced, and a failure stops no enforcing: without a ledger, the next run leaves the device as
- * it is until it can sweep. A device that cannot be read has a second copy, which outlasts the data
- * folder. A change is written before the device gets it, unless the disk is slow: then it follows.
+ * it is until it can sweep. A second copy outlasts the data folder, which may be lost or put back.
+ * A change is written before the device gets it, unless the disk is slow: then it follows.
  */
 final class Ledger {
   private static final Logbook LOG = Logbook.of(Ledger.class);
@@ -57,9 +56,8 @@ final class Ledger {
   record Legacy(Set<Prefix> held, Set<Prefix> lifted, long vouchedMillis, boolean isMissing) {}
 
   /** {@code spare} is outside the data folder. */
-  Ledger(Path file, Path spare, Device device) {
-    this.copies =
-        device.canRead() ? List.of(new Copy(file)) : List.of(new Copy(file), new Copy(spare));
+  Ledger(Path file, Path spare) {
+    this.copies = List.of(new Copy(file), new Copy(spare));
   }
 
   /**

@@ -16,7 +16,7 @@ import repmesh.node.http.Budget;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 
-/** The bans are a minute old, so no answer repeats them by itself. */
+/** The bans have been in three answers, so only the next one repeats them by itself. */
 final class BouncerRoutesTest {
   private static final int BANS = 1_000;
 
@@ -28,6 +28,9 @@ final class BouncerRoutesTest {
         IntStream.range(0, BANS).mapToObj(i -> Prefix.v4(i << 8, 24)).toList(),
         List.of(),
         Uptime.millis() - 60_000);
+    for (long agoMillis = 30_000; agoMillis > 0; agoMillis -= 10_000) {
+      bouncers.poll(0, false, Uptime.millis() - agoMillis);
+    }
   }
 
   @Test

@@ -83,6 +83,11 @@ final class EnforcingApiTest {
   }
 
   @Test
+  void aNodeWithNoLedgerHandsOutNoListBeforeItHasCaughtUp() {
+    assertThat(client.get("/v1/enforcers/list").status()).isEqualTo(503);
+  }
+
+  @Test
   void aBouncersKeyOpensNothingElseAndNothingElseOpensItsRoutes() {
     for (String route : List.of("/v1/decisions/stream", "/v1/decisions?ip=192.0.2.7")) {
       assertThat(client.get(route).status()).as(route).isEqualTo(403);

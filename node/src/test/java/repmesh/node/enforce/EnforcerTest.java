@@ -195,7 +195,7 @@ final class EnforcerTest {
         new Enforcer(
             new Enforcing.Plan("list", false, Set.of(BLOCK), Enforcing.NO_CAP, target),
             list,
-            new Ledger(folder.resolve("ledger"), folder.resolve("spare"), list),
+            new Ledger(folder.resolve("ledger"), folder.resolve("spare")),
             HOUR_MILLIS,
             new Weigher.Scales(Runnable::run, _ -> 0.0));
     started.add(enforcer);
@@ -262,6 +262,17 @@ final class EnforcerTest {
     enforcer.stop();
 
     assertThat(device.held).containsOnly(B);
+  }
+
+  @Test
+  void anOldCopyOfTheDataFolderNeitherFlushesADeviceNorBringsBackABlock()
+      throws InterruptedException, IOException {
+    device.readable = true;
+    leaveEnforced(A);
+    Files.writeString(folder.resolve("ledger"), "@1000;\n+10.0.2.0/24;\n");
+    start().stop();
+
+    assertThat(device.held).containsOnly(A);
   }
 
   @Test
@@ -404,7 +415,7 @@ final class EnforcerTest {
         new Enforcer(
             plan,
             device,
-            new Ledger(folder.resolve("ledger"), folder.resolve("spare"), device),
+            new Ledger(folder.resolve("ledger"), folder.resolve("spare")),
             leaseMillis,
             scales);
     started.add(enforcer);
@@ -437,6 +448,11 @@ final class EnforcerTest {
     @Override
     public Optional<List<Prefix>> read() {
       return readable ? Optional.of(List.copyOf(held)) : Optional.empty();
+    }
+
+    @Override
+    public boolean canRead() {
+      return readable;
     }
 
     @Override

@@ -89,8 +89,18 @@ public final class Detectors {
 
   /** For records that an earlier run has dealt with. It may have told of their traces too. */
   public void concludeAsTold() {
-    found.values().stream().filter(next -> next.strength() == Strength.ALARM).forEach(told::tell);
+    found.values().stream().filter(next -> next.strength() == Strength.ALARM).forEach(told::assume);
     found.clear();
+  }
+
+  /** When each entry was last made. The log does not show that, and renewals count from it. */
+  public Map<String, Long> toldTimes(long nowMillis) {
+    return told.times(nowMillis);
+  }
+
+  /** Takes the {@link #toldTimes} of an earlier run. */
+  public void recall(Map<String, Long> toldTimes) {
+    told.recall(toldTimes);
   }
 
   /**

@@ -2,7 +2,9 @@ package repmesh.sensor.detect;
 
 import static repmesh.sensor.detect.SensorSalt.SALT;
 
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.TreeMap;
 import repmesh.core.table.SaltedMap;
 import repmesh.sensor.detect.Finding.Subject;
 
@@ -18,6 +20,9 @@ final class Told {
 
   private final SequencedMap<Subject, Said> said = new SaltedMap<>(SALT);
 
+  /** When an earlier run said each thing, by {@link #name}. It can only bring a renewal forward. */
+  private final Map<String, Long> earlier = new TreeMap<>();
+
   boolean isNews(Finding finding) {
     Said before = said.get(finding.subject());
     return before == null
@@ -30,10 +35,48 @@ final class Told {
     if (!isNews(finding)) {
       return false;
     }
-    said.putLast(finding.subject(), new Said(finding.entry().confidence(), finding.atMillis()));
+    put(finding.subject(), new Said(finding.entry().confidence(), finding.atMillis()));
+    return true;
+  }
+
+  /** An earlier run had the finding, so it said so then or up to a renewal before. */
+  void assume(Finding finding) {
+    Long atMillis = earlier.get(name(finding.subject()));
+    if (atMillis == null) {
+      tell(finding);
+    } else {
+      Said before = said.get(finding.subject());
+      int confidence =
+          Math.max(finding.entry().confidence(), before == null ? 0 : before.confidence());
+      put(finding.subject(), new Said(confidence, Math.min(atMillis, finding.atMillis())));
+    }
+  }
+
+  void recall(Map<String, Long> times) {
+    earlier.putAll(times);
+  }
+
+  /** When each thing was said, as far as a later run can meet it again in the log. */
+  Map<String, Long> times(long nowMillis) {
+    long oldestMillis = nowMillis - Tries.WINDOW_MILLIS - RENEWAL_MILLIS;
+    earlier.values().removeIf(atMillis -> atMillis < oldestMillis);
+    var times = new TreeMap<>(earlier);
+    said.forEach((subject, last) -> {
+      if (last.atMillis() >= oldestMillis) {
+        times.put(name(subject), last.atMillis());
+      }
+    });
+    return times;
+  }
+
+  private void put(Subject subject, Said last) {
+    said.putLast(subject, last);
     if (said.size() > CAPACITY) {
       said.pollFirstEntry();
     }
-    return true;
+  }
+
+  private static String name(Subject subject) {
+    return subject.kind() + " " + subject.prefix() + " " + subject.category();
   }
 }

@@ -22,19 +22,21 @@ public interface Feed extends Closeable {
 
   static Feed open(Path file, boolean follow, @Nullable Bookmark from, Consumer<String> notes)
       throws IOException {
-    return open(file, null, follow, from, notes);
+    return open(file, null, follow, true, from, notes);
   }
 
   /**
    * A file can be resumed, and followed unless it is compressed. A pipe is read once.
    *
    * @param oldDir where it is rotated to, unless that is its own folder or one directly below
+   * @param isFinal no run will go on from this one, so a last line needs no line break
    * @param notes hears of records that may have been skipped
    */
   static Feed open(
       Path file,
       @Nullable Path oldDir,
       boolean follow,
+      boolean isFinal,
       @Nullable Bookmark from,
       Consumer<String> notes)
       throws IOException {
@@ -43,7 +45,7 @@ public interface Feed extends Closeable {
         throw new IOException(file + " is a folder; name a log in it");
       }
       if (Files.isRegularFile(file)) {
-        return new Tail(file, oldDir, follow, from, notes);
+        return new Tail(file, oldDir, follow, isFinal, from, notes);
       }
       InputStream in = Files.newInputStream(file);
       return of(file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in);

@@ -164,6 +164,14 @@ final class OpenLog implements Closeable {
     return last.isEmpty() ? null : advance(last);
   }
 
+  boolean isCompressed() {
+    return compressed != null;
+  }
+
+  boolean endsInsideALine() {
+    return splitter.isInsideALine();
+  }
+
   @Override
   public void close() throws IOException {
     try (channel) {

@@ -42,6 +42,10 @@ final class Splitter {
     return last;
   }
 
+  boolean isInsideALine() {
+    return !unfinished.isEmpty();
+  }
+
   long unfinishedBytes() {
     return unfinishedBytes;
   }

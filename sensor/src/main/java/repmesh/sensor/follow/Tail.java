@@ -25,6 +25,7 @@ final class Tail implements Feed {
   private final Path file;
   private final RotatedFiles.Places places;
   private final boolean follow;
+  private final boolean isFinal;
   private final Consumer<String> notes;
   private OpenLog log;
 
@@ -38,12 +39,14 @@ final class Tail implements Feed {
       Path file,
       @Nullable Path oldDir,
       boolean follow,
+      boolean isFinal,
       @Nullable Bookmark from,
       Consumer<String> notes)
       throws IOException {
     this.file = file;
     this.places = new RotatedFiles.Places(file, oldDir);
     this.follow = follow;
+    this.isFinal = isFinal;
     this.notes = notes;
     log = new OpenLog(file);
     if (from != null) {
@@ -72,7 +75,8 @@ final class Tail implements Feed {
       OpenLog finished = log;
       OpenLog successor = isLive() ? null : openSuccessor();
       // Again, so that nothing written to the old file meanwhile is left behind.
-      lines = successor != null || !follow ? read(true) : null;
+      boolean isLast = successor != null || isFinal || log.isCompressed();
+      lines = successor != null || !follow ? read(isLast) : null;
       if (lines != null || !finished.equals(log)) {
         if (successor != null) {
           successor.close();
@@ -86,6 +90,9 @@ final class Tail implements Feed {
         caughtUpNanos = System.nanoTime();
         Thread.sleep(POLL);
       } else {
+        if (log.endsInsideALine()) {
+          notes.accept("the last line has no line break yet, so it is left for the next run");
+        }
         return null;
       }
     }

@@ -5,7 +5,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.sensor.detect.Detectors;
@@ -38,6 +40,9 @@ public final class Outbox implements Outlet {
   private static final long QUICK_PACE_MILLIS = 40;
   private static final long SLOW_PACE_MILLIS = 1_000;
 
+  /** Those can be many, and losing the last few moves a renewal by no more than this. */
+  private static final long TOLD_PACE_MILLIS = 10_000;
+
   private final NodeApi node;
   private final @Nullable StateFile stateFile;
   private final Consumer<String> notes;
@@ -48,6 +53,9 @@ public final class Outbox implements Outlet {
   private boolean keepsUp;
   private boolean isUnsaved;
   private long savedMillis;
+  private LongFunction<Map<String, Long>> toldTimes = _ -> Map.of();
+  private boolean hasUnsavedTimes;
+  private long timesSavedMillis;
   private long dropped;
   private boolean isFailing;
 
@@ -77,7 +85,14 @@ public final class Outbox implements Outlet {
   }
 
   @Override
+  public Map<String, Long> keepToldTimes(LongFunction<Map<String, Long>> times) {
+    toldTimes = times;
+    return stateFile == null ? Map.of() : stateFile.readToldTimes();
+  }
+
+  @Override
   public void add(List<Entry> entries, @Nullable Bookmark after) {
+    hasUnsavedTimes |= !entries.isEmpty();
     for (Entry entry : entries) {
       boolean isForgeable =
           entry.kind().isVerdict() && entry.confidence() <= Detectors.MOST_FORGEABLE_CONFIDENCE;
@@ -107,6 +122,9 @@ public final class Outbox implements Outlet {
         && Math.abs(nowMillis - savedMillis) >= (isUrgent ? QUICK_PACE_MILLIS : SLOW_PACE_MILLIS)) {
       save(nowMillis);
     }
+    if (Math.abs(nowMillis - timesSavedMillis) >= TOLD_PACE_MILLIS) {
+      saveToldTimes(nowMillis);
+    }
     send(nowMillis);
   }
 
@@ -134,6 +152,16 @@ public final class Outbox implements Outlet {
       if (isUnsaved && isAllBatched()) {
         save(savedMillis);
       }
+      saveToldTimes(savedMillis);
+    }
+  }
+
+  /** Never ahead of the batches: a renewal that did not get out must stay due. */
+  private void saveToldTimes(long nowMillis) throws IOException {
+    if (stateFile != null && hasUnsavedTimes && isAllBatched()) {
+      stateFile.writeToldTimes(toldTimes.apply(nowMillis));
+      hasUnsavedTimes = false;
+      timesSavedMillis = nowMillis;
     }
   }
 

@@ -3,6 +3,8 @@ package repmesh.sensor.report;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.sensor.follow.Bookmark;
@@ -11,6 +13,11 @@ import repmesh.sensor.follow.Bookmark;
 public interface Outlet extends Closeable {
   /** Where the last run stopped. */
   @Nullable Bookmark bookmark();
+
+  /** Returns when the last run made its entries, and from now on saves what {@code times} gives. */
+  default Map<String, Long> keepToldTimes(LongFunction<Map<String, Long>> times) {
+    return Map.of();
+  }
 
   /** Takes all that the log gave up to {@code after}. */
   void add(List<Entry> entries, @Nullable Bookmark after);

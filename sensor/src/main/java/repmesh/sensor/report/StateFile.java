@@ -13,9 +13,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.sensor.follow.Bookmark;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.type.TypeReference;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What a sensor keeps between runs, replaced whole. Only one sensor can have it open. */
@@ -56,11 +60,31 @@ final class StateFile implements Closeable {
         file + " is no state of a sensor; remove it to read the log from its start");
   }
 
+  /** None if they are missing or damaged, which costs no more than a late renewal. */
+  Map<String, Long> readToldTimes() {
+    try {
+      byte[] saved = Files.readAllBytes(Path.of(file + ".told"));
+      return Objects.requireNonNullElse(
+          JsonMapper.shared().readValue(saved, new TypeReference<TreeMap<String, Long>>() {}),
+          Map.of());
+    } catch (IOException | JacksonException _) {
+      return Map.of();
+    }
+  }
+
+  void writeToldTimes(Map<String, Long> times) throws IOException {
+    replace(Path.of(file + ".told"), times);
+  }
+
   void write(State state) throws IOException {
+    replace(file, state);
+  }
+
+  private static void replace(Path file, Object content) throws IOException {
     Path draft = Path.of(file + ".new");
     try {
       try (FileChannel out = FileChannel.open(draft, CREATE, WRITE, TRUNCATE_EXISTING)) {
-        Channels.newOutputStream(out).write(JsonMapper.shared().writeValueAsBytes(state));
+        Channels.newOutputStream(out).write(JsonMapper.shared().writeValueAsBytes(content));
         out.force(false);
       }
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);

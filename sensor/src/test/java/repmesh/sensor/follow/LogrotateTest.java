@@ -115,7 +115,7 @@ class LogrotateTest {
         rotate("create;compress;olddir " + elsewhere);
       }
       write();
-      try (Feed feed = Feed.open(log(), elsewhere, false, bookmark, notes::add)) {
+      try (Feed feed = Feed.open(log(), elsewhere, false, false, bookmark, notes::add)) {
         drain(feed);
       }
     }

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static repmesh.node.crypto.NodeSalt.SALT;
 
 import java.security.MessageDigest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
@@ -15,34 +15,37 @@ import repmesh.core.table.SaltedMap;
 
 /**
  * The bans that CrowdSec's bouncers fetch. The protocol leaves each bouncer's position to the
- * server and acknowledges nothing, so an answer repeats what changed shortly before the last one.
- * The enforcer's thread writes, and the API's reads.
+ * server and acknowledges nothing, so a change is repeated in several answers, well apart. The
+ * enforcer's thread writes, and the API's reads.
  */
 public final class Bouncers implements Device {
   /** Covers two lost answers at the usual poll of 10 s. */
   private static final long REPEAT_MILLIS = 25_000;
 
+  /** A longer gap counts for no more: the requests that end a pause may all have been given up. */
+  private static final long USUAL_POLL_MILLIS = 10_000;
+
+  private static final long MARK_MILLIS = 1_000;
   private static final long SILENCE_MILLIS = 120_000;
   private static final int MOST_LIFTS = 1_000_000;
 
   /** A burst takes the lock many times, so that the API's thread never waits long for it. */
   private static final int CHANGES_PER_LOCK = 4_096;
 
-  private static final long NEVER = Long.MIN_VALUE / 2;
-
   private final List<byte[]> keys;
   private final long leaseMillis;
-  private final long[] polledMillis;
+  private final List<Position> positions;
 
   /** Both are oldest first, and share no prefix. */
   private final SaltedMap<Prefix, Ban> bans = new SaltedMap<>(SALT);
 
   private final SaltedMap<Prefix, Ban> lifts = new SaltedMap<>(SALT);
   private long lastId;
+  private long lastChange;
   private long heardMillis;
 
-  /** {@code changedMillis} is when it was made, renewed or lifted. */
-  public record Ban(long id, Prefix prefix, long changedMillis) {
+  /** {@code changedMillis} is when it was made, renewed or lifted; {@code change} counts those. */
+  public record Ban(long id, Prefix prefix, long changedMillis, long change) {
     /** CrowdSec's word for what {@link #value} is. */
     public String scope() {
       return Addresses.isSingle(prefix) ? "Ip" : "Range";
@@ -53,14 +56,40 @@ public final class Bouncers implements Device {
     }
   }
 
-  /** {@code previousMillis} is where the bouncer stood before it. */
-  public record Poll(List<Ban> added, List<Ban> deleted, long previousMillis) {}
+  /** It has every change after {@code afterChange}. */
+  public record Poll(List<Ban> added, List<Ban> deleted, long afterChange) {}
+
+  /** Every answer has had the changes up to this one since that much polling. */
+  private record Mark(long change, long pollingMillis) {}
+
+  /** How far one bouncer is taken to have heard. */
+  private static final class Position {
+    private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+    private long heardChange;
+    private long polledMillis;
+    private long pollingMillis;
+
+    void answered(long change, long nowMillis) {
+      pollingMillis += Math.clamp(nowMillis - polledMillis, 0, USUAL_POLL_MILLIS);
+      polledMillis = nowMillis;
+      if (marks.isEmpty() || pollingMillis - marks.getLast().pollingMillis >= MARK_MILLIS) {
+        marks.add(new Mark(change, pollingMillis));
+      }
+      while (pollingMillis - marks.getFirst().pollingMillis >= REPEAT_MILLIS) {
+        heardChange = marks.remove().change;
+      }
+    }
+
+    void goBackTo(long change) {
+      heardChange = Math.min(heardChange, change);
+      marks.clear();
+    }
+  }
 
   public Bouncers(List<String> keys, long leaseMillis) {
     this.keys = keys.stream().map(key -> key.getBytes(UTF_8)).toList();
     this.leaseMillis = leaseMillis;
-    this.polledMillis = new long[keys.size()];
-    Arrays.fill(polledMillis, NEVER);
+    this.positions = keys.stream().map(_ -> new Position()).toList();
   }
 
   /** The number of the bouncer that has this key. */
@@ -79,7 +108,7 @@ public final class Bouncers implements Device {
 
   /** The answer was refused or cut short, so the bouncer has yet to hear all of it. */
   public synchronized void undelivered(int bouncer, Poll poll) {
-    polledMillis[bouncer] = Math.min(polledMillis[bouncer], poll.previousMillis);
+    positions.get(bouncer).goBackTo(poll.afterChange);
   }
 
   /** The bans that hold all of {@code inner}, for a bouncer that asks as each client comes. */
@@ -100,12 +129,15 @@ public final class Bouncers implements Device {
     return Math.max(1, (ban.changedMillis + leaseMillis - Uptime.millis()) / 1000);
   }
 
-  synchronized Poll poll(int bouncer, boolean startup, long nowMillis) {
-    long previousMillis = startup ? NEVER : polledMillis[bouncer];
-    long sinceMillis = previousMillis - REPEAT_MILLIS;
-    polledMillis[bouncer] = nowMillis;
+  public synchronized Poll poll(int bouncer, boolean startup, long nowMillis) {
+    Position position = positions.get(bouncer);
+    if (startup) {
+      position.goBackTo(0);
+    }
+    long heardChange = position.heardChange;
+    position.answered(lastChange, nowMillis);
     heardMillis = nowMillis;
-    return new Poll(since(bans, sinceMillis), since(lifts, sinceMillis), previousMillis);
+    return new Poll(after(bans, heardChange), after(lifts, heardChange), heardChange);
   }
 
   @Override
@@ -164,11 +196,12 @@ public final class Bouncers implements Device {
         prefixes.subList(first, Math.min(prefixes.size(), first + CHANGES_PER_LOCK))) {
       Ban old = bans.get(prefix);
       from.remove(prefix);
-      to.putAndMoveToLast(prefix, new Ban(old == null ? ++lastId : old.id, prefix, nowMillis));
+      to.putAndMoveToLast(
+          prefix, new Ban(old == null ? ++lastId : old.id, prefix, nowMillis, ++lastChange));
     }
   }
 
-  private static List<Ban> since(SaltedMap<Prefix, Ban> changes, long millis) {
-    return changes.lastValuesWhile(ban -> ban.changedMillis >= millis);
+  private static List<Ban> after(SaltedMap<Prefix, Ban> changes, long change) {
+    return changes.lastValuesWhile(ban -> ban.change > change);
   }
 }

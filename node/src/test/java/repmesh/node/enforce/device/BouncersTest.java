@@ -6,6 +6,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.log.Prefix;
 import repmesh.node.enforce.device.Bouncers.Ban;
+import repmesh.testing.KnownBug;
 
 final class BouncersTest {
   private static final Prefix A = Prefix.parse("10.0.1.0/24");
@@ -37,6 +38,44 @@ final class BouncersTest {
     Bouncers.Poll poll = bouncers.poll(1, false, 600_000);
     assertThat(poll.deleted()).map(Ban::value).containsExactly("10.0.1.0/24");
     assertThat(poll.added()).map(Ban::value).containsExactly("2001:db8::7");
+  }
+
+  @Test
+  void requestsThatWereGivenUpInPausesSkipNothing() {
+    bouncers.change(List.of(B), List.of(), 0);
+    bouncers.poll(0, true, 0);
+    bouncers.change(List.of(A), List.of(B), 1_000);
+    for (long resumedMillis : List.of(41_000L, 600_000L)) {
+      for (int i = 0; i < 40; i++) {
+        bouncers.poll(0, false, resumedMillis + i);
+      }
+    }
+
+    Bouncers.Poll poll = bouncers.poll(0, false, 610_000);
+    assertThat(poll.added()).map(Ban::prefix).containsExactly(A);
+    assertThat(poll.deleted()).map(Ban::prefix).containsExactly(B);
+  }
+
+  @Test
+  void aChangeThatWasHeldUpOnItsWayIsStillTold() {
+    for (long millis = 0; millis <= 60_000; millis += 1_000) {
+      bouncers.poll(0, false, millis);
+    }
+    bouncers.change(List.of(A), List.of(), 1_000);
+
+    assertThat(bouncers.poll(0, false, 61_000).added()).map(Ban::prefix).containsExactly(A);
+  }
+
+  @Test
+  @KnownBug("Q1-lost")
+  void norDoesAMinuteOfLostAnswersSkipAnything() {
+    bouncers.poll(0, true, 0);
+    bouncers.change(List.of(A), List.of(), 1_000);
+    for (long millis = 10_000; millis <= 60_000; millis += 10_000) {
+      bouncers.poll(0, false, millis);
+    }
+
+    assertThat(bouncers.poll(0, false, 70_000).added()).map(Ban::prefix).containsExactly(A);
   }
 
   @Test

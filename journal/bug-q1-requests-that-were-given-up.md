@@ -1,0 +1,16 @@
+# Q1: a bouncer missed changes after a pause of the node
+
+**Found by** an independent tester of the clients and connectors, on real processes.
+
+**How it showed.** A node was paused for 40 s, and a bouncer with a timeout of 3 s gave up its requests. It never heard of a block and a lift from just before.
+
+**Cause.** The node answered those requests as it woke, each to nobody, and then repeated only the 25 s before that.
+
+**Fix.** A change is repeated until the answers that had it span 25 s of polling. A gap between two polls counts for 10 s at most, so the requests that end a pause count as one.
+
+**Test.** `BouncersTest.requestsThatWereGivenUpInPausesSkipNothing`. `BouncerRoutesTest` took one whole answer for heard, which is this bug. Its set-up now gives three earlier answers, and its assertions are the same.
+
+**Cost.** A bouncer's first pull is repeated too, as a renewal already was: four times at the usual poll, 51 MB each at 400,000 bans.
+
+**What is left (Q1-lost).** If the node's answers are swallowed on their way for over 25 s while requests still arrive, the bouncer lacks a ban until its renewal, and a lift until the lease ends
+(`BouncersTest.norDoesAMinuteOfLostAnswersSkipAnything`). The protocol acknowledges nothing, so the node sees what it would see if all had arrived. Only sending everything in every answer would close it. That was not built.
