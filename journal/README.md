@@ -131,6 +131,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Q5: a restarted sensor never renewed its verdict](bug-q5-no-renewal-after-a-restart.md)
 - [Q6: after a lost disk the list was empty](bug-q6-an-empty-list-after-a-lost-disk.md)
 - [Q7: `log --json` printed broken JSON when a read failed](bug-q7-broken-json-from-log.md)
+- [Q8: one period with no records hid all later rotated files](bug-q8-a-quiet-rotation.md)
+- [Q9: just after a start, a banned address had no ban](bug-q9-no-ban-just-after-a-start.md)
+- [Q10: a lost disk and then a restart flushed BIRD](bug-q10-bird-after-a-wipe-and-a-restart.md)
 - [O14: leaving shadow mode dropped what was only watched](bug-o14-leaving-shadow-mode.md)
 - [O15: a compressed file was logged twice](bug-o15-a-compressed-file-read-twice.md)
 - [O16: `repmesh log` did not know a former guest](bug-o16-the-log-of-a-former-guest.md)

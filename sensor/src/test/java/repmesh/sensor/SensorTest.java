@@ -70,7 +70,7 @@ class SensorTest {
     for (int minute = 0; minute <= 6; minute++) {
       append(
           probes("198.51.100.77", 25 * minute, 25)
-              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000)));
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000L)));
       run();
       assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
     }

@@ -52,7 +52,7 @@ final class BouncerRoutes {
   List<Route> routes() {
     return List.of(
         Route.open("/v1/decisions/stream", asked -> CompletableFuture.completedFuture(poll(asked))),
-        Route.open("/v1/decisions", asked -> CompletableFuture.completedFuture(lookUp(asked))));
+        Route.open("/v1/decisions", this::lookUp));
   }
 
   private Answer poll(Request request) {
@@ -79,16 +79,18 @@ final class BouncerRoutes {
             new Listing.Part<>("new", poll.added(), this::write)));
   }
 
-  private Answer lookUp(Request request) {
+  private CompletableFuture<Answer> lookUp(Request request) {
     admit(request);
     String field = request.parameter("range") == null ? "ip" : "range";
     String asked = request.parameter(field);
     if (asked == null) {
       throw Problem.badField(field, "is missing; for all bans, use /v1/decisions/stream");
     }
-    List<Ban> bans =
-        bouncers().covering(Fields.parse(field, asked, Prefix::parseAnyLengthOrAddress));
-    return Answer.ok(Answer.JSON, Json.value(out -> writeOrNull(bans, out)));
+    Prefix inner = Fields.parse(field, asked, Prefix::parseAnyLengthOrAddress);
+    return bouncers()
+        .whenLoaded()
+        .thenApply(all ->
+            Answer.ok(Answer.JSON, Json.value(out -> writeOrNull(all.covering(inner), out))));
   }
 
   private int admit(Request request) {

@@ -159,6 +159,7 @@ final class Supply {
       return nowMillis;
     }
     freeAllowedStrays(sure, nowMillis);
+    device.loaded();
     if (sure && step == Step.LOADING) {
       device.sweep(selection.pieces());
       step = Step.SWEPT;

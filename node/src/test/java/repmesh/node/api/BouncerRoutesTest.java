@@ -56,6 +56,22 @@ final class BouncerRoutesTest {
     assertThat(bouncers.poll(0, false).added()).isEmpty();
   }
 
+  @Test
+  void aQuestionAboutAnAddressWaitsUntilTheLastRunsBansAreBack() {
+    var request =
+        new Request(
+            "",
+            Map.of("ip", List.of("192.0.2.7")),
+            new DefaultHttpHeaders().add("X-Api-Key", "key"),
+            new byte[0],
+            false);
+    var answer = new BouncerRoutes(bouncers, answers).routes().getLast().handler().handle(request);
+    assertThat(answer).isNotDone();
+
+    bouncers.loaded();
+    assertThat(answer).isCompleted();
+  }
+
   private Answer.Streamed poll() {
     var request =
         new Request(

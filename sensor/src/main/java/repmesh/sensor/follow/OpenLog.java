@@ -164,6 +164,10 @@ final class OpenLog implements Closeable {
     return last.isEmpty() ? null : advance(last);
   }
 
+  boolean isEmpty() throws IOException {
+    return checksum(1) < 0;
+  }
+
   boolean isCompressed() {
     return compressed != null;
   }

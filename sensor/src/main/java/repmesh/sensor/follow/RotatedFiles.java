@@ -232,8 +232,23 @@ final class RotatedFiles {
     return null;
   }
 
+  /**
+   * The next with anything of its own. One that is the start of the present file is only a header,
+   * or a copy of a file that has not been emptied yet.
+   */
+  @Nullable Neighbour nextToRead(Neighbour known, @Nullable OpenLog live) throws IOException {
+    Neighbour next = after(known);
+    for (int skipped = 0; next != null && skipped < neighbours.size(); skipped++) {
+      if (!passes(next, log -> log.isEmpty() || (live != null && log.isStartOf(live)))) {
+        return next;
+      }
+      next = after(next);
+    }
+    return null;
+  }
+
   /** The next that was rotated after it, by both its name and its time, unless that is empty. */
-  @Nullable Neighbour after(Neighbour known) {
+  private @Nullable Neighbour after(Neighbour known) {
     List<Neighbour> series =
         neighbours.stream()
             .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))

@@ -192,7 +192,7 @@ final class Tail implements Feed {
             files -> {
               Neighbour finished = files.find(end);
               isPlaced[0] = finished != null;
-              return finished == null ? null : files.after(finished);
+              return finished == null ? null : files.nextToRead(finished, live);
             });
     if (between == null) {
       if (live != null && !isPlaced[0] && !isRecent(caughtUpNanos)) {
@@ -201,11 +201,6 @@ final class Tail implements Feed {
                     + " before the present file may be skipped; if it is rotated to another folder, give --olddir")
                 .formatted(file));
       }
-      return live;
-    }
-    // A copy of a file that has not been emptied yet.
-    if (live != null && between.isStartOf(live)) {
-      between.close();
       return live;
     }
     if (live != null) {

@@ -86,6 +86,26 @@ class TailTest {
     assertThat(texts(readFrom(mark), false)).containsExactly("two", "three");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPeriodWithNoRecordsHidesNoLaterFile(boolean hasHeader) throws Exception {
+    String header = hasHeader ? "head\n" : "";
+    Bookmark mark = readAfterWriting(header + "one\n");
+    Files.move(log(), folder.resolve("log.3"));
+    append("log.2", header);
+    append("log.1", header + "two\n");
+    append("log", header + "three\n");
+    if (!hasHeader) {
+      for (String name : List.of("log.3", "log.2", "log.1")) {
+        compress(name);
+      }
+    }
+
+    assertThat(texts(readFrom(mark), false))
+        .filteredOn(line -> !line.equals("head"))
+        .containsExactly("two", "three");
+  }
+
   @Test
   void aLongFileIsReplayedOnlyAtItsHeadAndNearTheBookmarkInWholeLines() throws Exception {
     String line = "x".repeat(1_000);

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 import repmesh.core.table.SaltedMap;
@@ -40,6 +41,7 @@ public final class Bouncers implements Device {
   private final SaltedMap<Prefix, Ban> bans = new SaltedMap<>(SALT);
 
   private final SaltedMap<Prefix, Ban> lifts = new SaltedMap<>(SALT);
+  private final CompletableFuture<Bouncers> loaded = new CompletableFuture<>();
   private long lastId;
   private long lastChange;
   private long heardMillis;
@@ -109,6 +111,16 @@ public final class Bouncers implements Device {
   /** The answer was refused or cut short, so the bouncer has yet to hear all of it. */
   public synchronized void undelivered(int bouncer, Poll poll) {
     positions.get(bouncer).goBackTo(poll.afterChange);
+  }
+
+  /** Until then, a ban of the last run may be missing. */
+  public CompletableFuture<Bouncers> whenLoaded() {
+    return loaded;
+  }
+
+  @Override
+  public void loaded() {
+    loaded.complete(this);
   }
 
   /** The bans that hold all of {@code inner}, for a bouncer that asks as each client comes. */

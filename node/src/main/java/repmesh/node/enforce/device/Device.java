@@ -18,6 +18,9 @@ public interface Device {
   /** Adding what it holds renews the lease. Removing what it lacks does nothing. */
   void change(List<Prefix> added, List<Prefix> removed, long nowMillis) throws IOException;
 
+  /** It has been given all that the node knows of, sure or not. */
+  default void loaded() {}
+
   /** All of {@code wanted} has been added since it was opened. Anything else is to go. */
   void sweep(Collection<Prefix> wanted) throws IOException;
 

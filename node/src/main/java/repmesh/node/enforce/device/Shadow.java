@@ -34,6 +34,11 @@ final class Shadow implements Device {
   public void change(List<Prefix> added, List<Prefix> removed, long nowMillis) {}
 
   @Override
+  public void loaded() {
+    device.loaded();
+  }
+
+  @Override
   public void sweep(Collection<Prefix> wanted) {}
 
   @Override
