@@ -19,11 +19,19 @@ Now it also inherits a block that is a quorum of the new seats with all in full 
 
 **Cost.** Liars with over 21% of the seats, sunk ones included, can make a new seat inherit a false block if nearly all honest seats that it reaches were misled, as in [L16](bug-l16-steered-in-a-minority.md).
 
-## An accuser's key has since forked or been retired. Open
+## An accuser's key had since forked or been retired, or its page was out of reach. Fixed
 
-The recount gives such a key nothing, so the new seat finds no quorum. Within 18 s all ten honest founders withdraw the block, and they say `fresh`. That breaks promises 7, 36 and 50.
+**How it showed.** The recount gives such a key nothing, so the new seat found no quorum. Within 18 s all ten honest founders withdrew the block, and said `fresh`. The same with a key that was replaced, or a page that nobody served.
 
-**Tests,** marked as expected to fail. `InheritedBlocksTest`: `norIfOneOfThemHasSinceBeenRetired` and `norIfTheKeyOfOneHasSinceForked`.
-In one run each, a key that was replaced failed in the same way, and a retirement that left 16 seats kept the block. From reading, with no test: the block also goes if its quorum needs a page that nobody in reach holds.
+**Cause.** The founders had seen the quorum, but kept only its time. So it all rested on a recount, which can be made to miss.
 
-Not tried: founders could keep the support that they found, and mark no row that reached the new threshold. A roster that is published before it counts has none of this.
+**Fix.** A node notes with each block how many more seats its tally would have borne at 21%, and the quorum's time for up to four such numbers (`SeenSupport`). Each seat that joins takes one off.
+What it noted after a key may have ceased to count is void. If an inherited block is denied, or is not borne out in 4 s, a node that has some left takes that time and vouches for the block again.
+
+**Tests.** `InheritedBlocksTest`: `norIfOneOfThem*`, `norIfTheKeyOfOne*`, `norIfItsQuorumNeeds*` and `norIfAllHaveRestartedSince`. `aBlockThatWasNoQuorum*` shows that a false block still goes.
+
+**Cost.** One more sort of a blocked prefix's evidence, in a review that follows a new accusation. Up to 80 bytes of memory for each block, and about 20 in two new values on the disk, which are saved with the decisions.
+Between two of the four numbers the earlier time is taken, so such a block can end some minutes early.
+
+**Left,** from reading. It takes more than *b* founders that tallied the block and still have their disks. An accusation that came after the block is noted at the next review, up to 150 s later, so not if its key forks before then.
+A founder that was down when a key was retired cannot tell when that was, and vouches for nothing. A roster that is published before it counts has none of this.

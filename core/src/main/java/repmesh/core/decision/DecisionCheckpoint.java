@@ -19,6 +19,10 @@ import repmesh.core.table.SaltedMap;
 public final class DecisionCheckpoint {
   private static final String BASE = "decisions";
   private static final String CHANGES = "decisions-changed";
+
+  /** Ends the name of the value beside each of those, with the {@link SeenSupport} of its rows. */
+  private static final String SUPPORT = "-support";
+
   private static final int BYTES_PER_MILLI = 20;
   private static final long LONGEST_GAP_MILLIS = 5_000;
 
@@ -31,7 +35,12 @@ public final class DecisionCheckpoint {
    * @param seats the numbers of the keys that counted then; none if an older version saved it
    * @param setBacks see {@link SetBackTimes#heeded}
    */
-  record Contents(Collection<Quorums> rows, long savedMillis, BitSet seats, BitSet setBacks) {}
+  record Contents(
+      Collection<Quorums> rows,
+      long savedMillis,
+      BitSet seats,
+      BitSet setBacks,
+      SaltedMap<Prefix, SeenSupport> support) {}
 
   private final Disk disk;
   private final DecisionTable table;
@@ -65,12 +74,16 @@ public final class DecisionCheckpoint {
     Saved changes = load(CHANGES);
     number = Math.max(base.number, changes.number);
     var rows = new SaltedMap<Prefix, Quorums>(salt);
-    base.contents.rows.forEach(row -> rows.put(row.prefix(), row));
-    if (changes.number > base.number) {
-      changes.contents.rows.forEach(row -> rows.put(row.prefix(), row));
+    var support = new SaltedMap<Prefix, SeenSupport>(salt);
+    for (Saved saved : changes.number > base.number ? List.of(base, changes) : List.of(base)) {
+      for (Quorums row : saved.contents.rows) {
+        rows.put(row.prefix(), row);
+        support.put(
+            row.prefix(), saved.contents.support.getOrDefault(row.prefix(), SeenSupport.NONE));
+      }
     }
     Contents last = (changes.number > base.number ? changes : base).contents;
-    return new Contents(rows.values(), last.savedMillis, last.seats, last.setBacks);
+    return new Contents(rows.values(), last.savedMillis, last.seats, last.setBacks, support);
   }
 
   public void saveIfDue(long uptimeMillis, long nowMillis) {
@@ -107,6 +120,11 @@ public final class DecisionCheckpoint {
     if (!setBacks.isEmpty()) {
       out.bytes(setBacks.toByteArray());
     }
+    var support = new ByteWriter();
+    support.number(number);
+    support.number(nowMillis);
+    rows.forEach(row -> table.supportOf(row.prefix()).write(support));
+    disk.save((isBase ? BASE : CHANGES) + SUPPORT, support.toBytes());
     disk.save(isBase ? BASE : CHANGES, out.toBytes());
     disk.syncSoon(() -> baseSerial = isBase ? Math.max(baseSerial, serial) : baseSerial);
     bytesUntilNextBase = isBase ? out.size() : bytesUntilNextBase - out.size();
@@ -115,19 +133,35 @@ public final class DecisionCheckpoint {
 
   private Saved load(String name) {
     byte[] bytes = disk.load(name);
-    return bytes == null
-        ? new Saved(0, new Contents(List.of(), 0, new BitSet(), new BitSet()))
-        : ByteReader.decode(bytes, in -> new Saved(in.number(), read(in)));
+    if (bytes == null) {
+      return new Saved(0, withRowsAlone(List.of()));
+    }
+    Saved saved = ByteReader.decode(bytes, in -> new Saved(in.number(), read(in)));
+    byte[] support = disk.load(name + SUPPORT);
+    if (support != null) {
+      var in = new ByteReader(support);
+      // A power loss can keep one of the two and not the other.
+      if (in.number() == saved.number && in.number() == saved.contents.savedMillis) {
+        Contents contents = saved.contents;
+        contents.rows.forEach(row -> contents.support.put(row.prefix(), SeenSupport.read(in)));
+      }
+    }
+    return saved;
   }
 
-  private static Contents read(ByteReader in) {
+  private Contents read(ByteReader in) {
     List<Quorums> rows = Quorums.decode(in.bytes(), Integer.MAX_VALUE);
     return in.remaining() == 0
-        ? new Contents(rows, 0, new BitSet(), new BitSet())
+        ? withRowsAlone(rows)
         : new Contents(
             rows,
             in.number(),
             BitSet.valueOf(in.bytes()),
-            in.remaining() == 0 ? new BitSet() : BitSet.valueOf(in.bytes()));
+            in.remaining() == 0 ? new BitSet() : BitSet.valueOf(in.bytes()),
+            new SaltedMap<>(salt));
+  }
+
+  private Contents withRowsAlone(List<Quorums> rows) {
+    return new Contents(rows, 0, new BitSet(), new BitSet(), new SaltedMap<>(salt));
   }
 }

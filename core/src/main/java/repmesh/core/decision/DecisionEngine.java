@@ -435,6 +435,10 @@ public final class DecisionEngine implements Evidence, Demand {
     for (Quorums saved : contents.rows()) {
       table.merge(saved, Math.min(nowMillis, saved.leadingMillis() + times.rules().lifeMillis()));
       table.wasSavedAt(saved, contents.savedMillis());
+      table.setSupport(
+          saved.prefix(),
+          contents.support().getOrDefault(saved.prefix(), SeenSupport.NONE),
+          contents.savedMillis());
       if (saved.leadingMillis() < nowMillis - times.rules().memoryMillis()
           && !saved.isInherited()) {
         lane.trust(saved.prefix());
@@ -690,6 +694,7 @@ public final class DecisionEngine implements Evidence, Demand {
     if (!scales.isCurrent()) {
       return dueMillis;
     }
+    noteSupport(warm, verdicts, nowMillis);
     Scale othersMayUse = agreement.scaleOthersMayUse(nowMillis);
     warm.dueRise = scales.rise() + ownTally.shortfall(warm, verdicts, othersMayUse);
     warm.quorumRise =
@@ -702,6 +707,15 @@ public final class DecisionEngine implements Evidence, Demand {
     return Math.min(
         Math.min(dueMillis, reviewContest(warm, nowMillis)),
         Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));
+  }
+
+  private void noteSupport(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
+    if (warm.held.blocks() && warm.heardMillis(ATTACK) >= warm.supportNotedMillis) {
+      warm.supportNotedMillis = nowMillis;
+      long afterMillis = Math.max(warm.held.clearMillis(), times.noticeHorizonMillis(nowMillis));
+      SeenSupport support = table.supportOf(warm.prefix).with(verdicts, scales, afterMillis);
+      table.setSupport(warm.prefix, support, nowMillis);
+    }
   }
 
   /**
@@ -788,6 +802,7 @@ public final class DecisionEngine implements Evidence, Demand {
     before.stream()
         .filter(key -> key < rows.size())
         .forEach(key -> known.set(rows.get(key).seat()));
+    table.discountSupport(mayHaveJoined(before, known), changedMillis);
     for (Reporter key : seats.roster().seats()) {
       if (!known.get(key.seat())) {
         changedMillis = Math.min(changedMillis, key.countsFromMillis());
@@ -802,6 +817,17 @@ public final class DecisionEngine implements Evidence, Demand {
           .forEach(it -> lane.doubt(it, isLate, nowMillis));
     }
     oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;
+  }
+
+  /** Keys that are newer than any that counted here may have come and gone unseen. */
+  private int mayHaveJoined(BitSet keys, BitSet seats) {
+    return (int)
+        scales.seats().roster().rows().stream()
+            .filter(key -> key.isSeated() || (key.retired() && key.number() >= keys.length()))
+            .mapToInt(Reporter::seat)
+            .filter(seat -> !seats.get(seat))
+            .distinct()
+            .count();
   }
 
   /** What is dropped and was true comes back by the tally, or by the lane. */

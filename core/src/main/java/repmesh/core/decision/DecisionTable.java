@@ -46,6 +46,11 @@ final class DecisionTable {
     /** When one of its times last rose here, less the {@link #steppedMillis} of then. */
     long raisedMillis;
 
+    SeenSupport support = SeenSupport.NONE;
+
+    /** When that was last noted, as {@link #raisedMillis}. */
+    long supportedMillis;
+
     /** A row that is withdrawn stays until then, so that its readers hear of that. */
     long endMillis;
 
@@ -110,6 +115,31 @@ final class DecisionTable {
         prefixesOf(row -> row.raisedMillis + steppedMillis >= millis || row.quorums.isInherited());
     prefixes.forEach(prefix -> setInherited(prefix, true, nowMillis));
     return prefixes;
+  }
+
+  SeenSupport supportOf(Prefix prefix) {
+    Row row = byChange.get(prefix);
+    return row == null ? SeenSupport.NONE : row.support;
+  }
+
+  void setSupport(Prefix prefix, SeenSupport support, long seenMillis) {
+    Row row = byChange.get(prefix);
+    if (row != null && row.quorums.blocks()) {
+      row.support = support;
+      row.supportedMillis = seenMillis - steppedMillis;
+    }
+  }
+
+  /**
+   * So many seats have joined, at any time.
+   *
+   * @param ceasedMillis from when keys that this node counted may have ceased to
+   */
+  void discountSupport(int joined, long ceasedMillis) {
+    for (Row row : byPrefix.values()) {
+      boolean stands = row.supportedMillis + steppedMillis < ceasedMillis;
+      row.support = stands && !row.support.isEmpty() ? row.support.among(joined) : SeenSupport.NONE;
+    }
   }
 
   void timeStepped(long millis) {
@@ -298,6 +328,7 @@ final class DecisionTable {
     row.raisedMillis = nowMillis - steppedMillis;
     if (!after.hasTheLeaderOf(before)) {
       row.ledSinceMillis = nowMillis;
+      row.support = SeenSupport.NONE;
     }
     if (!after.isEmpty()) {
       row.endMillis = times.untilMillis(after.leadingMillis());

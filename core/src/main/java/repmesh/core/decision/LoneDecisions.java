@@ -303,6 +303,13 @@ final class LoneDecisions {
                       && denying >= bars.beyondLiars()
                       && (deniers > enough || owner.restsOnALogLeftOut(held, nowMillis))))
               && !owner.couldCarry(withTheirRival(held, bars), nowMillis);
+      boolean isOverdue =
+          held.isInherited()
+              && uptimeMillis - one.decidedMillis >= DENIED_MILLIS
+              && one.holders.borneMillis(bars) == NEVER;
+      if ((isDenied || isOverdue) && vouchForWhatItSaw(one, held, nowMillis)) {
+        continue;
+      }
       boolean mayBeDenied =
           (!owner.tallies() && lacking > enough)
               || (lacking > 0 && awaited > 0 && lacking + awaited > enough);
@@ -335,6 +342,29 @@ final class LoneDecisions {
       }
     }
     return shown;
+  }
+
+  /**
+   * An inherited block is no work of liars alone if this node has seen it reach the threshold of
+   * all the seats that may have counted. Its members' time would be more exact, so this comes last.
+   */
+  private boolean vouchForWhatItSaw(Lone one, Quorums held, long nowMillis) {
+    long seenMillis = table.supportOf(held.prefix()).quorumMillis();
+    if (!held.isInherited()
+        || one.wasTaken
+        || seenMillis <= held.clearMillis()
+        || times.hasExpired(seenMillis, nowMillis)) {
+      return false;
+    }
+    if (seenMillis < held.attackMillis()) {
+      owner.dateBack(held.prefix(), seenMillis, nowMillis);
+    }
+    table.setInherited(held.prefix(), false, nowMillis);
+    denied -= one.deniedMillis != NOT_DUE ? 1 : 0;
+    one.deniedMillis = NOT_DUE;
+    one.isOfOldSeats = false;
+    setUnchecked(one, false);
+    return true;
   }
 
   private void setUnchecked(Lone one, boolean is) {

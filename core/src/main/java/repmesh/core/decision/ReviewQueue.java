@@ -254,6 +254,7 @@ final class ReviewQueue {
         warm.liftOwedMillis = NOT_DUE;
         warm.unheardMillis = NOT_DUE;
         warm.behindMillis = NOT_DUE;
+        warm.supportNotedMillis = NEVER;
         reviewSoon(warm, nowMillis);
       }
     }

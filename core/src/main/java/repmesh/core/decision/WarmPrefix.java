@@ -72,6 +72,9 @@ final class WarmPrefix extends TimerQueue.Timer {
 
   final Renewal renewal;
 
+  /** When its {@link SeenSupport} was last noted, since it was blocked. */
+  long supportNotedMillis = NEVER;
+
   /** For each stance: when a seat's verdict last came. Its stamp may be a lie. */
   private final long[] heardMillis = {NEVER, NEVER};
 

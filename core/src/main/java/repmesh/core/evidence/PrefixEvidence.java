@@ -34,6 +34,11 @@ public final class PrefixEvidence {
   private final BitSet sites = new BitSet();
   private int[] contenders = {};
 
+  /** Hears of the tally of the verdicts that are stamped within one life from that time. */
+  public interface PeakVisitor {
+    void peak(long fromMillis, long tally);
+  }
+
   /** A view of whatever the list holds. */
   PrefixEvidence(Rules rules, Scales scales, VerdictList verdicts, RadixSort sorter) {
     this.lifeMillis = rules.lifeMillis();
@@ -90,6 +95,20 @@ public final class PrefixEvidence {
       }
     }
     return NEVER;
+  }
+
+  /** Goes back to {@code afterMillis}, and visits each life whose tally outdoes all later ones. */
+  public void forEachPeak(Stance stance, Scale scale, long afterMillis, PeakVisitor visitor) {
+    long[] sorted = sortSteps(stance, scale, afterMillis);
+    long sum = scale.granted();
+    long peak = sum;
+    for (int i = steps.size() - 1; i >= 0; i--) {
+      sum += changeOf(sorted[i]);
+      if (sum > peak && isLastOfItsTime(sorted, i)) {
+        peak = sum;
+        visitor.peak(verdicts.horizonMillis() + (sorted[i] >> CHANGE_BITS), sum);
+      }
+    }
   }
 
   /** The stamp of the newest verdict of a seat, or {@link Stance#NEVER}. */

@@ -14,7 +14,6 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Changes;
-import repmesh.testing.KnownBug;
 
 /**
  * A roster with a seventeenth seat is published 11 minutes after its date. In between, every honest
@@ -49,7 +48,6 @@ class InheritedBlocksTest {
 
   /** One more seat takes its place, so there are 17 again. That one has yet to start. */
   @Test
-  @KnownBug("W6")
   void norIfOneOfThemHasSinceBeenRetired() {
     mesh.world().addSeat(1, 0);
     Machine added = addASeatAndBlockByFour();
@@ -59,7 +57,6 @@ class InheritedBlocksTest {
   }
 
   @Test
-  @KnownBug("W6")
   void norIfTheKeyOfOneHasSinceForked() {
     Machine added = addASeatAndBlockByFour();
     mesh.fork(mesh.world().machine(15), honest.getFirst());
@@ -68,12 +65,71 @@ class InheritedBlocksTest {
     publish(added, true);
   }
 
+  @Test
+  void norIfTheKeyOfOneHasSinceBeenReplaced() {
+    Machine added = mesh.world().addSeat(0, 0);
+    blockByFour();
+    mesh.world().rotateKey(mesh.world().machine(15));
+
+    publish(added, true);
+  }
+
+  @Test
+  void norIfAllHaveRestartedSince() {
+    Machine added = addASeatAndBlockByFour();
+    mesh.fork(mesh.world().machine(15), honest.getFirst());
+    mesh.pass(5_000);
+    mesh.seats(0, 16).forEach(Machine::losePower);
+    mesh.start(mesh.seats(0, 16));
+    mesh.pass(PROMISED_MILLIS);
+
+    publish(added, true);
+  }
+
+  /** Whoever is asked for the log of one accuser says that it has none of it. */
+  @Test
+  void norIfItsQuorumNeedsAPageThatIsOutOfReach() {
+    Machine added = addASeatAndBlockByFour();
+    for (Machine holder : honest) {
+      holder.tamper((_, message) ->
+          message instanceof Message.Stretch answer
+                  && answer.pages().stream().anyMatch(it -> it.header().reporter() == 15)
+              ? new Message.Stretch(answer.request(), List.of())
+              : message);
+    }
+
+    publish(added, true);
+  }
+
+  /** Four accusers are no quorum of 21, whatever the founders made of them. */
+  @Test
+  void aBlockThatWasNoQuorumOfTheSeatsThatCountedIsStillWithdrawn() {
+    World world = mesh.world();
+    List<Machine> added = world.addSeats(List.of(0, 1, 2, 3, 0), world.nowMillis());
+    blockByFour();
+    assertThat(blocking(honest, ATTACKER)).as("set-up").isEqualTo(honest);
+    mesh.seats(10, 16).forEach(Machine::kill);
+    denyTheBlock();
+
+    honest.getFirst().call(node -> node.enrol(world.roster(), _ -> {}));
+    added.forEach(Machine::start);
+    mesh.pass(40_000);
+
+    assertThat(blocking(mesh.seats(3, 10), ATTACKER)).isEmpty();
+    assertThat(blocking(added, ATTACKER)).isEmpty();
+  }
+
   private Machine addASeatAndBlockByFour() {
     Machine added = mesh.world().addSeat(0, 0);
+    blockByFour();
+    mesh.pass(Rules.DEFAULT.memoryMillis());
+    return added;
+  }
+
+  private void blockByFour() {
     mesh.pass(15_000);
     post(mesh.seats(12, 16), Kind.ATTACK, ATTACKER, 100);
-    mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
-    return added;
+    mesh.pass(PROMISED_MILLIS);
   }
 
   private void publishLate(boolean arePagesServed) {
@@ -84,9 +140,7 @@ class InheritedBlocksTest {
     publish(added, arePagesServed);
   }
 
-  private void publish(Machine added, boolean arePagesServed) {
-    World world = mesh.world();
-    mesh.seats(13, 16).forEach(Machine::kill);
+  private void denyTheBlock() {
     byte[] nothing = Quorums.encode(List.of(), 0);
     for (Machine liar : mesh.seats(0, 3)) {
       liar.tamper((_, message) ->
@@ -94,6 +148,12 @@ class InheritedBlocksTest {
               ? new Changes(answer.request(), answer.next(), nothing, 0, 0)
               : message);
     }
+  }
+
+  private void publish(Machine added, boolean arePagesServed) {
+    World world = mesh.world();
+    mesh.seats(13, 16).forEach(Machine::kill);
+    denyTheBlock();
     var delayed = new HashSet<List<Object>>();
     added.tamper((to, message) -> {
       if (!(message instanceof Message.AskStretch)
