@@ -9,3 +9,9 @@
 **Test.** `DecisionsFromAheadTest`.
 
 **Cost.** If the mesh's time goes back by over a minute, the blocks from beyond that are gone at all nodes, also where enough held them to spread them.
+
+## A renewal from ahead took a true block with it. Fixed
+
+Found by a developer, while tracing why `OneMisledNodeTest#norDoesARenewal*` had begun to fail by 30 ms.
+A node on an old roster took the liars' renewal, dated a day ahead, and dropped it at the next tick. The true quorum that it had replaced went too, until the tally found it again.
+A node now takes nothing from the lane that it would drop (`#aRenewalThatIsDatedAhead*`). The older test, which had been loosened to pass, is as it was.

@@ -723,6 +723,10 @@ public final class DecisionEngine implements Evidence, Demand {
    * cut, where the quiet accusers of this side were not heard, so it too waits for their answer.
    */
   private long adopt(Quorums attested, long nowMillis) {
+    // It would be dropped at the next tick, and the quorum that it has replaced with it.
+    if (attested.leadingMillis() > nowMillis + Rules.MOST_AHEAD_MILLIS) {
+      return NOT_DUE;
+    }
     WarmPrefix warm = reviews.find(attested.prefix());
     if (warm != null
         && ownTally.accusersMayBeQuiet()
