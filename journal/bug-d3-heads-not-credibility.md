@@ -27,9 +27,20 @@ Nine answers of 16 always settle it. And while the answers are so few, those of 
 
 **Cost.** With a bare majority in reach, *f* slanderers keep a node that was away from deciding until one more seat is back. It could not say `fresh` then anyway. In a large mesh they can make it ask a larger sample.
 
-**Left (D3-two).** An honest seat that is wiped too, or was away for the fall, denies no weight and so counts with the liars (`#norWhileAnHonestSeat*`, marked as expected to fail).
-The node then sees what it would if six honest seats answered it beside three slanderers, when it must be fresh. Not to count an empty answer would let one slanderer keep a new mesh from starting.
-Not tried: the signed confirmations behind a fall would tell the two apart.
+## Honest seats that knew no better counted with the liars (D3-two). Fixed, short of a majority
+
+**How it showed.** An honest seat that is wiped too, or was away for the fall, denied no weight. With the five liars it made six, and the node took their weights and their false block.
+
+**Fix.** An answer says whether its sender tallies. Six that do still attest a weight. Any others count only if those who attest it are, with the node, a majority of the seats (`Sample.minorityAtMost`).
+So an honest majority still starts a mesh, whatever slanderers say.
+
+**Tests.** `DiscreditedSeatsTest`: `norWhileAnHonestSeat*`, `norWhileTwoOthers*`, and for the start `slanderersCannotKeep*`.
+
+**Cost.** One byte in such an answer. While few tally, as after an outage of all, nodes wait if no more than *f* answers show a fall and the others are no majority. That can happen with no liar,
+if a bare majority returns and two or three of them know of a fall that the others missed. It lasts until more are back. In a large mesh, slanderers can make a start ask a larger sample.
+
+**Left (D3-many).** Liars and honest seats that do not know of the fall can be a majority together: of 16, five liars, the node and three more (`#norWhileThreeOthers*`, marked as expected to fail).
+Their answers are those of nine honest seats that start a mesh beside three slanderers, where a longer wait would break promise 38. Not tried: the signed confirmations behind a fall would tell the two apart.
 
 ## The node kept what it had taken. Fixed
 

@@ -12,6 +12,7 @@ import repmesh.core.host.Self;
 import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Sample;
 import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Tallier;
@@ -170,8 +171,8 @@ public final class Judgement implements Tallier {
   }
 
   @Override
-  public boolean limitWeights(List<byte[]> snapshots, int liarsAtMost, int liarsOfAnyWeight) {
-    return trust.limitWeights(snapshots, liarsAtMost, liarsOfAnyWeight);
+  public boolean limitWeights(List<byte[]> snapshots, Sample asked) {
+    return trust.limitWeights(snapshots, asked);
   }
 
   @Override

@@ -21,7 +21,10 @@ record SummaryServer(
     if (ask.papersDigest() != registry.digest()) {
       registry.sendAll(peer);
     }
-    byte[] content = isHeads ? Freshness.heads(gossip.logs()) : judgement.trust().snapshot();
+    byte[] content =
+        isHeads
+            ? Freshness.heads(gossip.logs())
+            : judgement.trust().snapshot(judgement.scales().isCurrent());
     self.rations().charge(peer, content.length);
     self.send(peer, new NodeSummary(ask.request(), content));
   }

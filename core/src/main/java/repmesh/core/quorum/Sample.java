@@ -95,6 +95,11 @@ public final class Sample {
     return liarsAmong(seats.size(), shuffled.size(), Math.min(all, shuffled.size()));
   }
 
+  /** The most of its members that are among any seats which, with this node, are no majority. */
+  public int minorityAtMost() {
+    return liarsAmong(seats.size(), shuffled.size(), Math.max(0, seatsInAll / 2 - 1));
+  }
+
   /** So many answers that the honest outnumber the liars, and with this node are most of it. */
   public int majority() {
     int needed = Math.max(2 * liarsAtMost + 1, (size() + 1) / 2);

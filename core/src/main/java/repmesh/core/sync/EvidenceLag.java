@@ -368,13 +368,11 @@ final class EvidenceLag {
       return;
     }
     Sample asked = credibility.sample();
-    int liars = asked.liarsOfAnyWeightAtMost();
-    if (!tallier.limitWeights(
-        List.copyOf(credibility.answers().values()), asked.liarsAtMost(), liars)) {
+    if (!tallier.limitWeights(List.copyOf(credibility.answers().values()), asked)) {
       askMoreForCredibility(credibility, now);
       return;
     }
-    List<byte[]> answers = credibleAnswers(credibility, liars);
+    List<byte[]> answers = credibleAnswers(credibility, asked.liarsOfAnyWeightAtMost());
     if (!wasAway) {
       tallier.alignCredibility(answers, credibility.liarsAtMost());
     } else if (credibility.startedMillis() >= caughtUpMillis) {

@@ -3,6 +3,7 @@ package repmesh.core.sync;
 import java.util.BitSet;
 import java.util.List;
 import repmesh.core.quorum.Rules;
+import repmesh.core.quorum.Sample;
 import repmesh.core.quorum.Scales;
 
 /** What weighs the evidence, as far as the code that keeps it current needs to know. */
@@ -22,7 +23,7 @@ public interface Tallier {
   void stopLearning();
 
   /** Tells whether enough of the peers agree on the weights for their credibility to be taken. */
-  boolean limitWeights(List<byte[]> snapshots, int liarsAtMost, int liarsOfAnyWeight);
+  boolean limitWeights(List<byte[]> snapshots, Sample asked);
 
   /** Takes the peers' credibility, to show while the news that it rests on is still coming. */
   void followCredibility(List<byte[]> snapshots, int liarsAtMost);

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Reporter;
 
 /**
@@ -79,30 +80,44 @@ final class PeerWeights {
    * Seats that have lost their credibility can be most of those who answer, with other liars, and
    * claim it back. So no weight counts beyond what more peers attest than all of those.
    *
+   * <p>An honest peer that is wiped, or has been away, may not know of a fall. So the word of those
+   * that do not say that they tally counts only if, with this node, they are a majority. Without
+   * that one slanderer could keep a mesh from starting.
+   *
    * <p>Tells whether it has taken that. It takes nothing if so few deny the higher weights that
    * they may be slanderers, since then either side may be the honest one.
    *
+   * @param tallying those of the peers that say so
    * @param mostInDoubt by how much the two sides may differ in all
    */
-  boolean limit(
-      List<int[]> peers, int rows, int liarsAtMost, int liarsOfAnyWeight, long mostInDoubt) {
+  boolean limit(List<int[]> peers, List<int[]> tallying, int rows, Sample asked, long mostInDoubt) {
+    int liarsAtMost = asked.liarsAtMost();
+    int liarsOfAnyWeight = asked.liarsOfAnyWeightAtMost();
     if (peers.size() <= liarsAtMost || liarsOfAnyWeight <= liarsAtMost) {
       vouched = new int[0];
       return true;
     }
+    int minority = Math.max(liarsOfAnyWeight, asked.minorityAtMost());
     int[] next = new int[rows];
-    int[] answers = new int[peers.size()];
     long inDoubt = 0;
     for (int seat = 0; seat < rows; seat++) {
-      for (int i = 0; i < answers.length; i++) {
-        answers[i] = seat < peers.get(i).length ? peers.get(i)[seat] : Weights.FULL;
+      int[] answers = ascending(peers, seat);
+      next[seat] = answers[Math.max(0, answers.length - 1 - minority)];
+      if (tallying.size() > liarsOfAnyWeight) {
+        int attested = ascending(tallying, seat)[tallying.size() - 1 - liarsOfAnyWeight];
+        next[seat] = Math.max(next[seat], attested);
       }
-      Arrays.sort(answers);
-      next[seat] = answers[Math.max(0, answers.length - 1 - liarsOfAnyWeight)];
       inDoubt += Math.max(0, answers[liarsAtMost] - next[seat]);
     }
     vouched = inDoubt <= mostInDoubt ? next : vouched;
     return inDoubt <= mostInDoubt;
+  }
+
+  private static int[] ascending(List<int[]> peers, int seat) {
+    int[] answers = new int[peers.size()];
+    Arrays.setAll(answers, i -> seat < peers.get(i).length ? peers.get(i)[seat] : Weights.FULL);
+    Arrays.sort(answers);
+    return answers;
   }
 
   /** Each ceiling becomes the peers' median. Liars cannot put it under every honest answer. */

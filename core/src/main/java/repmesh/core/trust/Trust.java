@@ -11,6 +11,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
@@ -69,7 +70,8 @@ public final class Trust {
       Charges charges,
       ByteReader openVerdicts,
       ByteReader openConfirmations,
-      int[] weights) {}
+      int[] weights,
+      boolean tallies) {}
 
   public Trust(Directory directory, Evidence byKey, Salt salt) {
     this.docket = new Docket(salt);
@@ -267,6 +269,11 @@ public final class Trust {
 
   /** For a peer that is catching up. */
   public byte[] snapshot() {
+    return snapshot(true);
+  }
+
+  /** A node that does not tally adds a byte, since it may have missed a fall. */
+  public byte[] snapshot(boolean tallies) {
     var out = new ByteWriter();
     if (isInformed) {
       verdicts.writeClosed(out, rows());
@@ -275,6 +282,9 @@ public final class Trust {
       out.bytes(verdicts.openCounts(rows()));
       out.bytes(confirmations.openCounts(rows()));
       peerWeights.write(out, rows());
+      if (!tallies) {
+        out.flag(true);
+      }
     }
     return out.toBytes();
   }
@@ -283,11 +293,18 @@ public final class Trust {
    * Comes before the snapshots are used, and tells whether they may be. See {@link
    * PeerWeights#limit}. To show none is to deny no weight.
    */
-  public boolean limitWeights(List<byte[]> snapshots, int liarsAtMost, int liarsOfAnyWeight) {
+  public boolean limitWeights(List<byte[]> snapshots, Sample asked) {
+    List<Optional<Shown>> shown = snapshots.stream().map(this::read).toList();
     List<int[]> peers =
-        snapshots.stream().map(it -> read(it).map(Shown::weights).orElse(new int[0])).toList();
+        shown.stream().map(it -> it.map(Shown::weights).orElse(new int[0])).toList();
+    List<int[]> tallying =
+        shown.stream()
+            .flatMap(Optional::stream)
+            .filter(Shown::tallies)
+            .map(Shown::weights)
+            .toList();
     long halfAPoint = (long) directory.roster().seatCount() * Weights.FULL / 200;
-    return peerWeights.limit(peers, rows(), liarsAtMost, liarsOfAnyWeight, halfAPoint);
+    return peerWeights.limit(peers, tallying, rows(), asked, halfAPoint);
   }
 
   /**
@@ -359,7 +376,8 @@ public final class Trust {
               Charges.read(in),
               in.section(),
               in.section(),
-              PeerWeights.read(in)));
+              PeerWeights.read(in),
+              in.remaining() == 0));
     } catch (MalformedException _) {
       // The peer knows nothing or is lying. Either way the others decide.
       return Optional.empty();
