@@ -20,15 +20,26 @@ With the lane held up for any set-back, one liar kept three nodes stale for over
 **Cost.** None in a mesh without set-backs. Otherwise `decisions` on the disk has one more field, and a node that is not fresh rewrites its evidence for each log that it had followed too far.
 Once more seats have set back than can be liars, each further one holds up the lane until its paper has spread, which can take over 10 s after a cut. A liar can do that once for each key.
 
-## Left (G3-own)
+## Their own clears (G3-own). Fixed
 
-The two that return never set their own logs back, since their stamps are no longer ahead. So their clears count at every node, dated after the new accusations, and three liars can top them up to a lift.
-`DecisionsFromAheadTest.norDoTheirOwnClearsIfLiarsTopThemUp` is expected to fail.
+**How it showed.** The two that return never set their own logs back, since their stamps are no longer ahead. So their clears counted at every node, dated after the new accusations, and three liars topped them up to a lift. Four such seats needed no liars.
 
-No fix has been tried. Such a node would have to set its log back too, and nobody may serve its pages before comparing papers.
+**Fix.** To have them set back would not do, since anyone who holds those pages can show them first. So a page's news says how many set-backs its author knows of.
+It counts nowhere, in a tally, a score or a recount, if it is stamped over 10 s after more set-backs that its author had missed than liars of any weight can make: 6 of 16.
+A node that has replayed such pages forgets them when it hears of the set-backs. A seat that is asked to hold such a draft sends its papers before its receipt, and the author drafts its verdicts again.
+
+**Tests.** `DecisionsFromAheadTest`: `norDoTheirOwnClears*`, `norDoTheClearsOfFour*`, and for the drafts `whatSeatsPost*`.
+
+**Cost.** `repmesh/16`. Once any seat has set back, each page has a byte or two more, and an earlier version cannot read it. Pages that an earlier version wrote after so many set-backs no longer count.
+Confirmations in a draft that is made again get a 503.
+
+## Left (G3-few)
+
+If no more logs were set back than liars can have, nothing shows that the time went back. That is also so if all who hold the pages from ahead are down, since no log can be set back without its first such page.
+The old clears then count when their time has come, and lift the later block. `DecisionsFromAheadTest.norIfTooFewLogsWereSetBack` is expected to fail. No fix has been tried.
 
 From reading, and not tested:
 
-- If 21% of the seats return that late, their own clears need no liars.
-- If no more logs were set back than there can be liars, nothing is dropped.
+- Pages that are stamped before the set-backs, or within 10 s of them, still count.
+- Above 300 seats, accusations that such a page held back can still be told or passed on. `why` may show verdicts that no longer count.
 - A block that is uncovered when such a lift is withdrawn is not checked.

@@ -49,6 +49,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |
 | W6, what a tally saw | Up to 80 bytes of memory and about 20 on the disk for each block, and one more sort in its reviews |
+| G3-own | `repmesh/16`. A byte or two in each page once any seat has set its log back |
 | D3-two | After an outage of all, nodes wait while up to *f* answers show a fall and the others are no majority |
 | D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back. Those who have answered are [asked again](bug-j2-slanderers-who-answer-first.md) every 8 s |
 | Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |

@@ -41,8 +41,14 @@ record Dispatcher(
     switch (message) {
       case Message.AskTail ask -> witness.askTail(peer, ask.claim());
       case Message.AskRoster _ -> registry.sendRoster(peer);
-      case Message.Hold hold -> witness.hold(peer, hold.draft());
-      case Message.DraftCopy copy -> witness.holdCopy(peer, copy.draft());
+      case Message.Hold hold -> {
+        summaries.warnOfSetBacks(peer, hold.draft());
+        witness.hold(peer, hold.draft());
+      }
+      case Message.DraftCopy copy -> {
+        summaries.warnOfSetBacks(peer, copy.draft());
+        witness.holdCopy(peer, copy.draft());
+      }
       case Message.Seal seal -> witness.seal(peer, seal.number(), seal.seal());
       case Message.Keep keep -> witness.keep(peer, keep.page());
       case Message.Tail tail -> author.tail(peer, tail);

@@ -71,6 +71,9 @@ public final class Judgement implements Tallier {
   }
 
   public void count(Header header, News news) {
+    if (!decisions.admits(header, news)) {
+      return;
+    }
     decisions.count(header.reporter(), header.stampMillis(), news, self.nowMillis());
     if (news.size() > 0) {
       int seat = self.directory().get(header.reporter()).seat();

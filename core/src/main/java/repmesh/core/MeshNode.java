@@ -207,6 +207,7 @@ public final class MeshNode implements Inbox {
             () -> freshness.keepsUp() || freshness.onlyWaits(),
             freshness::hasWholeEvidence);
     author.onKept(repair::given);
+    author.redraft(judgement.decisions()::isOfATimeGivenUp);
     var polls = new PollQueue(self);
     this.firstLogs = new FirstLogs(self, polls, recent::hasAny, freshness::hasTheNews);
     repair.passOver(firstLogs::isSecond);

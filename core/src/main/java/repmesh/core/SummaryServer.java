@@ -3,6 +3,7 @@ package repmesh.core;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Registry;
 import repmesh.core.host.Self;
+import repmesh.core.log.Draft;
 import repmesh.core.sync.Freshness;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.AskSummary;
@@ -27,6 +28,13 @@ record SummaryServer(
             : judgement.trust().snapshot(judgement.scales().isCurrent());
     self.rations().charge(peer, content.length);
     self.send(peer, new NodeSummary(ask.request(), content));
+  }
+
+  /** Comes before the receipt for a draft, so that its author drafts again before it seals. */
+  void warnOfSetBacks(int author, Draft draft) {
+    if (author != self.number() && judgement.decisions().isOfATimeGivenUp(draft.page())) {
+      registry.sendAll(author);
+    }
   }
 
   void answer(int peer, AskChanges ask) {

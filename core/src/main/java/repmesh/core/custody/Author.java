@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Every;
 import repmesh.core.host.Rations;
@@ -39,6 +40,7 @@ import repmesh.core.wire.Message.Tail;
  * drafting    a majority holds the draft          sealing
  * sealing     the seal is in its {@link LastSeal}   idle, and the seal goes out
  * drafting    it confirms, and we are not fresh   drafting, with its verdicts alone in its place
+ * drafting    it was made unaware of set-backs    the same
  * idle, drafting   shown a later page or claim of ours   recovering
  * </pre>
  *
@@ -73,6 +75,7 @@ public final class Author {
   /** The draft's seal is on its way into the record, so nothing may take the draft's place. */
   private boolean isSealing;
 
+  private Predicate<Page> wouldNotCount = _ -> false;
   private RequestKeys keys;
   private Header last;
   private long incarnation;
@@ -115,6 +118,11 @@ public final class Author {
 
   public void onKept(KeeperListener listener) {
     acknowledgements.onKept(listener);
+  }
+
+  /** Names the drafts that would be taken for pages from a time that the mesh has given up. */
+  public void redraft(Predicate<Page> test) {
+    wouldNotCount = test;
   }
 
   public boolean isWritable() {
@@ -360,6 +368,7 @@ public final class Author {
     self.count("items_told", news.items().size());
     self.count("notices_told", news.notices().size());
     self.count("pages_behind", news.owes() == News.Owes.NOTHING ? 0 : 1);
+    news = news.knowingSetBacks(self.setBackCount());
     propose(Batch.page(last, stamp, allowance, body, news), batch.posts());
   }
 
@@ -373,7 +382,10 @@ public final class Author {
     self.warn("this node's last pages are stamped ahead of the mesh's time; setting its log back");
     Body body = new Batch(last.nextSeq(), 0).body();
     keys.drafted(body);
-    News news = telling.tell(body.entries(), stamp, self.uptimeMillis(), 0);
+    News news =
+        telling
+            .tell(body.entries(), stamp, self.uptimeMillis(), 0)
+            .knowingSetBacks(self.setBackCount());
     propose(
         Batch.pageThatSetsBack(last, firstAhead.header(), stamp, allowance(), body, news),
         List.of());
@@ -420,16 +432,19 @@ public final class Author {
     }
     outbox.removeIf(this::refuseUnlessFresh);
     if (drafting != null && !isSealing && drafting.confirms() && !drafting.posts().isEmpty()) {
-      List<Post> withdrawn = drafting.posts();
-      var verdicts = new Outbox();
-      withdrawn.stream().filter(it -> !it.confirms() && !it.isAnswered()).forEach(verdicts::add);
-      drafting = null;
-      // Both drafts are of one page, and only one can be sealed, so no verdict is logged twice.
-      draftNext(verdicts);
-      var unknown = new Outcome.NotDurable("this node lost touch with the mesh");
-      withdrawn.stream().filter(Post::confirms).forEach(post -> post.answer(unknown));
-      verdicts.refuseAll(unknown);
+      draftVerdictsAgain(drafting.posts());
     }
+  }
+
+  /** Both drafts are of one page, and only one can be sealed, so no verdict is logged twice. */
+  private void draftVerdictsAgain(List<Post> withdrawn) {
+    var verdicts = new Outbox();
+    withdrawn.stream().filter(it -> !it.confirms() && !it.isAnswered()).forEach(verdicts::add);
+    drafting = null;
+    draftNext(verdicts);
+    var unknown = new Outcome.NotDurable("this node lost touch with the mesh");
+    withdrawn.stream().filter(Post::confirms).forEach(post -> post.answer(unknown));
+    verdicts.refuseAll(unknown);
   }
 
   private void propose(Page page, List<Post> posts) {
@@ -449,7 +464,9 @@ public final class Author {
     if (isSealing || !round.hasMajority() || round.awaitsThirdCopy() || round.awaitsMostSeats()) {
       return;
     }
-    if (round.restsOnStandIns()
+    if (!current.posts().isEmpty() && wouldNotCount.test(current.draft().page())) {
+      draftVerdictsAgain(current.posts());
+    } else if (round.restsOnStandIns()
         && !(probes.areMostOfTheMesh(round::hasReceipt)
             && RecoveryQuorum.wouldFind(self.sample(), round::hasReceipt))) {
       var seats = new IntLinkedOpenHashSet(probes.sampledSeats());

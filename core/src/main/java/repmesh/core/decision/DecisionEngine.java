@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
+import repmesh.core.bytes.MalformedException;
 import repmesh.core.evidence.CountedVoters;
 import repmesh.core.evidence.EvidenceStore;
 import repmesh.core.evidence.PrefixEvidence;
@@ -20,9 +21,11 @@ import repmesh.core.host.Every;
 import repmesh.core.log.ContestAnswer;
 import repmesh.core.log.ContestAnswer.Scope;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Notice;
+import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.quorum.Scale;
@@ -407,7 +410,30 @@ public final class DecisionEngine implements Evidence, Demand {
   /** A seat set its log back in a page of that stamp. */
   public void setBack(int seat, long stampMillis, long nowMillis) {
     setBacks.add(seat, stampMillis);
+    if (!isFresh) {
+      for (SetBackTimes.GivenUp pages : setBacks.takeCountedInError(scales.seats())) {
+        forget(pages.log(), pages.afterMillis(), pages.untilMillis(), nowMillis);
+        droppedAfterMillis = NOT_DUE;
+      }
+    }
     heedSetBacks(nowMillis);
+  }
+
+  /** Whether a page that has been followed is to be counted. See {@link SetBackTimes}. */
+  public boolean admits(Header page, News news) {
+    return setBacks.admits(page, news.setBacks(), scales.seats());
+  }
+
+  /** Whether such a page counts nowhere, since its author knew of too few set-backs. */
+  public boolean isOfATimeGivenUp(Page page) {
+    long stampMillis = page.header().stampMillis();
+    try {
+      return stampMillis > setBacks.givenUpMillis(0, scales.seats())
+          && stampMillis
+              > setBacks.givenUpMillis(News.decode(page.news()).setBacks(), scales.seats());
+    } catch (MalformedException _) {
+      return false;
+    }
   }
 
   /**
@@ -416,12 +442,16 @@ public final class DecisionEngine implements Evidence, Demand {
    */
   public void passOver(int log, long keptMillis, long nowMillis) {
     if (!isFresh) {
-      evidence.forgetAfter(log, keptMillis, nowMillis);
-      agreement.heard().forgetAfter(log, keptMillis);
-      agreement.own().dropUnsent();
-      reviews.forgetVoters();
-      reviews.reviewAll();
+      forget(log, keptMillis, Long.MAX_VALUE, nowMillis);
     }
+  }
+
+  private void forget(int log, long afterMillis, long untilMillis, long nowMillis) {
+    evidence.forgetBetween(log, afterMillis, untilMillis, nowMillis);
+    agreement.heard().forgetAfter(log, afterMillis);
+    agreement.own().dropUnsent();
+    reviews.forgetVoters();
+    reviews.reviewAll();
   }
 
   public void lastRanAt(long millis) {

@@ -232,9 +232,13 @@ public final class EvidenceStore {
   }
 
   /** Forgets the reporter's verdicts after that time. It rewrites the whole store. */
-  public void forgetAfter(int reporter, long millis, long nowMillis) {
+  public void forgetBetween(int reporter, long afterMillis, long untilMillis, long nowMillis) {
     for (int index = 0; index < shards.size(); index++) {
-      rewrite(index, list -> list.forgetAfter(reporter, millis), nowMillis, nowMillis);
+      rewrite(
+          index,
+          list -> list.forgetBetween(reporter, afterMillis, untilMillis),
+          nowMillis,
+          nowMillis);
     }
   }
 

@@ -58,10 +58,12 @@ final class VerdictList {
   }
 
   /** Takes a reporter's verdicts after that time out of a finished list. */
-  void forgetAfter(int reporter, long millis) {
+  void forgetBetween(int reporter, long afterMillis, long untilMillis) {
     int kept = 0;
     for (int i = 0; i < size; i++) {
-      if (PackedVerdict.reporter(verdicts[i]) != reporter || stampMillis(i) <= millis) {
+      if (PackedVerdict.reporter(verdicts[i]) != reporter
+          || stampMillis(i) <= afterMillis
+          || stampMillis(i) > untilMillis) {
         verdicts[kept++] = verdicts[i];
       }
     }

@@ -116,6 +116,11 @@ public final class Self {
     return setBacks.getOrDefault(log, SetBack.NONE);
   }
 
+  /** How many keys of the roster are known to have one. */
+  public int setBackCount() {
+    return (int) setBacks.keySet().intStream().filter(log -> !Reporter.isGuest(log)).count();
+  }
+
   public void know(int log, SetBack setBack) {
     setBacks.put(log, setBack);
   }

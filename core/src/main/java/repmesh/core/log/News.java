@@ -4,6 +4,7 @@ import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
+import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
 
@@ -16,6 +17,7 @@ import repmesh.core.table.Salted;
  * @param answers to clears that contest a block. They count as of the end of this page
  * @param promptAgeMillis all that may block and was due so long ago is told, of the logs that it
  *     holds and that a mesh at ease would take for silent. Or {@link #NOT_PROMPT}
+ * @param setBacks how many keys of the roster it knows to have a {@link SetBack}
  */
 public record News(
     List<Item> items,
@@ -24,7 +26,8 @@ public record News(
     Owes owes,
     int roundsLeft,
     List<ContestAnswer> answers,
-    int promptAgeMillis) {
+    int promptAgeMillis,
+    int setBacks) {
   public static final News NONE = new News(List.of(), List.of());
 
   /** The most items, and the most notices, in one page. */
@@ -48,6 +51,9 @@ public record News(
   /** In place of that, if an age follows. */
   private static final int WAS_PROMPT = 2 * IS_PROMPT;
 
+  /** Added if a count of set-backs follows. */
+  private static final int HAS_SET_BACKS = 3 * IS_PROMPT;
+
   /** What a reporter leaves to the holders of its log. */
   public enum Owes {
     NOTHING,
@@ -57,7 +63,7 @@ public record News(
   }
 
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), NOT_PROMPT);
+    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), NOT_PROMPT, 0);
   }
 
   /**
@@ -95,24 +101,36 @@ public record News(
   }
 
   public News owing(Owes untold) {
-    return new News(items, notices, excerpts, untold, roundsLeft, answers, promptAgeMillis);
+    return new News(
+        items, notices, excerpts, untold, roundsLeft, answers, promptAgeMillis, setBacks);
   }
 
   public News withRoundsLeft(int rounds) {
-    return new News(items, notices, excerpts, owes, rounds, answers, promptAgeMillis);
+    return new News(items, notices, excerpts, owes, rounds, answers, promptAgeMillis, setBacks);
   }
 
   public News carrying(List<Excerpt> passedOn) {
-    return new News(items, notices, passedOn, owes, roundsLeft, answers, promptAgeMillis);
+    return new News(items, notices, passedOn, owes, roundsLeft, answers, promptAgeMillis, setBacks);
   }
 
   public News answering(List<ContestAnswer> given) {
-    return new News(items, notices, excerpts, owes, roundsLeft, given, promptAgeMillis);
+    return new News(items, notices, excerpts, owes, roundsLeft, given, promptAgeMillis, setBacks);
   }
 
   public News promptAsOf(long ageMillis) {
     return new News(
-        items, notices, excerpts, owes, roundsLeft, answers, Math.clamp(ageMillis, 0, NOT_PROMPT));
+        items,
+        notices,
+        excerpts,
+        owes,
+        roundsLeft,
+        answers,
+        Math.clamp(ageMillis, 0, NOT_PROMPT),
+        setBacks);
+  }
+
+  public News knowingSetBacks(int count) {
+    return new News(items, notices, excerpts, owes, roundsLeft, answers, promptAgeMillis, count);
   }
 
   /** The news of a page. Throws {@link MalformedException} unless it is in its one encoding. */
@@ -142,7 +160,9 @@ public record News(
   private static News readAfter(List<Item> items, ByteReader in) {
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
-    int flagged = in.upTo(3 * IS_PROMPT - 1);
+    int whole = in.upTo(2 * HAS_SET_BACKS - 1);
+    int setBacks = whole < HAS_SET_BACKS ? 0 : 1 + in.upTo(Reporter.FIRST_GUEST - 1);
+    int flagged = whole % HAS_SET_BACKS;
     int promptAgeMillis = flagged < IS_PROMPT ? NOT_PROMPT : 0;
     if (flagged >= WAS_PROMPT) {
       promptAgeMillis = 1 + in.upTo(NOT_PROMPT - 2);
@@ -160,7 +180,8 @@ public record News(
         OWES.get(state % OWES.size()),
         state / OWES.size(),
         answers,
-        promptAgeMillis);
+        promptAgeMillis,
+        setBacks);
   }
 
   public void write(ByteWriter out) {
@@ -177,7 +198,11 @@ public record News(
             + OWES.indexOf(owes)
             + (answers.isEmpty() ? 0 : HAS_ANSWERS)
             + (promptAgeMillis == 0 ? IS_PROMPT : 0)
-            + (hasAnAge ? WAS_PROMPT : 0));
+            + (hasAnAge ? WAS_PROMPT : 0)
+            + (setBacks > 0 ? HAS_SET_BACKS : 0));
+    if (setBacks > 0) {
+      out.number(setBacks - 1L);
+    }
     if (hasAnAge) {
       out.number(promptAgeMillis - 1L);
     }

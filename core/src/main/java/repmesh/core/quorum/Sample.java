@@ -90,8 +90,7 @@ public final class Sample {
    * that does not know the weights cannot tell which those are.
    */
   public int liarsOfAnyWeightAtMost() {
-    int fallen = Roster.liarsAmong(seatsInAll);
-    int all = fallen + Roster.liarsAmong(seatsInAll - fallen);
+    int all = Roster.liarsOfAnyWeightAmong(seatsInAll);
     return liarsAmong(seats.size(), shuffled.size(), Math.min(all, shuffled.size()));
   }
 

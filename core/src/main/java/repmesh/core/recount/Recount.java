@@ -224,7 +224,8 @@ final class Recount {
         patience,
         (Page page) -> {
           self.count("pages_recounted");
-          if (counted.counts(log, page.header().stampMillis())) {
+          if (counted.counts(log, page.header().stampMillis())
+              && !decisions.isOfATimeGivenUp(page)) {
             counted.count(page);
           }
         });

@@ -186,6 +186,12 @@ public final class Roster {
     return (seats - 1) / 5;
   }
 
+  /** The same by credibility: the seats that may have lost theirs, and under 20% of the rest. */
+  public static int liarsOfAnyWeightAmong(int seats) {
+    int fallen = liarsAmong(seats);
+    return fallen + liarsAmong(seats - fallen);
+  }
+
   /** The highest figure that more than half the seats have reached. */
   public long reachedByMost(ToLongFunction<Reporter> figure) {
     long[] figures = seats.stream().mapToLong(figure).sorted().toArray();

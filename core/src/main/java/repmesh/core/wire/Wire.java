@@ -70,7 +70,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/15";
+  public static final String PROTOCOL = "repmesh/16";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 

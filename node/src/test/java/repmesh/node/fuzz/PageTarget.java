@@ -76,7 +76,8 @@ final class PageTarget implements Target {
                         news.owes(),
                         news.roundsLeft(),
                         news.answers(),
-                        news.promptAgeMillis())
+                        news.promptAgeMillis(),
+                        news.setBacks())
                     ::write))
         .isEqualTo(input);
     assertThat(Allowance.itemsIn(news.size(), input.length)).isEqualTo(news.size());
@@ -92,7 +93,8 @@ final class PageTarget implements Target {
         news.owes(),
         news.roundsLeft(),
         news.answers(),
-        news.promptAgeMillis());
+        news.promptAgeMillis(),
+        news.setBacks());
   }
 
   /** The API shows a prefix as text, and a client must be able to ask for what it was shown. */

@@ -6,13 +6,17 @@ import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
 import static repmesh.lab.sim.world.DirectedMesh.blocking;
 import static repmesh.lab.sim.world.DirectedMesh.post;
 
+import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import repmesh.core.custody.Outcome;
 import repmesh.core.decision.Quorums;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Changes;
+import repmesh.core.wire.Message.Hold;
 import repmesh.testing.KnownBug;
 
 /** Twelve seats decide a year ahead. Nine are put back from older disks, and the time with them. */
@@ -57,9 +61,8 @@ class DecisionsFromAheadTest {
     assertThat(blocking(mesh.seats(0, 13), PREFIX)).hasSize(13);
   }
 
-  /** The two never set their own logs back, so their clears count as of the time that was ahead. */
+  /** The two never set their own logs back, though their clears are of the time that was ahead. */
   @Test
-  @KnownBug("G3-own")
   void norDoTheirOwnClearsIfLiarsTopThemUp() {
     blockAgainWithoutTwo(250_000);
     post(mesh.seats(13, 16), Kind.CLEAR, PREFIX, 100);
@@ -67,6 +70,65 @@ class DecisionsFromAheadTest {
     mesh.pass(30_000);
 
     assertThat(DirectedMesh.freshWithout(mesh.seats(0, 13), PREFIX)).isEmpty();
+  }
+
+  /** A quarter of the seats, so their clears need no liars. */
+  @Test
+  void norDoTheClearsOfFourThatReturnSoLate() {
+    goBackWithoutFour();
+    blockAgainUntilTheFourReturn();
+  }
+
+  /** Only the four hold the pages that are ahead, so no log can be set back. */
+  @Test
+  @KnownBug("G3-few")
+  void norIfTooFewLogsWereSetBack() {
+    blockAndLiftAheadAndGoBack(200_000, 4);
+    blockAgainUntilTheFourReturn();
+  }
+
+  private void goBackWithoutFour() {
+    blockAndLiftAheadAndGoBack(200_000, 5);
+    start(mesh.seats(4, 5), 0);
+  }
+
+  private void blockAgainUntilTheFourReturn() {
+    post(mesh.seats(4, 16), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(250_000);
+    assertThat(blocking(mesh.seats(4, 16), PREFIX)).as("set-up").hasSize(12);
+    start(mesh.seats(0, 4), 0);
+    mesh.pass(30_000);
+
+    assertThat(blocking(all, PREFIX)).isEqualTo(all);
+    assertThat(all).allMatch(DirectedMesh::isFresh);
+  }
+
+  /** They hear of the set-backs only from those who are to hold their drafts. */
+  @Test
+  void whatSeatsPostAsTheyReturnStillCounts() {
+    Prefix other = Prefix.parse("198.51.100.0/24");
+    goBackWithoutFour();
+    mesh.pass(250_000);
+    List<Machine> late = mesh.seats(0, 4);
+    var haveDrafted = new HashSet<Machine>();
+    for (Machine each : all) {
+      each.tamper((to, message) -> {
+        if (message instanceof Hold hold && hold.draft().header().entryCount() > 0) {
+          haveDrafted.add(each);
+        }
+        return switch (message) {
+          case Message.Echo _, Message.Tail _, Message.Held _, Message.Kept _ -> message;
+          default -> late.contains(to) && !haveDrafted.contains(to) ? null : message;
+        };
+      });
+    }
+    start(late, 0);
+
+    List<Outcome> outcomes = post(late, Kind.ATTACK, other, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(outcomes).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(blocking(mesh.seats(4, 16), other)).hasSize(12);
   }
 
   @Test
@@ -103,8 +165,13 @@ class DecisionsFromAheadTest {
   }
 
   private void blockAndLiftAheadAndGoBack(long aheadMillis) {
+    blockAndLiftAheadAndGoBack(aheadMillis, 3);
+  }
+
+  private void blockAndLiftAheadAndGoBack(long aheadMillis, int stayDown) {
     all.forEach(Machine::kill);
-    List<Runnable> restores = mesh.seats(3, 12).stream().map(it -> it.disk().backUp()).toList();
+    List<Runnable> restores =
+        mesh.seats(stayDown, 12).stream().map(it -> it.disk().backUp()).toList();
     start(mesh.seats(0, 12), aheadMillis);
     for (Kind kind : List.of(Kind.ATTACK, Kind.CLEAR)) {
       post(mesh.seats(0, 12), kind, PREFIX, 100);
@@ -112,7 +179,7 @@ class DecisionsFromAheadTest {
     }
     all.forEach(Machine::kill);
     restores.forEach(Runnable::run);
-    start(mesh.seats(3, 16), 0);
+    start(mesh.seats(stayDown, 16), 0);
   }
 
   private void start(List<Machine> machines, long clockErrorMillis) {
