@@ -2,6 +2,7 @@
 
 **How it showed.** An island acknowledged entry 1. Its author lost its data folder, started on the other side, and acknowledged another entry 1.
 There were eight ways, four of them with no liar: a retirement that moves the witnesses, retired holders, two disks of five, an old roster file.
+Found by an independent tester of the logs.
 
 **Cause.** The node asked others where its log ended. No count of answers proves that: the holders can lie, be gone, or be unknown to it.
 
@@ -24,8 +25,20 @@ holders, a change of roster, a holder's lost disk, and a wrong `recover`.
 The folder must be writable, or the node does not start. A seat needs a new key if every holder of its last page is gone, or if record and
 data are lost together. A key that was not made in place by `key new` needs `repmesh recover` once. The wire is unchanged, and the data folder has one more value.
 
-**Left.** A machine that is put back whole, while nobody in reach knows any later page of its log. `LastSealTest` has it as a known bug.
+**Left.** A machine that is put back whole, while nobody in reach knows any later page of its log, or that it may have lost one (`LastSealTest.norIfThatHolderIsPutBackWholeToo`, expected to fail).
 A false word of an operator about a key that has also lost its record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone.
+
+## A holder that has lost its disk (K1-snapshot)
+
+**How it showed.** Of the three copies of entry 1, one was on a machine that was put back whole, one was wiped, and one was out of reach. The wiped seat said that it held nothing, and that counted as an answer. No liar was needed.
+
+**Fix.** A node that starts on a disk which is behind its last seal notes the time (`LostDisk`), and gives it in each answer. While any seat is silent, an author needs enough answers without those that lost their disks
+after its last known page. A guest has no heartbeat, so it notes every 10 s that it has nothing under way. A key whose earlier claim nobody shows has never written, and counts every answer.
+
+**Tests.** `LastSealTest.norDoesAMachineThatIsPutBackWhole...` and the two after it; `aDiskThatWasLostBeforeANodeStopped...` for what must still be written.
+
+**Cost.** A node can wait after a start if disks were lost while it was down and a seat is silent: in a mesh of 5 or 6, one of each. It goes on once that seat is back or retired, or an operator vouches for its own disk, which is refused if that was lost too.
+Liars can claim a lost disk, which does no more than their silence. One more number in `Tail` (`repmesh/16`), and the named values `lost-at` and `idle-at`.
 
 ## Why no rule closes all of that
 
@@ -42,5 +55,5 @@ The only safe rule thus waits for every seat, or for a person, after every start
 Fewer machines need be put back where fewer took part in the second run. If A goes on with b seats of n, and writes after a start with a, counting itself in both, then a + b - n - 1 others are sure to be in both groups.
 A fork needs each of those to lie, to be put back or to lose its disk. Up to 32 seats the rule makes them one more than can be liars. Above that only witnesses take part, and those can all lie.
 
-The argument does not cover the test, where that one seat has lost its disk. It could know that, and decline to answer until it has heard from enough others. Then a restart, one wiped seat and one silent seat would stop a log of a mesh of 5 or 6
-until that seat or an operator spoke, and a holder that is put back would still not know. That costs availability alone, and has not been tried. `LastSealTest.forTheSameMachineMustWriteIfItOnlyRestarted` is the first run.
+A seat that cannot tell that it has lost its disk is as one that is put back: it has sealed no page since the copy was made, or the loss spared its own last draft.
+`LastSealTest.forTheSameMachineMustWriteIfItOnlyRestarted` is the first run.

@@ -41,6 +41,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | D9 | With 40 to 50% of the seats away, the rest say `stale` and take no confirmations. They still block |
 | K3 | A mesh of 3 acknowledges nothing, and makes no new pooled block, while one node is away |
 | K1 | A key that has lost the record beside it writes nothing until it is replaced, or an operator vouches for its disk |
+| K1-snapshot | After a start a node can wait for a silent seat or an operator, if other seats lost their disks while it was down |
 | T1, T2, T5 | Above 300 seats, healthy nodes are `stale` for seconds while a lift or a dead seat's verdicts wait |
 | C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |
 | S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
@@ -78,7 +79,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 
 ## Formats
 
-The protocol is `repmesh/15`, which talks to neither 13 nor 14, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
+The protocol is `repmesh/16`, which talks to no earlier one, so all nodes upgrade together. The disk is version 7: a node takes version 6 over as it starts, and there is no way back.
 After the mesh has [gone back in time](bug-g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
 Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.

@@ -258,6 +258,7 @@ public final class MeshNode implements Inbox {
                 judgement::beginTick,
                 gossip::tick,
                 fetcher::tick,
+                witness::tick,
                 polls::tick,
                 firstLogs::tick,
                 inquiries::tick,

@@ -66,6 +66,7 @@ public final class Author {
   private final Acknowledgements acknowledgements;
   private final SpotChecks spotChecks;
   private final Every setBackTries = new Every(1_000);
+  private final Every noteIdle = new Every(10_000);
   private final Outbox outbox = new Outbox();
   private final boolean hasSealedAnotherLog;
 
@@ -269,6 +270,8 @@ public final class Author {
         drafting.round().send();
       }
       sealIfHeld(drafting);
+    } else if (self.reporter().isGuest() && self.isSureOfTheTime() && noteIdle.isDue(now)) {
+      Recovery.noteIdle(self);
     }
   }
 

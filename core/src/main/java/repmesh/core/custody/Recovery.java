@@ -7,8 +7,11 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
@@ -33,6 +36,9 @@ import repmesh.core.wire.Message.Tail;
  * start, until a {@link RecoveryQuorum} has answered. Only an operator can say that it is no old
  * copy, and then it needs no more than a majority.
  *
+ * <p>A seat that has lost its disk since this log's last known page may have lost a later one. So
+ * while any seat is silent, the quorum must be met without it.
+ *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
  *
  * <p>The newest roster may have gone with the disk, and seats added since may be the only holders
@@ -49,11 +55,22 @@ public final class Recovery {
 
   private static final long STARTING_MILLIS = 3_000;
 
+  /** Two nodes' times differ by less. */
+  private static final long SKEW_MILLIS = 1_000;
+
+  private static final String IDLE_AT = "idle-at";
+
   private final Self self;
   private final long startedMillis;
 
   /** The version of the roster at each peer that has answered. */
   private final Int2LongMap answered = new Int2LongOpenHashMap();
+
+  /** By each peer that has answered, when it last lost its disk, or 0. */
+  private final Int2LongMap lostDisks = new Int2LongOpenHashMap();
+
+  /** See {@link #noteIdle}. */
+  private final long idleAtMillis;
 
   /** A roster is large, so one peer at a time is asked for it. */
   private final Every askForRoster = new Every(200);
@@ -71,6 +88,7 @@ public final class Recovery {
   private @Nullable SealedHeader sealed;
   private @Nullable SealingRoster sealingRoster;
   private boolean diskIsAttested;
+  private boolean hasLivedBefore;
   private IntSet asked = IntSet.of();
   private long answeredMillis;
   private long askAtMillis;
@@ -84,6 +102,8 @@ public final class Recovery {
     this.sealingRoster = SealingRoster.load(self.disk());
     this.lastDraftOnDisk = Witness.lastDraftOn(self.disk(), self.number());
     this.lastSeal = LastSeal.load(self);
+    byte[] idleAt = self.disk().load(IDLE_AT);
+    this.idleAtMillis = idleAt == null ? 0 : ByteReader.decode(idleAt, ByteReader::number);
     this.isUpgrade = self.besideKey().lastSeal().load() == null && LastSeal.predatesTheRecord(self);
     if (!isUpgrade) {
       LastSeal.markDisk(self);
@@ -110,6 +130,11 @@ public final class Recovery {
     return latest;
   }
 
+  /** For a guest that has no page under way. It has no heartbeat to show that its log ends here. */
+  static void noteIdle(Self self) {
+    self.disk().save(IDLE_AT, ByteWriter.encode(out -> out.number(Math.max(0, self.nowMillis()))));
+  }
+
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
@@ -120,6 +145,7 @@ public final class Recovery {
       sealingRoster = null;
       SealingRoster.erase(self.disk());
     }
+    hasLivedBefore = hasLivedBefore || showsAnotherLife(tail.claim());
     long latest = latestLife(self, tail, claim.incarnation());
     if (latest > claim.incarnation()) {
       claim = claimAbove(latest);
@@ -129,6 +155,7 @@ public final class Recovery {
     } else if (tail.asked() == claim.incarnation()) {
       answeredMillis = answered.containsKey(peer) ? answeredMillis : self.uptimeMillis();
       answered.put(peer, tail.rosterVersion());
+      lostDisks.put(peer, tail.lostDiskMillis());
     }
   }
 
@@ -289,15 +316,45 @@ public final class Recovery {
   }
 
   private RecoveryQuorum.@Nullable Shortfall shortfall() {
+    RecoveryQuorum.Shortfall shortfall = shortfall(diskIsBehind(), _ -> true);
+    if (shortfall != null || answering().noneMatch(this::mayHaveLostAPage)) {
+      return shortfall;
+    }
+    List<Reporter> silent =
+        self.roster().seats().stream()
+            .filter(seat -> seat.number() != self.number() && !hasAnswered(seat.number()))
+            .toList();
+    return silent.isEmpty() || shortfall(false, seat -> !mayHaveLostAPage(seat)) == null
+        ? null
+        : new RecoveryQuorum.Shortfall("the seats that have kept their disks", silent);
+  }
+
+  private RecoveryQuorum.@Nullable Shortfall shortfall(boolean diskIsBehind, IntPredicate among) {
+    IntPredicate counts = among.and(this::hasAnswered);
     return RecoveryQuorum.shortfall(
         self.directory(),
         self.reporter(),
         since(),
         last().stampMillis(),
-        diskIsBehind(),
-        isSpokenFor(),
-        this::hasAnswered,
-        answered::containsKey);
+        diskIsBehind,
+        RecoveryQuorum.speakForAll(self.sample(), self.roster(), since(), counts),
+        counts,
+        among.and(answered::containsKey));
+  }
+
+  /** A key has sealed nothing unless the seats have had a claim from an earlier life. */
+  private boolean mayHaveLostAPage(int seat) {
+    long knownMillis = Math.max(last().stampMillis(), idleAtMillis);
+    return lostDisks.get(seat) > 0
+        && (hasLivedBefore || last().number() > 0)
+        && (lostDisks.get(seat) > knownMillis - SKEW_MILLIS
+            || knownMillis > self.nowMillis() + SKEW_MILLIS);
+  }
+
+  private boolean showsAnotherLife(@Nullable Claim shown) {
+    return shown != null
+        && shown.incarnation() != claim.incarnation()
+        && shown.isSignedBy(self.signer().key(), self.roster().meshId(), self.verifier());
   }
 
   private boolean isSpokenFor() {
@@ -316,7 +373,9 @@ public final class Recovery {
   }
 
   private void ask(int peer) {
-    if (!answered.containsKey(peer) && (peer == self.number() || !Reporter.isGuest(peer))) {
+    // A peer that did not know the time could not say when it lost its disk.
+    if ((!answered.containsKey(peer) || lostDisks.get(peer) > self.nowMillis())
+        && (peer == self.number() || !Reporter.isGuest(peer))) {
       self.send(peer, new AskTail(claim));
     }
   }

@@ -61,6 +61,7 @@ public final class Witness {
   private final IntPredicate counts;
   private final Intake intake;
   private final OtherLogs otherLogs;
+  private final LostDisk lostDisk;
   private boolean knowsOfForks = true;
   private BiConsumer<Header, Runnable> onceListed = (_, receipt) -> receipt.run();
   private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
@@ -68,6 +69,10 @@ public final class Witness {
   /** What is on the disk for one author, and since when it has been sending drafts. */
   private static final class Service {
     @Nullable Claim claim;
+
+    /** It shows an author that knows of no earlier life that it has had one. */
+    @Nullable Claim claimBefore;
+
     @Nullable Draft smallDraft;
     boolean hasLargeDraft;
     long sinceMillis;
@@ -111,6 +116,11 @@ public final class Witness {
     this.onSealed = onSealed;
     this.intake = Intake.ofNewPages(self, vault);
     this.otherLogs = new OtherLogs(self, vault, fetcher, recent::hasAny);
+    this.lostDisk = new LostDisk(self);
+  }
+
+  public void tick() {
+    lostDisk.tick();
   }
 
   /** A blank disk has lost the proofs of forks. Until they are back, any author may be barred. */
@@ -126,6 +136,7 @@ public final class Witness {
   public void askTail(int author, Claim claim) {
     Service service = service(author);
     if (service.claim == null || claim.incarnation() > service.claim.incarnation()) {
+      service.claimBefore = service.claim;
       service.claim = claim;
       self.disk().save(claimName(author), ByteWriter.encode(claim::write));
     }
@@ -385,14 +396,17 @@ public final class Witness {
       return;
     }
     self.rations().charge(author, shown && draft != null ? draft.page().weight() : 0);
+    Service service = service(author);
+    Claim claim = service.claim;
     self.send(
         author,
         new Tail(
             asked,
             self.roster().version(),
-            service(author).claim,
+            claim != null && claim.incarnation() == asked ? service.claimBefore : claim,
             last == null ? null : last.sealed(),
-            shown ? draft : null));
+            shown ? draft : null,
+            lostDisk.millis()));
   }
 
   /** A holder can have missed a life's claim and still hold its draft. */

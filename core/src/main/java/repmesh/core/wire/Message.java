@@ -26,14 +26,29 @@ public sealed interface Message {
   /** From a starting author: refuse my older drafts, and tell me the end of my log. */
   record AskTail(Claim claim) implements Message {}
 
-  /** Answers the claim of incarnation {@code asked} with the highest of each that is held. */
+  /**
+   * Answers the claim of incarnation {@code asked} with the highest of each that is held.
+   *
+   * @param claim the one before, if the highest is that which is answered
+   * @param lostDiskMillis the sender may have lost what it held before this time; or 0
+   */
   record Tail(
       long asked,
       long rosterVersion,
       @Nullable Claim claim,
       @Nullable SealedHeader sealed,
-      @Nullable Draft draft)
-      implements Message {}
+      @Nullable Draft draft,
+      long lostDiskMillis)
+      implements Message {
+    public Tail(
+        long asked,
+        long rosterVersion,
+        @Nullable Claim claim,
+        @Nullable SealedHeader sealed,
+        @Nullable Draft draft) {
+      this(asked, rosterVersion, claim, sealed, draft, 0);
+    }
+  }
 
   /** From a starting author: send me {@link Papers} with the roster that your tail names. */
   record AskRoster() implements Message {}

@@ -99,13 +99,14 @@ public final class Wire {
                       in.number(),
                       in.optional(Claim::read),
                       in.optional(SealedHeader::read),
-                      in.optional(Draft::read)),
+                      in.optional(Draft::read), in.number()),
               (m, out) -> {
                 out.number(m.asked());
                 out.number(m.rosterVersion());
                 out.optional(m.claim(), Claim::write);
                 out.optional(m.sealed(), SealedHeader::write);
                 out.optional(m.draft(), Draft::write);
+out.number(m.lostDiskMillis());
               }),
           new Form<>(Hold.class, in -> new Hold(Draft.read(in)), (m, out) -> m.draft().write(out)),
           new Form<>(

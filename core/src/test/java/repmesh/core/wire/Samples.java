@@ -77,7 +77,7 @@ final class Samples {
     Draft draft = Draft.sign(page, 70_000, 3, MESH, AUTHOR);
     return List.of(
         new Message.AskTail(claim),
-        new Message.Tail(69_000, 4, claim, page.sealed(), draft),
+        new Message.Tail(69_000, 4, claim, page.sealed(), draft, 1_700_000_000_000L),
         new Message.Tail(69_000, 4, null, null, null),
         new Message.AskRoster(),
         new Message.Hold(draft),

@@ -6,7 +6,10 @@ import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import static repmesh.lab.sim.world.Logbooks.SAID;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
 import repmesh.core.custody.Recovery;
 import repmesh.core.roster.RefusedException;
@@ -49,9 +52,10 @@ class LastSealTest {
     waitsInEveryLife();
   }
 
-  /** Nothing on the machine, and no answer, differs from a restart while one seat is dead. */
+  /**
+   * Nothing on the machine differs from a restart, but a holder knows that it has lost its disk.
+   */
   @Test
-  @KnownBug("K1-snapshot")
   void norDoesAMachineThatIsPutBackWholeToTheMomentOfTheCut() {
     List<Runnable> restores = List.of(author.disk().backUp(), author.lastSeal().backUp());
     hideEntryOne();
@@ -62,17 +66,90 @@ class LastSealTest {
     assertThat(mesh.post(author, NEVER_SAID, null)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
-  /** The same faults elsewhere, but the author stopped at the moment of that copy. */
+  @Test
+  void norIfThatHolderHasAnOldDataFolderAndRestartsAgain() {
+    assertThat(postFromASnapshot(author, false)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  void norDoesAGuestsThatIsPutBackToBeforeItsFirstStart() {
+    Machine guest = mesh.world().addGuest(mesh.world().machine(0));
+
+    assertThat(postFromASnapshot(guest, true)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  /** Nothing on the machine, and no answer, differs from the next test. */
+  @Test
+  @KnownBug("K1-snapshot")
+  void norIfThatHolderIsPutBackWholeToo() {
+    Machine holder = mesh.world().machine(1);
+    List<Runnable> restores =
+        List.of(
+            author.disk().backUp(),
+            author.lastSeal().backUp(),
+            holder.disk().backUp(),
+            holder.lastSeal().backUp());
+    hideEntryOne();
+    holder.losePower();
+    restores.forEach(Runnable::run);
+    holder.start();
+    author.start();
+    mesh.runFor(12_000);
+
+    assertThat(mesh.post(author, NEVER_SAID, null)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
+  }
+
+  /** The author and the holder stopped at the moment of that copy, and one seat is dead. */
   @Test
   void forTheSameMachineMustWriteIfItOnlyRestarted() {
+    author.losePower();
+    mesh.world().machine(2).kill();
+    mesh.world().machine(1).losePower();
+    mesh.runFor(5_000);
+    mesh.world().machine(1).start();
+    author.start();
+    mesh.runFor(12_000);
+
+    mesh.acknowledges(author, 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void ifThatHolderWasWipedItWritesOnceTheDeadSeatOrAnOperatorSpeaks(boolean isAttested) {
     author.losePower();
     mesh.world().machine(2).kill();
     Logbooks.wipe(mesh.world().machine(1));
     mesh.runFor(5_000);
     author.start();
     mesh.runFor(12_000);
+    assertThat(recovery().waitsFor()).endsWith("it waits for sensor-2");
+
+    if (isAttested) {
+      recovery().attestDisk();
+    } else {
+      mesh.world().machine(2).start();
+    }
 
     mesh.acknowledges(author, 1);
+  }
+
+  /** A guest has no heartbeat, and a new key has no page. */
+  @Test
+  void aDiskThatWasLostBeforeANodeStoppedDoesNotHoldItUp() {
+    Machine guest = mesh.world().addGuest(author);
+    guest.start();
+    mesh.runFor(5_000);
+    for (int seat : List.of(1, 3)) {
+      Logbooks.wipe(mesh.world().machine(seat));
+      mesh.runFor(15_000);
+    }
+    Machine newGuest = mesh.world().addGuest(author);
+    mesh.world().machine(2).kill();
+    List.of(author, guest, mesh.world().machine(1)).forEach(Logbooks::restart);
+    newGuest.start();
+    mesh.runFor(12_000);
+
+    List.of(author, guest, newGuest).forEach(it -> mesh.acknowledges(it, 1));
   }
 
   @Test
@@ -128,6 +205,33 @@ class LastSealTest {
     world.network().cut(List.of(world.machine(2)), Way.BOTH);
     heal.run();
     world.machine(1).start();
+  }
+
+  /** Seats 0 to 2 hold entry 1. Seat 1 loses it, and any other that has it is out of reach. */
+  private Outcome postFromASnapshot(Machine writer, boolean isWiped) {
+    World world = mesh.world();
+    Machine holder = world.machine(1);
+    List<Runnable> restores = List.of(writer.disk().backUp(), writer.lastSeal().backUp());
+    Runnable rollBack = isWiped ? () -> holder.disk().damage(1) : holder.disk().backUp();
+    if (!writer.isRunning()) {
+      writer.start();
+      mesh.runFor(5_000);
+    }
+    Runnable heal = world.network().cut(world.members().subList(3, 5), Way.BOTH);
+    mesh.acknowledges(writer, 1);
+    mesh.runFor(3_000);
+    List.of(writer, holder).forEach(Machine::losePower);
+    Stream.of(0, 2).map(world::machine).filter(Machine::isRunning).forEach(Machine::kill);
+    rollBack.run();
+    heal.run();
+    holder.start();
+    mesh.runFor(5_000);
+    Logbooks.restart(holder);
+    restores.forEach(Runnable::run);
+    writer.start();
+    mesh.runFor(12_000);
+    assertThat(writer.node().recovery()).isPresent();
+    return mesh.post(writer, NEVER_SAID, null);
   }
 
   private void waitsInEveryLife() {

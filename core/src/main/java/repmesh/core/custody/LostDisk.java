@@ -1,0 +1,50 @@
+package repmesh.core.custody;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Self;
+
+/**
+ * When this node last started on a disk that was empty or an old copy. It may have lost any draft
+ * or page that it held before, so an author that asks where its log ends must know that.
+ */
+final class LostDisk {
+  private static final String NAME = "lost-at";
+
+  /** Until the mesh's time is known. */
+  private static final long JUST_NOW = ByteReader.MAX_NUMBER;
+
+  private final Self self;
+  private final long startedMillis;
+  private long millis;
+
+  /** Make it before the node's own recovery, which hides the loss. */
+  LostDisk(Self self) {
+    this.self = self;
+    this.startedMillis = self.uptimeMillis();
+    byte[] saved = self.disk().load(NAME);
+    this.millis = saved == null ? 0 : ByteReader.decode(saved, ByteReader::number);
+    LastSeal record = LastSeal.load(self);
+    if (record == null
+        ? !Witness.hasClaimOn(self.disk(), self.number())
+        : record.number() > Witness.lastDraftOn(self.disk(), self.number())) {
+      note(JUST_NOW);
+    }
+  }
+
+  /** In mesh time, or 0 if it knows of no loss. */
+  long millis() {
+    return millis;
+  }
+
+  void tick() {
+    if (millis > self.nowMillis() && self.isSureOfTheTime()) {
+      note(Math.max(1, self.timeAtStart() + startedMillis));
+    }
+  }
+
+  private void note(long meshMillis) {
+    millis = meshMillis;
+    self.disk().save(NAME, ByteWriter.encode(out -> out.number(meshMillis)));
+  }
+}
