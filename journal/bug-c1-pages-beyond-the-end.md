@@ -1,7 +1,7 @@
 # C1: pages beyond a log's end altered or hid its entries
 
 **How it showed.** A captured seat sent two pages with numbers far beyond its log's end, whose entries began at 1 again.
-Every honest node then gave the forged entries, or none, for up to half the log. No fork was proved.
+Every honest node then gave the forged entries, or none, for up to half the log. No fork was proved. Found by an independent tester of the logs.
 
 **Cause.** `Vault` finds an entry by bisection, as if entry numbers rose with page numbers. Nothing enforced that,
 and a page was compared only with pages right next to it.
@@ -34,16 +34,13 @@ A witness missed a page in a cut of under 6 s, the key was stolen within that ti
 the true one, which above 80 seats they never did. The witness had seen just what it sees when an honest author brings its next page.
 
 **Fix.** A checked page is *settled* once most seats have answered after it came, and again 2 s later with no fork proved (`UnsettledPages`). Until then a local read puts it to the holders, who bear it out by the time of the 200.
-What a cut or a fork leaves unsettled is noted on the disk.
+What is unsettled is noted on the disk before the page counts as checked, since a restart can come before the cut is noticed.
 
-**Tests.** `ForgedPagesTest.norBeforeItIs`, `norAtAnyTimeAfterTheCut`, `norAfterARestartInTheCut`.
+**Tests.** `ForgedPagesTest.norBeforeItIs`, `norAtAnyTimeAfterTheCut`, `norAfterARestartInTheCut`, `norAfterOneThatComesBeforeItHasNoticedTheCut`; `andWhatCameJustBeforeItStopped...` for what must still be shown.
 
-**Cost.** A local read of the last 3 to 10 s of another's log takes a poll: with 7 real nodes, reading an entry at all of them took 43 ms where it took 24. It is a 503 at a node that has lost most seats since, until they are back.
-The last seconds before a proved fork always need a poll, so liars who are most of the witnesses can make those a 503. Meshes of up to 5 seats have no liar, and do this only for guests and retired keys. One more named value, `unsettled`. The wire is unchanged.
+**Cost.** A local read of the last 3 to 10 s of another's log takes a poll: with 7 real nodes, reading an entry at all of them took 43 ms where it took 24. It is a 503 at a node that has lost most seats since, or has started without them, until they are back.
+The last seconds before a proved fork always need a poll, so liars who are most of the witnesses can make those a 503. Meshes of up to 5 seats have no liar, and do this only for guests and retired keys. One more named value, `unsettled`, which is written every few seconds and needs no sync of its own. The wire is unchanged.
 
-**What is left.** In both cases the witness sees just what it sees in an honest mesh, where it now shows the entry.
-
-- It restarts before it has noticed the cut (`norAfterOneThatComesBeforeItHasNoticedTheCut`, expected to fail). So does a node that lost power with all others just after a 200, and starts alone (`aWitnessShowsWhatItHasWitnessed...`).
-  No promise says that this node must show it, so a fix is possible and has not been tried: a start takes its last pages for unsettled, and a local read of those is a 503 until most seats are back.
-- Liars make its side of the cut a majority (`MissedPagesTest.notEvenInALocalRead`, expected to fail). So it is in an honest mesh of which 7 seats in 16 are dead, which acknowledges entries and must show them (`aBareMajorityShows...`).
-  So no fix exists while a bare majority must acknowledge, as is [promised](../docs/testing.md), and three nodes must show the entry by then.
+**What is left.** Liars make its side of the cut a majority (`MissedPagesTest.notEvenInALocalRead`, expected to fail). The witness then sees just what it sees in an honest mesh of which 7 seats in 16 are dead, which acknowledges entries and must show them (`aBareMajorityShows...`).
+So no fix exists while a bare majority must acknowledge, as is [promised](../docs/testing.md), and three nodes must show the entry by then.
+From reading: the two notes share a sync, so a power loss within it could keep the later one alone. That matters only for a log that had no unsettled page.

@@ -59,7 +59,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | T1, H6 | Above 300 seats, [liars and absent seats can hold up a lift](bug-h10-liars-hold-up-a-lift.md), and every node is `stale` meanwhile |
 | V8, V13 | Seats that count before they have caught up can be `stale` for up to 70 minutes |
 | O2 | A node is `stale` while it lacks recent verdicts of its own |
-| C1, K2 | A local read of pages that a node has only on another's word, or of the last seconds, takes a poll, and is a 503 in a cut |
+| C1, K2 | A local read of pages that a node has only on another's word, or of the last seconds, takes a poll, and is a 503 in a cut, or after a start until most seats are back |
 | G1, G4 | A disk that begins to witness a log asks its witnesses first, so its local reads take a poll for some seconds more |
 | C3, P4 | Above 129 seats a read asks every seat. A read can be a 503 with over 30% of the seats silent |
 | D6 | About 1.2 kB for each prefix whose voters are remembered, at 3,000 seats |

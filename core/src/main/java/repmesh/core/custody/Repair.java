@@ -147,7 +147,6 @@ public final class Repair {
 
   /** Call it again whenever the witnesses may have changed. */
   public void forked(int log) {
-    checked.unsettled().noteFork(log);
     if (branchChecks.containsKey(log) || kept.isInTheRoster(log)) {
       branchCheckOf(log).noteFork();
     }

@@ -14,7 +14,7 @@ import repmesh.core.shelf.Vault;
  * The newest of the {@link CheckedPages}. A node takes seconds to notice a cut, and in that time it
  * can miss a page and take a thief's in its place. So a page is <em>settled</em> only once most
  * seats have answered after it came, and again after time enough to prove a fork. Until then even a
- * local read asks the holders.
+ * local read asks the holders. A restart can come before the cut is noticed, so it settles nothing.
  */
 final class UnsettledPages {
   private static final String NAME = "unsettled";
@@ -25,9 +25,6 @@ final class UnsettledPages {
 
   /** For each log that has unsettled pages, the last one before them. */
   private final Int2LongMap settledUpTo = new Int2LongLinkedOpenHashMap();
-
-  /** Those of them that were left by a cut, a fork or a hold. A restart settles the others. */
-  private final Int2LongMap saved = new Int2LongLinkedOpenHashMap();
 
   /** By log, the last of the pages that are next to be settled. */
   private final Int2LongMap waiting = new Int2LongLinkedOpenHashMap();
@@ -44,9 +41,8 @@ final class UnsettledPages {
     this.hasForked = hasForked;
     byte[] bytes = self.disk().load(NAME);
     for (var in = new ByteReader(bytes == null ? new byte[0] : bytes); in.remaining() > 0; ) {
-      saved.put(in.integer(), in.number());
+      settledUpTo.put(in.integer(), in.number());
     }
-    settledUpTo.putAll(saved);
   }
 
   long settledUpTo(int log) {
@@ -55,24 +51,21 @@ final class UnsettledPages {
 
   /** Call it before pages are checked on the word of their author, or of the news. */
   void noteMore(int log) {
-    if (self.roster().liarsAtMost() > 0 || !self.directory().get(log).isSeated()) {
-      settledUpTo.putIfAbsent(log, vault.checkedUpTo(log));
+    if (!settledUpTo.containsKey(log)
+        && (self.roster().liarsAtMost() > 0 || !self.directory().get(log).isSeated())) {
+      settledUpTo.put(log, vault.checkedUpTo(log));
+      save();
     }
   }
 
   void noteCut() {
     waiting.clear();
-    if (!saved.equals(settledUpTo)) {
-      saved.putAll(settledUpTo);
-      save();
-    }
   }
 
   /** Keeps the log's unsettled pages so, until they are released. */
   void hold(int log) {
     held.add(log);
     waiting.remove(log);
-    keepOverARestart(log);
   }
 
   boolean isHeld(int log) {
@@ -81,17 +74,6 @@ final class UnsettledPages {
 
   void release(int log) {
     held.remove(log);
-  }
-
-  void noteFork(int log) {
-    keepOverARestart(log);
-  }
-
-  private void keepOverARestart(int log) {
-    if (settledUpTo.containsKey(log) && !saved.containsKey(log)) {
-      saved.put(log, settledUpTo.get(log));
-      save();
-    }
   }
 
   /** Most seats have answered questions that were asked at {@code reachedMillis} or later. */
@@ -114,10 +96,10 @@ final class UnsettledPages {
   }
 
   private void settle() {
-    int savedBefore = saved.size();
+    boolean hasChanged = false;
     for (int log : waiting.keySet()) {
       if (!hasForked.test(log)) {
-        saved.remove(log);
+        hasChanged = true;
         if (waiting.get(log) < vault.checkedUpTo(log)) {
           settledUpTo.put(log, waiting.get(log));
         } else {
@@ -126,18 +108,17 @@ final class UnsettledPages {
       }
     }
     waiting.clear();
-    if (saved.size() < savedBefore) {
+    if (hasChanged) {
       save();
     }
   }
 
   private void save() {
     var out = new ByteWriter();
-    for (int log : saved.keySet()) {
+    for (int log : settledUpTo.keySet()) {
       out.number(log);
-      out.number(saved.get(log));
+      out.number(settledUpTo.get(log));
     }
     self.disk().save(NAME, out.toBytes());
-    self.disk().syncSoon(() -> {});
   }
 }

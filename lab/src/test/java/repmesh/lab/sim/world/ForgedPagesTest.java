@@ -356,7 +356,6 @@ class ForgedPagesTest {
   }
 
   @Test
-  @KnownBug("C1-moment")
   void norAfterOneThatComesBeforeItHasNoticedTheCut() {
     assertThat(readAfterACutAndARestart(100)).isNotEqualTo(FORGERY);
   }
@@ -443,14 +442,39 @@ class ForgedPagesTest {
     Machine author = mesh.world().machine(0);
     Machine witness = mesh.world().machine(1);
     mesh.acknowledges(author, 1);
-    mesh.runFor(100);
+    mesh.runFor(isUpgraded ? 100 : 10_000);
     mesh.world().members().forEach(Machine::kill);
     if (isUpgraded) {
       witness.disk().lose("checked-" + author.number());
+      witness.disk().lose("unsettled");
     }
 
     witness.start();
 
+    assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
+  }
+
+  /** Alone, it has seen just what it sees if a thief brings the page in a cut. */
+  @Test
+  void andWhatCameJustBeforeItStoppedOnceMostSeatsHaveBeenBack() {
+    var mesh = Logbooks.started(6);
+    Machine author = mesh.world().machine(0);
+    Machine witness = mesh.world().machine(1);
+    List<Machine> others = mesh.world().members().subList(2, 6);
+    mesh.acknowledges(author, 1);
+    mesh.runFor(100);
+    mesh.world().members().forEach(Machine::kill);
+    witness.start();
+    assertThat(holds(witness, author)).isTrue();
+    assertThat(mesh.read(witness, author, 1, 1, true)).isInstanceOf(Reading.Unavailable.class);
+
+    others.forEach(Machine::start);
+    mesh.runFor(1_000);
+    assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
+
+    mesh.runFor(20_000);
+    others.forEach(Machine::kill);
+    Logbooks.restart(witness);
     assertThat(mesh.read(witness, author, 1, 1, true)).isEqualTo(TRUTH);
   }
 
