@@ -1,7 +1,7 @@
 # O1: a guest that was given a seat lost its log
 
 **How it showed.** A guest's verdict was acknowledged as entry 1. Its key was added to the roster, as the guide said.
-Its next verdict was entry 1 again, and no request reached the first.
+Its next verdict was entry 1 again, and no request reached the first. Found by an independent tester.
 
 **Cause.** Logs go by number, and clients by key. The key had two numbers, and `Directory` gave only the row.
 
@@ -50,5 +50,16 @@ That one once got a 503, most likely from a poll that had overtaken the roster. 
 
 **Cost.** Two messages (`repmesh/15`), and a fourth file, `last-seal/ID.guests`. Any seat can give a key a second number. The first read of such an id at a node then asks every seat, and waits 1 s if one is silent.
 
-**What is left (O1-forgotten).** A key that joined after the row has noted nothing, and one that joined after the guest's news was forgotten may not have. If those keys, the liars and the silent are over 30% of the seats, the id gives a 503. If no more seats remember than can be liars,
-it names the thief's log (`FirstLogTest.norTheThiefsOnceAllAre`, expected to fail). Not tried: a new seat fetches a page of each guest, and takes over what 70% of the seats say.
+## Keys that are newer than the guest (O1-forgotten)
+
+**How it showed.** A key that joined after the guest's last page had noted nothing. With 30% of such keys the id gave a 503, and with nearly all it named the thief's log.
+
+**Fix.** The notes outlast the keys (`GuestNotes`). After each start, a node that knows of any guest asks its sample for theirs. Until most have answered it makes no note, and does not say that it has none.
+It takes over what 70% have noted, and what more name than can be liars if the key has one number. If the key has several, it only *suspects* the guest, and passes that on. A suspicion can make a read a 503, but names no log and stops no repair.
+
+**Tests.** `FirstLogTest.norTheThiefsOnceAllAre`, the two before it and the two after it.
+
+**Cost.** Two messages and a flag (`repmesh/16`): 8 bytes for each guest that has written, from up to 128 seats at each start. The 503 that the thief of a seat's key gains from one misled node now outlasts the liars, since the others come to suspect its guest.
+
+**What is left (O1-doubt).** A new seat that fewer than 70% answer truly, at each of its starts, has only the suspicion. With many such seats the id stays a 503 (`FirstLogTest.andTheGuestsOnceAllAnswerAgain`, expected to fail).
+To be sure on less would let liars and one misled node turn the id of a seat's stolen key to the thief's log. From reading: the notes are still lost if nearly all keys are replaced at once, before the new seats have run.

@@ -46,6 +46,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |
 | S3, D14 | A mesh that has run ahead stays ahead. A clock that is set ahead makes its node `stale` for a round trip |
 | O1 | A guest needs a new key for its seat. A read by the id of a key with two numbers asks every seat, and can be a 503 |
+| O1-forgotten, M4 | In a mesh with guests, each start asks the sample for 8 bytes for each. A doubt about the id of a stolen key can last for good |
 | [reads](bug-reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
 | R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |

@@ -61,6 +61,8 @@ record Dispatcher(
       case Message.Inventory inventory -> repair.inventory(peer, inventory);
       case Message.AskFirstLog ask -> firstLogs.serve(peer, ask);
       case Message.FirstLog answer -> firstLogs.take(peer, answer);
+      case Message.AskGuests ask -> firstLogs.serve(peer, ask);
+      case Message.Guests answer -> firstLogs.take(peer, answer);
       case Message.Search search -> inquiries.search(peer, search);
       case Message.Found found -> inquiries.found(peer, found);
       case Message.AskStretch ask -> recounts.serve(peer, ask);

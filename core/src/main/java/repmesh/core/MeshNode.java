@@ -209,7 +209,12 @@ public final class MeshNode implements Inbox {
     author.onKept(repair::given);
     author.redraft(judgement.decisions()::isOfATimeGivenUp);
     var polls = new PollQueue(self);
-    this.firstLogs = new FirstLogs(self, polls, recent::hasAny, freshness::hasTheNews);
+    this.firstLogs =
+        new FirstLogs(
+            self,
+            polls,
+            recent::hasAny,
+            () -> freshness.hasTheNews() && freshness.hasComparedPapers());
     repair.passOver(firstLogs::isSecond);
     this.readSources =
         new LogRead.Sources(

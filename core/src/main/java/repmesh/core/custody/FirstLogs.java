@@ -1,29 +1,29 @@
 package repmesh.core.custody;
 
-import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import repmesh.core.bytes.ByteReader;
-import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Every;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.wire.Message.AskFirstLog;
+import repmesh.core.wire.Message.AskGuests;
 import repmesh.core.wire.Message.FirstLog;
+import repmesh.core.wire.Message.Guests;
 
 /**
  * Which log of a key came first, once a thief has begun one under another of its numbers. Pages
- * cannot show that, since the thief dates them. So each node notes the guests that it has seen
- * write before their key had a seat or an earlier invitation, and every seat is asked.
+ * cannot show that, since the thief dates them. So each node keeps {@link GuestNotes}, and every
+ * seat is asked.
  *
  * <p>A liar can do the same with a seat's stolen key, before nodes that lack the newest roster. So
  * a guest's log is preferred only on the word of so many that the honest ones among them are most
@@ -32,18 +32,14 @@ import repmesh.core.wire.Message.FirstLog;
 public final class FirstLogs {
   private static final long REST_MILLIS = 2_000;
 
-  /** Stands for any log that this node does not know as the key's. */
+  /** Stands for any log that this node does not know as the key's, or is only suspected. */
   private static final int UNKNOWN = -1;
 
   private final Self self;
   private final PollQueue queue;
-  private final IntPredicate hasBegun;
   private final BooleanSupplier hasTheNews;
-  private final IntSet noted = new IntLinkedOpenHashSet();
-  private final IntSet heard = new IntLinkedOpenHashSet();
+  private final GuestNotes notes;
   private final Every note = new Every(200);
-  private boolean hasLookedAtAll;
-  private boolean isSaving;
 
   /** By the log that is asked about. */
   private final Map<Integer, Poll> polls = new TreeMap<>();
@@ -65,25 +61,18 @@ public final class FirstLogs {
   public FirstLogs(Self self, PollQueue queue, IntPredicate hasBegun, BooleanSupplier hasTheNews) {
     this.self = self;
     this.queue = queue;
-    this.hasBegun = hasBegun;
+    this.notes = new GuestNotes(self, hasBegun);
     this.hasTheNews = hasTheNews;
-    byte[] bytes = self.besideKey().firstLogs().load();
-    for (var in = new ByteReader(bytes == null ? new byte[0] : bytes); in.remaining() > 0; ) {
-      noted.add(in.integer());
-    }
   }
 
   /** Hears of each page of any log. */
   public void heard(int log) {
-    if (Reporter.isGuest(log) && !noted.contains(log)) {
-      heard.add(log);
-    }
+    notes.heard(log);
   }
 
   public void tick() {
-    // A node that is behind may only not have heard of the key's seat.
-    if (note.isDue(self.uptimeMillis()) && !isSaving && hasTheNews.getAsBoolean()) {
-      noteGuests();
+    if (note.isDue(self.uptimeMillis()) && hasTheNews.getAsBoolean()) {
+      notes.advance();
     }
     for (Poll poll : List.copyOf(underWay)) {
       if (self.uptimeMillis() >= poll.deadlineMillis || silentIn(poll).isEmpty()) {
@@ -96,8 +85,19 @@ public final class FirstLogs {
     if (self.directory().find(ask.reporter()) != null && self.mayServe(peer)) {
       // Liars can give a key thousands of numbers.
       self.rations().charge(peer, (long) Rations.ITEM_BYTES * logsOfItsKey(ask.reporter()).size());
-      self.send(peer, new FirstLog(ask.reporter(), firstSeenHere(ask.reporter())));
+      int first = firstKnownHere(ask.reporter());
+      if (notes.isInformed() || notes.isNoted(first)) {
+        self.send(peer, new FirstLog(ask.reporter(), first, notes.isSuspected(first)));
+      }
     }
+  }
+
+  public void serve(int peer, AskGuests ask) {
+    notes.serve(peer, ask);
+  }
+
+  public void take(int peer, Guests answer) {
+    notes.take(peer, answer);
   }
 
   public void take(int peer, FirstLog answer) {
@@ -107,7 +107,8 @@ public final class FirstLogs {
     }
     poll.answered.set(peer);
     if (answer.first() != answer.reporter()) {
-      boolean isKnown = logsOfItsKey(answer.reporter()).contains(answer.first());
+      boolean isKnown =
+          !answer.isOnlySuspected() && logsOfItsKey(answer.reporter()).contains(answer.first());
       poll.others.computeIfAbsent(isKnown ? answer.first() : UNKNOWN, _ -> new BitSet()).set(peer);
     }
   }
@@ -139,7 +140,7 @@ public final class FirstLogs {
    */
   public boolean isSecond(int log) {
     return !Reporter.isGuest(log)
-        && firstSeenHere(log) != log
+        && firstOfItsKey(log, notes::isNoted).orElse(log) != log
         && !firstBy(ask(log), log, false).equals(OptionalInt.of(log));
   }
 
@@ -153,7 +154,7 @@ public final class FirstLogs {
       against += seats;
     }
     boolean isKnown =
-        (poll.hasEnded && haveEnoughAnswered(poll)) || (local && firstSeenHere(log) == log);
+        (poll.hasEnded && haveEnoughAnswered(poll)) || (local && firstKnownHere(log) == log);
     return isKnown && against <= self.roster().liarsAtMost()
         ? OptionalInt.of(log)
         : OptionalInt.empty();
@@ -189,36 +190,16 @@ public final class FirstLogs {
     due.forEach(Runnable::run);
   }
 
-  private void noteGuests() {
-    if (!hasLookedAtAll) {
-      hasLookedAtAll = true;
-      self.directory().invitations().forEach(it -> heard(it.number()));
-    }
-    int before = noted.size();
-    for (int guest : heard) {
-      Reporter first = self.directory().find(self.directory().get(guest).key());
-      if (first != null && first.number() == guest && isItsKeysOnlyLog(guest)) {
-        noted.add(guest);
-      }
-    }
-    heard.clear();
-    if (noted.size() > before) {
-      isSaving = true;
-      byte[] bytes = ByteWriter.encode(out -> noted.forEach(out::number));
-      self.besideKey().firstLogs().save(bytes, () -> isSaving = false);
-    }
+  private int firstKnownHere(int log) {
+    return firstOfItsKey(log, notes::isNoted)
+        .or(() -> firstOfItsKey(log, it -> it != log && notes.isSuspected(it)))
+        .orElse(log);
   }
 
-  /** A liar can choose the order in which a wiped or a new node gets the key's invitations. */
-  private boolean isItsKeysOnlyLog(int guest) {
-    return hasBegun.test(guest)
-        && !self.directory().hasAnotherLog(guest, it -> noted.contains(it) || hasBegun.test(it));
-  }
-
-  private int firstSeenHere(int log) {
-    return noted.isEmpty()
-        ? log
-        : logsOfItsKey(log).stream().filter(it -> noted.contains((int) it)).findFirst().orElse(log);
+  private Optional<Integer> firstOfItsKey(int log, IntPredicate among) {
+    return notes.isEmpty()
+        ? Optional.empty()
+        : logsOfItsKey(log).stream().filter(among::test).findFirst();
   }
 
   private List<Integer> logsOfItsKey(int log) {
@@ -243,6 +224,10 @@ public final class FirstLogs {
   }
 
   private int answersNeeded() {
-    return self.roster().seatCount() / 2 + 1 + self.roster().liarsAtMost();
+    return answersNeeded(self.roster());
+  }
+
+  static int answersNeeded(Roster roster) {
+    return roster.seatCount() / 2 + 1 + roster.liarsAtMost();
   }
 }

@@ -113,7 +113,17 @@ public sealed interface Message {
   record AskFirstLog(int reporter) implements Message {}
 
   /** Answers an {@link AskFirstLog} with that other number, or else with the same. */
-  record FirstLog(int reporter, int first) implements Message {}
+  record FirstLog(int reporter, int first, boolean isOnlySuspected) implements Message {
+    public FirstLog(int reporter, int first) {
+      this(reporter, first, false);
+    }
+  }
+
+  /** Asks which guests are known to have written before their keys had another number. */
+  record AskGuests(long salt) implements Message {}
+
+  /** Answers an {@link AskGuests} with a salted hash of the number and the key of each. */
+  record Guests(List<Long> noted, List<Long> suspected) implements Message {}
 
   /** Asks how much of each of these logs is held. */
   record AskInventory(long request, List<Integer> reporters) implements Message {}

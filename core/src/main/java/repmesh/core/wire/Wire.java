@@ -29,6 +29,7 @@ import repmesh.core.wire.Message.AllAccused;
 import repmesh.core.wire.Message.AskAccused;
 import repmesh.core.wire.Message.AskChanges;
 import repmesh.core.wire.Message.AskFirstLog;
+import repmesh.core.wire.Message.AskGuests;
 import repmesh.core.wire.Message.AskInventory;
 import repmesh.core.wire.Message.AskLastPage;
 import repmesh.core.wire.Message.AskRoster;
@@ -44,6 +45,7 @@ import repmesh.core.wire.Message.Fetched;
 import repmesh.core.wire.Message.FirstLog;
 import repmesh.core.wire.Message.Follow;
 import repmesh.core.wire.Message.Found;
+import repmesh.core.wire.Message.Guests;
 import repmesh.core.wire.Message.Head;
 import repmesh.core.wire.Message.Heads;
 import repmesh.core.wire.Message.Held;
@@ -99,14 +101,15 @@ public final class Wire {
                       in.number(),
                       in.optional(Claim::read),
                       in.optional(SealedHeader::read),
-                      in.optional(Draft::read), in.number()),
+                      in.optional(Draft::read),
+                      in.number()),
               (m, out) -> {
                 out.number(m.asked());
                 out.number(m.rosterVersion());
                 out.optional(m.claim(), Claim::write);
                 out.optional(m.sealed(), SealedHeader::write);
                 out.optional(m.draft(), Draft::write);
-out.number(m.lostDiskMillis());
+                out.number(m.lostDiskMillis());
               }),
           new Form<>(Hold.class, in -> new Hold(Draft.read(in)), (m, out) -> m.draft().write(out)),
           new Form<>(
@@ -380,10 +383,25 @@ out.number(m.lostDiskMillis());
               (m, out) -> out.number(m.reporter())),
           new Form<>(
               FirstLog.class,
-              in -> new FirstLog(Reporter.readNumber(in), Reporter.readNumber(in)),
+              in -> new FirstLog(Reporter.readNumber(in), Reporter.readNumber(in), in.flag()),
               (m, out) -> {
                 out.number(m.reporter());
                 out.number(m.first());
+                out.flag(m.isOnlySuspected());
+              }),
+          new Form<>(
+              AskGuests.class,
+              in -> new AskGuests(in.fixed64()),
+              (m, out) -> out.fixed64(m.salt())),
+          new Form<>(
+              Guests.class,
+              in ->
+                  new Guests(
+                      in.list(Reporter.LIMIT, ByteReader::fixed64),
+                      in.list(Reporter.LIMIT, ByteReader::fixed64)),
+              (m, out) -> {
+                out.list(m.noted(), (hash, to) -> to.fixed64(hash));
+                out.list(m.suspected(), (hash, to) -> to.fixed64(hash));
               }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();

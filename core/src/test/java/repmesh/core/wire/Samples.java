@@ -90,7 +90,9 @@ final class Samples {
         new Message.Fetch(-2, 7, true, 300, 50),
         new Message.Fetched(-2, List.of(page)),
         new Message.AskFirstLog(7),
-        new Message.FirstLog(7, 65_536),
+        new Message.FirstLog(7, 65_536, true),
+        new Message.AskGuests(-2),
+        new Message.Guests(List.of(5L, -6L), List.of(7L)),
         new Message.AskInventory(-2, List.of(7, 65_536)),
         new Message.Inventory(
             -2, List.of(new Message.Holding(7, 1, 200, 300, Hash.of(new byte[] {1}))), 5_000));

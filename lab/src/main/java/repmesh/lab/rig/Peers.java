@@ -116,6 +116,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           line.send(new Message.Inventory(ask.request(), library.holdings(ask.reporters()), 0));
       case Message.AskFirstLog ask ->
           line.send(new Message.FirstLog(ask.reporter(), ask.reporter()));
+      case Message.AskGuests _ -> line.send(new Message.Guests(List.of(), List.of()));
       case Message.Follow follow -> relays.follow(line, follow);
       case Message.Relay relay -> relay.pages().forEach(this::timeRelay);
       case Pull pull -> serve(line, pull);
@@ -136,6 +137,7 @@ final class Peers implements Line.Listener, AutoCloseable {
           Message.Fetched _,
           Message.Inventory _,
           Message.FirstLog _,
+          Message.Guests _,
           Message.Search _,
           Message.Found _,
           Message.AskStretch _,

@@ -16,6 +16,7 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
 import repmesh.core.wire.Message.AskFirstLog;
 import repmesh.core.wire.Message.FirstLog;
+import repmesh.core.wire.Message.Guests;
 import repmesh.core.wire.Message.Papers;
 import repmesh.testing.KnownBug;
 
@@ -49,16 +50,15 @@ class FirstLogTest {
   }
 
   @Test
-  void neitherIfManyKeysAreNewerThanItsSeat() {
+  void andThoughManyKeysAreNewerThanItsSeat() {
     var mesh = Logbooks.started(10);
     Machine guest = guestThatHasWritten(mesh);
     Machine seat = seatAndSteal(mesh, guest);
     replaceMachines(mesh, mesh.world().seats().subList(4, 7));
 
-    assertThat(firstLogAt(mesh, 1, seat)).isEmpty();
+    assertThat(firstLogAt(mesh, 1, seat)).hasValue(guest.number());
   }
 
-  /** Whether such keys have noted the guest is chance, so it is the guest's or neither. */
   @Test
   void notTheThiefsIfManyAreNewerThanTheGuestsLastPage() {
     var mesh = Logbooks.started(10);
@@ -66,12 +66,10 @@ class FirstLogTest {
     replaceMachines(mesh, mesh.world().seats().subList(4, 7));
     Machine seat = seatAndSteal(mesh, guest);
 
-    assertThat(firstLogAt(mesh, 1, seat)).isIn(OptionalInt.empty(), OptionalInt.of(guest.number()));
+    assertThat(firstLogAt(mesh, 1, seat)).hasValue(guest.number());
   }
 
-  /** The seats then remember just what they do in the next test. */
   @Test
-  @KnownBug("O1-forgotten")
   void norTheThiefsOnceAllAre() {
     var mesh = Logbooks.started(10);
     Machine guest = guestThatHasWritten(mesh);
@@ -79,7 +77,46 @@ class FirstLogTest {
     replaceMachines(mesh, mesh.world().seats().subList(0, 10));
 
     assertThat(firstLogAt(mesh, mesh.world().seats().getLast().number(), seat))
-        .isNotEqualTo(OptionalInt.of(seat.number()));
+        .hasValue(guest.number());
+  }
+
+  /** Above 16 seats most of those never hold a page of the guest. */
+  @Test
+  void norIfAllWereNewBeforeItHadASeat() {
+    var mesh = Logbooks.started(20);
+    Machine guest = guestThatHasWritten(mesh);
+    replaceMachines(mesh, mesh.world().seats().subList(1, 20));
+    Machine reader = mesh.world().seats().getLast();
+    Machine seat = mesh.world().seat(guest);
+    var papers = new Papers(mesh.world().roster(), List.of(), List.of());
+    reader.call(node -> node.receive(0, papers));
+    mesh.runFor(5_000);
+
+    assertThat(firstLogAt(mesh, reader.number(), seat)).hasValue(guest.number());
+  }
+
+  /** Too few answer the new seats for them to be sure, so they pass on a doubt. */
+  @Test
+  void norIfTheyWereReplacedWhileManyWereSilent() {
+    assertThat(afterReplacementsInSilence().stream()).allMatch(Reporter::isGuest);
+  }
+
+  @Test
+  @KnownBug("O1-doubt")
+  void andTheGuestsOnceAllAnswerAgain() {
+    assertThat(afterReplacementsInSilence()).isPresent();
+  }
+
+  private static OptionalInt afterReplacementsInSilence() {
+    var mesh = Logbooks.started(10);
+    Machine guest = guestThatHasWritten(mesh);
+    Machine seat = seatAndSteal(mesh, guest);
+    for (Machine silent : mesh.world().seats().subList(8, 10)) {
+      silent.tamper((_, message) -> message instanceof Guests ? null : message);
+    }
+    replaceMachines(mesh, mesh.world().seats().subList(0, 10));
+
+    return firstLogAt(mesh, mesh.world().seats().getLast().number(), seat);
   }
 
   @Test
@@ -115,7 +152,6 @@ class FirstLogTest {
   }
 
   @Test
-  @KnownBug("M4-new-seat")
   void orThoughANewSeatDoes() {
     misleadOneSeat(10, true);
   }
@@ -230,7 +266,11 @@ class FirstLogTest {
 
   private static void lie(Machine liar, int first) {
     liar.tamper((_, message) ->
-        message instanceof FirstLog answer ? new FirstLog(answer.reporter(), first) : message);
+        switch (message) {
+          case FirstLog answer -> new FirstLog(answer.reporter(), first);
+          case Guests _ -> new Guests(List.of(), List.of());
+          default -> message;
+        });
   }
 
   private static OptionalInt firstLogAt(Logbooks mesh, int reader, Machine seat) {
