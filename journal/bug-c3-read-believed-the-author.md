@@ -1,6 +1,6 @@
 # C3: a read believed a forker over all its witnesses
 
-**How it showed.** Above 16 seats, a node that did not hold a captured seat's log answered 200 with the other branch, even after the fork was proved.
+**How it showed.** Above 16 seats, a node that did not hold a captured seat's log answered 200 with the other branch, even after the fork was proved. Found by an independent tester of the logs.
 
 **Cause.** A read took the first answer with a good seal, and asked the author first. Its spot check came after the answer.
 
@@ -37,4 +37,22 @@ In both, the answers that a reader gets are those of another case. That is no pr
   while a few seats that hold nothing are silent. The same rule was tried for every log. It closes the case, and fails `anHonestLogIsReadWhileAFewSeatsAreDown`: above 80 seats any two silent seats, or two liars, would stop all reads but those at a witness, for good.
 
 No rule that goes by the answers alone mends these while a page has fewer honest holders than there can be liars ([L6](bug-l6-keepers-that-are-captured.md)).
-But in C3's test the reader has itself followed the true news, and does not use that. Not tried: to use it, and to have every seat keep the hash of every 4,096th page of all news, and repair those too.
+
+## Two tries at using the reader's own news
+
+Both were built and run, and are left out.
+
+**For C3,** a page that the reader has followed as news counted as its own word, as a witness's check does. C3's test then passed. But a reader that was cut off for a moment has followed the thief's page, and it gave that
+on the word of 15 lying witnesses, where it now answers 503 (`OldPagesTest.forItsNewsMayBeTheThiefs`). Waiting until the news has stood would not pass C3's test. From reading, it would also outvote an entry that an [island](bug-v16-a-verdict-on-an-island.md) has acknowledged.
+
+**For C3-silenced,** each node saved the hash of every 4,096th page that it followed, and each second that of the last. While the silent could hide a page, and the witnesses proved none, a page had to lead to the next such mark. At 90 seats, after an outage of an hour:
+
+| a page that the reader has no mark for is | C3-silenced's test | a forgery, at a reader that had followed the log | a forgery, at a wiped reader | an honest log with 4 seats down, at a wiped reader |
+|---|---|---|---|---|
+| refused | passes | refused | refused | **503** |
+| given as now | **fails** | refused | **given** | read |
+
+The first row stops ordinary reads at any seat that is newer than the entry, and of all that was written before the upgrade. The second does narrow the bug. But by arithmetic each such read of an old page then fetches up to 4,096 more,
+and the marks grow without end, by 2 MB a day at 3,000 seats and a page a second, in named values that the journal copies again and again. With a cap, older pages are as exposed as now.
+
+Left to try: a file of its own for the marks, and a reader without any that takes those on which more seats agree than can be liars. That still leaves the last second before all nodes stop, which is the test's case, to be refused.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import static repmesh.lab.sim.world.Logbooks.SAID;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,8 +13,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.host.Shelf;
+import repmesh.core.log.Page;
 import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Fetched;
 import repmesh.core.wire.Message.Keep;
+import repmesh.core.wire.Message.Relay;
 import repmesh.testing.KnownBug;
 
 /** Pages that are archived, far apart, nowhere or contested. */
@@ -94,6 +98,42 @@ class OldPagesTest {
   @KnownBug("C3")
   void norAtASeatThatIsNoWitness() {
     readsDespiteOneLyingWitness(false);
+  }
+
+  /** As in the last test, the reader has followed the page that all witnesses but one show. */
+  @Test
+  void forItsNewsMayBeTheThiefs() {
+    var mesh = Logbooks.started(84);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    List<Machine> witnesses = world.witnessesOf(author);
+    Machine reader =
+        world.members().stream().filter(it -> !witnesses.contains(it)).toList().getLast();
+    Runnable heal = world.network().cut(List.of(reader), Network.Way.BOTH);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    var vault = new Vault(author.disk());
+    long followed = reader.node().lastPage(author.number());
+    var branch = new ArrayList<>(vault.pagesFrom(author.number(), followed, 1));
+    for (Page like : vault.pagesFrom(author.number(), followed + 1, Vault.MAX_RUN_PAGES)) {
+      branch.add(mesh.followedAfter(author, branch.getLast().header(), like));
+    }
+    List<Machine> liars = witnesses.stream().filter(it -> !it.equals(author)).skip(1).toList();
+    for (Machine liar : liars) {
+      branch.forEach(new Vault(liar.disk())::put);
+      liar.tamper((_, message) ->
+          message instanceof Fetched it ? new Fetched(it.request(), it.pages()) : message);
+    }
+    for (Page page : branch) {
+      var news = new Relay(List.of(page.bulletin()));
+      reader.call(node -> node.receive(liars.getFirst().number(), news));
+    }
+    mesh.runFor(100);
+    assertThat(reader.node().lastSeq(author.number())).as("set-up").isOne();
+    heal.run();
+
+    assertThat(mesh.read(reader, author, 1, 1, false))
+        .isNotEqualTo(new Reading.Entries(1, List.of(NEVER_SAID)));
   }
 
   private static void readsDespiteOneLyingWitness(boolean isAtAWitness) {

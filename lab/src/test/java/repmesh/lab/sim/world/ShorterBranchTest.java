@@ -7,6 +7,7 @@ import static repmesh.lab.sim.world.Logbooks.SAID;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,8 +16,10 @@ import repmesh.core.custody.Reading;
 import repmesh.core.log.Page;
 import repmesh.core.quorum.Rules;
 import repmesh.core.shelf.Vault;
+import repmesh.core.wire.Message.Echo;
 import repmesh.core.wire.Message.Fetched;
 import repmesh.core.wire.Message.Keep;
+import repmesh.testing.KnownBug;
 
 /**
  * A seat has been down for so long that its news is offered no more. Its thief seals a branch that
@@ -94,6 +97,44 @@ class ShorterBranchTest {
       assertThat(pagesAt(holder).getFirst().header()).isEqualTo(truth.getFirst().header());
       assertThat(mesh.read(holder, author, 1, 1, true)).isEqualTo(TRUTH);
     }
+  }
+
+  @Test
+  @KnownBug("P4-disputed")
+  void andTheEntryCanBeRead() {
+    newSeatsDoNotOutvoteTheHoldersWithIt(4_000, true);
+
+    assertThat(mesh.read(world.machine(3), author, 1, 1, false)).isEqualTo(TRUTH);
+  }
+
+  /** The other way round: new seats hold the entry unchecked, and founders vouch for a forgery. */
+  @Test
+  void norDoFoundersOutvoteNewSeats() {
+    List<Machine> founders = List.copyOf(world.members().subList(1, 7));
+    List<Machine> added = world.addSeats(Collections.nCopies(9, 1), world.nowMillis());
+    var others = new ArrayList<>(added);
+    others.add(author);
+    Runnable heal = world.network().separate(founders.subList(2, 6), others);
+    for (Machine liar : founders.subList(0, 2)) {
+      liar.tamper((to, message) ->
+          founders.contains(to) && !(message instanceof Echo || message instanceof Fetched)
+              ? null
+              : message);
+    }
+    author.call(node -> node.enrol(world.roster(), _ -> {}));
+    added.forEach(Machine::start);
+    mesh.acknowledges(author, 1);
+    author.kill();
+    Page forged = mesh.after(author, founders.getLast(), Logbooks.pageOfEntry(author, 1));
+    founders.forEach(it -> it.call(node -> node.receive(author.number(), new Keep(forged))));
+    mesh.runFor(5);
+    heal.run();
+    mesh.runFor(15_000);
+
+    assertThat(pagesAt(founders.getLast()).getLast().header())
+        .as("set-up")
+        .isEqualTo(forged.header());
+    assertThat(mesh.read(founders.getLast(), author, 1, 1, false)).isNotEqualTo(FORGERY);
   }
 
   private void capture() {
