@@ -35,11 +35,12 @@ the true one, which above 80 seats they never did. The witness had seen just wha
 
 **Fix.** A checked page is *settled* once most seats have answered after it came, and again 2 s later with no fork proved (`UnsettledPages`). Until then a local read puts it to the holders, who bear it out by the time of the 200.
 What is unsettled is noted on the disk before the page counts as checked, since a restart can come before the cut is noticed.
+A silent log's pages are also settled once enough witnesses name them and nobody names another, even after a fork. Without that, a fork soon after a restart left true pages a 503 (`newWitnessesDoNotVouch...`).
 
 **Tests.** `ForgedPagesTest.norBeforeItIs`, `norAtAnyTimeAfterTheCut`, `norAfterARestartInTheCut`, `norAfterOneThatComesBeforeItHasNoticedTheCut`; `andWhatCameJustBeforeItStopped...` for what must still be shown.
 
 **Cost.** A local read of the last 3 to 10 s of another's log takes a poll: with 7 real nodes, reading an entry at all of them took 43 ms where it took 24. It is a 503 at a node that has lost most seats since, or has started without them, until they are back.
-The last seconds before a proved fork always need a poll, so liars who are most of the witnesses can make those a 503. Meshes of up to 5 seats have no liar, and do this only for guests and retired keys. One more named value, `unsettled`, which is written every few seconds and needs no sync of its own. The wire is unchanged.
+The last seconds before a proved fork need a poll if any seat names another page, so liars who are most of the witnesses can make those a 503. Meshes of up to 5 seats have no liar, and do this only for guests and retired keys. One more named value, `unsettled`, which is written every few seconds and needs no sync of its own. The wire is unchanged.
 
 **What is left.** Liars make its side of the cut a majority (`MissedPagesTest.notEvenInALocalRead`, expected to fail). The witness then sees just what it sees in an honest mesh of which 7 seats in 16 are dead, which acknowledges entries and must show them (`aBareMajorityShows...`).
 So no fix exists while a bare majority must acknowledge, as is [promised](../docs/testing.md), and three nodes must show the entry by then.

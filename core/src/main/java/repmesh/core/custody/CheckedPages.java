@@ -57,6 +57,9 @@ final class CheckedPages {
     @Nullable LogCopies copies;
 
     long comparedUpTo;
+
+    /** The last inventory that was used to settle pages. */
+    @Nullable LogCopies settledBy;
   }
 
   CheckedPages(
@@ -109,11 +112,20 @@ final class CheckedPages {
    */
   @SuppressWarnings("ReferenceEquality")
   void advance(int log, long liveHead, @Nullable LogCopies copies) {
-    if (!reachesAMajority || log == self.number() || hasForked.test(log)) {
+    if (!reachesAMajority || log == self.number()) {
       return;
     }
     Progress progress = byLog.computeIfAbsent(log, _ -> new Progress());
-    holdIfPassedOver(log, progress);
+    if (!hasForked.test(log)) {
+      holdIfPassedOver(log, progress);
+    }
+    if (copies != null && copies != progress.settledBy) {
+      progress.settledBy = copies;
+      settleWhatTheWitnessesName(log, copies);
+    }
+    if (hasForked.test(log)) {
+      return;
+    }
     long checked = unsettled.isHeld(log) ? unsettled.settledUpTo(log) : vault.checkedUpTo(log);
     if (progress.isFollowed && checked >= vault.highest(log)) {
       return;
@@ -141,6 +153,22 @@ final class CheckedPages {
       long shared = copies.nameWhatIsNotIn(vault) ? 0 : Math.min(whole, copies.sharedUpTo(vault));
       progress.sharedUpTo = Math.max(progress.sharedUpTo, shared);
       checkUpTo(log, progress, shared);
+    }
+  }
+
+  /**
+   * No wait settles a forker's pages, but the witnesses can name them while nobody names another.
+   */
+  private void settleWhatTheWitnessesName(int log, LogCopies copies) {
+    if (unsettled.settledUpTo(log) >= vault.checkedUpTo(log) || copies.nameWhatIsNotIn(vault)) {
+      return;
+    }
+    long shared = Math.min(vault.checkedUpTo(log), copies.sharedUpTo(vault));
+    IntSet holders = IntOpenHashSet.toSet(copies.holdersUpTo(shared));
+    holders.add(self.number());
+    if (new LogWitnesses(self.directory(), log, () -> hasForked.test(log), true)
+        .areEnough(holders::contains)) {
+      unsettled.settle(log, shared);
     }
   }
 

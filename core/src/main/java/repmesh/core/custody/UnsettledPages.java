@@ -95,17 +95,30 @@ final class UnsettledPages {
     }
   }
 
+  /** For pages that the holders have borne out. */
+  void settle(int log, long upTo) {
+    if (!isHeld(log) && upTo > settledUpTo(log) && raise(log, upTo)) {
+      waiting.remove(log);
+      save();
+    }
+  }
+
+  private boolean raise(int log, long upTo) {
+    if (!settledUpTo.containsKey(log)) {
+      return false;
+    }
+    if (upTo < vault.checkedUpTo(log)) {
+      settledUpTo.put(log, upTo);
+    } else {
+      settledUpTo.remove(log);
+    }
+    return true;
+  }
+
   private void settle() {
     boolean hasChanged = false;
     for (int log : waiting.keySet()) {
-      if (!hasForked.test(log)) {
-        hasChanged = true;
-        if (waiting.get(log) < vault.checkedUpTo(log)) {
-          settledUpTo.put(log, waiting.get(log));
-        } else {
-          settledUpTo.remove(log);
-        }
-      }
+      hasChanged |= !hasForked.test(log) && raise(log, waiting.get(log));
     }
     waiting.clear();
     if (hasChanged) {
