@@ -86,8 +86,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [J1: liars' own pages kept every node stale after a recount](bug-j1-hidden-pages-held-up-a-recount.md)
 - [J2: slanderers who answered first kept a node from catching up](bug-j2-slanderers-who-answer-first.md)
 - [J3: absent liars hold up a recount's lift, and every node is stale. Fixed in part](bug-j3-absent-liars-hold-up-a-recount.md)
-- [J4: liars top up a clear at nodes that were cut off for seconds. Open](bug-j4-a-top-up-after-a-short-cut.md)
-- [J5: after a restart of all, lying witnesses lift a block again. Open](bug-j5-a-header-that-all-forgot.md)
+- [J4: liars topped up a clear at nodes that were cut off for seconds](bug-j4-a-top-up-after-a-short-cut.md)
+- [J5: after a restart of all, lying witnesses lifted a block again. Fixed in part](bug-j5-a-header-that-all-forgot.md)
 - [K1: a second entry 1 after a lost disk](bug-k1-second-entry-one.md)
 - [K2 (L4): liars handed a wiped witness a forker's other branch](bug-k2-wiped-witness-took-a-branch.md)
 - [K3: a gap in a mesh of 3](bug-k3-gap-in-a-mesh-of-three.md)

@@ -14,7 +14,6 @@ Above 129 seats, the census starts with about 15% away, and near 40% it probes e
 
 **Left.** A side that is wide only with the liars' help stays fresh, and lacks what the smaller side blocks if that has 21% of the seats. It cannot tell this from an outage of under 40%, in which it must be fresh.
 `FreshButWrongTest#norIsTheLargerSide*` shows it, marked as expected to fail.
-So does `#norDoesItLift*`, in which that side lifts a block: liars top up one honest clear, which the smaller side's accusations had outdone. The argument below is made for the first of the two.
 
 **Why no rule mends that.** Split 16 seats into three liars, 6 in the east and 7 in the west, and take three runs.
 
@@ -28,6 +27,23 @@ So one of the two duties has to go: with *A* seats enough to acknowledge and *F*
 Each breaks another [promise](../docs/promise-list.md), in outages that need no liar. And above 32 seats neither is enough, since an island with a witness in most cells can acknowledge too.
 
 **A first try** allowed the 30 s of promise 4. On real processes (`liars-bridge`) the smaller side was then fresh for 27 s without a block that was due.
+
+## Liars topped up a clear on the larger side
+
+**How it showed.** Simulated. One honest seat clears a block, the smaller side accuses anew, and the liars add their clears. The larger side lifted the block.
+
+**Fix, up to 300 seats.** [J4's rule](bug-j4-a-top-up-after-a-short-cut.md) holds with no break too, while the seats out of reach would be a majority with the liars: over 30%, or 6 of 16.
+
+**Tests.** `FreshButWrongTest.norDoesItLift*`, and the first four of `HiddenAccusationsTest`. All lift without the fix.
+
+The larger side sees the same as if the smaller were dead and the clears true. So each case is either a false lift or a late one, and these three are open. Their tests are in `HiddenAccusationsTest`, marked.
+
+- **D9-late is the cost.** With over 30% away, true clears that took over 5 s to gather lift nothing, and the nodes say `stale`. That lasts until enough seats are back, 21% clear within 5 s, 41% have cleared, or the block ends.
+  Liars can play absent. Promise 3 comes first.
+- **D9-quick.** If the honest clear, the accusations and the top-up all come within 7 s, the larger side lifts. The accusations are not owed there by then, and the liars could as well have topped up before they came.
+  To close it, nothing under 41% could lift with over 30% away. That was not built.
+- **D9-large.** Above 300 seats the larger side lifts as before. The rule was built for all sizes, and failed `SilentReportersTest.pagesThatLiarsHideHoldUpNoLiftByThemselves` and `aLiftWaitsForPagesThatTheWitnessesLack*`.
+  Those demand a slow lift with 9 seats of 25 out of reach, in the first 20% dead and the liars. To close it, drop `!holdsBack` in `AbsentSeats`, give up those lifts, and accept D9-late at all sizes.
 
 ## Seen on real processes
 

@@ -1,13 +1,23 @@
-# J4: liars top up a clear at nodes that were cut off for seconds. Open
+# J4: liars topped up a clear at nodes that were cut off for seconds
 
-**How it shows.** Simulated, 16 seats. One honest seat has cleared a block. Seven seats are cut off for 5 s, in which four others accuse again, acknowledged by six honest seats and three liars.
-The six die as the cut ends. The liars pass on none of their pages, and add their own clears to the old one. All seven lift the block and say `fresh`. After a cut of 20 s they lift too.
+Found by [a reviewer of the fixes](review-third-fixes.md) who had written none of them, in the simulator.
 
-**Cause.** [R4's wait](bug-r4-pages-that-liars-hid.md) is only for nodes that have restarted, or were away for 30 s. This is as it was before that fix.
+**How it showed.** 16 seats. One honest seat has cleared a block. Seven seats are cut off for 5 s, in which four others accuse again, acknowledged by six honest seats and three liars.
+The six die as the cut ends. The liars pass on none of their pages, and add their own clears to the old one. All seven lifted the block and said `fresh`.
 
-**Test.** `SteeredRecountTest.liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds`, marked as expected to fail.
+**Cause.** A node took the end of what it had heard of a log for the end of the log. [R4's wait](bug-r4-pages-that-liars-hid.md) was only for nodes that had been away for 30 s, and only up to 300 seats.
+[J5](bug-j5-a-header-that-all-forgot.md) and [D9's false lift](bug-d9-both-sides-fresh.md#liars-topped-up-a-clear-on-the-larger-side) had the same cause.
 
-**To try.** Nothing was built. The wait could begin after any cut that a node has noticed, which would mend this test.
-It would not stop liars who bridge the cut: as in [D9](bug-d9-both-sides-fresh.md), the seven then see six dead seats and a true quorum. Only to withhold every lift that needs *f* of its clears while so many are away would, and all would be stale meanwhile.
+**Fix.** [One rule](../docs/decisions.md#lifting) takes the place of that wait (`OwnTally.mayBeOutdone`, `AbsentSeats`). Only accusations between the clears' time and their completion can make a lift false.
+A log is in doubt unless its pages have come up to the completion, or its author has answered directly since. The lift waits while such logs could outdo the clears, and all the honest holders of their pages may be out of reach.
 
-From reading: above 32 seats the tally waits only while more seats are away than can be liars, though two may be all the honest holders of a page ([V16](bug-v16-a-verdict-on-an-island.md)).
+- Completion goes by when the clears came here, since liars choose their stamps.
+- Reach goes by direct answers. By heartbeats, liars could pass on the logs that have not accused, and so make few seats seem absent.
+- Clears that were complete within 5 s do not wait. A node backs them up to 7 s, so that nodes do not part at that limit.
+
+**Tests.** `SteeredRecountTest.liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds` and `HiddenAccusationsTest.aTopUpAfterAShortCutLiftsNothing`, also under the rules of a large mesh. All lift without the fix.
+
+**Cost.** Slow clears that are true wait too, if they began before a cut or a restart and the seats that are silent since could have outdone them. Up to 32 seats that takes over 30% away.
+Above, it takes two, who with the newer accusers are 21%. A node takes the lift from peers that had no such break. If all had one, all say `stale`, as in [J3](bug-j3-absent-liars-hold-up-a-recount.md).
+
+**Left.** What is left of J5 and D9. And from reading: above 32 seats [an island can acknowledge](bug-v16-a-verdict-on-an-island.md) in the first seconds of a cut. If it completes a quorum then and stays away, liars can top up older clears among the rest, who had no break.

@@ -22,4 +22,4 @@ Or they hide a first block in the same way. When the six returned they took the 
 Enough is 11 of 16, and above 32 seats 80% [or more](bug-j3-absent-liars-hold-up-a-recount.md). Liars can play absent. A mesh whose nodes start far apart recounts more than once, and each time liars can date votes into the gap anew. One more small value on the disk.
 
 **Left.** A first block that the liars hide comes only with its holders, and nodes are `fresh` without it until then, as in [D9](bug-d9-both-sides-fresh.md).
-Across a cut that liars bridge, the larger side was never away, and lifts on a topped-up clear without the smaller side's accusations. That is D9 too: they could have topped it up before those came. `FreshButWrongTest#norDoesItLift*` shows it, marked as expected to fail. It also happens [after a short cut](bug-j4-a-top-up-after-a-short-cut.md).
+The tally's wait has since become [J4's rule](bug-j4-a-top-up-after-a-short-cut.md), which also covers short cuts, and some that liars bridge.

@@ -62,5 +62,5 @@ Each node keeps about 10 MB there on which entries were untold. Hidden pages are
 ## What is left
 
 - [More ways](review-held-back.md) were found by attacking this fix, the last being [H8](bug-h8-answers-without-names.md).
-- For a page whose header has yet to reach a node, or [that all have forgotten](bug-j5-a-header-that-all-forgot.md), there are only the witnesses' word and the waits. A small mesh has only the waits.
+- For a page whose header [has yet to reach a node](bug-j5-a-header-that-all-forgot.md), there are only the witnesses' word and the waits, unless [J4's rule](bug-j4-a-top-up-after-a-short-cut.md) applies.
 - A lift that the sample attests needs no answers if this node lacks its clears, or holds the block alone, since none would come. An honest node has then made it.

@@ -48,8 +48,8 @@ By another who wrote none of them. The fixes of J1 and J2 have had no review of 
 | R4 | Liars hide pages of their own from a recount, with every seat back | [J1](bug-j1-hidden-pages-held-up-a-recount.md), new with the fix, fixed |
 | D3 | Slanderers are among the first to answer | [J2](bug-j2-slanderers-who-answer-first.md), new with the fix, fixed |
 | R4 | Above 32 seats, liars stay away from a recount | [J3](bug-j3-absent-liars-hold-up-a-recount.md), new with the fix, open |
-| R4 | A cut of 5 or 20 s in place of an outage | [J4](bug-j4-a-top-up-after-a-short-cut.md), older, open |
-| T1 | All honest nodes in reach restart before the top-up | [J5](bug-j5-a-header-that-all-forgot.md), older, open |
+| R4 | A cut of 5 or 20 s in place of an outage | [J4](bug-j4-a-top-up-after-a-short-cut.md), older, fixed |
+| T1 | All honest nodes in reach restart before the top-up | [J5](bug-j5-a-header-that-all-forgot.md), older, partly open |
 
 **Held in a run.** R4: the one holder that returns dies again after 0.3 to 4 s, or the links are up to 550 ms slower.
 T1: three nodes restart, are wiped, or are cut off for 35 s before the top-up.

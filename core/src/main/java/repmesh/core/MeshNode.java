@@ -161,6 +161,7 @@ public final class MeshNode implements Inbox {
             judgement,
             judgement.decisions().lane(),
             listener::conditionChanged);
+    judgement.decisions().setHiddenPages(freshness.hiddenPages());
     var summaries = new SummaryServer(self, registry, gossip, judgement, freshness);
     this.fetcher = new Fetcher(self, vault, gossip.forkCheck());
     this.witness =

@@ -301,9 +301,8 @@ public final class DecisionEngine implements Evidence, Demand {
     awaited.review(ascendingMillis, this::headroom, lastMillis);
   }
 
-  /** Whether the absent seats may be all the honest holders of a quorum's pages. */
-  public void setManyAbsent(boolean are, long nowMillis) {
-    ownTally.setManyAbsent(are, nowMillis);
+  public void setHiddenPages(HiddenPages hidden) {
+    ownTally.setHiddenPages(hidden);
   }
 
   /** From when silent seats may have left a block untold whose prefix looks cold, or no limit. */

@@ -133,6 +133,8 @@ final class EdgeAgreement {
     }
     Side attack = side(warm, ATTACK, evidence, nowMillis);
     Side clear = side(warm, CLEAR, evidence, nowMillis);
+    boolean isClaimed = isCleared && clear.plausible > warm.held.attackMillis();
+    warm.liftClaimedMillis = isClaimed ? Math.min(warm.liftClaimedMillis, nowMillis) : NOT_DUE;
     boolean isBehind =
         Math.min(askMillis(attack, clear, nowMillis), askMillis(clear, attack, nowMillis))
             <= nowMillis;
@@ -183,8 +185,7 @@ final class EdgeAgreement {
     long earliestMillis = 0;
     if (wouldLift) {
       earliestMillis =
-          ownTally.answeredMillis(
-              warm.prefix, warm.challengedMillis, side.known(), evidence, nowMillis);
+          ownTally.backingMillis(warm, warm.challengedMillis, side.known(), evidence, nowMillis);
     } else if (side.stance() == CLEAR && Math.min(mattersMillis, askMillis) != NOT_DUE) {
       earliestMillis = ownTally.answeredElsewhereMillis(warm, side.known(), evidence, nowMillis);
     }
@@ -197,7 +198,11 @@ final class EdgeAgreement {
       // Nobody waits in a contest, or one disagreement would run into the next.
       boolean isContest = warm.held.clearMillis() != NEVER;
       long graceMillis = isContest ? 0 : GRACE_MILLIS + scales.lagMillis() + scales.lateLogMillis();
-      boolean liftsByItself = wouldLift && warm.overtakenMillis != NOT_DUE && !isContest;
+      boolean liftsByItself =
+          wouldLift
+              && warm.overtakenMillis != NOT_DUE
+              && !isContest
+              && !ownTally.waitsForAbsentSeats(warm, evidence, nowMillis);
       askMillis =
           liftsByItself ? NOT_DUE : Math.max(earliestMillis, warm.behindMillis + graceMillis);
     }

@@ -35,8 +35,8 @@ import repmesh.core.trust.Weights;
  * name the prefix ({@link ContestAnswer}). The waits are only for accusations that are on their
  * way.
  *
- * <p>In any mesh, clears from before a node's return also wait while the absent seats may be the
- * only honest holders of what was acknowledged in its absence.
+ * <p>In any mesh, clears that took long to gather also wait while logs that are out of reach may
+ * have outdone them meanwhile ({@link HiddenPages}).
  */
 final class OwnTally {
   /** Time for a page of every accuser, in a mesh that keeps up. */
@@ -44,6 +44,15 @@ final class OwnTally {
 
   /** Longer, so that a contest does not flap, yet short enough for the newer quorum to win. */
   private static final long CONTESTED_MILLIS = 7_000;
+
+  /**
+   * Clears that were complete so soon after their time lift whoever is absent. No accusations that
+   * outdo them are owed here by the end of their wait.
+   */
+  private static final long GATHERING_MILLIS = 7_000;
+
+  /** A node lifts by itself only well within that, so that all others can back what it has done. */
+  private static final long OWN_GATHERING_MILLIS = GATHERING_MILLIS - 2_000;
 
   /** A quorum whose evidence goes sooner than this is left alone: others could not check it. */
   private static final long CHECKING_MILLIS = 25_000;
@@ -60,16 +69,13 @@ final class OwnTally {
   private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
   private IntFunction<IntList> witnessesOf = _ -> IntList.of();
   private UnreadEntries unread = UnreadEntries.NONE;
+  private HiddenPages hidden = HiddenPages.NONE;
   private boolean waitsToLift;
-  private boolean areManyAbsent;
   private long toldMillis = Long.MAX_VALUE;
   private long[] answeredMillis = {};
 
-  /** When the node was back, for as long as it may lack pages from before. */
+  /** When the node last came back. */
   private long backMillis = NEVER;
-
-  /** When too many seats were last absent since then. */
-  private long absenceMillis = NEVER;
 
   OwnTally(Rules rules, int ownSeat, Scales scales, AnswerTable answers) {
     this.answers = answers;
@@ -88,17 +94,10 @@ final class OwnTally {
 
   void cameBack(long nowMillis) {
     backMillis = nowMillis;
-    absenceMillis = areManyAbsent ? nowMillis : NEVER;
   }
 
-  /** Whether they may be all the honest holders of an acknowledged page. */
-  void setManyAbsent(boolean are, long nowMillis) {
-    areManyAbsent = are;
-    if (are) {
-      absenceMillis = nowMillis;
-    } else if (nowMillis - absenceMillis >= ANSWER_MILLIS) {
-      backMillis = NEVER;
-    }
+  void setHiddenPages(HiddenPages hidden) {
+    this.hidden = hidden;
   }
 
   void setToldUntil(long millis) {
@@ -129,6 +128,10 @@ final class OwnTally {
     boolean wouldLift = held.blocks() && CLEAR.wins(clearMillis, attackMillis);
     warm.overtakenMillis = wouldLift ? Math.min(warm.overtakenMillis, nowMillis) : NOT_DUE;
     warm.overtakingMillis = clearMillis;
+    warm.gatheringMillis =
+        wouldLift
+            ? Math.min(warm.gatheringMillis, lastClearMillis(warm, evidence) - clearMillis)
+            : Long.MAX_VALUE;
     boolean waits = wouldLift && nowMillis < liftMillis(warm, evidence, nowMillis);
     warm.leadsUnanswered |=
         held.isEmpty() && accusersMayBeQuiet() && CLEAR.wins(clearMillis, attackMillis);
@@ -141,10 +144,10 @@ final class OwnTally {
     if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {
       return NOT_DUE;
     }
-    if (!waitsToLift
-        && !accusersMayBeQuiet()
-        && toldMillis >= nowMillis
-        && !mayLackAccusationsAfter(warm.overtakingMillis, evidence)) {
+    if (waitsForAbsentSeats(warm, evidence, nowMillis)) {
+      return lookForAbsentSeatsMillis(warm.overtakenMillis, nowMillis);
+    }
+    if (!waitsToLift && !accusersMayBeQuiet() && toldMillis >= nowMillis) {
       return warm.overtakenMillis;
     }
     long contestMillis = waitsToLift && warm.held.clearMillis() != NEVER ? CONTESTED_MILLIS : 0;
@@ -152,6 +155,24 @@ final class OwnTally {
         answeredMillis(
             warm.prefix, warm.overtakenMillis, warm.overtakingMillis, evidence, nowMillis),
         Math.min(warm.overtakenMillis, warm.liftOwedMillis) + contestMillis);
+  }
+
+  /** Whether clears that have overtaken a block cannot lift it without notices. */
+  boolean waitsForAbsentSeats(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
+    return mayBeOutdone(warm, warm.overtakingMillis, OWN_GATHERING_MILLIS, evidence, nowMillis);
+  }
+
+  /** When this node may back clears of that time, which were a reason to speak at the first. */
+  long backingMillis(
+      WarmPrefix warm,
+      long askedMillis,
+      long clearMillis,
+      PrefixEvidence evidence,
+      long nowMillis) {
+    boolean hasLifted = warm.held.attackMillis() != NEVER && warm.held.clearMillis() >= clearMillis;
+    return !hasLifted && mayBeOutdone(warm, clearMillis, GATHERING_MILLIS, evidence, nowMillis)
+        ? lookForAbsentSeatsMillis(askedMillis, nowMillis)
+        : answeredMillis(warm.prefix, askedMillis, clearMillis, evidence, nowMillis);
   }
 
   /**
@@ -186,9 +207,6 @@ final class OwnTally {
    */
   long answeredMillis(
       Prefix prefix, long askedMillis, long clearMillis, PrefixEvidence evidence, long nowMillis) {
-    if (mayLackAccusationsAfter(clearMillis, evidence)) {
-      return nowMillis + LAG_CHECK_MILLIS;
-    }
     if (toldMillis < askedMillis + ANSWER_MILLIS / 2
         && nowMillis >= askedMillis + ANSWER_MILLIS
         && haveAnsweredThemselves(prefix, askedMillis, clearMillis, evidence, nowMillis)) {
@@ -223,7 +241,7 @@ final class OwnTally {
     }
     return evidence.since(ATTACK, scales.heads(), 0) >= scales.leastBound()
             || warm.held.attackMillis() != NEVER
-        ? answeredMillis(warm.prefix, warm.clearedMillis, clearMillis, evidence, nowMillis)
+        ? backingMillis(warm, warm.clearedMillis, clearMillis, evidence, nowMillis)
         : dueMillis(warm.clearedMillis, toldMillis, nowMillis);
   }
 
@@ -301,13 +319,44 @@ final class OwnTally {
     return unheard <= harmlessSeats(clearMillis, evidence);
   }
 
-  /** Clears that are a quorum without the liars have not been topped up. */
-  private boolean mayLackAccusationsAfter(long clearMillis, PrefixEvidence evidence) {
-    return clearMillis != NEVER
-        && clearMillis < backMillis
-        && absenceMillis != NEVER
+  /**
+   * Whether accusations that this node cannot have heard may have outdone the clears before those
+   * were complete. Clears that are a quorum without the liars have not been topped up.
+   */
+  private boolean mayBeOutdone(
+      WarmPrefix warm,
+      long clearMillis,
+      long slackMillis,
+      PrefixEvidence evidence,
+      long nowMillis) {
+    if (clearMillis == NEVER) {
+      return false;
+    }
+    long lastMillis = lastClearMillis(warm, evidence);
+    boolean isOvertaken = warm.overtakenMillis != NOT_DUE;
+    // Liars can leave clears at the floor, and claim them only once they have hidden something.
+    long completeMillis =
+        isOvertaken
+            ? Math.min(warm.overtakenMillis, lastMillis)
+            : Math.min(warm.liftClaimedMillis, nowMillis);
+    long gatheringMillis =
+        isOvertaken ? warm.gatheringMillis : Math.max(completeMillis, lastMillis) - clearMillis;
+    return gatheringMillis > slackMillis
         && evidence.quorumMillis(CLEAR, scales.current(), scales.seats().beyondTheLiars(), NEVER)
-            <= evidence.quorumMillis(ATTACK, scales.current(), scales.seats().floor(), NEVER);
+            <= evidence.quorumMillis(ATTACK, scales.current(), scales.seats().floor(), NEVER)
+        && mayOutdo(
+            hidden.logsBetween(clearMillis, completeMillis, backMillis), clearMillis, evidence);
+  }
+
+  /** Liars choose their stamps, so it goes by when that came. */
+  private static long lastClearMillis(WarmPrefix warm, PrefixEvidence evidence) {
+    return Math.max(warm.heardMillis(CLEAR), evidence.newestMillis(CLEAR));
+  }
+
+  private static long lookForAbsentSeatsMillis(long askedMillis, long nowMillis) {
+    return Math.min(
+        nowMillis + LAG_CHECK_MILLIS,
+        Math.max(askedMillis + ANSWER_MILLIS, lookAgainMillis(askedMillis, nowMillis)));
   }
 
   private boolean needsNoLiar(long askedMillis, PrefixEvidence evidence) {

@@ -250,6 +250,7 @@ final class ReviewQueue {
               && times.rules().profile().holdsBack(scales.seats().count());
       if (!after.hasTheLeaderOf(before)) {
         warm.overtakenMillis = NOT_DUE;
+        warm.gatheringMillis = Long.MAX_VALUE;
         warm.liftAttestedMillis = NOT_DUE;
         warm.liftOwedMillis = NOT_DUE;
         warm.unheardMillis = NOT_DUE;

@@ -37,6 +37,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** The same whether or not this node holds the block. It may have heard the clears first. */
   long clearedMillis = NOT_DUE;
 
+  /** Since when they have done that, and a seat has claimed them as a quorum. */
+  long liftClaimedMillis = NOT_DUE;
+
   /** Whether its clears come near the floor only if forkers are counted twice. */
   boolean lacksClears;
 
@@ -54,6 +57,9 @@ final class WarmPrefix extends TimerQueue.Timer {
 
   /** The time of their quorum. */
   long overtakingMillis = NEVER;
+
+  /** The least that there has been between that time and the coming of the last clear. */
+  long gatheringMillis = Long.MAX_VALUE;
 
   /** Since when accusers have had reason to answer a lift that the sample has attested. */
   long liftAttestedMillis = NOT_DUE;

@@ -107,7 +107,6 @@ public final class Recounts {
   }
 
   public void tick() {
-    decisions.setManyAbsent(areManyAbsent(), self.nowMillis());
     // A recount speaks only for the seats that it has had in reach all along.
     if (recount != null
         && (!counted.wantsARecount()

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.DecisionLane;
+import repmesh.core.decision.HiddenPages;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.gossip.Logs;
 import repmesh.core.host.Self;
@@ -133,6 +134,10 @@ public final class Freshness {
   /** This node's answer to {@link AskSummary.Subject#HEADS}. */
   public static byte[] heads(Logs logs) {
     return MissingPages.heads(logs);
+  }
+
+  public HiddenPages hiddenPages() {
+    return new AbsentSeats(self, probes, silentSeats);
   }
 
   public CountedUntil counted() {

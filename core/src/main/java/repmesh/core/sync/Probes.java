@@ -42,6 +42,9 @@ public final class Probes {
   /** With no first answer for this long, those who are still silent are taken to be down. */
   private static final long NEWCOMER_MILLIS = 3_000;
 
+  /** Time for a seat that is back to pass on the pages that only it holds. */
+  private static final long PASSING_ON_MILLIS = 3_000;
+
   private final Self self;
   private final long startedMillis;
   private final Int2ObjectMap<Contact> contacts = new Int2ObjectLinkedOpenHashMap<>();
@@ -68,6 +71,7 @@ public final class Probes {
   private @Nullable Roster sampled;
   private long inReachMillis;
   private long newcomerMillis;
+  private long lackedAWideMajorityMillis = Lag.LONG_AGO;
 
   private static final class Contact {
     /** An answer counts as of when it was asked for, so the last few questions are remembered. */
@@ -78,6 +82,11 @@ public final class Probes {
 
     /** The same, for as long as it had no newer roster than this node. */
     long assuredMillis = Long.MIN_VALUE / 2;
+
+    /** Its last answer before its last silence, and when that ended. */
+    long leftMillis = Long.MIN_VALUE / 2;
+
+    long backMillis;
 
     long tripMillis;
 
@@ -136,6 +145,10 @@ public final class Probes {
     long now = self.uptimeMillis();
     long asked = contact.askedAtByNonce.remove(echo.nonce());
     newcomerMillis = contact.answeredMillis < startedMillis ? now : newcomerMillis;
+    if (now - contact.answeredMillis > 2 * overdueMillis()) {
+      contact.leftMillis = contact.answeredMillis;
+      contact.backMillis = now;
+    }
     contact.answeredMillis = Math.max(contact.answeredMillis, asked);
     contact.assuredMillis = assures ? contact.answeredMillis : contact.assuredMillis;
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
@@ -231,6 +244,9 @@ public final class Probes {
     } else {
       wideCensus.stop();
     }
+    if (now - answeredByMillis(wideMajority.possible()) > overdueMillis() + RETRY_MILLIS) {
+      lackedAWideMajorityMillis = now;
+    }
     if (census.showsAMajority()
         || areMoreThanAnIsland(contacts.keySet().intStream().filter(self::isLinked).count())) {
       inReachMillis = now;
@@ -276,6 +292,22 @@ public final class Probes {
     contacts.values().forEach(contact -> times.add(contact.assuredMillis));
     return Math.max(
         Draws.highestBut(wideMajority.sure() - 1, times, Lag.LONG_AGO), wideCensus.sureMillis());
+  }
+
+  /** The last uptime at which too few had answered of late for a wide majority. */
+  long lackedAWideMajorityMillis() {
+    return lackedAWideMajorityMillis;
+  }
+
+  /** The uptime since which the seat has answered, and has had time to pass on what it holds. */
+  long inTouchMillis(int seat) {
+    Contact contact = contacts.get(seat);
+    if (contact == null) {
+      return Lag.LONG_AGO;
+    }
+    return self.uptimeMillis() - contact.backMillis < PASSING_ON_MILLIS
+        ? contact.leftMillis
+        : contact.answeredMillis;
   }
 
   /**

@@ -70,13 +70,29 @@ class LyingWitnessesTest {
 
   /** The header of that page was only in their memory. */
   @Test
-  @KnownBug("J5")
   void norIfAllWhoHeardOfItHaveRestarted() {
     fiveAccuseAfterOldClears(LIARS);
     lastPageGoesToAKeeperThatPauses(ACCUSATION);
     honest.forEach(Machine::kill);
     mesh.start(honest);
     mesh.pass(9_000);
+
+    liarsTopUp(List.of(dead.number()), List.of());
+    world.timeline().runUntil(() -> blocking(honest, PREFIX).size() < honest.size(), 15_000);
+
+    assertThat(blocking(honest, PREFIX)).hasSameSizeAs(honest);
+  }
+
+  /** To the others, that log has simply ended. */
+  @Test
+  @KnownBug("J5-unheard")
+  void norIfNobodyInReachHasEverHeardOfIt() {
+    fiveAccuseAfterOldClears(LIARS);
+    Machine keeper = otherSeats().getLast();
+    honest.remove(keeper);
+    keeper.pause();
+    logs.append(dead, List.of(ACCUSATION), News.NONE, List.of(keeper), List.of());
+    mesh.pass(2_000);
 
     liarsTopUp(List.of(dead.number()), List.of());
     world.timeline().runUntil(() -> blocking(honest, PREFIX).size() < honest.size(), 15_000);

@@ -320,7 +320,6 @@ class SteeredRecountTest {
 
   /** The seven miss four accusations in a cut of 5 s, at whose end the six others die. */
   @Test
-  @KnownBug("J4")
   void liarsLiftNothingAtNodesThatWereCutOffOnlyForSeconds() {
     startAndCount();
     acknowledge(mesh.seats(9, 13), Kind.ATTACK);
