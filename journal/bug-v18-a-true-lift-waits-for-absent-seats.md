@@ -16,7 +16,11 @@ But it had read those logs up to 12 minutes after the clears, and a hidden page 
 
 It backs the time of those clears, and no later top-up. Any other lift is withheld as before.
 
-**Tests.** `OwedLiftsTest`. `thoseWhoReturnLift*` is the real case, and fails without the fix. Three guards have liars hide a renewal.
+**The real run again,** on `b0a8a999` and full cores: the five lifted both blocks within 3 s of their first answers, 56 s before the four were back. But they stayed `stale` until then.
+The likely cause, which the simulator shows: another block had begun and been lifted in their absence, by a bare quorum. They could not back its clears, so they lacked a row of the two that had stayed, and were level with no wide majority.
+Such a row is now no difference, at a node that has found those clears and does not block the prefix. The real run has not been repeated since.
+
+**Tests.** `OwedLiftsTest`. `thoseWhoReturnLift*` and `aBlockThatBeganAndWasLifted*` are those two cases, and each fails without its fix. Three guards have liars hide a renewal.
 
 **Cost.** Accusations from after an owed lift make a new block. If liars hide those, nodes lift and are `fresh` without it until one honest holder is back (`aNewBlockThatLiarsHide*`).
 That is so of any block that they hide ([D9](bug-d9-both-sides-fresh.md)). The five of the real run saw just the same, so every fix of that run has this cost.

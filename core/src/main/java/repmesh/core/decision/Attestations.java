@@ -40,6 +40,10 @@ final class Attestations {
   private final int ownSeat;
   private final IntPredicate isLinked;
   private final SaltedMap<Prefix, List<Attestation>> byPrefix;
+
+  /** Clears that a recount has found and cannot back, of prefixes that were not blocked here. */
+  private final SaltedMap<Prefix, Quorums> unbacked;
+
   private long awayUntilMillis = Long.MAX_VALUE;
 
   Attestations(
@@ -49,6 +53,12 @@ final class Attestations {
     this.times = times;
     this.table = table;
     this.byPrefix = new SaltedMap<>(salt);
+    this.unbacked = new SaltedMap<>(salt);
+  }
+
+  /** A member that holds these clears knows no more than this node, and shows the same state. */
+  void foundUnbacked(Quorums clears) {
+    unbacked.put(clears.prefix(), clears);
   }
 
   /** That this node lacks a row from before then says nothing against it. */
@@ -189,6 +199,7 @@ final class Attestations {
   /** Forgets the rows whose hold is over, and looks for the holds that are about to end here. */
   void sweep(long nowMillis) {
     forget(one -> times.isEnding(one.row, nowMillis));
+    unbacked.values().removeIf(clears -> times.hasExpired(clears.clearMillis(), nowMillis));
     byPrefix.forEach((prefix, all) -> {
       Quorums held = table.get(prefix);
       all.forEach(one -> noteDifference(one, held, nowMillis));
@@ -224,7 +235,9 @@ final class Attestations {
     long soonMillis = nowMillis + FORESIGHT_MILLIS;
     boolean blocksHere = held.blocks() && !times.hasExpired(held.attackMillis(), soonMillis);
     // Clears that lift nothing here may yet be all that stands against an older attack quorum.
-    if (one.row.blocks() ? blocksHere : held.leads(CLEAR)) {
+    boolean isClearedHere =
+        held.leads(CLEAR) || (!held.blocks() && unbacked.containsKey(held.prefix()));
+    if (one.row.blocks() ? blocksHere : isClearedHere) {
       one.feed.differences.remove(held.prefix());
     } else {
       one.feed.differences.putIfAbsent(held.prefix(), one.feed.progress());

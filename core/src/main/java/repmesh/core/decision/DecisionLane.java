@@ -457,6 +457,11 @@ public final class DecisionLane {
     attestations.setAwayUntil(millis);
   }
 
+  /** See {@link Attestations#foundUnbacked}. */
+  public void foundUnbacked(Quorums clears) {
+    attestations.foundUnbacked(clears);
+  }
+
   /** The decision is too old for anyone to check. */
   void trust(Prefix prefix) {
     lone.remove(prefix);

@@ -269,6 +269,8 @@ final class Recount {
   private void withhold(Quorums clears) {
     if (decisions.wouldLift(clears, self.nowMillis())) {
       withheld.add(clears);
+    } else {
+      decisions.lane().foundUnbacked(clears);
     }
   }
 }

@@ -45,6 +45,25 @@ class OwedLiftsTest {
     assertThat(mesh.seats(6, 11)).allMatch(DirectedMesh::isFresh);
   }
 
+  /** Only the two that stay have its row, and the others cannot be sure of its clears. */
+  @Test
+  void aBlockThatBeganAndWasLiftedMeanwhileKeepsNobodyStale() {
+    mesh.start(mesh.seats(0, 11));
+    mesh.pass(20_000);
+    mesh.seats(6, 11).forEach(Machine::kill);
+    mesh.pass(5_000);
+    acknowledge(mesh.seats(2, 6), Kind.ATTACK);
+    acknowledge(mesh.seats(1, 4), Kind.CLEAR);
+    mesh.pass(OUTAGE_MILLIS);
+    mesh.seats(2, 6).forEach(Machine::kill);
+
+    mesh.start(mesh.seats(6, 11));
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(6, 11), PREFIX)).isEmpty();
+    assertThat(mesh.seats(6, 11)).allMatch(DirectedMesh::isFresh);
+  }
+
   /** Seats 0 and 1 lie. Their stamps would be the same if they had dated their clears back. */
   @ParameterizedTest
   @ValueSource(ints = {3, 4})
