@@ -111,6 +111,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [M2: a liar's invitations kept polls of all seats going for ever](bug-m2-invitations-that-kept-polls-going.md)
 - [M3: liars whose clocks wander kept a mesh from starting](bug-m3-liars-whose-clocks-wander.md)
 - [M4: one misled seat made a guest's id a 503 everywhere](bug-m4-one-seat-that-notes-a-second-number.md)
+- [N1, N4: expired verdicts were weighed by the present](bug-n1-expired-verdicts-gained-weight.md)
+- [N3: a crash of all undid a liar's fall](bug-n3-a-fall-lost-in-a-crash.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
 - [O3: a rotation by copying and emptying counted records twice](bug-o3-copying-and-emptying-counted-twice.md)

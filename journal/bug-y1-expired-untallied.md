@@ -9,7 +9,7 @@ When the others were back, all turned `fresh` without the block, or without the 
 
 | what could steer a recount | why it does not |
 |---|---|
-| Old weights | It runs only while the node tallies, on the same weights |
+| Old weights | It runs only while the node tallies, on the same weights, and on none that have [risen since](bug-n1-expired-verdicts-gained-weight.md) |
 | An old roster | Only keys that count now are read. Verdicts that expired before the roster shrank must reach the bar of the larger one, and a seat's verdicts count from a life before it joined |
 | Pages that a liar shows to some nodes | A find is only backed with a notice, and is held once that is carried |
 | A holder that hides a page | Pages must make one chain, and every holder is asked where it ends. It lifts nothing that the logs which may go on could outdo ([R4](bug-r4-pages-that-liars-hid.md)) |

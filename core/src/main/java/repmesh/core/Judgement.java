@@ -40,6 +40,7 @@ public final class Judgement implements Tallier {
   private @Nullable Hash savedCredibility;
   private long saveCredibilityAtMillis;
   private Weights weights;
+  private Weights savedWeights;
   private boolean learns;
 
   /** Whether the table goes by a clock that nothing vouches for, and so is not to be saved. */
@@ -59,6 +60,8 @@ public final class Judgement implements Tallier {
       trust.restore(learned);
     }
     this.weights = trust.weights();
+    this.savedWeights = weights;
+    decisions.scales().setPast(trust.past());
     decisions.reweigh(weights, self.nowMillis());
   }
 
@@ -124,7 +127,7 @@ public final class Judgement implements Tallier {
         tickTrust();
       }
       reweigh();
-      if (self.uptimeMillis() >= saveCredibilityAtMillis) {
+      if (self.uptimeMillis() >= saveCredibilityAtMillis || hasAnUnsavedFall()) {
         saveCredibility();
       }
       savedDecisions.saveIfDue(self.uptimeMillis(), self.nowMillis());
@@ -196,6 +199,11 @@ public final class Judgement implements Tallier {
   @Override
   public void alignCredibility(List<byte[]> snapshots, int liarsAtMost) {
     trust.align(snapshots, liarsAtMost, self.nowMillis());
+  }
+
+  @Override
+  public boolean mayLackCharges() {
+    return trust.mayLackCharges();
   }
 
   @Override
@@ -286,7 +294,17 @@ public final class Judgement implements Tallier {
     }
   }
 
+  /** After a long outage of all nothing replays it. Half a point is within what nodes differ by. */
+  private boolean hasAnUnsavedFall() {
+    return 200 * weights.fallSince(savedWeights) >= (long) self.roster().seatCount() * Weights.FULL;
+  }
+
   private void saveCredibility() {
+    // No quorum that had expired by then still holds.
+    trust
+        .past()
+        .forgetBefore(self.nowMillis() - Math.max(rules.holdMillis(), rules.memoryMillis()));
+    savedWeights = weights;
     byte[] bytes = trust.checkpoint();
     saveCredibilityAtMillis =
         self.uptimeMillis()

@@ -117,7 +117,7 @@ final class EdgeAgreement {
   private static boolean reaches(long bar, Quorums held, PrefixEvidence evidence, Scale scale) {
     Stance leader = held.leader();
     return leader.wins(
-        evidence.quorumMillis(leader, scale, bar, NEVER), held.millisOf(leader.rival()));
+        evidence.quorumOfItsTimeMillis(leader, scale, bar, NEVER), held.millisOf(leader.rival()));
   }
 
   /** Wants the notices that are due, and returns when to look again. */
@@ -156,7 +156,7 @@ final class EdgeAgreement {
     long floor = scales.seats().floor();
     long reached =
         claimed > vouchable
-            ? evidence.quorumMillis(
+            ? evidence.quorumOfItsTimeMillis(
                 stance, scaleOfItsVerdicts(warm, stance, evidence, nowMillis), floor, vouchable)
             : NEVER;
     long plausible = Math.min(claimed, Math.max(vouchable, reached));
@@ -220,7 +220,7 @@ final class EdgeAgreement {
       return millis;
     }
     long beyondDoubt =
-        evidence.quorumMillis(
+        evidence.quorumOfItsTimeMillis(
             side.stance(), scales.current(), scales.seats().beyondDoubt(), backed);
     return mattersFrom(side.stance(), answer, Math.max(beyondDoubt, backed), rival, nowMillis);
   }

@@ -471,7 +471,7 @@ final class OwnTally {
     long heldMillis = held.millisOf(stance);
     long afterMillis = Math.max(heldMillis, nowMillis - rules.memoryMillis() + CHECKING_MILLIS);
     return Math.max(
-        heldMillis, evidence.quorumMillis(stance, scales.current(), bar(), afterMillis));
+        heldMillis, evidence.quorumOfItsTimeMillis(stance, scales.current(), bar(), afterMillis));
   }
 
   /** More than a life of verdicts is held, and their sum can stay over the bar with no quorum. */

@@ -97,6 +97,25 @@ public final class PrefixEvidence {
     return NEVER;
   }
 
+  /**
+   * The same, but verdicts that have expired must have reached the bar by then. They gain nothing
+   * from a weight that has risen since, a seat that has joined, or a roster that has shrunk.
+   */
+  public long quorumOfItsTimeMillis(Stance stance, Scale scale, long bar, long afterMillis) {
+    long millis = quorumMillis(stance, scale, bar, afterMillis);
+    // No earlier time has a higher weight or a lower bar, so none that would do is passed over.
+    while (millis != NEVER && scales.hasExpired(millis)) {
+      long thenMillis =
+          quorumMillis(
+              stance, scales.asOf(millis, scale), scales.barAsOf(millis, bar), afterMillis);
+      if (thenMillis >= millis) {
+        break;
+      }
+      millis = thenMillis;
+    }
+    return millis;
+  }
+
   /** Goes back to {@code afterMillis}, and visits each life whose tally outdoes all later ones. */
   public void forEachPeak(Stance stance, Scale scale, long afterMillis, PeakVisitor visitor) {
     long[] sorted = sortSteps(stance, scale, afterMillis);

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.trust.PastWeights;
 import repmesh.core.trust.Weights;
 
 /**
@@ -27,6 +28,7 @@ public final class Scales {
   private BitSet leftOut = new BitSet();
   private Seats seats;
   private Weights weights = new Weights(new int[0]);
+  private PastWeights past = new PastWeights();
   private int[] newest = {};
   private int[] believed = {};
   private Scale current = new Scale(new int[0], 0);
@@ -80,6 +82,10 @@ public final class Scales {
     }
     weights = table;
     update();
+  }
+
+  public void setPast(PastWeights past) {
+    this.past = past;
   }
 
   public void forked(int seat) {
@@ -204,6 +210,30 @@ public final class Scales {
       found.scale = Scale.granting(found.highest, forkers);
     }
     return found.scale;
+  }
+
+  /** Whether a verdict of that stamp has ceased to count. */
+  public boolean hasExpired(long stampMillis) {
+    return stampMillis + rules.lifeMillis() <= tickMillis;
+  }
+
+  /** The scale for expired verdicts of that stamp: no seat has risen or joined since their end. */
+  public Scale asOf(long stampMillis, Scale scale) {
+    long expiredMillis = stampMillis + rules.lifeMillis();
+    int[] bySeat = new int[seats.limit()];
+    for (Reporter key : seats.roster().seats()) {
+      if (key.countsFromMillis() < expiredMillis) {
+        bySeat[key.number()] =
+            Math.min(scale.of(key.number()), past.ceiling(key.seat(), expiredMillis));
+      }
+    }
+    return new Scale(bySeat, scale.granted());
+  }
+
+  /** The bar for them, which is that of the largest roster since their end. */
+  public long barAsOf(long stampMillis, long bar) {
+    int most = Math.max(seats.count(), past.mostSeats(stampMillis + rules.lifeMillis()));
+    return Math.ceilDiv(bar * most, seats.count());
   }
 
   /** The least {@code bound} of a prefix's evidence that could be a quorum at any node. */

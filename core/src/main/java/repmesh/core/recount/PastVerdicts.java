@@ -152,7 +152,7 @@ final class PastVerdicts {
   }
 
   /**
-   * The quorums of some more prefixes, on the weights of the present.
+   * The quorums of some more prefixes, on no higher weights than those of their time.
    *
    * @param shortLogs those that may have pages which could not be had
    * @param doubted hears of the clears that accusations in such pages may outdo. They are left out,
@@ -221,11 +221,11 @@ final class PastVerdicts {
   /** Verdicts that had expired before the roster shrank must be a quorum of the larger one. */
   private long quorumMillis(Stance stance, PrefixEvidence verdicts) {
     long bar = scales.seats().threshold();
-    long millis = verdicts.quorumMillis(stance, scales.current(), bar, NEVER);
+    long millis = verdicts.quorumOfItsTimeMillis(stance, scales.current(), bar, NEVER);
     long largerBar = Math.ceilDiv(bar * span.seats, scales.seats().count());
     return millis + lifeMillis > span.shrankMillis
         ? millis
-        : verdicts.quorumMillis(stance, scales.current(), largerBar, NEVER);
+        : verdicts.quorumOfItsTimeMillis(stance, scales.current(), largerBar, NEVER);
   }
 
   private long quorumMillisInFullCredit(PrefixEvidence verdicts) {

@@ -22,7 +22,7 @@ import repmesh.core.wire.Message.Stretch;
  * Runs a {@link Recount} while this seat has a gap that its peers cannot close, and serves theirs.
  *
  * <p>It runs only while the node tallies, which takes a majority, the newest roster and the weights
- * of the present. So it weighs old verdicts just as the tally weighs new ones.
+ * of the present. So it weighs old verdicts just as the tally does.
  */
 public final class Recounts {
   static final long MOST_BYTES = 512 << 20;

@@ -256,7 +256,7 @@ final class EvidenceLag {
         && caughtUpMillis != NOT_YET
         && now - readMillis <= lagToStartMillis()
         && (wasAway
-            ? credibilityPolledMillis >= caughtUpMillis
+            ? credibilityPolledMillis >= caughtUpMillis && !tallier.mayLackCharges()
             : now - caughtUpMillis >= LEARNING_MILLIS);
   }
 

@@ -34,6 +34,9 @@ public interface Tallier {
   /** For a node that has missed nothing. Left alone, nodes' weights drift apart. */
   void alignCredibility(List<byte[]> snapshots, int liarsAtMost);
 
+  /** Whether it is still hearing old confirmations that its peers may not have charged either. */
+  boolean mayLackCharges();
+
   Rules rules();
 
   /** What each seat's word weighs. */

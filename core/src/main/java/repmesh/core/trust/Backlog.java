@@ -95,8 +95,17 @@ final class Backlog {
 
   /** Whether any from before the last catch-up have yet to be heard. */
   boolean hasOld() {
+    return hasAnyUpTo(caughtUpMillis);
+  }
+
+  /** The same for those that were due at that time, and so may have been heard before it. */
+  boolean hasDueAt(long millis) {
+    return hasAnyUpTo(millis - SORTING_MILLIS);
+  }
+
+  private boolean hasAnyUpTo(long millis) {
     return Stream.concat(Stream.of(inHand), bySeat.values().stream())
-        .anyMatch(queue -> !queue.isEmpty() && queue.element().stampMillis() <= caughtUpMillis);
+        .anyMatch(queue -> !queue.isEmpty() && queue.element().stampMillis() <= millis);
   }
 
   /** Hands over those that are due, until {@code hear} returns false. */

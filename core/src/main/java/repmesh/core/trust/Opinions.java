@@ -96,6 +96,10 @@ final class Opinions {
     return backlog.hasOld();
   }
 
+  boolean hasDueAt(long millis) {
+    return backlog.hasDueAt(millis);
+  }
+
   void tick(Say say, long nowMillis) {
     sweep(nowMillis);
     work = 0;

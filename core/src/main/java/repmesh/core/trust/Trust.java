@@ -39,6 +39,7 @@ public final class Trust {
   private final Ledger verdicts = new Ledger();
   private final Ledger confirmations = new Ledger();
   private final PeerWeights peerWeights = new PeerWeights();
+  private final PastWeights past = new PastWeights();
   private final Docket docket;
   private final EvidenceBySeat evidence;
   private final Outcomes outcomes;
@@ -63,6 +64,12 @@ public final class Trust {
   /** While opinions are formed anew from confirmations that the adopted charges include. */
   private boolean isRehearing;
 
+  /** From a start or a break until the charges include all that was confirmed before. */
+  private boolean mayLackCharges;
+
+  /** The first catch-up since then. Later ones do not move it, or a flood would never be over. */
+  private long backMillis = Long.MAX_VALUE;
+
   /** A peer's {@link #snapshot}. */
   private record Shown(
       int[] verdicts,
@@ -70,6 +77,8 @@ public final class Trust {
       Charges charges,
       ByteReader openVerdicts,
       ByteReader openConfirmations,
+      boolean mayLackCharges,
+      ByteReader past,
       int[] weights,
       boolean tallies) {}
 
@@ -169,16 +178,21 @@ public final class Trust {
   private void endTick(long nowMillis) {
     isInTick = false;
     if (isTimeToPublish(nowMillis)) {
-      for (int seat = 0; seat < rows(); seat++) {
-        if (isRehearing) {
-          charges.discount(seat, opinions.errors(seat, say));
-        } else {
-          charges.raise(seat, opinions.errors(seat, say));
-        }
-      }
-      isRehearing = isRehearing && opinions.isReplaying();
-      publish();
+      charge(nowMillis);
+      publishAt(nowMillis);
     }
+  }
+
+  private void charge(long nowMillis) {
+    for (int seat = 0; seat < rows(); seat++) {
+      if (isRehearing) {
+        charges.discount(seat, opinions.errors(seat, say));
+      } else {
+        charges.raise(seat, opinions.errors(seat, say));
+      }
+    }
+    isRehearing = isRehearing && opinions.isReplaying();
+    mayLackCharges = mayLackCharges && opinions.hasDueAt(Math.min(backMillis, nowMillis));
   }
 
   /**
@@ -187,17 +201,31 @@ public final class Trust {
    */
   public void adjourn(long nowMillis) {
     isInTick = false;
+    mayLackCharges = true;
+    backMillis = Long.MAX_VALUE;
     advance(nowMillis);
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
     if (isTimeToPublish(nowMillis)) {
       opinions.adjourn(nowMillis);
-      publish();
+      publishAt(nowMillis);
     }
   }
 
   /** The same object for as long as no weight has changed, nor how much of it is attested. */
   public Weights weights() {
     return weights;
+  }
+
+  /** Always the same object. */
+  public PastWeights past() {
+    return past;
+  }
+
+  /**
+   * Whether a seat may weigh more than it did before a crash, for confirmations yet to be heard.
+   */
+  public boolean mayLackCharges() {
+    return mayLackCharges;
   }
 
   /**
@@ -251,6 +279,7 @@ public final class Trust {
     verdicts.write(out);
     confirmations.write(out);
     charges.write(out);
+    past.save(out);
     return out.toBytes();
   }
 
@@ -263,8 +292,15 @@ public final class Trust {
     confirmations.restore(in);
     charges = Charges.read(in);
     charges.resize(rows());
+    mayLackCharges = true;
     isInformed = wasInformed;
     publish();
+    if (in.remaining() > 0) {
+      past.restore(in);
+    } else {
+      // An earlier version kept no past. It begins with the weights that it saved.
+      past.note(weights, directory.roster(), 0);
+    }
   }
 
   /** For a peer that is catching up. */
@@ -281,6 +317,8 @@ public final class Trust {
       charges.write(out);
       out.bytes(verdicts.openCounts(rows()));
       out.bytes(confirmations.openCounts(rows()));
+      out.flag(mayLackCharges);
+      out.bytes(ByteWriter.encode(past::write));
       peerWeights.write(out, rows());
       if (!tallies) {
         out.flag(true);
@@ -318,6 +356,7 @@ public final class Trust {
     // Peers may have closed a minute that is still open here, and it would count twice.
     if (Minutes.of(nowMillis + SKEW_MILLIS) == Minutes.of(nowMillis)) {
       adoptClosed(peers, liarsAtMost);
+      charges.adopt(wholeCharges(peers), liarsAtMost);
       alignOpen(peers, liarsAtMost, nowMillis);
     }
   }
@@ -328,13 +367,23 @@ public final class Trust {
     List<Shown> peers = adoptCounts(snapshots, liarsAtMost);
     isEndingReplay = true;
     opinions.caughtUp(nowMillis);
-    isRehearing = peers.size() > liarsAtMost && opinions.isReplaying();
+    backMillis = Math.min(backMillis, nowMillis);
+    // After a crash of all, the peers too have only the charges that they had saved.
+    mayLackCharges = wholeCharges(peers).size() <= 2 * liarsAtMost;
+    isRehearing = !mayLackCharges && opinions.isReplaying();
     // The replay ends under the say that was adopted, not the one from the disk.
     publish();
     outcomes.rehearAll(nowMillis);
     hearOutcomes(nowMillis);
+    if (mayLackCharges) {
+      opinions.tick(say, nowMillis);
+      for (boolean hasMore = true; hasMore; ) {
+        hasMore = opinions.step(say, nowMillis);
+      }
+      charge(nowMillis);
+    }
     peerWeights.caughtUp();
-    publish();
+    publishAt(nowMillis);
   }
 
   /** While the news is still coming: as {@link #adopt}, but nothing is heard yet. */
@@ -342,7 +391,7 @@ public final class Trust {
     advance(nowMillis);
     adoptCounts(snapshots, liarsAtMost);
     peerWeights.caughtUp();
-    publish();
+    publishAt(nowMillis);
   }
 
   /** False from an empty disk until the node has caught up. */
@@ -353,6 +402,11 @@ public final class Trust {
   private List<Shown> adoptCounts(List<byte[]> snapshots, int liarsAtMost) {
     List<Shown> peers = readAndLimitWeights(snapshots, liarsAtMost);
     adoptClosed(peers, liarsAtMost);
+    List<Charges> whole = wholeCharges(peers);
+    charges.adopt(
+        whole.size() > 2 * liarsAtMost ? whole : peers.stream().map(Shown::charges).toList(),
+        liarsAtMost);
+    past.adopt(peers.stream().map(Shown::past).toList(), rows(), liarsAtMost);
     verdicts.adoptOpen(peers.stream().map(Shown::openVerdicts).toList(), rows(), liarsAtMost);
     confirmations.adoptOpen(
         peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);
@@ -376,6 +430,8 @@ public final class Trust {
               Charges.read(in),
               in.section(),
               in.section(),
+              in.flag(),
+              in.section(),
               PeerWeights.read(in),
               in.remaining() == 0));
     } catch (MalformedException _) {
@@ -387,7 +443,10 @@ public final class Trust {
   private void adoptClosed(List<Shown> peers, int liarsAtMost) {
     verdicts.adopt(peers.stream().map(Shown::verdicts).toList(), rows(), liarsAtMost);
     confirmations.adopt(peers.stream().map(Shown::confirmations).toList(), rows(), liarsAtMost);
-    charges.adopt(peers.stream().map(Shown::charges).toList(), liarsAtMost);
+  }
+
+  private static List<Charges> wholeCharges(List<Shown> peers) {
+    return peers.stream().filter(peer -> !peer.mayLackCharges).map(Shown::charges).toList();
   }
 
   /** The counts that a catch-up adopts may be from peers who had yet to hear some outcomes. */
@@ -429,6 +488,11 @@ public final class Trust {
   private void assess() {
     shared = new SharedDebt(directory.roster(), forks::contains);
     assessment = new Assessment(rows(), shared, verdicts, confirmations, charges);
+  }
+
+  private void publishAt(long nowMillis) {
+    publish();
+    past.note(weights, directory.roster(), nowMillis);
   }
 
   private void publish() {

@@ -50,6 +50,15 @@ public final class Weights {
     return Arrays.stream(bySeat).asLongStream().sum();
   }
 
+  /** By how much the seats that weigh less than in that table do so, in all. */
+  public long fallSince(Weights before) {
+    long fall = 0;
+    for (int seat = 0; seat < before.bySeat.length; seat++) {
+      fall += Math.max(0, before.of(seat) - of(seat));
+    }
+    return fall;
+  }
+
   public boolean isAttestedAs(Weights other) {
     return Arrays.equals(attested, other.attested);
   }

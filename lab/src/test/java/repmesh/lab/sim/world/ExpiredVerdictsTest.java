@@ -1,0 +1,227 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
+import static repmesh.lab.sim.world.DirectedMesh.blocking;
+import static repmesh.lab.sim.world.DirectedMesh.post;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Notice;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.testing.KnownBug;
+
+/** Verdicts that were never a quorum while they lived are none afterwards. Seat 0 may lie. */
+class ExpiredVerdictsTest {
+  private static final Prefix INNOCENT = Prefix.parse("192.0.2.0/24");
+  private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
+  private static final long LIFE_MILLIS = Rules.DEFAULT.lifeMillis();
+  private static final long SHORT_LIFE_MILLIS = 30_000;
+  private static final long OUTAGE_MILLIS = 1_800_000;
+
+  private DirectedMesh mesh = DirectedMesh.of(6);
+  private long votedMillis;
+
+  @ParameterizedTest
+  @ValueSource(longs = {SHORT_LIFE_MILLIS, 600_000})
+  void theyGainNothingFromARosterThatShrinks(long lifeMillis) {
+    start(6, lifeMillis);
+    vote(mesh.world().machine(0), 10);
+    mesh.pass(lifeMillis + 5_000);
+
+    retireTheLast();
+
+    assertThatNothingChanges(mesh.seats(1, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAtANodeThatStartsAfterThatThoughALiarBacksThem(boolean isWiped) {
+    start(7, SHORT_LIFE_MILLIS);
+    vote(mesh.world().machine(0), 35);
+    mesh.pass(SHORT_LIFE_MILLIS + 5_000);
+    retireTheLast();
+    mesh.pass(PROMISED_MILLIS);
+
+    Machine late = mesh.world().machine(4);
+    late.kill();
+    if (isWiped) {
+      late.disk().damage(1);
+    }
+    mesh.start(List.of(late));
+    backThem();
+
+    assertThatNothingChanges(mesh.seats(1, 5));
+  }
+
+  @Test
+  void butThoseThatLiveAsItShrinksDo() {
+    start(6, LIFE_MILLIS);
+    vote(mesh.world().machine(0), 10);
+    mesh.pass(LIFE_MILLIS - 2 * PROMISED_MILLIS);
+
+    retireTheLast();
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(1, 5), INNOCENT)).hasSize(4);
+    assertThat(blocking(mesh.seats(1, 5), ATTACKER)).isEmpty();
+  }
+
+  @Test
+  void theyGainNothingFromASeatThatJoins() {
+    start(6, SHORT_LIFE_MILLIS);
+    Machine waiting = mesh.world().addSeat(0, 60_000);
+    publishTheRoster();
+    mesh.start(List.of(waiting));
+    vote(waiting, 100);
+    mesh.pass(40_000);
+
+    assertThatNothingChanges(mesh.seats(1, 6));
+    assertThat(DirectedMesh.shareOf(List.of(waiting), mesh.world().machine(1))).isPositive();
+  }
+
+  @Test
+  void theyGainNothingFromAWeightThatRises() {
+    start(6, SHORT_LIFE_MILLIS);
+    sinkTheLiar(mesh.seats(1, 6));
+    while (liarsCredibility() < 0.55) {
+      mesh.pass(PROMISED_MILLIS);
+    }
+    vote(mesh.world().machine(0), 50);
+    mesh.pass(420_000);
+
+    assertThat(liarsCredibility()).isGreaterThan(0.77);
+    assertThatNothingChanges(mesh.seats(1, 6));
+  }
+
+  @Test
+  void norInARecountAfterAnOutageOfAll() {
+    start(6, LIFE_MILLIS);
+    sinkTheLiar(mesh.seats(1, 6));
+    vote(mesh.world().machine(0), 40);
+
+    restartAllAfterAnOutage(List.of());
+
+    assertThatNothingChanges(mesh.seats(1, 6));
+  }
+
+  @Test
+  void norThoughOneSeatMissedTheFallAndAnotherIsWiped() {
+    start(6, LIFE_MILLIS);
+    mesh.world().machine(5).kill();
+    sinkTheLiar(mesh.seats(1, 5));
+    vote(mesh.world().machine(0), 40);
+
+    restartAllAfterAnOutage(mesh.seats(4, 5));
+
+    assertThatNothingChanges(mesh.seats(1, 6));
+  }
+
+  /** One seat's memory may be slander, so the wiped do not take it. */
+  @Test
+  @KnownBug("N1-wiped")
+  void norThoughOnlyOneHonestSeatRemembersTheFall() {
+    start(6, LIFE_MILLIS);
+    mesh.seats(4, 6).forEach(Machine::kill);
+    sinkTheLiar(mesh.seats(1, 4));
+    vote(mesh.world().machine(0), 40);
+
+    restartAllAfterAnOutage(
+        List.of(mesh.world().machine(0), mesh.world().machine(2), mesh.world().machine(3)));
+
+    assertThatNothingChanges(mesh.seats(1, 6));
+  }
+
+  private void start(int seats, long lifeMillis) {
+    mesh =
+        new DirectedMesh(
+            new World(
+                IntStream.range(0, seats).map(seat -> seat % 4).boxed().toList(),
+                new Rules(0.21, lifeMillis, Rules.DEFAULT.holdMillis()),
+                Physics.TYPICAL,
+                new SplittableRandom(1),
+                Trace.NONE));
+    mesh.start(mesh.seats(0, seats));
+    post(mesh.seats(2, 5), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(3_000);
+  }
+
+  /** Each smear is found out by one seat, so no outcome has a quorum. */
+  private void sinkTheLiar(List<Machine> judges) {
+    for (int round = 0; round < 100 && liarsCredibility() > 0.5; round++) {
+      String network = "198.18." + round + ".";
+      List<Prefix> smeared =
+          IntStream.range(0, judges.size())
+              .mapToObj(i -> Prefix.parse(network + i + "/32"))
+              .toList();
+      post(
+          mesh.seats(0, 1),
+          smeared.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, 100)).toList());
+      mesh.pass(1_000);
+      for (int i = 0; i < judges.size(); i++) {
+        post(List.of(judges.get(i)), List.of(Entry.confirmation(smeared.get(i), false)));
+      }
+      mesh.pass(2_500);
+    }
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(liarsCredibility()).isBetween(0.3, 0.5);
+  }
+
+  private double liarsCredibility() {
+    return mesh.world().machine(1).node().standings().getFirst().credibility();
+  }
+
+  /** That seat is certain, and an honest one agrees with the given confidence. */
+  private void vote(Machine certain, int confidence) {
+    votedMillis = mesh.meshMillis();
+    post(List.of(certain), Kind.ATTACK, INNOCENT, 100);
+    post(List.of(certain), Kind.CLEAR, ATTACKER, 100);
+    post(mesh.seats(1, 2), Kind.ATTACK, INNOCENT, confidence);
+    post(mesh.seats(1, 2), Kind.CLEAR, ATTACKER, confidence);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(1, 4), INNOCENT)).isEmpty();
+    assertThat(blocking(mesh.seats(1, 4), ATTACKER)).hasSize(3);
+  }
+
+  private void retireTheLast() {
+    mesh.world().retire(mesh.world().members().getLast());
+    publishTheRoster();
+  }
+
+  private void publishTheRoster() {
+    mesh.world().machine(1).call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+  }
+
+  private void restartAllAfterAnOutage(List<Machine> wiped) {
+    mesh.world().members().stream().filter(Machine::isUp).forEach(Machine::kill);
+    wiped.forEach(it -> it.disk().damage(1));
+    mesh.pass(OUTAGE_MILLIS);
+    mesh.start(mesh.seats(0, 6));
+    assertThat(liarsCredibility()).isEqualTo(1);
+    backThem();
+  }
+
+  private void backThem() {
+    DirectedMesh.sendNotice(
+        mesh.seats(0, 1), mesh.seats(1, 5), new Notice(INNOCENT, true, votedMillis));
+    DirectedMesh.sendNotice(
+        mesh.seats(0, 1), mesh.seats(1, 5), new Notice(ATTACKER, false, votedMillis));
+  }
+
+  private void assertThatNothingChanges(List<Machine> honest) {
+    for (long millis = 0; millis < 4 * PROMISED_MILLIS; millis += 100) {
+      mesh.pass(100);
+      assertThat(blocking(honest, INNOCENT)).isEmpty();
+      assertThat(DirectedMesh.freshWithout(honest, ATTACKER)).isEmpty();
+    }
+    assertThat(honest).allMatch(DirectedMesh::isFresh);
+  }
+}
