@@ -18,7 +18,7 @@ It backs the time of those clears, and no later top-up. Any other lift is withhe
 
 **The real run again,** on `b0a8a999` and full cores: the five lifted both blocks within 3 s of their first answers, 56 s before the four were back. But they stayed `stale` until then.
 The likely cause, which the simulator shows: another block had begun and been lifted in their absence, by a bare quorum. They could not back its clears, so they lacked a row of the two that had stayed, and were level with no wide majority.
-Such a row is now no difference, at a node that has found those clears and does not block the prefix. The real run has not been repeated since.
+Such a row is now no difference, at a node that has found those clears and does not block the prefix. With that the same scenario and seed broke no promise, in one run, and the five were fresh 7 s after their start.
 
 **Tests.** `OwedLiftsTest`. `thoseWhoReturnLift*` and `aBlockThatBeganAndWasLifted*` are those two cases, and each fails without its fix. Three guards have liars hide a renewal.
 
