@@ -223,6 +223,7 @@ class LastSealTest {
     List.of(writer, holder).forEach(Machine::losePower);
     Stream.of(0, 2).map(world::machine).filter(Machine::isRunning).forEach(Machine::kill);
     rollBack.run();
+    mesh.runFor(5_000);
     heal.run();
     holder.start();
     mesh.runFor(5_000);
