@@ -36,8 +36,11 @@ So an honest majority still starts a mesh, whatever slanderers say.
 
 **Tests.** `DiscreditedSeatsTest`: `norWhileAnHonestSeat*`, `norWhileTwoOthers*`, and for the start `slanderersCannotKeep*`.
 
-**Cost.** One byte in such an answer. While few tally, as after an outage of all, nodes wait if no more than *f* answers show a fall and the others are no majority. That can happen with no liar,
+**Cost.** One byte in such an answer. While few tally, as after an outage of all, nodes that do not know of a fall wait if no more than *f* answers show it and the others are no majority. That can happen with no liar,
 if a bare majority returns and two or three of them know of a fall that the others missed. It lasts until more are back. In a large mesh, slanderers can make a start ask a larger sample.
+
+**A bug of that fix.** The nodes that knew of the fall waited too, although they can tell which side is right. So what a node's own weights deny is not in doubt, unless the older rule doubts it too.
+It takes the lower weight. Found by a developer's run of `RestartKeepsBlocksTest.althoughThePeersThatAnswer*`, which shows it.
 
 **Left (D3-many).** Liars and honest seats that do not know of the fall can be a majority together: of 16, five liars, the node and three more (`#norWhileThreeOthers*`, marked as expected to fail).
 Their answers are those of nine honest seats that start a mesh beside three slanderers, where a longer wait would break promise 38. Not tried: the signed confirmations behind a fall would tell the two apart.

@@ -53,7 +53,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |
 | W6, what a tally saw | Up to 80 bytes of memory and about 20 on the disk for each block, and one more sort in its reviews |
 | G3-own | `repmesh/16`. A byte or two in each page once any seat has set its log back |
-| D3-two | After an outage of all, nodes wait while up to *f* answers show a fall and the others are no majority |
+| D3-two | After an outage of all, nodes that do not know of a fall wait while up to *f* answers show it and the others are no majority |
 | D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back. Those who have answered are [asked again](bug-j2-slanderers-who-answer-first.md) every 8 s |
 | Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
 | T1 | Above 300 seats, a lift that hangs on silent seats waits until each node has read their last pages. After a loss of 40% of 3,000 seats that can be minutes, by arithmetic |

@@ -85,7 +85,8 @@ final class PeerWeights {
    * that one slanderer could keep a mesh from starting.
    *
    * <p>Tells whether it has taken that. It takes nothing if so few deny the higher weights that
-   * they may be slanderers, since then either side may be the honest one.
+   * they may be slanderers, since then either side may be the honest one. But a node that knows of
+   * a fall itself needs no majority to tell it which side that is.
    *
    * @param tallying those of the peers that say so
    * @param mostInDoubt by how much the two sides may differ in all
@@ -107,10 +108,20 @@ final class PeerWeights {
         int attested = ascending(tallying, seat)[tallying.size() - 1 - liarsOfAnyWeight];
         next[seat] = Math.max(next[seat], attested);
       }
-      inDoubt += Math.max(0, answers[liarsAtMost] - next[seat]);
+      int beyondLiars = answers[Math.max(0, answers.length - 1 - liarsOfAnyWeight)];
+      int claimed = answers[liarsAtMost];
+      // What liars alone may attest, and what only seats that may have missed a fall add to them.
+      inDoubt += Math.max(0, claimed - Math.max(next[seat], beyondLiars));
+      inDoubt +=
+          Math.max(0, Math.min(Math.min(claimed, beyondLiars), ownWeight(seat)) - next[seat]);
     }
     vouched = inDoubt <= mostInDoubt ? next : vouched;
     return inDoubt <= mostInDoubt;
+  }
+
+  private int ownWeight(int seat) {
+    int[] deficits = recent.isEmpty() ? new int[0] : recent.getFirst().deficits;
+    return Weights.FULL - (seat < deficits.length ? deficits[seat] : 0);
   }
 
   private static int[] ascending(List<int[]> peers, int seat) {
