@@ -25,7 +25,7 @@ holders, a change of roster, a holder's lost disk, and a wrong `recover`.
 The folder must be writable, or the node does not start. A seat needs a new key if every holder of its last page is gone, or if record and
 data are lost together. A key that was not made in place by `key new` needs `repmesh recover` once. The wire is unchanged, and the data folder has one more value.
 
-**Left.** A machine that is put back whole, while nobody in reach knows any later page of its log, or that it may have lost one (`LastSealTest.norIfThatHolderIsPutBackWholeToo`, expected to fail).
+**Left.** A machine that is put back whole, while nobody in reach knows any later page of its log, or that it may have lost one (`LastSealTest.norIfThatHolderIsPutBackWholeToo`, expected to fail), or while most seats in reach have lost their disks (see below).
 A false word of an operator about a key that has also lost its record is the same case, and so is a copy of the data from before the upgrade, restored with the key alone.
 
 ## A holder that has lost its disk (K1-snapshot)
@@ -38,7 +38,12 @@ after its last known page. A guest has no heartbeat, so it notes every 10 s that
 **Tests.** `LastSealTest.norDoesAMachineThatIsPutBackWhole...` and the two after it; `aDiskThatWasLostBeforeANodeStopped...` for what must still be written.
 
 **Cost.** A node can wait after a start if disks were lost while it was down and a seat is silent: in a mesh of 5 or 6, one of each. It goes on once that seat is back or retired, or an operator vouches for its own disk, which is refused if that was lost too.
-Liars can claim a lost disk, which does no more than their silence. One more number in `Tail` (`repmesh/16`), and the named values `lost-at` and `idle-at`.
+Liars can claim a lost disk, to make a node wait or to reach the limit below. One more number in `Tail` (`repmesh/16`), and the named values `lost-at` and `idle-at`.
+
+**A bug of that fix, and what is left.** At first the rule had no limit. With nine of 16 data folders restored from backups and two seats dead, no node wrote again, and nothing was blocked.
+Found by a developer's run of `DecisionsFromAheadTest`, where four cases show it. Now every answer counts, as before the fix, if at least three of those who answer have lost their disks and they are most of them.
+So a machine that is put back whole can still fork there (`LastSealTest.norIfAllWhoAnswerAreWiped`, expected to fail). It sees what a node sees that was only down during the restore.
+Closing that costs availability alone: such a mesh would stop until each silent seat was back or retired.
 
 ## Why no rule closes all of that
 

@@ -37,7 +37,8 @@ import repmesh.core.wire.Message.Tail;
  * copy, and then it needs no more than a majority.
  *
  * <p>A seat that has lost its disk since this log's last known page may have lost a later one. So
- * while any seat is silent, the quorum must be met without it.
+ * while any seat is silent, the quorum must be met without it. That ends where most who answer are
+ * such seats: a mesh that is restored from backups must write again although a seat is dead.
  *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
  *
@@ -57,6 +58,9 @@ public final class Recovery {
 
   /** Two nodes' times differ by less. */
   private static final long SKEW_MILLIS = 1_000;
+
+  /** Fewer lost disks than a page has copies are no restore of the mesh, however small it is. */
+  private static final int LEAST_DISKS_OF_A_RESTORE = 3;
 
   private static final String IDLE_AT = "idle-at";
 
@@ -317,8 +321,12 @@ public final class Recovery {
 
   private RecoveryQuorum.@Nullable Shortfall shortfall() {
     RecoveryQuorum.Shortfall shortfall = shortfall(diskIsBehind(), _ -> true);
-    if (shortfall != null || answering().noneMatch(this::mayHaveLostAPage)) {
+    if (shortfall != null) {
       return shortfall;
+    }
+    long lost = answering().filter(this::mayHaveLostAPage).count();
+    if (lost == 0 || (lost >= LEAST_DISKS_OF_A_RESTORE && 2 * lost > answering().count())) {
+      return null;
     }
     List<Reporter> silent =
         self.roster().seats().stream()

@@ -78,6 +78,30 @@ class LastSealTest {
     assertThat(postFromASnapshot(guest, true)).isInstanceOf(Outcome.NotDurable.class);
   }
 
+  @Test
+  void norIfASecondSeatIsWiped() {
+    assertThat(postFromASnapshotAfterWiping(3)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  /** The author sees what it would after a plain restart in a mesh that has been restored. */
+  @Test
+  @KnownBug("K1-snapshot")
+  void norIfAllWhoAnswerAreWiped() {
+    assertThat(postFromASnapshotAfterWiping(3, 4)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
+  }
+
+  private Outcome postFromASnapshotAfterWiping(int... others) {
+    List<Runnable> restores = List.of(author.disk().backUp(), author.lastSeal().backUp());
+    hideEntryOne();
+    for (int seat : others) {
+      Logbooks.wipe(mesh.world().machine(seat));
+    }
+    restores.forEach(Runnable::run);
+    author.start();
+    mesh.runFor(12_000);
+    return mesh.post(author, NEVER_SAID, null);
+  }
+
   /** Nothing on the machine, and no answer, differs from the next test. */
   @Test
   @KnownBug("K1-snapshot")
