@@ -80,7 +80,7 @@ final class HostileFrames {
       case "boolean" -> random.nextBoolean();
       case "int", "Integer" ->
           name.startsWith("reporter") ? reporter() : (int) Math.min(number(), Integer.MAX_VALUE);
-      case "long" -> name.equals("request") ? request : number();
+      case "long", "Long" -> name.equals("request") ? request : number();
       case "byte[]" -> name.startsWith("s") ? signature() : rows(name);
       case "IntList" ->
           IntArrayList.toList(random.ints(recipe.number(Trait.COUNT), 0, Integer.MAX_VALUE));
