@@ -21,4 +21,4 @@ Any other addition or deletion in its table counts as a failure, and is put righ
 **Cost.** One more netlink question a second, and two sockets. The kernel makes an event for each element once anyone listens. On a very busy machine, loading 400,000 prefixes
 took 3.4 to 4.0 s in place of 1.5 to 1.8, and rebuilding the sets 3.2 to 3.9 s in place of 1.8 to 2.1.
 
-**What is left.** The kernel may drop the event of one transaction that edits another table and then this one, in a second in which other tables have thousands of changes. That is from reading.
+The kernel can drop such an event: see [Z5](bug-z5-an-edit-behind-a-large-one.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A second write of each change.
 
-**What is left,** from reading. If the folder beside the key is put back too, it flushes as before. A list file that is part of the old copy keeps its old lines until the node is fresh.
+**What is left,** from reading. If the folder beside the key is put back too, it flushes as before. A list file that is part of the old copy keeps its old lines until the node is fresh, but for [allowed ones](bug-z1-an-allowed-stray.md).

@@ -184,6 +184,23 @@ class NftablesIT {
   }
 
   @Test
+  void alsoIfTheKernelHadNoRoomToTellOfThem() throws IOException {
+    try (var edge = new Edge("enforce.nftables.mode=enforce")) {
+      edge.block("198.18.7.0/24");
+      Mesh.within(Mesh.PROMISED).until(() -> ruleset().contains("198.18.7.0 "));
+
+      Namespace.shell(
+          "(echo 'add table inet other; add set inet other s { type ipv4_addr; }';"
+              + " echo \"add element inet other s { $(seq -s, 5000) }\";"
+              + " echo 'add element inet repmesh v4_24 { 203.0.113.0 }') | nft -f -");
+
+      Mesh.within(Mesh.PROMISED)
+          .untilAsserted(() ->
+              assertThat(ruleset()).contains("198.18.7.0 ").doesNotContain("203.0.113.0", "spare"));
+    }
+  }
+
+  @Test
   void afterALostDiskAnAllowedNetworkIsFreedAtOnceAndNothingElse() throws IOException {
     try (var outside = new Outside(ATTACKER, ATTACKER_V6, NEIGHBOUR);
         var edge = new Edge("enforce.nftables.mode=enforce")) {

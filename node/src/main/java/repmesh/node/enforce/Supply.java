@@ -21,7 +21,7 @@ import repmesh.node.logbook.Logbook;
  * <pre>
  * closed   the retry is due, and it opens       loading
  * loading  all is added, and the node is sure   swept
- * any      the device fails                     closed
+ * any      the device fails, or is in doubt     closed
  * </pre>
  *
  * <p>Loading is a renewal of every lease, a slice at a time, so new blocks go ahead of it. Until
@@ -33,6 +33,7 @@ final class Supply {
   private static final int RENEWALS_PER_STEP = 1_000;
   private static final int RENEWALS_PER_LEASE = 3;
   private static final int MOST_NEWLY_ALLOWED = 10_000;
+  private static final long DOUBT_MILLIS = 60_000;
   private static final long FIRST_RETRY_MILLIS = 250;
   private static final long LONGEST_RETRY_MILLIS = 5_000;
 
@@ -64,6 +65,7 @@ final class Supply {
   private Step step = Step.CLOSED;
   private long renewAtMillis;
   private long retryAtMillis;
+  private long nextDoubtMillis = Long.MIN_VALUE;
   private long retryMillis = FIRST_RETRY_MILLIS;
   private @Nullable String problem;
   private long failures;
@@ -81,7 +83,7 @@ final class Supply {
     this.ledger = ledger;
     this.leaseMillis = leaseMillis;
     this.doubtful = legacy.lifted();
-    this.suspectsStrays = legacy.isMissing();
+    this.suspectsStrays = legacy.isMissing() || device.canRead();
     this.blindUntilMillis =
         legacy.isMissing() && !device.canSweep() ? Uptime.millis() + leaseMillis : Long.MIN_VALUE;
   }
@@ -144,6 +146,12 @@ final class Supply {
   }
 
   private long advance(boolean sure, long nowMillis) throws IOException {
+    // Seldom, since a busy neighbour can keep it in doubt, and loading holds up new blocks.
+    if (step != Step.CLOSED && nowMillis >= nextDoubtMillis && device.isInDoubt()) {
+      nextDoubtMillis = nowMillis + DOUBT_MILLIS;
+      suspectsStrays = true;
+      close();
+    }
     if (step == Step.CLOSED) {
       device.open(nowMillis);
       remove(doubtful, nowMillis);

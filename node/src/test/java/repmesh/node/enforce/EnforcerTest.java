@@ -276,6 +276,17 @@ final class EnforcerTest {
   }
 
   @Test
+  void whatNoLedgerNamesIsFreedAtAStartIfItIsAllowed() throws InterruptedException {
+    device.readable = true;
+    leaveEnforced(A);
+    device.held.addAll(List.of(B, C));
+    allowedAtStart = List.of(B);
+    start().stop();
+
+    assertThat(device.held).containsOnly(A, C);
+  }
+
+  @Test
   void aBouncerThatSleepsThroughSeveralRestartsStillHearsOfALift() throws InterruptedException {
     device.sweepable = false;
     leaveEnforced(A, B);

@@ -42,6 +42,11 @@ public interface Device {
   /** Does any upkeep that is due, and returns when to call again at the latest. */
   long tend(long nowMillis) throws IOException;
 
+  /** Whether something else may have changed it unnoticed, since it was opened. */
+  default boolean isInDoubt() {
+    return false;
+  }
+
   /** Why it has no effect, if that is nothing that opening it again would mend. */
   default @Nullable String complaint(long nowMillis) {
     return null;

@@ -140,16 +140,18 @@ final class Netlink {
     }
   }
 
-  /** Shows what has come. What found the socket's buffer full is lost. */
-  void listen(Listener listener) throws IOException {
+  /** Shows what has come. False if some found the socket's buffer full, and is lost. */
+  boolean listen(Listener listener) throws IOException {
+    boolean isWhole = true;
     for (int i = 0; i < MOST_DATAGRAMS; i++) {
       long length = call(RECEIVE, socket, memory, (long) BUFFER_BYTES, MSG_DONTWAIT);
       if (length < 0 && errno() == EAGAIN) {
-        return;
+        break;
       }
       if (length < 0 && errno() != ENOBUFS) {
         throw refusal(errno());
       }
+      isWhole &= length >= 0;
       for (int at = 0; at < length; at += (buffer.getInt(at) + 3) & ~3) {
         int skipped = HEADER_BYTES + FAMILY_BYTES;
         listener.heard(
@@ -158,6 +160,7 @@ final class Netlink {
             buffer.slice(at + skipped, buffer.getInt(at) - skipped));
       }
     }
+    return isWhole;
   }
 
   void close() {

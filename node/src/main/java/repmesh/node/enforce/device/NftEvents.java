@@ -37,6 +37,7 @@ final class NftEvents {
   private final byte[] name;
   private final List<Netlink> sockets = new ArrayList<>();
   private boolean wasEdited;
+  private boolean hasLostSome;
 
   NftEvents(String table, int ownPort) throws IOException {
     name = (table + "\0").getBytes(US_ASCII);
@@ -53,9 +54,13 @@ final class NftEvents {
 
   boolean wasEdited() throws IOException {
     for (Netlink socket : sockets) {
-      socket.listen(this::heard);
+      hasLostSome |= !socket.listen(this::heard);
     }
     return wasEdited;
+  }
+
+  boolean hasLostSome() {
+    return hasLostSome;
   }
 
   void close() {

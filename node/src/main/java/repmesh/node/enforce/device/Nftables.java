@@ -159,6 +159,11 @@ public final class Nftables implements Device {
   }
 
   @Override
+  public boolean isInDoubt() {
+    return events != null && events.hasLostSome();
+  }
+
+  @Override
   public void close() {
     if (elements != null) {
       elements.close();
