@@ -20,10 +20,10 @@ import java.util.regex.Pattern;
  * every record, so no damage to the content of one file can make another unreadable.
  */
 record Store(Path root, long mark, Drive drive) {
-  private static final String VERSION = "7";
+  private static final String VERSION = "8";
 
-  /** This version reads all that that one wrote, but not the other way round. */
-  private static final String EARLIER_VERSION = "6";
+  /** This version reads all that those wrote, but not the other way round. */
+  private static final List<String> EARLIER_VERSIONS = List.of("6", "7");
 
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
@@ -59,7 +59,7 @@ record Store(Path root, long mark, Drive drive) {
       if (!parts.matches()) {
         continue;
       }
-      if (!List.of(VERSION, EARLIER_VERSION).contains(parts.group(1))) {
+      if (!VERSION.equals(parts.group(1)) && !EARLIER_VERSIONS.contains(parts.group(1))) {
         throw new IOException(
             "%s is in disk format %s, and this repmesh reads format %s. Run the version that wrote it."
                 .formatted(parent.resolve(name), parts.group(1), VERSION));

@@ -13,6 +13,16 @@ class EarlierFormatTest {
 
   @Test
   void aFolderOfFormatSixIsReadAsItIsAndOnlyAStartClosesItToThatVersion() throws IOException {
+    takeOver(6);
+  }
+
+  /** Builds that call their disk 7 cannot all read the record of the last seal. */
+  @Test
+  void soIsOneOfFormatSeven() throws IOException {
+    takeOver(7);
+  }
+
+  private void takeOver(int version) throws IOException {
     try (var small = new SmallDisk(folder, new Drive())) {
       small.disk.vault().put(1, 1, new byte[] {1});
       small.disk.save("a", new byte[] {2});
@@ -20,7 +30,7 @@ class EarlierFormatTest {
       small.settle();
     }
     Path root = Store.allIn(folder, new Drive()).getFirst().root();
-    String earlierName = root.getFileName().toString().replaceFirst("-v[0-9]+-", "-v6-");
+    String earlierName = root.getFileName().toString().replaceFirst("-v[0-9]+-", "-v" + version + "-");
     Path earlier = Files.move(root, folder.resolve(earlierName));
 
     assertThat(DataFolder.readValue(folder, "a")).containsExactly(2);

@@ -32,7 +32,7 @@ class FileDiskTest {
       small.disk.save("ab", new byte[] {4});
       small.sync();
       byte[] journal =
-          Files.readAllBytes(folder.resolve("store-v7-0123456789abcdef/journal/1.journal"));
+          Files.readAllBytes(folder.resolve("store-v8-0123456789abcdef/journal/1.journal"));
       assertThat(HexFormat.of().formatHex(journal, 0, 64))
           .isEqualTo(
               "0123456789abcdef"
@@ -48,7 +48,7 @@ class FileDiskTest {
                   + "0000000000000002"
                   + "61620400");
       small.settle();
-      assertThat(folder.resolve("store-v7-0123456789abcdef/vault/7/2.part"))
+      assertThat(folder.resolve("store-v8-0123456789abcdef/vault/7/2.part"))
           .hasBinaryContent(Arrays.copyOf(journal, 32));
     }
   }
