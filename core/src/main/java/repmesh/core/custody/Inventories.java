@@ -82,7 +82,7 @@ final class Inventories {
       if (last > 0) {
         long gapFree = vault.gapFreeUpTo(log);
         holdings.add(
-            new Holding(log, vault.ceiling(log, 1), gapFree, last, vault.hash(log, gapFree)));
+            new Holding(log, vault.lowest(log), gapFree, last, vault.hash(log, gapFree)));
       }
     }
     return holdings;

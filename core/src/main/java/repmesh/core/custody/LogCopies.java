@@ -76,9 +76,20 @@ final class LogCopies {
     return areWitnessesTooFew() ? 0 : archivedUpTo(LogWitnesses::prove);
   }
 
-  /** The same on the word of most witnesses, where they are too few for a proof; or else 0. */
-  long archivedByMostUpTo() {
-    return areWitnessesTooFew() ? archivedUpTo(LogWitnesses::areMost) : 0;
+  /**
+   * The same on a word that is no proof: that of most witnesses, where they are too few for one.
+   * Elsewhere that of more seats than can be liars, since new witnesses have archived nothing.
+   */
+  long saidArchivedUpTo() {
+    if (areWitnessesTooFew()) {
+      return archivedUpTo(LogWitnesses::areMost);
+    }
+    return seats()
+        .mapToObj(this::archivedBy)
+        .sorted(Comparator.reverseOrder())
+        .skip(Math.max(1, directory.roster().liarsAtMost()))
+        .findFirst()
+        .orElse(0L);
   }
 
   /** Then an honest witness may claim pages on the word of liars, and so adds nothing to it. */

@@ -103,8 +103,8 @@ final class LogRepair {
   /** The last inventory was asked about the pages up to this. */
   private long polledUpTo;
 
-  /** In that inventory, most witnesses said that they have archived the pages up to this. */
-  private long archivedByMost;
+  /** In that inventory, enough seats said that they have archived the pages up to this. */
+  private long saidArchived;
 
   /** How long this log has waited on the word of its witnesses alone, in all. */
   private long waitedOnWitnessesMillis;
@@ -254,18 +254,18 @@ final class LogRepair {
   }
 
   /**
-   * Where the witnesses are too few to prove that they have archived, a witness that has all that
+   * Where those that have archived are too few to prove it, a witness that has all that
    * any seat gives counts as a copy on their word. It goes on looking for the rest.
    */
   private void countAsACopyIfArchived() {
     if (isWitness
         && copies != null
-        && archivedByMost > vault.gapFreeUpTo(log)
+        && saidArchived > vault.gapFreeUpTo(log)
         && copies.enoughAnswered()
         && copies.allWereAsked()) {
       ranges.forEach(range -> range.trim(vault));
       if (ranges.stream().noneMatch(this::isBeingFetched)) {
-        vault.noteSaidArchived(log, archivedByMost);
+        vault.noteSaidArchived(log, saidArchived);
       }
     }
   }
@@ -341,7 +341,7 @@ final class LogRepair {
     refusesPages = false;
     copies = found;
     vault.noteArchived(log, found.archivedUpTo());
-    archivedByMost = found.archivedByMostUpTo();
+    saidArchived = found.saidArchivedUpTo();
     polledUpTo = upTo;
     if (found.enoughAnswered()) {
       checkEnd(found, heardThen);

@@ -221,7 +221,7 @@ public final class Vault {
   }
 
   /**
-   * Most witnesses say so, but they may all lie. It changes only {@link #gapFreeUpTo}: those pages
+   * Others say so, too few for a proof. It changes only {@link #gapFreeUpTo}: those pages
    * are still missing, and no reader is told that they are archived.
    */
   public void noteSaidArchived(int reporter, long upTo) {
@@ -270,6 +270,12 @@ public final class Vault {
   /** The lowest number held from {@code from} on, or 0. */
   public long ceiling(int reporter, long from) {
     return shelf.ceiling(reporter, from);
+  }
+
+  /** The lowest number held. What an old backup has of pages since archived does not count. */
+  public long lowest(int reporter) {
+    long archived = archivedElsewhere(reporter);
+    return Math.max(archived + 1, ceiling(reporter, archived + 1));
   }
 
   /** Every page before this one was here when the node started. */

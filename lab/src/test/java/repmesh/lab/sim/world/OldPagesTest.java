@@ -34,6 +34,37 @@ class OldPagesTest {
   }
 
   @Test
+  void newSeatsCountAsCopiesThoughThoseThatArchivedAreNoLongerMost() {
+    replaceASeatAfterArchiving(3);
+  }
+
+  @Test
+  @KnownBug("U1-many")
+  void soDoTheyIfThoseThatArchivedCouldAllBeLiars() {
+    replaceASeatAfterArchiving(14);
+  }
+
+  @Test
+  void backupsFromBeforeArchivingCountAsCopiesWhenPutBackInTurn() {
+    var mesh = Logbooks.started(3);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    List<Machine> restored = List.of(world.machine(1), world.machine(2));
+    List<Runnable> backups = restored.stream().map(it -> it.disk().backUp()).toList();
+    mesh.runFor(5_000);
+    archiveAnEntry(mesh, author);
+
+    for (int i = 0; i < restored.size(); i++) {
+      restored.get(i).losePower();
+      backups.get(i).run();
+      restored.get(i).start();
+      mesh.runFor(60_000);
+    }
+
+    assertThat(world.seats()).allSatisfy(OldPagesTest::assertWhole);
+  }
+
+  @Test
   void butItTakesTheirWordForNoPageThatASeatStillGives() {
     var mesh = Logbooks.started(84);
     Machine author = mesh.world().machine(0);
@@ -152,6 +183,34 @@ class OldPagesTest {
 
     assertThat(mesh.read(reader, author, 1, 1, false))
         .isEqualTo(new Reading.Entries(1, List.of(SAID)));
+  }
+
+  private static void replaceASeatAfterArchiving(int added) {
+    var mesh = Logbooks.started(3);
+    World world = mesh.world();
+    archiveAnEntry(mesh, world.machine(0));
+    List<Integer> sites = IntStream.range(0, added).map(seat -> seat % 4).boxed().toList();
+    world.addSeats(sites, world.nowMillis() + 20_000).forEach(Machine::start);
+    world.machine(0).call(node -> node.enrol(world.roster(), _ -> {}));
+    mesh.runFor(60_000);
+
+    world.retire(world.machine(2));
+    world.machine(0).call(node -> node.enrol(world.roster(), _ -> {}));
+    world.machine(2).kill();
+    mesh.runFor(60_000);
+
+    assertThat(world.seats()).hasSize(added + 2).allSatisfy(OldPagesTest::assertWhole);
+  }
+
+  private static void archiveAnEntry(Logbooks mesh, Machine author) {
+    mesh.acknowledges(author, 1);
+    long page = Logbooks.pageOfEntry(author, 1).header().number();
+    mesh.runFor(2_000);
+    mesh.world().members().forEach(it -> it.disk().archive(author.number(), page));
+  }
+
+  private static void assertWhole(Machine seat) {
+    assertThat(seat.node().status().repair()).isEqualTo(new RepairStatus(true, 0, List.of()));
   }
 
   private static void replaceADiskAfterArchiving(int seats) {
