@@ -434,6 +434,7 @@ public final class MeshNode implements Inbox {
         condition(),
         freshness.status(),
         author.isWritable()
+            && author.recovery().isEmpty()
             && !author.hasAnotherLog()
             && !self.reporter().retired()
             && author.aheadMillis() == 0

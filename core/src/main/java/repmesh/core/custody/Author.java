@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Every;
 import repmesh.core.host.Rations;
 import repmesh.core.host.Self;
@@ -24,6 +25,7 @@ import repmesh.core.shelf.Vault;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.Freshness;
 import repmesh.core.sync.Probes;
+import repmesh.core.table.Salt;
 import repmesh.core.wire.Message.DraftCopy;
 import repmesh.core.wire.Message.Held;
 import repmesh.core.wire.Message.Hold;
@@ -41,11 +43,12 @@ import repmesh.core.wire.Message.Tail;
  * sealing     the seal is in its {@link LastSeal}   idle, and the seal goes out
  * drafting    it confirms, and we are not fresh   drafting, with its verdicts alone in its place
  * drafting    it was made unaware of set-backs    the same
+ * drafting    its entries are late                drafting, with no entries in its place
  * idle, drafting   shown a later page or claim of ours   recovering
  * </pre>
  *
- * <p>A recovered draft cannot be replaced, since an earlier life may have sealed it. If it
- * confirms, it waits until the node is fresh.
+ * <p>A recovered draft cannot be replaced if an earlier life {@linkplain Recovery#mayBeSealed may
+ * have sealed it}. If such a one confirms, it waits until the node is fresh.
  */
 public final class Author {
 
@@ -54,6 +57,9 @@ public final class Author {
 
   /** A log can be set back only once, so a shorter time is waited out. */
   private static final long LONGEST_WAIT_MILLIS = 60_000;
+
+  /** Under the time by which a tally looks back beyond a life, so no quorum is out of its sight. */
+  private static final long LATE_MILLIS = 20_000;
 
   private final Self self;
   private final Vault vault;
@@ -72,6 +78,9 @@ public final class Author {
 
   private @Nullable Recovery recovery;
   private @Nullable Drafting drafting;
+
+  /** The recovery that found the draft, if that is of an earlier life. */
+  private @Nullable Recovery draftFoundBy;
 
   /** The draft's seal is on its way into the record, so nothing may take the draft's place. */
   private boolean isSealing;
@@ -155,6 +164,11 @@ public final class Author {
         || page.stampMillis() > self.nowMillis() + LONGEST_WAIT_MILLIS;
   }
 
+  /** Whether the page has entries, which would count for too little of their life from now on. */
+  static boolean isLate(Self self, Header page) {
+    return page.entryCount() > 0 && self.nowMillis() - page.stampMillis() > LATE_MILLIS;
+  }
+
   /** By the record beside the key. Null if that has none. */
   public @Nullable Header lastSealed() {
     LastSeal record = LastSeal.load(self);
@@ -168,9 +182,10 @@ public final class Author {
     return draft == null ? null : draft.page();
   }
 
-  /** The search for the end of this node's log, while it goes on. */
+  /** The search for the end of this node's log, while it or the draft that it found holds it up. */
   public Optional<Recovery> recovery() {
-    return Optional.ofNullable(recovery);
+    boolean isHeldUp = drafting != null && waitsToConfirm(drafting) && !mayReplaceTheDraft();
+    return Optional.ofNullable(isHeldUp ? draftFoundBy : recovery);
   }
 
   /**
@@ -349,8 +364,8 @@ public final class Author {
     Page unsettled = found.unsettled();
     if (unsettled != null && foundAll) {
       self.count("drafts_recovered");
-      telling.recall(unsettled, self.uptimeMillis());
       propose(unsettled, List.of());
+      draftFoundBy = found;
     }
   }
 
@@ -450,7 +465,37 @@ public final class Author {
     verdicts.refuseAll(unknown);
   }
 
+  private boolean waitsToConfirm(Drafting current) {
+    return current.confirms() && !isSealing && !isFresh();
+  }
+
+  private boolean mayReplaceTheDraft() {
+    return draftFoundBy == null || !draftFoundBy.mayBeSealed();
+  }
+
+  /** Its own confirmations are {@linkplain #withdrawConfirmations withdrawn} in any case. */
+  private boolean shouldLoseItsEntries(Drafting current) {
+    boolean holdsUpVerdicts =
+        draftFoundBy != null && outbox.entries() > 0 && waitsToConfirm(current);
+    return (holdsUpVerdicts || isLate(self, current.draft().header())) && mayReplaceTheDraft();
+  }
+
+  /** None was acknowledged, so a retry logs them anew. The stamp and the other news stay. */
+  private void withdrawEntries(Drafting current) {
+    self.count("drafts_emptied");
+    Page page = current.draft().page();
+    outbox.putBack(current.posts().stream().filter(post -> !post.isAnswered()).toList());
+    News news =
+        ByteReader.decode(page.news(), News::read)
+            .without(page.openBody().entries(), Salt.draw(self.random()));
+    Body body = new Batch(last.nextSeq(), 0).body();
+    keys.drafted(body);
+    telling.withdrawn();
+    propose(Batch.page(last, page.header().stampMillis(), allowance(), body, news), List.of());
+  }
+
   private void propose(Page page, List<Post> posts) {
+    draftFoundBy = null;
     var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
     boolean confirms =
         posts.isEmpty()
@@ -463,6 +508,10 @@ public final class Author {
 
   /** A recovery need not hear from any stand-in, so with those most of the mesh gets a copy. */
   private void sealIfHeld(Drafting current) {
+    if (!isSealing && shouldLoseItsEntries(current)) {
+      withdrawEntries(current);
+      return;
+    }
     Round round = current.round();
     if (isSealing || !round.hasMajority() || round.awaitsThirdCopy() || round.awaitsMostSeats()) {
       return;
@@ -497,6 +546,9 @@ public final class Author {
     vault.put(page);
     holders.noteSeal();
     keys.sealed(page);
+    if (draftFoundBy != null) {
+      telling.recall(page, self.uptimeMillis());
+    }
     telling.sealed(last.stampMillis(), self.uptimeMillis());
     acknowledgements.await(page, held.posts());
     self.count("pages_sealed");

@@ -254,8 +254,8 @@ final class LogRepair {
   }
 
   /**
-   * Where those that have archived are too few to prove it, a witness that has all that
-   * any seat gives counts as a copy on their word. It goes on looking for the rest.
+   * Where those that have archived are too few to prove it, a witness that has all that any seat
+   * gives counts as a copy on their word. It goes on looking for the rest.
    */
   private void countAsACopyIfArchived() {
     if (isWitness

@@ -15,6 +15,12 @@ final class Outbox {
     entries += post.entries().size();
   }
 
+  /** Those that came out of a draft go before all that have come since. */
+  void putBack(List<Post> earlier) {
+    posts.addAll(0, earlier);
+    earlier.forEach(post -> entries += post.entries().size());
+  }
+
   int entries() {
     return entries;
   }

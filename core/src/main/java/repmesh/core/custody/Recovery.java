@@ -76,6 +76,9 @@ public final class Recovery {
   /** See {@link #noteIdle}. */
   private final long idleAtMillis;
 
+  /** By peer, the highest page of which it has shown a draft. */
+  private final Int2LongMap draftedUpTo = new Int2LongOpenHashMap();
+
   /** A roster is large, so one peer at a time is asked for it. */
   private final Every askForRoster = new Every(200);
 
@@ -93,6 +96,7 @@ public final class Recovery {
   private @Nullable SealingRoster sealingRoster;
   private boolean diskIsAttested;
   private boolean hasLivedBefore;
+  private boolean isOver;
   private IntSet asked = IntSet.of();
   private long answeredMillis;
   private long askAtMillis;
@@ -142,6 +146,8 @@ public final class Recovery {
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
+    Draft shown = tail.draft();
+    draftedUpTo.mergeLong(peer, shown == null ? 0 : shown.header().number(), Math::max);
     restoreLostSeals();
     compareWithTheRecord();
     if (sealingRoster != null && lastDraftOnDisk < last().number()) {
@@ -187,12 +193,18 @@ public final class Recovery {
       return false;
     }
     enoughAtMillis = Math.min(enoughAtMillis, now);
-    return asked.intStream().allMatch(this::hasAnswered)
-        || now - enoughAtMillis >= (diskIsBehind() ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
+    if (asked.intStream().allMatch(this::hasAnswered)) {
+      return true;
+    }
+    Page next = unsettled();
+    boolean wantsMore =
+        diskIsBehind() || (next != null && Author.isLate(self, next.header()) && mayBeSealed());
+    return now - enoughAtMillis >= (wantsMore ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
   }
 
   /** Once the end is known, makes the record that was missing. */
   void recordTheEnd() {
+    isOver = true;
     if (lastSeal == null) {
       new LastSeal(sealed).save(self, () -> LastSeal.markDisk(self));
     }
@@ -205,6 +217,10 @@ public final class Recovery {
 
   /** Whom this recovery waits for, in words for an operator, or null if for nobody. */
   public @Nullable String waitsFor() {
+    if (isOver) {
+      return "a confirmation from before its start must be logged first, which waits for the seats"
+          + " that it needs to be fresh";
+    }
     RecoveryQuorum.Shortfall shortfall = shortfall();
     if (shortfall == null && missesASealedPage()) {
       return "the seats that hold its last page have not answered";
@@ -222,7 +238,7 @@ public final class Recovery {
         "this disk has lost pages of the node's log, so it is empty or an old copy;"
             + " start more seats, or give this seat a new key");
     RefusedException.unless(
-        mostHaveAnswered(),
+        isOver || mostHaveAnswered(),
         "half the seats or more have not answered, and no page can be stored without them");
     diskIsAttested = true;
     self.warn("an operator has attested that this node's disk is neither new nor an old copy");
@@ -252,6 +268,21 @@ public final class Recovery {
         .max(Draft.PRECEDENCE)
         .map(Draft::page)
         .orElse(null);
+  }
+
+  /**
+   * Whether an earlier life may have sealed the {@link #unsettled} page. The record says that none
+   * has, but may be an old copy. An operator's word rules that out. So do seats without the draft
+   * that are a quorum by themselves: with their answers alone, the log would go on without it.
+   */
+  boolean mayBeSealed() {
+    if (lastSeal == null || diskIsBehind()) {
+      return true;
+    }
+    long end = last().number();
+    IntPredicate lacksIt =
+        seat -> seat == self.number() || (draftedUpTo.get(seat) <= end && !mayHaveLostAPage(seat));
+    return !diskIsAttested && shortfall(true, lacksIt) != null;
   }
 
   /**

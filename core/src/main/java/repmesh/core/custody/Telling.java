@@ -25,6 +25,9 @@ public interface Telling {
   /** The page with this stamp is sealed. Until then nothing in it is logged, nor told. */
   void sealed(long stampMillis, long uptimeMillis);
 
+  /** The entries of the page last told are not going to be logged, though the page may be. */
+  void withdrawn();
+
   /** A page from before this node started, which may hold entries that were never told. */
   void recall(Page page, long uptimeMillis);
 

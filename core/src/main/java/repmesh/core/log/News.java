@@ -7,6 +7,7 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.core.table.Salted;
+import repmesh.core.table.SaltedSet;
 
 /**
  * The part of a page that goes to every node. Its time is the page's stamp.
@@ -98,6 +99,13 @@ public record News(
       size += excerpt.size();
     }
     return size;
+  }
+
+  /** What is left to say if the page does not log those entries after all. */
+  public News without(List<Entry> entries, Salt salt) {
+    var gone = new SaltedSet<>(entries.stream().map(Item::of).toList(), salt);
+    List<Item> left = items.stream().filter(item -> !gone.contains(item)).toList();
+    return new News(left, notices, excerpts, owes, roundsLeft, answers, promptAgeMillis, setBacks);
   }
 
   public News owing(Owes untold) {

@@ -221,8 +221,8 @@ public final class Vault {
   }
 
   /**
-   * Others say so, too few for a proof. It changes only {@link #gapFreeUpTo}: those pages
-   * are still missing, and no reader is told that they are archived.
+   * Others say so, too few for a proof. It changes only {@link #gapFreeUpTo}: those pages are still
+   * missing, and no reader is told that they are archived.
    */
   public void noteSaidArchived(int reporter, long upTo) {
     if (disk != null && upTo > saidArchived(reporter) && upTo >= firstMissing(reporter, 1)) {

@@ -258,6 +258,11 @@ public final class Teller implements Telling {
   }
 
   @Override
+  public void withdrawn() {
+    unsealed = null;
+  }
+
+  @Override
   public void recall(Page page, long uptimeMillis) {
     long stampMillis = page.header().stampMillis();
     sweptBuckets = NONE_SWEPT;

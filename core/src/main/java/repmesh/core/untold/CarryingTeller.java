@@ -40,6 +40,11 @@ record CarryingTeller(Telling own, UntoldVerdicts untold) implements Telling {
   }
 
   @Override
+  public void withdrawn() {
+    own.withdrawn();
+  }
+
+  @Override
   public void recall(Page page, long uptimeMillis) {
     own.recall(page, uptimeMillis);
   }

@@ -121,6 +121,9 @@ class AuthorTest {
     public void recall(Page page, long uptimeMillis) {}
 
     @Override
+    public void withdrawn() {}
+
+    @Override
     public void recalledAll() {}
 
     @Override

@@ -1,6 +1,7 @@
 package repmesh.node.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import repmesh.core.MeshNode;
 import repmesh.core.custody.Recovery;
@@ -33,7 +34,8 @@ final class RecoveryRoute {
 
   private static boolean attest(MeshNode node, Key id) {
     RefusedException.unless(node.status().self().key().equals(id), "that is another node's id");
-    node.recovery().ifPresent(Recovery::attestDisk);
-    return node.recovery().isPresent();
+    Optional<Recovery> waiting = node.recovery();
+    waiting.ifPresent(Recovery::attestDisk);
+    return waiting.isPresent();
   }
 }

@@ -30,7 +30,8 @@ class EarlierFormatTest {
       small.settle();
     }
     Path root = Store.allIn(folder, new Drive()).getFirst().root();
-    String earlierName = root.getFileName().toString().replaceFirst("-v[0-9]+-", "-v" + version + "-");
+    String earlierName =
+        root.getFileName().toString().replaceFirst("-v[0-9]+-", "-v" + version + "-");
     Path earlier = Files.move(root, folder.resolve(earlierName));
 
     assertThat(DataFolder.readValue(folder, "a")).containsExactly(2);

@@ -189,7 +189,7 @@ class OldPagesTest {
     var mesh = Logbooks.started(3);
     World world = mesh.world();
     archiveAnEntry(mesh, world.machine(0));
-    List<Integer> sites = IntStream.range(0, added).map(seat -> seat % 4).boxed().toList();
+    List<Integer> sites = IntStream.range(0, added).map(seat -> seat % 3).boxed().toList();
     world.addSeats(sites, world.nowMillis() + 20_000).forEach(Machine::start);
     world.machine(0).call(node -> node.enrol(world.roster(), _ -> {}));
     mesh.runFor(60_000);
