@@ -112,7 +112,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [M3: liars whose clocks wander kept a mesh from starting](bug-m3-liars-whose-clocks-wander.md)
 - [M4: one misled seat made a guest's id a 503 everywhere](bug-m4-one-seat-that-notes-a-second-number.md)
 - [N1, N4: expired verdicts were weighed by the present](bug-n1-expired-verdicts-gained-weight.md)
+- [N2: a verdict that waited in a draft was acknowledged, and never counted. Fixed in part](bug-n2-a-draft-that-waited.md)
 - [N3: a crash of all undid a liar's fall](bug-n3-a-fall-lost-in-a-crash.md)
+- [N5: a recovered confirmation stopped all verdicts at a stale node. Fixed in part](bug-n5-a-recovered-confirmation.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
 - [O3: a rotation by copying and emptying counted records twice](bug-o3-copying-and-emptying-counted-twice.md)
@@ -179,6 +181,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [V7: a retry was logged twice after archiving and a restart](bug-v7-archived-keys.md)
 - [V8: new seats were fresh on each other's word](bug-v8-new-seats-fresh-on-their-own-word.md)
 - [V9: a stack trace on SIGTERM](bug-v9-stack-trace-at-a-stop.md)
+- [U1, U5: after archiving, new seats and restored backups left `short_of_copies` on. Fixed in part](bug-u1-new-seats-after-archiving.md)
+- [U2: going back to a build with the same disk version stopped every log](bug-u2-going-back-within-a-version.md)
 - [V12: a lift waited for seats that had just joined](bug-v12-a-lift-as-seats-join.md)
 - [V13: a rebuilt founder stayed fresh after it had withdrawn true blocks](bug-v13-fresh-after-a-withdrawal.md)
 - [V14: a node that was stale for its decisions read no log to its end](bug-v14-reads-at-a-stale-node.md)

@@ -1,0 +1,24 @@
+# N2: a verdict that waited in a draft was acknowledged, and never counted. Fixed in part
+
+Found by an independent tester of the core, on real processes.
+
+**How it showed.** Two of 7 seats posted a verdict as a cut of 11.5 minutes began, and retried under its key. They got 200 after the cut, but it counted nowhere, not even with a new accusation by another seat.
+The same if they were down for that time.
+
+**Cause.** A draft keeps its stamp however long it waits, and the verdict had expired when it was sealed.
+
+**Fix.** A draft that is 20 s old is replaced by one without its entries. None of them was acknowledged, so a retry logs them anew, with a whole life. A tally looks back 25 s beyond a life, so a younger draft misses no quorum.
+The verdict counts from its retry, like any other that got 503 in the cut. It makes no quorum with verdicts that have expired by then.
+
+A recovered draft is replaced only if no earlier life can have sealed it (`Recovery.mayBeSealed`). The record of the last seal says so, but may have been put back with the machine.
+So an operator must have vouched for the disk, or the seats that lack the draft must be a recovery's quorum by themselves. With their answers alone, the log would always have gone on without it.
+The model has the withdrawal of a life's own draft. It does not have this rule.
+
+**Tests.** `WaitingDraftsTest`: a cut, a crash and a pause. `aRecoveredDraftThatMostSeatsHoldIsSealedHoweverOld` guards the other side.
+
+**Cost.** A verdict that got 503 at the start of a cut of over 20 s no longer appears without a retry. A node whose drafts all take over 20 s logs no entries. A start with a late draft waits up to 3 s for silent seats, not 0.5 s.
+
+## Left: N2-held
+
+The page cannot be replaced if it was sealed just as the cut began, or if its author crashed while many seats held the draft. After a life, its retry is still acknowledged and does not count.
+The two tests marked `N2-held` show it. Nothing was built for this. To try: a recount when a page comes so late, which must not let liars date votes back; or telling the verdict again on its retry, which the log would then not explain.
