@@ -15,6 +15,7 @@ So an operator must have vouched for the disk, or the seats that lack the draft 
 The model has the withdrawal of a life's own draft. It does not have this rule.
 
 **Tests.** `WaitingDraftsTest`: a cut, a crash and a pause. `aRecoveredDraftThatMostSeatsHoldIsSealedHoweverOld` guards the other side.
+On real processes, with the cut and with the kill, the verdict now makes a block with the new accusation. The tester's script still fails: it also asks for a quorum with verdicts that had expired before the 200.
 
 **Cost.** A verdict that got 503 at the start of a cut of over 20 s no longer appears without a retry. A node whose drafts all take over 20 s logs no entries. A start with a late draft waits up to 3 s for silent seats, not 0.5 s.
 
