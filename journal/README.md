@@ -140,6 +140,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Q8: one period with no records hid all later rotated files](bug-q8-a-quiet-rotation.md)
 - [Q9: just after a start, a banned address had no ban](bug-q9-no-ban-just-after-a-start.md)
 - [Q10: a lost disk and then a restart flushed BIRD](bug-q10-bird-after-a-wipe-and-a-restart.md)
+- [Z2: with no saved time, a restarted sensor still never renewed](bug-z2-no-renewal-without-the-saved-times.md)
+- [Z3: the rest of a line that a rotation cut accused an innocent prefix](bug-z3-a-line-cut-by-a-rotation.md)
+- [Z4: rotated files in a second folder were skipped](bug-z4-rotated-files-in-two-folders.md)
 - [O14: leaving shadow mode dropped what was only watched](bug-o14-leaving-shadow-mode.md)
 - [O15: a compressed file was logged twice](bug-o15-a-compressed-file-read-twice.md)
 - [O16: `repmesh log` did not know a former guest](bug-o16-the-log-of-a-former-guest.md)

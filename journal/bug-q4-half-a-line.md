@@ -6,7 +6,7 @@
 
 **Cause.** A run took the end of the file for the end of a line, and saved its bookmark there.
 
-**Fix.** A line with no line break is read only if no more can come: its file is compressed or has a successor, or the run is a dry one. Otherwise it is left for the next run, with a note.
+**Fix.** A line with no line break is read only if no more can come: the log itself is compressed, or the run is a dry one. Otherwise it is left for the next run, with a note, or [carried to the next file](bug-z3-a-line-cut-by-a-rotation.md).
 
 **Test.** `SensorTest.aLineThatItsWriterHasNotFinishedIsLeftForTheNextRun`.
 

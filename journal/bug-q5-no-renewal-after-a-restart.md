@@ -6,7 +6,7 @@
 
 **Cause.** A start reads the last records again, and took what they showed as told at the latest of them. So each start began the five minutes anew.
 
-**Fix.** The sensor saves when it made each verdict, in `STATE.told`, every 10 s and at its end. Those times only bring a renewal forward, so a lost or old file hides no verdict.
+**Fix.** The sensor saves when it made each verdict, in `STATE.told`, every 10 s and at its end. Those times only bring a renewal forward, so an old file hides no verdict. For a lost one, see [Z2](bug-z2-no-renewal-without-the-saved-times.md).
 
 **Test.** `SensorTest.aLastingAttackIsToldAgainAfterFiveMinutesHoweverOftenTheSensorStarts`.
 

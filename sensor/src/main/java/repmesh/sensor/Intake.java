@@ -3,8 +3,10 @@ package repmesh.sensor;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
 import repmesh.sensor.detect.Detectors;
@@ -28,6 +30,7 @@ final class Intake {
 
   private final Detectors detectors;
   private final Consumer<String> notes;
+  private final Supplier<LogReader> newReader;
 
   /** One for all files: a writer whose file is rotated need not write its header again. */
   private final LogReader reader;
@@ -42,7 +45,8 @@ final class Intake {
   Intake(Format format, Networks networks, Detectors detectors, Consumer<String> notes) {
     this.detectors = detectors;
     this.notes = notes;
-    reader = format.reader(networks.home()::covers);
+    newReader = () -> format.reader(networks.home()::covers);
+    reader = newReader.get();
   }
 
   /** Takes the columns from where an earlier run stopped. */
@@ -70,14 +74,17 @@ final class Intake {
     int counted = lines.isReplay() ? 0 : 1;
     Consumer<Sighting> out =
         sighting -> {
-          if (sighting.atMillis() >= sinceMillis) {
-            detectors.see(sighting);
-          } else {
+          if (sighting.atMillis() < sinceMillis) {
             oldRecords += counted;
+          } else if (lines.isReplay()) {
+            detectors.seeAgain(sighting);
+          } else {
+            detectors.see(sighting);
           }
         };
-    long number = lines.firstNumber();
-    for (String line : lines.texts()) {
+    List<String> texts = withCarried(lines);
+    long number = lines.firstNumber() + lines.texts().size() - texts.size();
+    for (String line : texts) {
       String fault = null;
       if (line.length() >= Lines.MAX_CHARS) {
         fault = "it is over a MiB long";
@@ -89,12 +96,9 @@ final class Intake {
         }
       }
       if (fault != null && !lines.isReplay()) {
-        complain(number, fault);
+        complain(Math.max(1, number), fault);
       }
       number++;
-    }
-    if (lines.isReplay()) {
-      detectors.concludeAsTold();
     }
     return detectors.conclude();
   }
@@ -109,6 +113,35 @@ final class Intake {
 
   long oldRecords() {
     return oldRecords;
+  }
+
+  /** A line that a rotation cut is put together. Its rest alone could name another address. */
+  private List<String> withCarried(Lines lines) {
+    String start = lines.carried();
+    if (start == null || lines.texts().isEmpty()) {
+      return lines.texts();
+    }
+    var texts = new ArrayList<>(lines.texts());
+    String first = withoutMark(texts.getFirst());
+    boolean areTwo =
+        first.equals(reader.header())
+            || (!reader.mayEndInFreeText() && isWhole(start) && isWhole(first));
+    texts.addFirst(areTwo ? start : start + texts.removeFirst());
+    return texts;
+  }
+
+  /** Asks a reader of its own, since a line can change the columns. */
+  private boolean isWhole(String line) {
+    LogReader trial = newReader.get();
+    String header = reader.header();
+    try {
+      if (header != null) {
+        trial.read(header, _ -> {});
+      }
+      return trial.read(line, _ -> {}) || line.equals(trial.header()) || line.startsWith("#");
+    } catch (BadLine _) {
+      return false;
+    }
   }
 
   private void readHeader(String line) {

@@ -77,6 +77,35 @@ class SensorTest {
   }
 
   @Test
+  void soItIsIfTheSavedTimesAreLostAtEachStart() throws Exception {
+    long beganMillis = System.currentTimeMillis() - 400_000;
+    for (int minute = 0; minute <= 5; minute++) {
+      append(
+          probes("198.51.100.77", 25 * minute, 25)
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000L)));
+      Files.deleteIfExists(folder.resolve("state.told"));
+      run();
+      assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
+    }
+  }
+
+  @Test
+  void orIfTheyAreLostOnceAndTheFirstAlarmIsRotatedAway() throws Exception {
+    long beganMillis = System.currentTimeMillis() - 400_000;
+    for (int minute = 0; minute <= 6; minute++) {
+      append(
+          probes("198.51.100.77", 25 * minute, 25)
+              .replaceAll("(?m)^\\d+", String.valueOf(beganMillis + minute * 60_000L)));
+      run();
+      assertThat(node.logged()).as("minute %d", minute).hasSize(minute < 5 ? 1 : 2);
+      if (minute == 0) {
+        Files.delete(folder.resolve("state.told"));
+      }
+      Files.move(log(), folder.resolve("flows.csv-2027010" + minute));
+    }
+  }
+
+  @Test
   void aLineThatItsWriterHasNotFinishedIsLeftForTheNextRun() throws Exception {
     String scan = probes("198.51.100.77", 0, 20);
     append(scan.substring(0, scan.length() - 30));

@@ -87,10 +87,18 @@ public final class Detectors {
     return entries;
   }
 
-  /** For records that an earlier run has dealt with. It may have told of their traces too. */
-  public void concludeAsTold() {
-    found.values().stream().filter(next -> next.strength() == Strength.ALARM).forEach(told::assume);
-    found.clear();
+  /**
+   * For a record that an earlier run has dealt with. It may have told of its traces too. Each is
+   * concluded alone, so that an alarm counts as told from its first record and not its last.
+   */
+  public void seeAgain(Sighting sighting) {
+    see(sighting);
+    if (!found.isEmpty()) {
+      found.values().stream()
+          .filter(next -> next.strength() == Strength.ALARM)
+          .forEach(told::assume);
+      found.clear();
+    }
   }
 
   /** When each entry was last made. The log does not show that, and renewals count from it. */

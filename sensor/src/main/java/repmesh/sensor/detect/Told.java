@@ -39,17 +39,17 @@ final class Told {
     return true;
   }
 
-  /** An earlier run had the finding, so it said so then or up to a renewal before. */
+  /**
+   * An earlier run had the finding, so it said so then or up to a renewal before. With no saved
+   * time, only its first alarm is sure to have been told.
+   */
   void assume(Finding finding) {
-    Long atMillis = earlier.get(name(finding.subject()));
-    if (atMillis == null) {
-      tell(finding);
-    } else {
-      Said before = said.get(finding.subject());
-      int confidence =
-          Math.max(finding.entry().confidence(), before == null ? 0 : before.confidence());
-      put(finding.subject(), new Said(confidence, Math.min(atMillis, finding.atMillis())));
-    }
+    Said before = said.get(finding.subject());
+    long firstMillis = before == null ? finding.atMillis() : before.atMillis();
+    long atMillis = earlier.getOrDefault(name(finding.subject()), firstMillis);
+    int confidence =
+        Math.max(finding.entry().confidence(), before == null ? 0 : before.confidence());
+    put(finding.subject(), new Said(confidence, Math.min(atMillis, finding.atMillis())));
   }
 
   void recall(Map<String, Long> times) {

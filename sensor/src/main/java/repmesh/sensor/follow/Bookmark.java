@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param header the line that names the columns here, which may have been in an earlier file
  * @param earlier fingerprints of the files that had been rotated before this one. Only near its
  *     start, where all that has been read may be a header that they all have
+ * @param carried the unfinished line that the file before this one ended in
+ * @param unfinished what had been read beyond {@code offsetBytes}, in case this file is lost
  */
 public record Bookmark(
     String fileKey,
@@ -21,16 +23,30 @@ public record Bookmark(
     long checksum,
     @Nullable Long headChecksum,
     @Nullable String header,
-    @Nullable List<Long> earlier) {
+    @Nullable List<Long> earlier,
+    @Nullable String carried,
+    @Nullable String unfinished) {
   public Bookmark(String fileKey, long offsetBytes, long lines, long checksum) {
-    this(fileKey, offsetBytes, lines, checksum, null, null, null);
+    this(fileKey, offsetBytes, lines, checksum, null, null, null, null, null);
   }
 
   public Bookmark withHeader(@Nullable String line) {
-    return new Bookmark(fileKey, offsetBytes, lines, checksum, headChecksum, line, earlier);
+    return new Bookmark(
+        fileKey, offsetBytes, lines, checksum, headChecksum, line, earlier, carried, unfinished);
   }
 
   Bookmark withEarlier(List<Long> files) {
-    return new Bookmark(fileKey, offsetBytes, lines, checksum, headChecksum, header, files);
+    return new Bookmark(
+        fileKey, offsetBytes, lines, checksum, headChecksum, header, files, carried, unfinished);
+  }
+
+  Bookmark withUnfinished(String start) {
+    return new Bookmark(
+        fileKey, offsetBytes, lines, checksum, headChecksum, header, earlier, carried, start);
+  }
+
+  Bookmark withCarried(@Nullable String start) {
+    return new Bookmark(
+        fileKey, offsetBytes, lines, checksum, headChecksum, header, earlier, start, unfinished);
   }
 }

@@ -9,9 +9,14 @@ import org.jspecify.annotations.Nullable;
  * @param firstNumber counts from 1, which is where a new file starts
  * @param isReplay an earlier run has read them, and their numbers past the first are unknown
  * @param after where to resume, if that can be done
+ * @param carried the unfinished line that the file before ended in. The first line may be its rest
  */
 public record Lines(
-    List<String> texts, long firstNumber, boolean isReplay, @Nullable Bookmark after) {
+    List<String> texts,
+    long firstNumber,
+    boolean isReplay,
+    @Nullable Bookmark after,
+    @Nullable String carried) {
   /** A longer line is cut to this. */
   public static final int MAX_CHARS = 1 << 20;
 }

@@ -59,7 +59,9 @@ final class OpenLog implements Closeable {
               from.checksum(),
               from.headChecksum(),
               null,
-              from.earlier());
+              from.earlier(),
+              from.carried(),
+              from.unfinished());
       positionBytes = withReplay ? 0 : from.offsetBytes();
     }
     return fits;
@@ -161,6 +163,9 @@ final class OpenLog implements Closeable {
   /** A last line that has no line break, for when none will come. */
   @Nullable Lines finish() throws IOException {
     List<String> last = splitter.finish();
+    if (last.isEmpty() && endsInsideALine()) {
+      last = List.of("");
+    }
     return last.isEmpty() ? null : advance(last);
   }
 
@@ -173,7 +178,23 @@ final class OpenLog implements Closeable {
   }
 
   boolean endsInsideALine() {
-    return splitter.isInsideALine();
+    return !unfinishedLine().isEmpty();
+  }
+
+  /** What has been read of a line that has no line break yet, in this file and those before. */
+  String unfinishedLine() {
+    String carried = mark.lines() == 0 ? mark.carried() : null;
+    // More may have been read of the file than its copy holds.
+    String seen = mark.unfinished();
+    String own = splitter.unfinished();
+    own = seen != null && seen.startsWith(own) ? seen : own;
+    return carried == null ? own : carried + own;
+  }
+
+  /** Takes the {@link #unfinishedLine} of the file before. */
+  void carry(String start) {
+    int length = Math.min(start.length(), Lines.MAX_CHARS);
+    mark = mark.withCarried(start.isEmpty() ? null : start.substring(0, length));
   }
 
   @Override
@@ -203,7 +224,7 @@ final class OpenLog implements Closeable {
     } else if (positionBytes == mark.offsetBytes()) {
       splitter.finish();
     }
-    return new Lines(texts, firstNumber, true, null);
+    return new Lines(texts, firstNumber, true, null, firstNumber == 1 ? mark.carried() : null);
   }
 
   private int read(int mostBytes) throws IOException {
@@ -231,8 +252,10 @@ final class OpenLog implements Closeable {
             checksum(offsetBytes),
             head,
             null,
-            null);
-    return new Lines(texts, firstNumber, false, mark);
+            null,
+            mark.carried(),
+            splitter.unfinishedBytes() == 0 ? null : splitter.unfinished());
+    return new Lines(texts, firstNumber, false, mark, firstNumber == 1 ? mark.carried() : null);
   }
 
   /** Negative if the file ends before that. */

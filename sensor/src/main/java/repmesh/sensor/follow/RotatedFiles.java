@@ -12,6 +12,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -35,11 +36,18 @@ final class RotatedFiles {
   /** Newest first. */
   private final List<Neighbour> neighbours = new ArrayList<>();
 
+  /** Files that were written later than the one that was read, but whose names do not say so. */
+  private final Set<Path> unplaced = new TreeSet<>();
+
   /** {@code name} has no ending for compression. */
   record Neighbour(
       Path path, String name, String key, FileTime created, FileTime modified, long sizeBytes) {
     boolean isCompressed() {
       return Compression.isCompressed(path.toString());
+    }
+
+    Path folder() {
+      return path.resolveSibling("");
     }
   }
 
@@ -247,14 +255,87 @@ final class RotatedFiles {
     return null;
   }
 
+  /** What {@link #nextToRead} has passed over, though it may have records to be read. */
+  Set<Path> unplaced() {
+    return unplaced;
+  }
+
   /** The next that was rotated after it, by both its name and its time, unless that is empty. */
-  private @Nullable Neighbour after(Neighbour known) {
+  private @Nullable Neighbour after(Neighbour known) throws IOException {
     List<Neighbour> series =
         neighbours.stream()
             .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
-            .filter(other -> other.path.resolveSibling("").equals(known.path.resolveSibling("")))
             .filter(other -> !liesBeyondTheLog(other, known))
             .toList();
+    Neighbour beside =
+        afterInItsFolder(
+            known, series.stream().filter(other -> other.folder().equals(known.folder())).toList());
+    Neighbour next = beside;
+    for (Neighbour other : writtenSinceElsewhere(known, series)) {
+      if (isNamedLater(other, known)) {
+        boolean isFirst =
+            next == null
+                || (next.modified.compareTo(other.modified) >= 0 && isNamedLater(next, other));
+        next = isFirst ? other : next;
+      } else if (beside == null && other.modified.compareTo(known.modified) > 0) {
+        unplaced.add(other.path);
+      }
+    }
+    if (next != null) {
+      unplaced.clear();
+    }
+    return next;
+  }
+
+  /** Oldest first, and without backups of what is in its folder or beside the log. */
+  private List<Neighbour> writtenSinceElsewhere(Neighbour known, List<Neighbour> series)
+      throws IOException {
+    var since = new ArrayList<>(series.reversed());
+    since.removeIf(other ->
+        other.folder().equals(known.folder()) || other.modified.compareTo(known.modified) < 0);
+    if (since.isEmpty()) {
+      return since;
+    }
+    var originals = new HashSet<Long>();
+    for (Neighbour other : series) {
+      if (other.folder().equals(known.folder())) {
+        passes(other, log -> originals.add(log.fingerprint()));
+      }
+    }
+    // Those beside the log come first, so that they and not their backups are kept.
+    since.sort(Comparator.comparing(other -> !other.folder().equals(home)));
+    for (Neighbour other : series) {
+      if (other.folder().equals(home) && !since.contains(other)) {
+        passes(other, log -> originals.add(log.fingerprint()));
+      }
+    }
+    var kept = new ArrayList<Neighbour>();
+    for (Neighbour other : since) {
+      if (!passes(other, log -> !originals.add(log.fingerprint()))) {
+        kept.add(other);
+      }
+    }
+    kept.sort(Comparator.comparing(Neighbour::modified));
+    return kept;
+  }
+
+  /**
+   * Dated folders go by their dates, since the names in them may begin anew each day. Files are
+   * moved away from the log as they age, so there the time is enough.
+   */
+  private boolean isNamedLater(Neighbour file, Neighbour than) {
+    String folder = file.folder().toString();
+    String other = than.folder().toString();
+    if (!folder.equals(other)
+        && folder.replaceAll("[0-9]", "0").equals(other.replaceAll("[0-9]", "0"))) {
+      return folder.compareTo(other) > 0;
+    }
+    boolean isNearer = file.folder().equals(home) && !than.folder().equals(home);
+    return rank(file).compareTo(rank(than)) > 0
+        || (isNearer && file.modified.compareTo(than.modified) > 0);
+  }
+
+  private @Nullable Neighbour afterInItsFolder(Neighbour known, List<Neighbour> series) {
     Optional<Neighbour> higher =
         series.stream()
             .filter(other -> number(other).compareTo(number(known)) > 0)

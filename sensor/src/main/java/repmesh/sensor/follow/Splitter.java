@@ -42,8 +42,8 @@ final class Splitter {
     return last;
   }
 
-  boolean isInsideALine() {
-    return !unfinished.isEmpty();
+  String unfinished() {
+    return unfinished.toString();
   }
 
   long unfinishedBytes() {

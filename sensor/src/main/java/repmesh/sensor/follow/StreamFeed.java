@@ -23,7 +23,7 @@ final class StreamFeed implements Feed {
       List<String> texts = length < 0 ? splitter.finish() : splitter.split(piece, length);
       if (!texts.isEmpty()) {
         lines += texts.size();
-        return new Lines(texts, lines - texts.size() + 1, false, null);
+        return new Lines(texts, lines - texts.size() + 1, false, null, null);
       }
       if (length < 0) {
         return null;

@@ -6,6 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ import repmesh.sensor.follow.RotatedFiles.Neighbour;
 /**
  * The lines written under one name, each once, across rotations by renaming or by copying and
  * emptying. It reads the file that it was in to its end, then each that was rotated since, and then
- * the present one.
+ * the present one. A rotation can cut a line, so a file's unfinished line is carried to the next.
  */
 final class Tail implements Feed {
   private static final Duration POLL = Duration.ofMillis(50);
@@ -75,7 +77,7 @@ final class Tail implements Feed {
       OpenLog finished = log;
       OpenLog successor = isLive() ? null : openSuccessor();
       // Again, so that nothing written to the old file meanwhile is left behind.
-      boolean isLast = successor != null || isFinal || log.isCompressed();
+      boolean isLast = successor == null && (isFinal || (log.isCompressed() && isLive()));
       lines = successor != null || !follow ? read(isLast) : null;
       if (lines != null || !finished.equals(log)) {
         if (successor != null) {
@@ -85,6 +87,10 @@ final class Tail implements Feed {
           return lines;
         }
       } else if (successor != null) {
+        successor.carry(
+            spentAt == null
+                ? log.unfinishedLine()
+                : Objects.requireNonNullElse(spentAt.unfinished(), ""));
         switchTo(successor);
       } else if (follow) {
         caughtUpNanos = System.nanoTime();
@@ -107,6 +113,7 @@ final class Tail implements Feed {
   private @Nullable Lines read(boolean isLast) throws IOException {
     while (spentAt == null) {
       Bookmark before = log.mark();
+      String unfinished = log.unfinishedLine();
       try {
         Lines lines = log.next();
         lines = lines == null && isLast ? log.finish() : lines;
@@ -129,7 +136,7 @@ final class Tail implements Feed {
         spentAt = before;
         return null;
       }
-      resumeInCopy(before, false);
+      resumeInCopy(before.withUnfinished(unfinished), false);
     }
     return null;
   }
@@ -141,7 +148,7 @@ final class Tail implements Feed {
       return lines;
     }
     log.noteEarlier(RotatedFiles.fingerprints(places, log.key()));
-    return new Lines(lines.texts(), lines.firstNumber(), false, log.mark());
+    return new Lines(lines.texts(), lines.firstNumber(), false, log.mark(), lines.carried());
   }
 
   private @Nullable OpenLog rotatedSince(Bookmark mark) throws IOException {
@@ -186,13 +193,17 @@ final class Tail implements Feed {
     searchedNanos = System.nanoTime();
     Bookmark end = spentAt == null ? log.mark() : spentAt;
     var isPlaced = new boolean[1];
+    var unplaced = new TreeSet<Path>();
     OpenLog between =
         RotatedFiles.open(
             places,
             files -> {
               Neighbour finished = files.find(end);
               isPlaced[0] = finished != null;
-              return finished == null ? null : files.nextToRead(finished, live);
+              Neighbour next = finished == null ? null : files.nextToRead(finished, live);
+              unplaced.clear();
+              unplaced.addAll(files.unplaced());
+              return next;
             });
     if (between == null) {
       if (live != null && !isPlaced[0] && !isRecent(caughtUpNanos)) {
@@ -200,6 +211,11 @@ final class Tail implements Feed {
             ("%s was rotated or replaced, and what was being read cannot be found. Records from"
                     + " before the present file may be skipped; if it is rotated to another folder, give --olddir")
                 .formatted(file));
+      }
+      if (live != null && !unplaced.isEmpty()) {
+        notes.accept(
+            "%s is skipped, with any like it: it was written after the file that was read last, but its name does not say so"
+                .formatted(unplaced.first()));
       }
       return live;
     }

@@ -50,6 +50,12 @@ public final class FlowsReader implements LogReader {
     return header;
   }
 
+  @Override
+  public boolean mayEndInFreeText() {
+    return header != null
+        && !List.of(HEADER.split(",")).contains(List.of(header.split(",")).getLast().strip());
+  }
+
   /** An attacker may write a cell of a record, but cannot take its time out of it. */
   private static boolean isHeader(String line) {
     if (!line.contains("at_ms")) {

@@ -16,4 +16,9 @@ public interface LogReader {
   default @Nullable String header() {
     return null;
   }
+
+  /** Whether an attacker can make the end of a record look like a whole one. */
+  default boolean mayEndInFreeText() {
+    return false;
+  }
 }

@@ -92,7 +92,8 @@ public final class Outbox implements Outlet {
 
   @Override
   public void add(List<Entry> entries, @Nullable Bookmark after) {
-    hasUnsavedTimes |= !entries.isEmpty();
+    // A replay has no bookmark. What it showed as told may be gone from the log by the next start.
+    hasUnsavedTimes |= !entries.isEmpty() || after == null;
     for (Entry entry : entries) {
       boolean isForgeable =
           entry.kind().isVerdict() && entry.confidence() <= Detectors.MOST_FORGEABLE_CONFIDENCE;

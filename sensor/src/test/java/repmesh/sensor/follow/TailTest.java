@@ -297,6 +297,50 @@ class TailTest {
     assertThat(texts(readFrom(mark), false)).containsExactly("one", "two");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2027-01-05/log-2027010523 2027-01-06/log-2027010600 2027-01-06/log-2027010601",
+        "2027-01-05/log.23:00 2027-01-06/log.00:00 2027-01-06/log.01:00 2027-01-07/log.00:00",
+        "2027-01-05/log.1 2027-01-06/log.2 2027-01-06/log.1",
+        "old/log-2027010523 old/log-2027010600 log-2027010601",
+        "old/log.3 old/log.2 log.1",
+        "old/log.7 old/log.8 log.9",
+        "a/log-2027010523 b/log-2027010600 a/log-2027010601 b/log-2027010602"
+      })
+  void filesInSeveralFoldersAreEachReadOnce(String places) throws Exception {
+    List<String> names = List.of(places.split(" "));
+    Bookmark mark = readAfterWriting("x".repeat(2_000) + "\n");
+    rotateInTurn(names);
+    Files.createDirectory(folder.resolve("backup"));
+    Path last = folder.resolve(names.getLast());
+    Files.copy(last, folder.resolve("backup").resolve(last.getFileName()));
+
+    assertThat(texts(readFrom(mark), false)).isEqualTo(names);
+  }
+
+  @Test
+  void aLaterFileElsewhereThatItsNameDoesNotPlaceIsReported() throws Exception {
+    Bookmark mark = readAfterWriting("x".repeat(2_000) + "\n");
+    rotateInTurn(List.of("monday/log.1", "tuesday/log.1"));
+    append("log", "present\n");
+    var notes = new ArrayList<String>();
+    try (Feed feed = Feed.open(log(), false, mark, notes::add)) {
+      while (feed.next() != null) {}
+    }
+    assertThat(notes).singleElement().asString().contains("tuesday", "skipped");
+  }
+
+  private void rotateInTurn(List<String> names) throws IOException {
+    int minutes = names.size();
+    for (String name : names) {
+      append("log", name + "\n");
+      Files.createDirectories(folder.resolve(name).getParent());
+      age(Files.move(log(), folder.resolve(name)), minutes--);
+    }
+    append("log", "");
+  }
+
   @Test
   void datedFilesThatShareABookmarkAreEachReadOnce() throws Exception {
     List<String> names = List.of("log-20270101-0000", "log-20270102-0000", "log-20270103-0000");
