@@ -25,7 +25,7 @@ with those who are silent counted against (`ClockReadings.hasSurelyCome`). Other
 - If more clocks deny a time than can be liars, and the others less the liars do not outnumber them, they may be most of the honest clocks. The node then takes [their median](bug-m3-liars-whose-clocks-wander.md) (`undisputed`),
   though none before the newest stamps. A time that is behind ends no block, and a restart on right clocks mends it.
 
-So the mesh does not start ahead by over ten minutes if most of the honest clocks are right and answer in those 10 s. Above 129 seats that holds of each node's sample.
+So the mesh does not start ahead if most of the honest clocks are right and answer in those 10 s. Above 129 seats that holds of each node's sample.
 
 **Tests.** `FewWrongClocksTest#norDoLiarsAndWrongClocks*`, `whetherTheRightClocks*` and `slowClocksThatStartFirst*` failed before. `norDoSix*` and `aBareMajorityWaits*` bound the cost.
 
@@ -33,11 +33,25 @@ So the mesh does not start ahead by over ten minutes if most of the honest clock
 And 7 slow clocks of 16, liars included, now always start the mesh behind, by the outage at most, so blocks last longer by that. Before, that took 5 of the first 9 to answer.
 No choice of a time gets both right: 9 right clocks against 7 slow ones look like 6 that are ahead and 3 liars against 7 right ones.
 
-## Left: E1-near
+## E1-near: the same, by a few minutes
 
-The wait kept a bare majority from showing its blocks within 10 s of a two-minute outage (`SeatsThatCannotWriteTest#theSurvivorsOfACrash*`), since catching up takes over 6 s more. A wait of 7 s failed that test too.
-So if no clock that has answered says that the outage was over ten minutes, the wait is 2 s. Liars and wrong clocks that start before the right ones can then still take the mesh ahead by under ten minutes,
-and its blocks end that much early (`FewWrongClocksTest#norByAFewMinutes*`, marked as expected to fail). Not tried: to catch up during the wait.
+**How it showed.** Nine of 16 start on clocks that are five minutes ahead, three of them liars, and the right clocks 6 s later. The mesh ran five minutes ahead, and its blocks ended that much early.
+On 11 real processes, six that were 450 s ahead and started 5 s early left all `fresh` without a block. With the fix all kept it.
+
+**Cause.** If no clock said that the outage was over ten minutes, the wait was 2 s. The full wait kept 4 seats of 7 from showing their blocks within 10 s of a two-minute outage
+(`SeatsThatCannotWriteTest#theSurvivorsOfACrash*`), since catching up takes over 6 s more. A wait of 7 s failed that test too.
+
+**Fix.** The wait is never shortened while those who have not reached the time may be over half of the honest clocks (`ClockReadings.mayMostHonestClocksDeny`). Three of 7 can be only half.
+
+**Tests.** `FewWrongClocksTest#norByAFewMinutes*` and `aBlockThatHasEndedOnlyByTheirClocksStays` failed before.
+
+**Cost.** After all nodes were down for one to ten minutes, a start with under 60% of the seats can take 8 s longer, as after a longer outage. Meshes of up to 10 seats are as before.
+Six real nodes of 11, on a very busy machine, showed their block 19 s after their API answered, against 10 s (one run each). That leaves little of the promised 20 s.
+
+## Left: E1-half
+
+If just half of the honest clocks are ahead, the wait is still 2 s, and they and the liars can take the mesh ahead by under ten minutes (`FewWrongClocksTest#norIfJustHalf*`, expected to fail).
+The first four in that test see what those in `theSurvivorsOfACrash*` would after a longer outage. Not tried: to catch up during the wait.
 
 ## Left: E1-late
 

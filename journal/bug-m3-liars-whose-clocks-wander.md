@@ -11,9 +11,25 @@ Before [E1-most's fix](bug-e1-few-clocks-at-a-start.md) that mesh started.
 
 **Cost.** If the slow clocks differ, a mesh that starts behind is further behind, still by the outage at most.
 
-## Left: M3-median
+## M3-median: liars who can move the median
 
-With five slow clocks the median of all 16 is a liar's, and the mesh does not start while they go on (`FewWrongClocksTest.norOneWithFive`, expected to fail). That was so before E1-most's fix too.
-From reading, four do if they differ by seconds, since liars can then move the median among them. That is new, but the fix stays: without it every block ends, while this gives no wrong answer. Setting the clocks right should end it.
+**How it showed.** With five slow clocks the median of all 16 is a liar's, and the mesh did not start while they went on. Four did if they differed by seconds. Found by [a review](review-third-log-fixes.md) of E1-most's fix.
 
-Not tried: while a node has no time, pass over a seat whose clock has jumped several times. Liars need move it by only a second, and a slow answer moves an honest one by half that.
+**Cause.** Two rounds had to agree, and liars could spoil every one.
+
+**Fix.** After four rounds that each named another time, a node takes the earlier of the last and the next (`MeshTime.start`). Both say that it has come, and liars could have had it by standing still.
+Nodes that start apart then move to the median of their times, as ever.
+
+**Tests.** `FewWrongClocksTest.norOneWithFive` and `norOneWhoseSlowClocksDiffer` failed before.
+
+**Cost.** Such a mesh starts at the earlier time, which is within the range of the honest clocks.
+
+A node that has a time still needs two rounds that agree before it jumps. The same rule was built for it and left out, since none of nine simulated attacks on those rounds held a node up.
+
+## Left: M3-split
+
+Five of 16 clocks are five minutes slow. Three liars name one time to six honest nodes and another to seven, and claim to keep it. With the liars each group is a majority, so the groups stay 198 s apart, and all say `fresh`
+(`FewWrongClocksTest.liarsDoNotHoldTheHonestNodesToTwoTimes`, expected to fail). Blocks of all 13 still reached all 13. Four slow clocks that differed gave 18 s.
+Found by the developer of M3-median's fix, in the simulator. It is the same without that fix. The groups merged if the liars did not claim to keep the time.
+
+Not tried: to move forward to any time that more keepers have reached than can be liars. One honest node that is ahead would then take the mesh with it.

@@ -74,7 +74,8 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
 | N1, N3, N4 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
-| M3 | A mesh that starts behind takes the median of the slow clocks, not the latest |
+| E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |
+| M3 | A mesh that starts behind takes the median of the slow clocks, not the latest. If liars keep moving that, it takes the earlier of two |
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
 | E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |
 | C7 | A seal takes three syncs in place of one while over some 35 request keys are newer than their file |

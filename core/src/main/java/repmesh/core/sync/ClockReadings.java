@@ -149,6 +149,14 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
         && (mayBeAhead || areMost(later + silent));
   }
 
+  /** Whether over half of the honest clocks may be short of that time, the silent ones included. */
+  boolean mayMostHonestClocksDeny(long time, long ownClock, long ownStampAtStart) {
+    long reached = reaching(time, clocks(time, ownClock));
+    long others = asked + 1 - reached;
+    return reaching(time, stamps(ownStampAtStart)) <= liars
+        && others > Math.max(liars, reached - liars);
+  }
+
   long latestClock(long near, long ownClock) {
     return Arrays.stream(clocks(near, ownClock)).max().orElseThrow();
   }

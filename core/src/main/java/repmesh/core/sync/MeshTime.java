@@ -39,10 +39,16 @@ final class MeshTime {
   /** How long a narrow majority waits for the other clocks. It must be fresh within 20 s. */
   private static final long LATECOMERS_MILLIS = 10_000;
 
-  /** After an outage up to this long, less is at stake, and blocks are to be back within 10 s. */
+  /**
+   * After an outage up to this long, less is at stake, and blocks are to be back within 10 s. That
+   * never shortens the wait for what may be most of the honest clocks.
+   */
   private static final long SHORT_OUTAGE_MILLIS = 600_000;
 
   private static final long LATECOMERS_AFTER_SHORT_OUTAGE_MILLIS = 2_000;
+
+  /** One jump of the clocks can spoil two rounds. Liars can spoil them all. */
+  private static final int MOST_ROUNDS = 4;
 
   private final Self self;
   private final Runnable askAgain;
@@ -63,6 +69,9 @@ final class MeshTime {
 
   /** A jump of the time that the readings called for, and that newer ones have yet to bear out. */
   private @Nullable Long step;
+
+  /** How many rounds in a row have each called for another jump. */
+  private int rounds;
 
   MeshTime(Self self, Runnable askAgain) {
     this.self = self;
@@ -153,6 +162,7 @@ final class MeshTime {
   private long waitMillis(ClockReadings sample, long time) {
     long latest = Math.max(time, sample.latestClock(time, self.wallTimeAtStart()));
     return latest - ownStampAtStart() <= SHORT_OUTAGE_MILLIS
+            && !sample.mayMostHonestClocksDeny(time, self.wallTimeAtStart(), ownStampAtStart())
         ? LATECOMERS_AFTER_SHORT_OUTAGE_MILLIS
         : LATECOMERS_MILLIS;
   }
@@ -196,12 +206,19 @@ final class MeshTime {
         step != null
             && timeAtStart <= step
             && step - timeAtStart <= self.uptimeMillis() - sinceMillis;
-    if (stoodStill || isBorneOut(timeAtStart)) {
-      step = null;
-      self.setTimeAtStart(timeAtStart);
-      self.setDoubtsTheTime(true);
-      slewedMillis = self.uptimeMillis();
+    if (step != null && rounds >= MOST_ROUNDS) {
+      // Both rounds say that the earlier of their times has come.
+      startAt(Math.min(step, timeAtStart));
+    } else if (stoodStill || isBorneOut(timeAtStart)) {
+      startAt(timeAtStart);
     }
+  }
+
+  private void startAt(long timeAtStart) {
+    step = null;
+    self.setTimeAtStart(timeAtStart);
+    self.setDoubtsTheTime(true);
+    slewedMillis = self.uptimeMillis();
   }
 
   private void follow(long kept) {
@@ -261,6 +278,7 @@ final class MeshTime {
       step = null;
       return true;
     }
+    rounds = step == null ? 1 : rounds + 1;
     step = timeAtStart;
     readAgain();
     return false;

@@ -8,6 +8,10 @@ import static repmesh.lab.sim.world.DirectedMesh.freshWithout;
 import static repmesh.lab.sim.world.DirectedMesh.post;
 
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -129,7 +133,6 @@ class FewWrongClocksTest {
 
   /** Three of the nine are liars, who act as honest nodes with such clocks. */
   @Test
-  @KnownBug("E1-near")
   void norByAFewMinutesAfterAShortOutage() {
     blockAndStopAllFor(120_000);
     mesh.seats(0, 9).forEach(it -> it.setClockError(300_000));
@@ -141,6 +144,51 @@ class FewWrongClocksTest {
     assertThat(mesh.seats(9, 16))
         .allSatisfy(
             it -> assertThat(it.node().status().clockErrorMillis()).isBetween(-60_000L, 60_000L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 9_000})
+  void aBlockThatHasEndedOnlyByTheirClocksStays(long lateMillis) {
+    DirectedMesh brief =
+        new DirectedMesh(
+            new World(
+                IntStream.range(0, 16).map(seat -> seat % 4).boxed().toList(),
+                new Rules(0.21, 120_000, 180_000),
+                Physics.TYPICAL,
+                new SplittableRandom(1),
+                Trace.NONE));
+    List<Machine> seats = brief.seats(0, 16);
+    brief.start(seats);
+    post(seats, Kind.ATTACK, ATTACKER, 100);
+    brief.pass(PROMISED_MILLIS);
+    seats.forEach(Machine::kill);
+    brief.pass(120_000);
+    brief.seats(0, 9).forEach(it -> it.setClockError(300_000));
+
+    brief.seats(0, 9).forEach(Machine::start);
+    brief.pass(lateMillis);
+    brief.start(brief.seats(9, 16));
+    brief.pass(14_000);
+
+    assertThat(seats).allMatch(DirectedMesh::isFresh);
+    assertThat(blocking(seats, ATTACKER)).isEqualTo(seats);
+  }
+
+  /** One of the four is a liar, so three honest clocks are ahead and three are right. */
+  @Test
+  @KnownBug("E1-half")
+  void norIfJustHalfOfTheHonestClocksAreRight() {
+    DirectedMesh seven = DirectedMesh.started(7);
+    seven.seats(0, 7).forEach(Machine::kill);
+    seven.pass(120_000);
+    seven.seats(0, 4).forEach(it -> it.setClockError(300_000));
+
+    seven.start(seven.seats(0, 4));
+    seven.start(seven.seats(4, 7));
+    seven.pass(30_000);
+
+    assertThat(seven.world().machine(6).node().status().clockErrorMillis())
+        .isBetween(-60_000L, 60_000L);
   }
 
   @Test
@@ -186,9 +234,64 @@ class FewWrongClocksTest {
 
   /** The median of all the clocks is then a liar's. */
   @Test
-  @KnownBug("M3-median")
   void norOneWithFive() {
     startAmongWanderingLiars(5);
+  }
+
+  /** The liars' answers to each node are by turns among the slow clocks and after them. */
+  @ParameterizedTest
+  @CsvSource({"4, false", "5, false", "5, true"})
+  void norOneWhoseSlowClocksDiffer(int slowClocks, boolean claimToKeepTheTime) {
+    blockAndStopAllFor(OUTAGE_MILLIS);
+    mesh.seats(3, 3 + slowClocks)
+        .forEach(it -> it.setClockError(-300_000 + (it.number() - 3) * 7_000L));
+    for (Machine liar : mesh.seats(0, 3)) {
+      int[] answers = new int[16];
+      nameOneOfTwoTimes(liar, to -> answers[to.number()]++ % 2 == 0, claimToKeepTheTime);
+    }
+
+    mesh.start(all);
+    mesh.pass(14_000);
+
+    List<Machine> honest = mesh.seats(3, 16);
+    assertThat(honest).allMatch(DirectedMesh::isFresh);
+    assertKeepOneTime(honest);
+    Prefix later = Prefix.parse("198.51.100.0/24");
+    List<Outcome> outcomes = post(honest, Kind.ATTACK, later, 100);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(outcomes).hasSize(13).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(blocking(honest, later)).isEqualTo(honest);
+  }
+
+  @Test
+  @KnownBug("M3-split")
+  void liarsDoNotHoldTheHonestNodesToTwoTimes() {
+    blockAndStopAllFor(OUTAGE_MILLIS);
+    mesh.seats(3, 8).forEach(it -> it.setClockError(-300_000));
+    mesh.seats(0, 3).forEach(liar -> nameOneOfTwoTimes(liar, to -> to.number() % 2 == 0, true));
+
+    mesh.start(all);
+    mesh.pass(30_000);
+
+    assertKeepOneTime(mesh.seats(3, 16));
+  }
+
+  private void assertKeepOneTime(List<Machine> machines) {
+    LongSummaryStatistics times =
+        machines.stream().mapToLong(it -> it.node().status().meshMillis()).summaryStatistics();
+    assertThat(times.getMax() - times.getMin()).isLessThan(2_000);
+    assertThat(times.getMax()).isLessThan(mesh.meshMillis() + 1_000);
+  }
+
+  private void nameOneOfTwoTimes(
+      Machine liar, Predicate<Machine> getsTheEarlier, boolean claimsToKeepIt) {
+    liar.tamper((to, message) -> {
+      if (!(message instanceof Echo echo)) {
+        return message;
+      }
+      long clock = mesh.world().wallMillis() - (getsTheEarlier.test(to) ? 298_000 : 100_000);
+      return new Echo(echo.nonce(), clock, claimsToKeepIt ? clock : 0, 0, echo.rosterVersion());
+    });
   }
 
   /** All are up. Each answer of the three liars is other seconds later than the slow clocks. */
