@@ -6,8 +6,8 @@
 
 **Cause.** The kernel had no room for the events, and the node ignored that.
 
-**Fix.** After lost events the node refills its table, at most once a minute. That is not counted as a failure.
+**Fix.** After lost events the node refills its table, at most every 5 s, and less often the larger it is. That is not counted as a failure.
 
 **Test.** `NftablesIT.alsoIfTheKernelHadNoRoomToTellOfThem`.
 
-**Cost.** Beside a neighbour that keeps flooding, a rebuild each minute, for which new blocks wait: 3 to 4 s at 400,000. An edit can then stand for up to a minute.
+**Cost.** Beside a neighbour that keeps flooding, repeated rebuilds, for which new blocks wait. At 400,000 that is 3 to 4 s in each minute, and an edit can stand for that minute.

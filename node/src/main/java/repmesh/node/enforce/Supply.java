@@ -33,7 +33,11 @@ final class Supply {
   private static final int RENEWALS_PER_STEP = 1_000;
   private static final int RENEWALS_PER_LEASE = 3;
   private static final int MOST_NEWLY_ALLOWED = 10_000;
-  private static final long DOUBT_MILLIS = 60_000;
+  private static final long LEAST_DOUBT_MILLIS = 5_000;
+
+  /** Loading is some fifteen times as fast. */
+  private static final int PIECES_PER_MILLI_OF_DOUBT = 7;
+
   private static final long FIRST_RETRY_MILLIS = 250;
   private static final long LONGEST_RETRY_MILLIS = 5_000;
 
@@ -148,7 +152,8 @@ final class Supply {
   private long advance(boolean sure, long nowMillis) throws IOException {
     // Seldom, since a busy neighbour can keep it in doubt, and loading holds up new blocks.
     if (step != Step.CLOSED && nowMillis >= nextDoubtMillis && device.isInDoubt()) {
-      nextDoubtMillis = nowMillis + DOUBT_MILLIS;
+      nextDoubtMillis =
+          nowMillis + LEAST_DOUBT_MILLIS + selection.pieces().size() / PIECES_PER_MILLI_OF_DOUBT;
       suspectsStrays = true;
       close();
     }
