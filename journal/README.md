@@ -115,6 +115,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [N2: a verdict that waited in a draft was acknowledged, and never counted. Fixed in part](bug-n2-a-draft-that-waited.md)
 - [N3: a crash of all undid a liar's fall](bug-n3-a-fall-lost-in-a-crash.md)
 - [N5: a recovered confirmation stopped all verdicts at a stale node. Fixed in part](bug-n5-a-recovered-confirmation.md)
+- [N6: a renewal was lost if the scale fell before it was tallied](bug-n6-a-renewal-lost-to-a-fall.md)
+- [N7: all nodes said `stale` when a roster came late. Fixed in part](bug-n7-stale-at-a-late-roster.md)
+- [N8: nodes that alone had counted a renewal kept the block](bug-n8-holders-withdrew-in-turn.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
 - [O3: a rotation by copying and emptying counted records twice](bug-o3-copying-and-emptying-counted-twice.md)

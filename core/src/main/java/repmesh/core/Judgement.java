@@ -152,6 +152,7 @@ public final class Judgement implements Tallier {
   void checkpoint() {
     if (savedDecisions != null) {
       saveCredibility();
+      decisions.countPendingRenewals(self.nowMillis());
       savedDecisions.save(self.nowMillis());
     }
   }

@@ -82,6 +82,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final EarlyBlocks earlyBlocks;
   private final EdgeAgreement agreement;
   private final DecisionLane lane;
+  private final PendingRenewals renewals;
   private final ReviewQueue reviews;
   private final AwaitedAccusers awaited;
   private final StateView states;
@@ -127,9 +128,17 @@ public final class DecisionEngine implements Evidence, Demand {
     earlyBlocks = new EarlyBlocks(rules, scales);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
+    renewals = new PendingRenewals(scales, evidence, table, ownTally, salt);
     reviews =
         new ReviewQueue(
-            times, scales, evidence, table, salt, agreement::scaleOthersMayUse, this::review);
+            times,
+            scales,
+            evidence,
+            table,
+            renewals,
+            salt,
+            agreement::scaleOthersMayUse,
+            this::review);
     awaited = new AwaitedAccusers(salt);
     states = new StateView(times, salt, evidence, table, listener);
     local = new LocalDecisions(rules.lifeMillis(), states);
@@ -224,8 +233,12 @@ public final class DecisionEngine implements Evidence, Demand {
   public void admit(Roster roster, long nowMillis) {
     Seats seatsBefore = scales.seats();
     Roster before = seatsBefore.roster();
+    boolean changes = !roster.hasTheSeatsOf(before);
+    if (changes) {
+      renewals.count(nowMillis);
+    }
     scales.admit(roster);
-    if (!roster.hasTheSeatsOf(before)) {
+    if (changes) {
       // By a smaller roster, liars alone may have been enough to make this node back a quorum.
       agreeAnew(nowMillis);
       reviews.barFell();
@@ -241,6 +254,7 @@ public final class DecisionEngine implements Evidence, Demand {
   /** A new table. The first comes before any news. */
   public void reweigh(Weights weights, long nowMillis) {
     scales.tick(nowMillis);
+    renewals.beforeReweighing(weights, nowMillis);
     scales.reweigh(weights, nowMillis);
   }
 
@@ -255,6 +269,7 @@ public final class DecisionEngine implements Evidence, Demand {
   /** A fork was proved, just before the seat's weight drops. No more of its news will come. */
   public void forked(int seat, long nowMillis) {
     scales.tick(nowMillis);
+    renewals.count(nowMillis);
     scales.forked(seat);
     reviewAgreements(nowMillis);
   }
@@ -285,6 +300,7 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** New verdicts on old weights could make a block that no other node would follow. */
   public void stopTally() {
+    renewals.count(lastMillis);
     scales.stop();
     // The lifts that waited for their accusers would wait in vain.
     lane.allAttested().forEach(attested -> adopt(attested, lastMillis));
@@ -480,6 +496,11 @@ public final class DecisionEngine implements Evidence, Demand {
     setBacks.heeded().or(contents.setBacks());
     heedSetBacks(nowMillis);
     return checkpoint;
+  }
+
+  /** Before the node stops. The scale may have fallen by the time that it tallies again. */
+  public void countPendingRenewals(long nowMillis) {
+    renewals.count(nowMillis);
   }
 
   /** Only to be shown. A {@link #restore} brings back the rows that a wrong clock has ended. */
@@ -686,6 +707,9 @@ public final class DecisionEngine implements Evidence, Demand {
             : reviews.counted(item.prefix(), stance, seat, confidence, before, bound, nowMillis);
     if (warm != null && seats.has(seat)) {
       warm.heard(stance, nowMillis);
+      if (stance == ATTACK && warm.held.blocks() && scales.isCurrent()) {
+        renewals.add(warm, nowMillis);
+      }
     }
     if (warm != null
         && stance == ATTACK
@@ -844,10 +868,16 @@ public final class DecisionEngine implements Evidence, Demand {
     if (changedMillis != NOT_DUE) {
       boolean isLate = changedMillis < nowMillis - ON_TIME_MILLIS;
       // A node that is late may also have been behind the others' time.
-      long marginMillis = isLate ? HoldTimes.AHEAD_MILLIS : 0;
-      table
-          .inheritSince(changedMillis - marginMillis, nowMillis)
-          .forEach(it -> lane.doubt(it, isLate, nowMillis));
+      long sinceMillis = changedMillis - (isLate ? HoldTimes.AHEAD_MILLIS : 0);
+      // While the mesh was as late as this node, it made the same rows.
+      long aloneMillis = nowMillis - lane.sinceTheMeshHadOldSeatsMillis() + ON_TIME_MILLIS;
+      for (Prefix prefix : table.inheritSince(sinceMillis, nowMillis)) {
+        // A renewal that was pending has changed no state here.
+        boolean mayBeWrong =
+            table.hasRisenSince(prefix, aloneMillis)
+                && !table.wasOnlyRenewedSince(prefix, sinceMillis);
+        lane.doubt(prefix, isLate && mayBeWrong, nowMillis);
+      }
     }
     oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;
   }

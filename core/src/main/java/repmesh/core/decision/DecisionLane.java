@@ -376,6 +376,11 @@ public final class DecisionLane {
     return lone.anyIsUnchecked();
   }
 
+  /** See {@link LoneDecisions#lacksMembers}. */
+  public boolean lacksMembersToDeny() {
+    return lone.lacksMembers();
+  }
+
   /** No comparison with the members holds that is from that uptime, or from before. */
   public long givenUpMillis() {
     return lone.givenUpMillis();
@@ -427,6 +432,24 @@ public final class DecisionLane {
     return uptimeMillis
         - Draws.highestBut(
             Math.max(liars, read.size() / 2), read, PeerFeed.Progress.NONE.readMillis());
+  }
+
+  /**
+   * The same, of so many that the honest among them are a wide majority of the new seats with this
+   * node. They bear out what they have all decided, whatever the liars and the new seats say.
+   */
+  long sinceTheMeshHadOldSeatsMillis() {
+    var read = new LongArrayList();
+    feeds.values().stream()
+        .filter(feed -> scales.seats().has(feed.seat) && isLinked.test(feed.seat))
+        .filter(feed -> lagMillisOf(feed.seat) < HoldTimes.TOLERANCE_MILLIS)
+        .forEach(feed -> read.add(feed.progress().readMillis()));
+    int needed =
+        bars().wideSeats()
+            + scales.seats().liarsAtMost()
+            - (scales.seats().has(owner.seat()) ? 1 : 0);
+    return uptimeMillis
+        - Draws.highestBut(Math.max(0, needed - 1), read, PeerFeed.Progress.NONE.readMillis());
   }
 
   /** This node's row has changed. */

@@ -46,6 +46,9 @@ final class DecisionTable {
     /** When one of its times last rose here, less the {@link #steppedMillis} of then. */
     long raisedMillis;
 
+    /** The same, but for rises by {@link #renew}. */
+    long foundMillis;
+
     SeenSupport support = SeenSupport.NONE;
 
     /** When that was last noted, as {@link #raisedMillis}. */
@@ -65,6 +68,9 @@ final class DecisionTable {
   /** In the order of their serials. */
   private final SaltedMap<Prefix, Row> byChange;
 
+  /** Those that have risen a little since their serial. */
+  private final SaltedMap<Prefix, Row> unpublished;
+
   private final TreeMap<Prefix, Row> byPrefix = new TreeMap<>();
   private final TimerQueue<Row> timers = new TimerQueue<>();
   private long serial;
@@ -78,6 +84,7 @@ final class DecisionTable {
   DecisionTable(HoldTimes times, Salt salt, Listener listener) {
     this.times = times;
     this.byChange = new SaltedMap<>(salt);
+    this.unpublished = new SaltedMap<>(salt);
     this.listener = listener;
   }
 
@@ -106,6 +113,22 @@ final class DecisionTable {
           Math.min(sinceMillis, nowMillis),
           isInherited,
           nowMillis);
+    }
+  }
+
+  /** Raises a block's time to a quorum that this node could have found at {@code dueMillis}. */
+  void renew(Prefix prefix, long attackMillis, long dueMillis, long nowMillis) {
+    Row row = Objects.requireNonNull(byChange.get(prefix));
+    long raisedMillis = Math.max(row.raisedMillis, dueMillis - steppedMillis);
+    long foundMillis = row.foundMillis;
+    merge(new Quorums(prefix, attackMillis, NEVER, NEVER), nowMillis);
+    row.foundMillis = foundMillis;
+    row.raisedMillis = Math.min(row.raisedMillis, raisedMillis);
+  }
+
+  void publishSmallRenewals() {
+    while (!unpublished.isEmpty()) {
+      publish(unpublished.removeFirst());
     }
   }
 
@@ -142,6 +165,17 @@ final class DecisionTable {
     }
   }
 
+  boolean hasRisenSince(Prefix prefix, long millis) {
+    Row row = byChange.get(prefix);
+    return row != null && row.raisedMillis + steppedMillis >= millis;
+  }
+
+  /** Whether the row has risen since then, but only by {@link #renew}. */
+  boolean wasOnlyRenewedSince(Prefix prefix, long millis) {
+    Row row = byChange.get(prefix);
+    return row != null && row.foundMillis + steppedMillis < millis && hasRisenSince(prefix, millis);
+  }
+
   void timeStepped(long millis) {
     steppedMillis += millis;
   }
@@ -158,6 +192,7 @@ final class DecisionTable {
     if (row != null) {
       row.ledSinceMillis = saved.beganMillis();
       row.raisedMillis = Math.max(row.raisedMillis, millis - steppedMillis);
+      row.foundMillis = row.raisedMillis;
     }
   }
 
@@ -326,6 +361,7 @@ final class DecisionTable {
     row.quorums = after;
     latestMillis = Math.max(latestMillis, after.leadingMillis());
     row.raisedMillis = nowMillis - steppedMillis;
+    row.foundMillis = row.raisedMillis;
     if (!after.hasTheLeaderOf(before)) {
       row.ledSinceMillis = nowMillis;
       row.support = SeenSupport.NONE;
@@ -342,7 +378,9 @@ final class DecisionTable {
             && clearMillis == before.clearMillis()
             && nowMillis < finalMillis
             && attackMillis - row.publishedMillis < times.renewalMillis() / 2;
-    if (!isSmallRenewal) {
+    if (isSmallRenewal) {
+      unpublished.put(after.prefix(), row);
+    } else {
       publish(row);
     }
     timers.schedule(row, nowMillis < finalMillis ? finalMillis : row.endMillis);
@@ -350,6 +388,7 @@ final class DecisionTable {
   }
 
   private void publish(Row row) {
+    unpublished.remove(row.quorums.prefix());
     row.serial = ++serial;
     row.publishedMillis = row.quorums.leadingMillis();
     byChange.putAndMoveToLast(row.quorums.prefix(), row);
@@ -359,6 +398,7 @@ final class DecisionTable {
     Prefix prefix = row.quorums.prefix();
     byChange.remove(prefix);
     byPrefix.remove(prefix);
+    unpublished.remove(prefix);
     timers.schedule(row, NOT_DUE);
     listener.changed(row.quorums, Quorums.none(prefix), nowMillis);
   }

@@ -37,7 +37,7 @@ record LaneBars(Scales scales, Sample members) {
         && seats.intStream().mapToLong(this::wordOf).sum() >= bar;
   }
 
-  private int wideSeats() {
+  int wideSeats() {
     return (scales.seats().count() + scales.seats().liarsAtMost()) / 2 + 1;
   }
 }

@@ -126,6 +126,7 @@ final class LoneDecisions {
   /** Whether the last check met one that most members may lack, though they may not deny it yet. */
   private boolean isOneLacked;
 
+  private boolean lacksMembers;
   private long firstReadMillis = NOT_DUE;
   private long deniedByMostMillis = PeerFeed.Progress.NONE.readMillis();
   private long givenUpMillis = Long.MIN_VALUE;
@@ -247,6 +248,14 @@ final class LoneDecisions {
     return deniedByMostMillis;
   }
 
+  /**
+   * Whether one is opposed and cannot be carried, but the members are too few to deny it. Its
+   * holders would otherwise wait for each other, and withdraw in turn.
+   */
+  boolean lacksMembers() {
+    return lacksMembers;
+  }
+
   /** The uptime at which it last withdrew a row of the old seats that a member still holds. */
   long givenUpMillis() {
     return givenUpMillis;
@@ -259,6 +268,7 @@ final class LoneDecisions {
     var shown = new ArrayList<Quorums>();
     boolean isEarly = isJustAfterTheFirstAnswer(feeds, uptimeMillis);
     isOneLacked = false;
+    lacksMembers = false;
     for (int left = Math.min(lone.size(), MOST_CHECKED / (feeds.size() + 1) + 1);
         left > 0 && !lone.isEmpty();
         left--) {
@@ -315,6 +325,11 @@ final class LoneDecisions {
               || (lacking > 0 && awaited > 0 && lacking + awaited > enough);
       isOneLacked =
           isOneLacked || (mayBeDenied && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
+      lacksMembers =
+          lacksMembers
+              || (!isDenied
+                  && opposing.of(prefix).size() > (one.wasVouched ? feeds.size() / 4 : 0)
+                  && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
       setUnchecked(
           one,
           one.isOfOldSeats
@@ -467,25 +482,30 @@ final class LoneDecisions {
         : new Quorums(held.prefix(), rivalMillis, held.clearMillis(), NEVER);
   }
 
+  /** Most of a narrow lane may all be liars, but are a reason to ask more members. */
   private boolean isOpposed(Prefix prefix, LaneBars bars) {
-    return bars.reach(opposing.of(prefix).keySet(), bars.beyondLiars());
+    return bars.reach(opposing.of(prefix).keySet(), bars.beyondLiars())
+        || 2 * opposing.of(prefix).size() > bars.members().size();
   }
 
   /**
    * The seats in force never made the row, and an honest node that is current by them has not taken
    * it. However many hold it, it will then not reach that node. Its date may be the liars' choice.
-   * One that is still recounting may yet find that they did.
+   * One that is still recounting may yet find that they did. If the row was only renewed under
+   * other seats, such a node must hold the other stance.
    */
   private boolean isRefused(Collection<PeerFeed> feeds, Lone one, Quorums held, LaneBars bars) {
+    boolean beganSo = owner.beganUnderOldSeats(held);
     return !one.wasTaken
-        && owner.beganUnderOldSeats(held)
+        && held.isInherited()
         && bars.reach(
             IntOpenHashSet.toSet(
                 feeds.stream()
                     .filter(feed -> feed.progress().currentMillis() >= one.decidedMillis)
                     .filter(feed -> !feed.isRecounting(one.decidedMillis))
                     .mapToInt(feed -> feed.seat)
-                    .filter(seat -> !one.holders.has(seat))),
+                    .filter(seat -> !one.holders.has(seat))
+                    .filter(seat -> beganSo || opposing.of(held.prefix()).containsKey(seat))),
             bars.beyondLiars());
   }
 

@@ -139,6 +139,10 @@ final class OwnTally {
     return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
   }
 
+  long newestAttackMillis(Quorums held, PrefixEvidence evidence, long nowMillis) {
+    return find(ATTACK, held, evidence, nowMillis);
+  }
+
   /** When the clears that have overtaken a block may lift it. */
   long liftMillis(WarmPrefix warm, PrefixEvidence evidence, long nowMillis) {
     if (warm.overtakenMillis == NOT_DUE || !warm.held.blocks()) {

@@ -56,6 +56,7 @@ final class ReviewQueue {
   private final Scales scales;
   private final EvidenceStore evidence;
   private final DecisionTable table;
+  private final PendingRenewals renewals;
   private final Reviewer reviewer;
   private final LongFunction<Scale> scaleOthersMayUse;
   private final Repeats repeats;
@@ -81,6 +82,7 @@ final class ReviewQueue {
       Scales scales,
       EvidenceStore evidence,
       DecisionTable table,
+      PendingRenewals renewals,
       Salt salt,
       LongFunction<Scale> scaleOthersMayUse,
       Reviewer reviewer) {
@@ -88,6 +90,7 @@ final class ReviewQueue {
     this.scales = scales;
     this.evidence = evidence;
     this.table = table;
+    this.renewals = renewals;
     this.reviewer = reviewer;
     this.scaleOthersMayUse = scaleOthersMayUse;
     this.repeats = new Repeats(salt);
@@ -382,6 +385,7 @@ final class ReviewQueue {
     PrefixEvidence verdicts = evidence.read(warm.prefix, nowMillis);
     long work = REVIEW_WORK + verdicts.size();
     warm.isPutOff = false;
+    renewals.remove(warm);
     long dueMillis = reviewer.review(warm, verdicts, nowMillis);
     boolean waits =
         scales.isCurrent()
@@ -433,6 +437,9 @@ final class ReviewQueue {
       timers.hasten(warm, nowMillis);
     } else if (checkedRise >= warm.renewalRise && warm.held.blocks()) {
       // As for a verdict. Nearly every busy block is that close to a newer quorum.
+      if (scales.isCurrent()) {
+        renewals.add(warm, nowMillis);
+      }
       timers.hasten(
           warm, Math.max(nowMillis, times.recountMillis(warm.held.attackMillis(), nowMillis)));
     }

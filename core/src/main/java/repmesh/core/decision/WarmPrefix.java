@@ -31,6 +31,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** The rise at which a block could have a newer quorum, with no new verdict. */
   long renewalRise = Long.MAX_VALUE;
 
+  /** When it last gained support, while it is one of the {@link PendingRenewals}. */
+  long gainedMillis = NEVER;
+
   /** Since when clears have overtaken the block at the floor, as they may have at any node. */
   long challengedMillis = NOT_DUE;
 

@@ -88,6 +88,16 @@ public final class Scales {
     this.past = past;
   }
 
+  /** The most that a tally on the current weights would lose by that table. */
+  public long fallTo(Weights table) {
+    long fall = 0;
+    for (Reporter key : seats.roster().seats()) {
+      int next = Math.min(table.of(key.seat()), table.attested(key.seat()));
+      fall += Math.max(0, current.of(key.number()) - next);
+    }
+    return fall * Entry.CERTAIN;
+  }
+
   public void forked(int seat) {
     forkers.set(seat);
     rise += (long) Weights.FULL * Entry.CERTAIN;

@@ -152,9 +152,12 @@ public final class LaneSample {
     lackingMillis =
         suffices(hurries, needsAMajority, graceMillis, now) ? 0 : lackingMillis + tickMillis;
     stuckMillis = lackingMillis == 0 || isGettingOn(now) ? 0 : stuckMillis + tickMillis;
-    if (stuckMillis
-            >= self.queueing().stretchForBacklog(self.queueing().stretchForAnswer(PATIENCE_MILLIS))
-        && !members.isEverySeat()) {
+    long patienceMillis =
+        self.queueing().stretchForBacklog(self.queueing().stretchForAnswer(PATIENCE_MILLIS));
+    boolean isTooNarrow =
+        stuckMillis >= patienceMillis
+            || (lane.lacksMembersToDeny() && now - resizedMillis >= patienceMillis);
+    if (isTooNarrow && !members.isEverySeat()) {
       lane.resize(members.resized(2 * members.size()));
       rest();
     } else if (now - resizedMillis >= NARROW_MILLIS && members.size() > leastSize && !hurries) {

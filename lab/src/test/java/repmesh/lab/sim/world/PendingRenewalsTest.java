@@ -1,0 +1,231 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
+import static repmesh.lab.sim.world.DirectedMesh.blocking;
+import static repmesh.lab.sim.world.DirectedMesh.post;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import repmesh.core.log.Bulletin;
+import repmesh.core.log.Header;
+import repmesh.core.log.Kind;
+import repmesh.core.log.News;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
+import repmesh.core.wire.Message;
+import repmesh.testing.KnownBug;
+
+/**
+ * Two of eight seats renew a block after one honest clear, and then cease to be a quorum. Seat 0
+ * tops the clear up. No node is asked for the prefix, since that would make it tally.
+ */
+class PendingRenewalsTest {
+  private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
+  private static final Rules RULES = Rules.DEFAULT;
+
+  enum Change {
+    RETIRES,
+    GETS_A_NEW_KEY,
+    SINKS,
+    FORKS,
+    SEATS_JOIN
+  }
+
+  private DirectedMesh mesh = DirectedMesh.of(8);
+  private long renewedMillis;
+
+  @ParameterizedTest
+  @EnumSource
+  void aRenewalOutlastsAChangeOfTheScale(Change change) {
+    blockClearAndRenew();
+
+    make(change);
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
+  @Test
+  void alsoAtANodeThatWasDownMeanwhile() {
+    mesh.start(mesh.seats(0, 8));
+    blockAndClear();
+    mesh.world().machine(3).kill();
+    renew();
+    make(Change.RETIRES);
+    mesh.start(mesh.seats(3, 4));
+
+    assertThatTheTopUpLiftsNothing(mesh.seats(1, 7));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RETIRES", "SINKS"})
+  void andThroughACrashOfAllAfterTheChange(Change change) {
+    blockClearAndRenew();
+    make(change);
+
+    mesh.seats(0, 7).forEach(Machine::kill);
+    mesh.start(mesh.seats(0, 7));
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
+  @Test
+  void andThroughACrashOfAllBeforeIt() {
+    blockClearAndRenew();
+
+    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.start(mesh.seats(0, 8));
+    make(Change.RETIRES);
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
+  @Test
+  @KnownBug("N6-unseen")
+  void andThroughOneAfterWhichTheChangeComesFirst() {
+    blockClearAndRenew();
+
+    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.start(mesh.seats(1, 2));
+    make(Change.RETIRES);
+    mesh.start(IntStream.of(0, 2, 3, 4, 5, 6).mapToObj(mesh.world()::machine).toList());
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
+  @Test
+  @KnownBug("N6-unseen")
+  void andSoDoesOneThatItsAccusersHeldBack() {
+    mesh =
+        new DirectedMesh(
+            new World(
+                IntStream.range(0, 24).map(seat -> seat % 4).boxed().toList(),
+                RULES.with(Profile.scaledDown(15, 1, 150)),
+                Physics.TYPICAL,
+                new SplittableRandom(1),
+                Trace.NONE));
+    mesh.start(mesh.seats(0, 24));
+    post(mesh.seats(18, 24), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(8_000);
+    post(mesh.seats(4, 7), Kind.CLEAR, ATTACKER, 100);
+    mesh.pass(8_000);
+    post(mesh.seats(18, 24), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(15_000);
+    mesh.seats(22, 24).forEach(mesh.world()::retire);
+    publishTheRoster();
+    mesh.pass(PROMISED_MILLIS);
+
+    post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
+
+    assertThatTheTopUpLiftsNothing(mesh.seats(4, 22));
+  }
+
+  /** One seat is down, so that the others cannot tell that the whole mesh is as late as they. */
+  @Test
+  void itMakesNoNodeStale() {
+    mesh.start(mesh.seats(0, 8));
+    blockAndClear();
+    mesh.world().machine(0).kill();
+    Machine added = mesh.world().addSeat(0, 1_000);
+    mesh.pass(4_000);
+    post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(2_000);
+
+    publishTheRoster();
+    added.start();
+
+    for (long millis = 0; millis < PROMISED_MILLIS; millis += 10) {
+      mesh.pass(10);
+      assertThat(mesh.seats(1, 8)).allMatch(DirectedMesh::isFresh);
+    }
+  }
+
+  @Test
+  void aNewerQuorumOfClearsStillLifts() {
+    blockClearAndRenew();
+    make(Change.RETIRES);
+
+    post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(1, 7), ATTACKER)).isEmpty();
+  }
+
+  private void blockClearAndRenew() {
+    mesh.start(mesh.seats(0, 8));
+    blockAndClear();
+    renew();
+  }
+
+  private void blockAndClear() {
+    post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(8_000);
+    post(mesh.seats(1, 2), Kind.CLEAR, ATTACKER, 100);
+    mesh.pass(8_000);
+  }
+
+  private void renew() {
+    renewedMillis = mesh.meshMillis();
+    post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(15_000);
+  }
+
+  private void make(Change change) {
+    World world = mesh.world();
+    Machine accuser = world.machine(7);
+    switch (change) {
+      case RETIRES -> {
+        world.retire(accuser);
+        publishTheRoster();
+      }
+      case GETS_A_NEW_KEY -> {
+        Machine next = world.rotateKey(accuser);
+        publishTheRoster();
+        next.start();
+      }
+      case SINKS -> mesh.catchLying(List.of(accuser), mesh.seats(2, 6));
+      case FORKS -> {
+        Bulletin other =
+            mesh.page(accuser, Header.origin(accuser.number()), mesh.meshMillis(), News.NONE);
+        mesh.seats(0, 7)
+            .forEach(it -> DirectedMesh.send(accuser, it, new Message.Relay(List.of(other))));
+        mesh.pass(PROMISED_MILLIS);
+        assertThat(world.machine(1).node().status().forked()).contains(accuser.number());
+      }
+      case SEATS_JOIN -> {
+        Machine added = world.addSeat(0, PROMISED_MILLIS);
+        publishTheRoster();
+        added.start();
+      }
+    }
+    mesh.pass(2 * PROMISED_MILLIS);
+  }
+
+  private void publishTheRoster() {
+    mesh.world().machine(1).call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+  }
+
+  private void assertThatTheRenewalHolds(List<Machine> honest) {
+    assertThatTheTopUpLiftsNothing(honest);
+    for (Machine machine : honest) {
+      assertThat(machine.node().blocks().stream().filter(it -> it.prefix().equals(ATTACKER)))
+          .singleElement()
+          .matches(it ->
+              it.untilMillis() > renewedMillis + RULES.lifeMillis() + RULES.holdMillis() - 1_000);
+    }
+  }
+
+  private void assertThatTheTopUpLiftsNothing(List<Machine> honest) {
+    post(mesh.seats(0, 1), Kind.CLEAR, ATTACKER, 100);
+    for (long millis = 0; millis < 3 * PROMISED_MILLIS; millis += 100) {
+      mesh.pass(100);
+      assertThat(blocking(honest, ATTACKER)).as("after %d ms", millis).isEqualTo(honest);
+    }
+    assertThat(honest).allMatch(DirectedMesh::isFresh);
+  }
+}
