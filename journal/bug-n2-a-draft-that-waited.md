@@ -7,7 +7,7 @@ The same if they were down for that time.
 
 **Cause.** A draft keeps its stamp however long it waits, and the verdict had expired when it was sealed.
 
-**Fix.** A draft that is 20 s old is replaced by one without its entries. None of them was acknowledged, so a retry logs them anew, with a whole life. A tally looks back 25 s beyond a life, so a younger draft misses no quorum.
+**Fix.** A draft that is 20 s old and has a request with a key is replaced by one without its entries. None of them was acknowledged, so a retry logs them anew, with a whole life. A tally looks back 25 s beyond a life, so a younger draft misses no quorum. A request with no key is never acknowledged late, so a draft of those alone stays (`ThreeSeatsTest`).
 The verdict counts from its retry, like any other that got 503 in the cut. It makes no quorum with verdicts that have expired by then.
 
 A recovered draft is replaced only if no earlier life can have sealed it (`Recovery.mayBeSealed`). The record of the last seal says so, but may have been put back with the machine.
@@ -17,7 +17,7 @@ The model has the withdrawal of a life's own draft. It does not have this rule.
 **Tests.** `WaitingDraftsTest`: a cut, a crash and a pause. `aRecoveredDraftThatMostSeatsHoldIsSealedHoweverOld` guards the other side.
 On real processes, with the cut and with the kill, the verdict now makes a block with the new accusation. The tester's script still fails: it also asks for a quorum with verdicts that had expired before the 200.
 
-**Cost.** A verdict that got 503 at the start of a cut of over 20 s no longer appears without a retry. A node whose drafts all take over 20 s logs no entries. A start with a late draft waits up to 3 s for silent seats, not 0.5 s.
+**Cost.** A verdict that got 503 at the start of a cut of over 20 s may no longer appear without a retry. A node whose drafts all take over 20 s logs no requests with keys. A start with a late draft waits up to 3 s for silent seats, not 0.5 s.
 
 ## Left: N2-held
 

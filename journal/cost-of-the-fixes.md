@@ -86,7 +86,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 ## Formats
 
 The protocol is `repmesh/16`, which talks to no earlier one, so all nodes upgrade together. The disk is [version 8](bug-u2-going-back-within-a-version.md): a node takes 6 or 7 over as it starts, and there is no way back.
-A request that got 503 and [waited 20 s in a draft](bug-n2-a-draft-that-waited.md) appears only if it is retried. New seats take pages as [archived on fewer seats' word](bug-u1-new-seats-after-archiving.md).
+A keyed request that got 503 and [waited 20 s in a draft](bug-n2-a-draft-that-waited.md) appears only if it is retried. New seats take pages as [archived on fewer seats' word](bug-u1-new-seats-after-archiving.md).
 After the mesh has [gone back in time](bug-g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).
 Nor can it read a last seal that has [request keys](bug-c7-keyed-requests-stuck.md) after it.

@@ -164,9 +164,11 @@ public final class Author {
         || page.stampMillis() > self.nowMillis() + LONGEST_WAIT_MILLIS;
   }
 
-  /** Whether the page has entries, which would count for too little of their life from now on. */
-  static boolean isLate(Self self, Header page) {
-    return page.entryCount() > 0 && self.nowMillis() - page.stampMillis() > LATE_MILLIS;
+  /** Whether a retry could be acknowledged with entries of the page that have aged too much. */
+  static boolean isLate(Self self, Page page) {
+    return page.header().entryCount() > 0
+        && self.nowMillis() - page.header().stampMillis() > LATE_MILLIS
+        && !page.openBody().requests().isEmpty();
   }
 
   /** By the record beside the key. Null if that has none. */
@@ -477,7 +479,7 @@ public final class Author {
   private boolean shouldLoseItsEntries(Drafting current) {
     boolean holdsUpVerdicts =
         draftFoundBy != null && outbox.entries() > 0 && waitsToConfirm(current);
-    return (holdsUpVerdicts || isLate(self, current.draft().header())) && mayReplaceTheDraft();
+    return (holdsUpVerdicts || isLate(self, current.draft().page())) && mayReplaceTheDraft();
   }
 
   /** None was acknowledged, so a retry logs them anew. The stamp and the other news stay. */

@@ -198,7 +198,7 @@ public final class Recovery {
     }
     Page next = unsettled();
     boolean wantsMore =
-        diskIsBehind() || (next != null && Author.isLate(self, next.header()) && mayBeSealed());
+        diskIsBehind() || (next != null && Author.isLate(self, next) && mayBeSealed());
     return now - enoughAtMillis >= (wantsMore ? LOST_DISK_GRACE_MILLIS : GRACE_MILLIS);
   }
 
