@@ -12,7 +12,6 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -296,7 +295,7 @@ final class RotatedFiles {
     if (since.isEmpty()) {
       return since;
     }
-    var originals = new HashSet<Long>();
+    var originals = new TreeSet<Long>();
     for (Neighbour other : series) {
       if (other.folder().equals(known.folder())) {
         passes(other, log -> originals.add(log.fingerprint()));
