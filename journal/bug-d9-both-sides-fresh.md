@@ -45,6 +45,20 @@ The larger side sees the same as if the smaller were dead and the clears true. S
 - **D9-large.** Above 300 seats the larger side lifts as before. The rule was built for all sizes, and failed `SilentReportersTest.pagesThatLiarsHideHoldUpNoLiftByThemselves` and `aLiftWaitsForPagesThatTheWitnessesLack*`.
   Those demand a slow lift with 9 seats of 25 out of reach, in the first 20% dead and the liars. To close it, drop `!holdsBack` in `AbsentSeats`, give up those lifts, and accept D9-late at all sizes.
 
+## One seat that answered ended that wait
+
+**How it showed.** On 11 nodes the larger side rightly held such a lift. Then one seat of the smaller side answered probes but gave no pages, and the block was lifted.
+Found by an independent tester of the lifts, on real processes.
+
+**Cause.** A seat counted as in reach 3 s after its first answer, whatever it did next.
+
+**Fix, for a link that opens for moments.** It counts only once it has gone on answering for those 3 s (`Probes.inTouchMillis`). That can delay such a lift by one more round of probes, 1 to 3 s.
+
+**Test.** `HiddenAccusationsTest.norIfOneEasternSeatAnswers*`.
+
+**Left (D9-back).** A seat that goes on answering counts although it has lost its disk, or takes over 3 s to pass on its pages (`norIfOneComesBackWiped` and `norIfOneIsSlow*`, marked).
+Not tried: count a seat only once this node has the heads that it names, and not if it has lost its disk since the clears.
+
 ## Seen on real processes
 
 In `bridged` (seed 303, on `b72dba15`, 16 nodes on four full cores), three nodes of the larger side said `fresh` with a block for up to 11.4 s after its deciding clear was acknowledged.

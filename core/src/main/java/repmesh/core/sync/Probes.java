@@ -83,8 +83,8 @@ public final class Probes {
     /** The same, for as long as it had no newer roster than this node. */
     long assuredMillis = Long.MIN_VALUE / 2;
 
-    /** Its last answer before its last silence, and when that ended. */
-    long leftMillis = Long.MIN_VALUE / 2;
+    /** The same, of answers that came well after the end of a silence. */
+    long inTouchMillis = Long.MIN_VALUE / 2;
 
     long backMillis;
 
@@ -146,10 +146,12 @@ public final class Probes {
     long asked = contact.askedAtByNonce.remove(echo.nonce());
     newcomerMillis = contact.answeredMillis < startedMillis ? now : newcomerMillis;
     if (now - contact.answeredMillis > 2 * overdueMillis()) {
-      contact.leftMillis = contact.answeredMillis;
       contact.backMillis = now;
     }
     contact.answeredMillis = Math.max(contact.answeredMillis, asked);
+    if (now - contact.backMillis >= PASSING_ON_MILLIS) {
+      contact.inTouchMillis = contact.answeredMillis;
+    }
     contact.assuredMillis = assures ? contact.answeredMillis : contact.assuredMillis;
     contact.dueMillis = asked + periodMillis() - self.random().nextLong(periodMillis() / 4);
     // A probe that waited for a dial says nothing of load.
@@ -302,12 +304,7 @@ public final class Probes {
   /** The uptime since which the seat has answered, and has had time to pass on what it holds. */
   long inTouchMillis(int seat) {
     Contact contact = contacts.get(seat);
-    if (contact == null) {
-      return Lag.LONG_AGO;
-    }
-    return self.uptimeMillis() - contact.backMillis < PASSING_ON_MILLIS
-        ? contact.leftMillis
-        : contact.answeredMillis;
+    return contact == null ? Lag.LONG_AGO : contact.inTouchMillis;
   }
 
   /**

@@ -83,6 +83,54 @@ class HiddenAccusationsTest {
   }
 
   @Test
+  void norIfOneEasternSeatAnswersAProbeNowAndThen() {
+    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    long startMillis = mesh.meshMillis();
+    seat.tamper((to, message) -> {
+      boolean isOpen = (mesh.meshMillis() - startMillis) % 8_000 < 1_200;
+      return to.number() < 9 || (isOpen && message instanceof Message.Echo) ? message : null;
+    });
+
+    assertTheWestBlocksFor(3 * PROMISED_MILLIS);
+  }
+
+  /** A node that is slow to start answers probes before it passes on any page. */
+  @Test
+  @KnownBug("D9-back")
+  void norIfOneIsSlowToPassOnItsPages() {
+    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    long readyMillis = mesh.meshMillis() + 8_000;
+    seat.tamper((_, message) ->
+        mesh.meshMillis() >= readyMillis || message instanceof Message.Echo ? message : null);
+
+    assertTheWestBlocksFor(3 * PROMISED_MILLIS);
+  }
+
+  @Test
+  @KnownBug("D9-back")
+  void norIfOneComesBackWiped() {
+    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    mesh.world().network().separate(List.of(seat), mesh.seats(3, 8));
+    seat.kill();
+    seat.disk().damage(1);
+    liars().forEach(it -> hideTheEast(it, 8, _ -> false));
+    seat.start();
+
+    assertTheWestBlocksFor(3 * PROMISED_MILLIS);
+  }
+
+  private Machine holdTheLiftAndReachOneEasternSeat() {
+    blockAndClearOnce(false);
+    Runnable heal = bridge(_ -> false);
+    acknowledge(east(), Kind.ATTACK, PROMISED_MILLIS);
+    acknowledge(liars(), Kind.CLEAR, 1_000);
+    assertTheWestBlocksFor(PROMISED_MILLIS);
+    mesh.world().network().separate(mesh.seats(3, 8), west());
+    heal.run();
+    return east().getLast();
+  }
+
+  @Test
   @KnownBug("D9-large")
   void norInAMeshThatHoldsVerdictsBack() {
     blockAndClearOnce(true);
@@ -214,22 +262,22 @@ class HiddenAccusationsTest {
   }
 
   private Runnable bridge(IntPredicate isPassedOn) {
-    IntPredicate isHidden = log -> log >= 3 && log < 9 && !isPassedOn.test(log);
-    for (Machine liar : liars()) {
-      liar.tamper((to, message) -> {
-        if (to.number() < 9) {
-          return message;
-        }
-        return message instanceof Message.Stretch it
-            ? new Message.Stretch(
-                it.request(),
-                it.pages().stream()
-                    .filter(page -> !isHidden.test(page.header().reporter()))
-                    .toList())
-            : FreshButWrongTest.withoutNewsOf(isHidden, message);
-      });
-    }
+    liars().forEach(liar -> hideTheEast(liar, 9, isPassedOn));
     return mesh.world().network().separate(east(), west());
+  }
+
+  private static void hideTheEast(Machine liar, int fromSeat, IntPredicate isPassedOn) {
+    IntPredicate isHidden = log -> log >= 3 && log < 9 && !isPassedOn.test(log);
+    liar.tamper((to, message) -> {
+      if (to.number() < fromSeat) {
+        return message;
+      }
+      return message instanceof Message.Stretch it
+          ? new Message.Stretch(
+              it.request(),
+              it.pages().stream().filter(page -> !isHidden.test(page.header().reporter())).toList())
+          : FreshButWrongTest.withoutNewsOf(isHidden, message);
+    });
   }
 
   private void acknowledge(List<Machine> reporters, Kind kind, long millis) {
