@@ -17,6 +17,7 @@ import repmesh.core.quorum.Scales;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.Tallier;
 import repmesh.core.table.Salt;
+import repmesh.core.trust.SampleBounds;
 import repmesh.core.trust.Trust;
 import repmesh.core.trust.Weights;
 
@@ -179,7 +180,10 @@ public final class Judgement implements Tallier {
 
   @Override
   public boolean limitWeights(List<byte[]> snapshots, Sample asked) {
-    return trust.limitWeights(snapshots, asked);
+    return trust.limitWeights(
+        snapshots,
+        new SampleBounds(
+            asked.liarsAtMost(), asked.liarsOfAnyWeightAtMost(), asked.minorityAtMost()));
   }
 
   @Override

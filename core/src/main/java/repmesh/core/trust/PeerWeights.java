@@ -5,7 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
-import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Reporter;
 
 /**
@@ -91,7 +90,8 @@ final class PeerWeights {
    * @param tallying those of the peers that say so
    * @param mostInDoubt by how much the two sides may differ in all
    */
-  boolean limit(List<int[]> peers, List<int[]> tallying, int rows, Sample asked, long mostInDoubt) {
+  boolean limit(
+      List<int[]> peers, List<int[]> tallying, int rows, SampleBounds asked, long mostInDoubt) {
     int liarsAtMost = asked.liarsAtMost();
     int liarsOfAnyWeight = asked.liarsOfAnyWeightAtMost();
     if (peers.size() <= liarsAtMost || liarsOfAnyWeight <= liarsAtMost) {

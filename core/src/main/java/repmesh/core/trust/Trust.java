@@ -11,7 +11,6 @@ import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
-import repmesh.core.quorum.Sample;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
@@ -331,7 +330,7 @@ public final class Trust {
    * Comes before the snapshots are used, and tells whether they may be. See {@link
    * PeerWeights#limit}. To show none is to deny no weight.
    */
-  public boolean limitWeights(List<byte[]> snapshots, Sample asked) {
+  public boolean limitWeights(List<byte[]> snapshots, SampleBounds asked) {
     List<Optional<Shown>> shown = snapshots.stream().map(this::read).toList();
     List<int[]> peers =
         shown.stream().map(it -> it.map(Shown::weights).orElse(new int[0])).toList();
