@@ -18,7 +18,10 @@ final class LostDisk {
   private final long startedMillis;
   private long millis;
 
-  /** Make it before the node's own recovery, which hides the loss. */
+  /**
+   * Make it before the node's own recovery, which hides the loss. Without the record of the last
+   * seal, any disk may be an old copy.
+   */
   LostDisk(Self self) {
     this.self = self;
     this.startedMillis = self.uptimeMillis();
@@ -26,7 +29,7 @@ final class LostDisk {
     this.millis = saved == null ? 0 : ByteReader.decode(saved, ByteReader::number);
     LastSeal record = LastSeal.load(self);
     if (record == null
-        ? !Witness.hasClaimOn(self.disk(), self.number())
+        ? !LastSeal.predatesTheRecord(self)
         : record.number() > Witness.lastDraftOn(self.disk(), self.number())) {
       note(JUST_NOW);
     }

@@ -96,6 +96,7 @@ public final class Recovery {
   private @Nullable SealingRoster sealingRoster;
   private boolean diskIsAttested;
   private boolean hasLivedBefore;
+  private int lastToLoseItsDisk = -1;
   private boolean isOver;
   private IntSet asked = IntSet.of();
   private long answeredMillis;
@@ -166,6 +167,9 @@ public final class Recovery {
       answeredMillis = answered.containsKey(peer) ? answeredMillis : self.uptimeMillis();
       answered.put(peer, tail.rosterVersion());
       lostDisks.put(peer, tail.lostDiskMillis());
+      if (peer != self.number() && tail.lostDiskMillis() > lostDisks.get(lastToLoseItsDisk)) {
+        lastToLoseItsDisk = peer;
+      }
     }
   }
 
@@ -381,11 +385,15 @@ public final class Recovery {
         among.and(answered::containsKey));
   }
 
-  /** A key has sealed nothing unless the seats have had a claim from an earlier life. */
+  /**
+   * A key has sealed nothing unless the seats have had a claim from an earlier life. Two quorums of
+   * a guest may share only one seat, so one lost disk can hide that claim.
+   */
   private boolean mayHaveLostAPage(int seat) {
     long knownMillis = Math.max(last().stampMillis(), idleAtMillis);
+    boolean mayHideAClaim = seat == lastToLoseItsDisk && self.reporter().isGuest();
     return lostDisks.get(seat) > 0
-        && (hasLivedBefore || last().number() > 0)
+        && (hasLivedBefore || last().number() > 0 || mayHideAClaim)
         && (lostDisks.get(seat) > knownMillis - SKEW_MILLIS
             || knownMillis > self.nowMillis() + SKEW_MILLIS);
   }

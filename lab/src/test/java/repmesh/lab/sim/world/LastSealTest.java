@@ -72,10 +72,35 @@ class LastSealTest {
   }
 
   @Test
+  void norIfThatHolderHasAnOldDataFolderAndNoRecord() {
+    Machine holder = mesh.world().machine(1);
+    Runnable restore = holder.disk().backUp();
+    Runnable rebuild =
+        () -> {
+          restore.run();
+          holder.lastSeal().lose();
+        };
+
+    assertThat(postFromASnapshot(author, rebuild)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
   void norDoesAGuestsThatIsPutBackToBeforeItsFirstStart() {
     Machine guest = mesh.world().addGuest(mesh.world().machine(0));
 
     assertThat(postFromASnapshot(guest, true)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  void norIfTheOnlySeatInReachThatSawItStartIsWiped() {
+    assertThat(postFromAGuestThatFewSaw(1)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  /** Nothing tells the guest whether those disks were lost before it was invited. */
+  @Test
+  @KnownBug("I1-two")
+  void norIfTwoSuchSeatsAreWiped() {
+    assertThat(postFromAGuestThatFewSaw(1, 2)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
   }
 
   @Test
@@ -157,6 +182,33 @@ class LastSealTest {
     mesh.acknowledges(author, 1);
   }
 
+  @Test
+  @KnownBug("I3")
+  void sevenSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
+    var seven = Logbooks.started(7);
+    seven.world().members().forEach(Machine::losePower);
+
+    assertThat(postWithOneDeadAndOneWiped(seven)).isEqualTo(new Outcome.Acknowledged(1, 1));
+  }
+
+  /** The author sees the same as above. Seat 3 is put back too, which a liar can feign. */
+  @Test
+  void butTheSameAnswersCanHideAnEntry() {
+    var seven = Logbooks.started(7);
+    World world = seven.world();
+    List<Runnable> restores =
+        Stream.of(0, 3)
+            .map(world::machine)
+            .flatMap(it -> Stream.of(it.disk().backUp(), it.lastSeal().backUp()))
+            .toList();
+    Stream.of(4, 5, 6).map(world::machine).forEach(Machine::losePower);
+    seven.acknowledges(world.machine(0), 1);
+    Stream.of(0, 1, 2, 3).map(world::machine).forEach(Machine::losePower);
+    restores.forEach(Runnable::run);
+
+    assertThat(postWithOneDeadAndOneWiped(seven)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
   /** A guest has no heartbeat, and a new key has no page. */
   @Test
   void aDiskThatWasLostBeforeANodeStoppedDoesNotHoldItUp() {
@@ -231,12 +283,17 @@ class LastSealTest {
     world.machine(1).start();
   }
 
-  /** Seats 0 to 2 hold entry 1. Seat 1 loses it, and any other that has it is out of reach. */
   private Outcome postFromASnapshot(Machine writer, boolean isWiped) {
+    Machine holder = mesh.world().machine(1);
+    return postFromASnapshot(
+        writer, isWiped ? () -> holder.disk().damage(1) : holder.disk().backUp());
+  }
+
+  /** Seats 0 to 2 hold entry 1. Seat 1 loses it, and any other that has it is out of reach. */
+  private Outcome postFromASnapshot(Machine writer, Runnable rollBack) {
     World world = mesh.world();
     Machine holder = world.machine(1);
     List<Runnable> restores = List.of(writer.disk().backUp(), writer.lastSeal().backUp());
-    Runnable rollBack = isWiped ? () -> holder.disk().damage(1) : holder.disk().backUp();
     if (!writer.isRunning()) {
       writer.start();
       mesh.runFor(5_000);
@@ -257,6 +314,39 @@ class LastSealTest {
     mesh.runFor(12_000);
     assertThat(writer.node().recovery()).isPresent();
     return mesh.post(writer, NEVER_SAID, null);
+  }
+
+  /** Only seats 0 to 2 see the guest start, and hold its entry 1. Each is then wiped or dead. */
+  private Outcome postFromAGuestThatFewSaw(int... wiped) {
+    World world = mesh.world();
+    Machine guest = world.addGuest(author);
+    mesh.runFor(3_000);
+    List<Runnable> restores = List.of(guest.disk().backUp(), guest.lastSeal().backUp());
+    Stream.of(3, 4).map(world::machine).forEach(Machine::kill);
+    guest.start();
+    mesh.runFor(12_000);
+    mesh.acknowledges(guest, 1);
+    mesh.runFor(3_000);
+    guest.losePower();
+    Stream.of(0, 1, 2).map(world::machine).forEach(Machine::losePower);
+    for (int seat : wiped) {
+      world.machine(seat).disk().damage(1);
+      world.machine(seat).start();
+    }
+    Stream.of(3, 4).map(world::machine).forEach(Machine::start);
+    restores.forEach(Runnable::run);
+    guest.start();
+    mesh.runFor(20_000);
+    return mesh.post(guest, NEVER_SAID, null);
+  }
+
+  private static Outcome postWithOneDeadAndOneWiped(Logbooks seven) {
+    World world = seven.world();
+    world.machine(1).disk().damage(1);
+    seven.runFor(5_000);
+    Stream.of(0, 1, 3, 4, 5, 6).map(world::machine).forEach(Machine::start);
+    seven.runFor(20_000);
+    return seven.post(world.machine(0), NEVER_SAID, null);
   }
 
   private void waitsInEveryLife() {
