@@ -33,11 +33,11 @@ A false word of an operator about a key that has also lost its record is the sam
 **How it showed.** Of the three copies of entry 1, one was on a machine that was put back whole, one was wiped, and one was out of reach. The wiped seat said that it held nothing, and that counted as an answer. No liar was needed.
 
 **Fix.** A node that starts on a disk which is behind its last seal, or [without that record](bug-i2-an-old-folder-and-no-record.md), notes the time (`LostDisk`), and gives it in each answer. While any seat is silent, an author needs enough answers without those that lost their disks
-after its last known page. A guest has no heartbeat, so it notes every 10 s that it has nothing under way. A key whose earlier claim nobody shows is taken never to have written, and counts every answer; but see [I1](bug-i1-a-guest-that-few-saw-start.md).
+after its last known page. That second count [allows for no liars](bug-i3-one-dead-and-one-wiped.md), so a wiped holder together with one that lies can still hide a page. A guest has no heartbeat, so it notes every 10 s that it has nothing under way. A key whose earlier claim nobody shows is taken never to have written, and counts every answer; but see [I1](bug-i1-a-guest-that-few-saw-start.md).
 
 **Tests.** `LastSealTest.norDoesAMachineThatIsPutBackWhole...` and the two after it; `aDiskThatWasLostBeforeANodeStopped...` for what must still be written.
 
-**Cost.** A node can wait after a start if disks were lost while it was down and a seat is silent: in a mesh of 5 to 7, one of each ([I3](bug-i3-one-dead-and-one-wiped.md)). It goes on once that seat is back or retired, or an operator vouches for its own disk, which is refused if that was lost too.
+**Cost.** A node can wait after a start if disks were lost while it was down and a seat is silent: in a mesh of 4 or 5, one of each ([I3](bug-i3-one-dead-and-one-wiped.md)). It goes on once that seat is back or retired, or an operator vouches for its own disk, which is refused if that was lost too.
 Liars can claim a lost disk, to make a node wait or to reach the limit below. One more number in `Tail` (`repmesh/16`), and the named values `lost-at` and `idle-at`.
 
 **A bug of that fix, and what is left.** At first the rule had no limit. With nine of 16 data folders restored from backups and two seats dead, no node wrote again, and nothing was blocked.

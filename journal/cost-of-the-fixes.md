@@ -44,6 +44,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | K1 | A key that has lost the record beside it writes nothing until it is replaced, or an operator vouches for its disk |
 | I1 | A new guest can need one more answer while a seat is silent, if any seat has ever lost its disk |
 | I2 | A seat that starts without the record of its last seal counts as a lost disk, even if its data is current |
+| I3 | From 6 seats up, K1-snapshot's fix no longer covers a wiped holder together with one that lies or is put back |
 | K1-snapshot | After a start a node can wait for a silent seat or an operator, if other seats lost their disks while it was down |
 | T1, T2, T5 | Above 300 seats, healthy nodes are `stale` for seconds while a lift or a dead seat's verdicts wait |
 | C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
+import repmesh.core.custody.RecoveryQuorum.Doubt;
 import repmesh.core.host.Every;
 import repmesh.core.host.Self;
 import repmesh.core.log.Claim;
@@ -37,8 +38,10 @@ import repmesh.core.wire.Message.Tail;
  * copy, and then it needs no more than a majority.
  *
  * <p>A seat that has lost its disk since this log's last known page may have lost a later one. So
- * while any seat is silent, the quorum must be met without it. That ends where most who answer are
- * such seats: a mesh that is restored from backups must write again although a seat is dead.
+ * while any seat is silent, the quorum must be met without it. That second count allows for no
+ * liars, or their silence and one lost disk would stop the log for good. It ends where most who
+ * answer are such seats: a mesh that is restored from backups must write again although a seat is
+ * dead.
  *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
  *
@@ -286,7 +289,7 @@ public final class Recovery {
     long end = last().number();
     IntPredicate lacksIt =
         seat -> seat == self.number() || (draftedUpTo.get(seat) <= end && !mayHaveLostAPage(seat));
-    return !diskIsAttested && shortfall(true, lacksIt) != null;
+    return !diskIsAttested && shortfall(Doubt.LIARS_AND_OWN_DISK, lacksIt) != null;
   }
 
   /**
@@ -355,7 +358,7 @@ public final class Recovery {
   }
 
   private RecoveryQuorum.@Nullable Shortfall shortfall() {
-    RecoveryQuorum.Shortfall shortfall = shortfall(diskIsBehind(), _ -> true);
+    RecoveryQuorum.Shortfall shortfall = shortfall(Doubt.ofLiars(diskIsBehind()), _ -> true);
     if (shortfall != null) {
       return shortfall;
     }
@@ -367,19 +370,19 @@ public final class Recovery {
         self.roster().seats().stream()
             .filter(seat -> seat.number() != self.number() && !hasAnswered(seat.number()))
             .toList();
-    return silent.isEmpty() || shortfall(false, seat -> !mayHaveLostAPage(seat)) == null
+    return silent.isEmpty() || shortfall(Doubt.NONE, seat -> !mayHaveLostAPage(seat)) == null
         ? null
         : new RecoveryQuorum.Shortfall("the seats that have kept their disks", silent);
   }
 
-  private RecoveryQuorum.@Nullable Shortfall shortfall(boolean diskIsBehind, IntPredicate among) {
+  private RecoveryQuorum.@Nullable Shortfall shortfall(Doubt doubt, IntPredicate among) {
     IntPredicate counts = among.and(this::hasAnswered);
     return RecoveryQuorum.shortfall(
         self.directory(),
         self.reporter(),
         since(),
         last().stampMillis(),
-        diskIsBehind,
+        doubt,
         RecoveryQuorum.speakForAll(self.sample(), self.roster(), since(), counts),
         counts,
         among.and(answered::containsKey));

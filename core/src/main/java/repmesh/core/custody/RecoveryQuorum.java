@@ -32,6 +32,24 @@ final class RecoveryQuorum {
 
   private RecoveryQuorum() {}
 
+  /** Which of those who have answered may be hiding a page. */
+  enum Doubt {
+    NONE,
+    /** As many as may lie. */
+    LIARS,
+    /** The same, and more of the witnesses: the author's disk is known to have lost pages. */
+    LIARS_AND_OWN_DISK;
+
+    static Doubt ofLiars(boolean diskIsBehind) {
+      return diskIsBehind ? LIARS_AND_OWN_DISK : LIARS;
+    }
+
+    /** By how many the answers may fall short of those that allow for liars. */
+    int spared(int seats) {
+      return this == NONE ? Roster.liarsAmong(seats) : 0;
+    }
+  }
+
   /** A group of seats of which too few have answered. */
   record Shortfall(String group, List<Reporter> silent) {
     /** For an operator. */
@@ -89,7 +107,7 @@ final class RecoveryQuorum {
       Reporter author,
       SealingRoster since,
       long lastStampMillis,
-      boolean diskIsBehind,
+      Doubt doubt,
       boolean bySample,
       IntPredicate counts,
       IntPredicate answered) {
@@ -97,28 +115,24 @@ final class RecoveryQuorum {
     List<Reporter> others =
         roster.seats().stream().filter(seat -> seat.number() != author.number()).toList();
     List<Reporter> silent = others.stream().filter(seat -> !counts.test(seat.number())).toList();
-    if (!bySample && others.size() - silent.size() < answersNeeded(roster.seatCount())) {
+    int needed = answersNeeded(roster.seatCount()) - doubt.spared(roster.seatCount());
+    if (!bySample && others.size() - silent.size() < needed) {
       return new Shortfall("the seats", silent);
     }
-    Shortfall earlier = bySample ? null : ofEarlierRosters(roster, author, since, answered);
+    Shortfall earlier = bySample ? null : ofEarlierRosters(roster, author, since, doubt, answered);
     if (earlier != null) {
       return earlier;
     }
-    Shortfall witnesses =
-        ofWitnesses(roster, directory.witnessGroups(), author, diskIsBehind, answered);
+    Shortfall witnesses = ofWitnesses(roster, directory.witnessGroups(), author, doubt, answered);
     long sinceMillis = Math.max(since.newestSeatMillis(), lastStampMillis - ROSTER_LAG_MILLIS);
     return witnesses == null
-        ? ofEarlierWitnesses(directory, sinceMillis, author, diskIsBehind, answered)
+        ? ofEarlierWitnesses(directory, sinceMillis, author, doubt, answered)
         : witnesses;
   }
 
   /** A new seat moves the cells, and a hidden page is with those who were its witnesses then. */
   private static @Nullable Shortfall ofEarlierWitnesses(
-      Directory directory,
-      long sinceMillis,
-      Reporter author,
-      boolean diskIsBehind,
-      IntPredicate answered) {
+      Directory directory, long sinceMillis, Reporter author, Doubt doubt, IntPredicate answered) {
     Roster roster = directory.roster();
     long[] changes =
         roster.seats().stream()
@@ -132,7 +146,7 @@ final class RecoveryQuorum {
       Roster then = roster.at(millis - 1);
       var cells = new Cells(then, directory.profile());
       Reporter authorThen = author.isGuest() ? author : then.rows().get(author.number());
-      Shortfall shortfall = ofWitnesses(then, cells, authorThen, diskIsBehind, answered);
+      Shortfall shortfall = ofWitnesses(then, cells, authorThen, doubt, answered);
       if (shortfall != null) {
         return new Shortfall("its log's witnesses in an earlier roster", shortfall.silent());
       }
@@ -146,7 +160,7 @@ final class RecoveryQuorum {
    * make up for it, as far as silent liars could not then stop the author.
    */
   private static @Nullable Shortfall ofEarlierRosters(
-      Roster roster, Reporter author, SealingRoster since, IntPredicate answered) {
+      Roster roster, Reporter author, SealingRoster since, Doubt doubt, IntPredicate answered) {
     var rowsByJoining = new TreeMap<Long, List<Reporter>>();
     for (Reporter row : roster.rows()) {
       rowsByJoining.computeIfAbsent(row.countsFromMillis(), _ -> new ArrayList<>()).add(row);
@@ -169,8 +183,9 @@ final class RecoveryQuorum {
       }
       int needed =
           Math.min(
-              answersNeeded(seats + Math.min(retired, retiredSince)),
-              others - Roster.liarsAmong(seats));
+                  answersNeeded(seats + Math.min(retired, retiredSince)),
+                  others - Roster.liarsAmong(seats))
+              - doubt.spared(seats);
       if (joined.getKey() >= since.newestSeatMillis() && others - silent.size() < needed) {
         return new Shortfall("the seats of an earlier roster", silent);
       }
@@ -183,7 +198,7 @@ final class RecoveryQuorum {
    * ones must be too few for that even with liars among the others, wherever those weigh most.
    */
   private static @Nullable Shortfall ofWitnesses(
-      Roster roster, Cells cells, Reporter author, boolean diskIsBehind, IntPredicate answered) {
+      Roster roster, Cells cells, Reporter author, Doubt doubt, IntPredicate answered) {
     IntUnaryOperator witnessOf = cell -> cells.witness(cell, author.number());
     List<Reporter> silent =
         IntStream.range(0, cells.count())
@@ -197,7 +212,7 @@ final class RecoveryQuorum {
             .filter(cell -> answered.test(witnessOf.applyAsInt(cell)))
             .boxed()
             .sorted(Comparator.comparingInt(cell -> -cells.members(cell).size()))
-            .limit(liarsAllowedFor(roster, cells.count(), silent.size(), diskIsBehind))
+            .limit(liarsAllowedFor(roster, cells.count(), silent.size(), doubt))
             .map(witnessOf::applyAsInt)
             .collect(Collectors.toSet());
     return cells.areMostWitnesses(author, answered.negate().or(liars::contains))
@@ -210,8 +225,11 @@ final class RecoveryQuorum {
    * hold up too many plain restarts, so that is for a disk which is known to have lost pages. And
    * even that one must get past a quarter who are dead, or who lie by saying nothing.
    */
-  private static int liarsAllowedFor(
-      Roster roster, int witnesses, int silent, boolean diskIsBehind) {
+  private static int liarsAllowedFor(Roster roster, int witnesses, int silent, Doubt doubt) {
+    if (doubt == Doubt.NONE) {
+      return 0;
+    }
+    boolean diskIsBehind = doubt == Doubt.LIARS_AND_OWN_DISK;
     int wanted = diskIsBehind && 4 * silent > witnesses ? Roster.liarsAmong(witnesses) : 1;
     return Math.min(wanted, roster.liarsAtMost());
   }

@@ -183,7 +183,6 @@ class LastSealTest {
   }
 
   @Test
-  @KnownBug("I3")
   void sevenSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
     var seven = Logbooks.started(7);
     seven.world().members().forEach(Machine::losePower);
@@ -193,6 +192,7 @@ class LastSealTest {
 
   /** The author sees the same as above. Seat 3 is put back too, which a liar can feign. */
   @Test
+  @KnownBug("K1-snapshot")
   void butTheSameAnswersCanHideAnEntry() {
     var seven = Logbooks.started(7);
     World world = seven.world();
