@@ -68,6 +68,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [G1: a thief's shorter branch passed for the log](bug-g1-a-shorter-branch.md)
 - [G2: a node whose clock was ahead was fresh without its local blocks](bug-g2-a-clock-ahead-at-a-start.md)
 - [G3: a lift from a time that the mesh went back from ended a later block. Partly open](bug-g3-a-lift-from-a-time-that-has-come.md)
+- [TW3: after a set-back, a restart of most nodes threw the mesh forward again](bug-tw3-thrown-forward-again.md)
 - [G4: a set-back let a thief's page be settled](bug-g4-a-set-back-settled-a-forgery.md)
 - [G5: a late line had a rotated file read twice](bug-g5-a-late-line-in-a-rotated-file.md)
 - [The group `repmesh` could read the full token](bug-group-reads-tokens.md)

@@ -580,6 +580,9 @@ public final class MeshNode implements Inbox {
   }
 
   private void noteSetBack(Header page) {
+    if (page.reporter() == self.number()) {
+      self.wentBackTo(page.stampMillis());
+    }
     judgement.decisions().setBack(page.reporter(), page.stampMillis(), self.nowMillis());
   }
 

@@ -234,6 +234,11 @@ public final class Self {
     return lastStampMillis;
   }
 
+  /** Its log has been set back. Starting peers go on from its last stamp, so that goes back too. */
+  public void wentBackTo(long meshMillis) {
+    lastStampMillis = Math.min(lastStampMillis, meshMillis);
+  }
+
   /** Whether the time is near enough to tell which news is still alive. */
   public boolean knowsTheTimeRoughly() {
     return knowsTheTime || diskVouchesForClock;

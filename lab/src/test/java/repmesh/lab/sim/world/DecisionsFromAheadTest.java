@@ -145,6 +145,32 @@ class DecisionsFromAheadTest {
     assertThat(blocking(all, PREFIX)).isEqualTo(all);
   }
 
+  /** Five that set their logs back keep running, and must not name the time that they gave up. */
+  @Test
+  void andARestartOfMost() {
+    blockAndLiftAheadAndGoBack(YEAR_MILLIS, 5);
+    start(mesh.seats(0, 5), 0);
+    post(all, Kind.ATTACK, PREFIX, 100);
+    mesh.pass(PROMISED_MILLIS);
+    List<Machine> most = mesh.seats(5, 16);
+    var named = new HashSet<Long>();
+    for (Machine running : mesh.seats(0, 5)) {
+      running.tamper((_, message) -> {
+        if (message instanceof Message.Echo echo) {
+          named.add(echo.stampMillis());
+        }
+        return message;
+      });
+    }
+    most.forEach(Machine::kill);
+    start(most, 0);
+    mesh.pass(20_000);
+
+    assertThat(named).isNotEmpty().allMatch(stampMillis -> stampMillis <= mesh.meshMillis());
+    assertThat(blocking(all, PREFIX)).isEqualTo(all);
+    assertThat(all).allMatch(DirectedMesh::isFresh);
+  }
+
   private void blockAgainWithoutTwo(long forMillis) {
     blockAndLiftAheadAndGoBack(200_000);
     start(mesh.seats(2, 3), 0);
