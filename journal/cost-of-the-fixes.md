@@ -39,6 +39,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | since | a user now meets |
 |---|---|
 | J4, J5, D9 | Clears under 41% that took over 5 s to gather [wait for absent seats](bug-j4-a-top-up-after-a-short-cut.md), and nodes say `stale`: up to 300 seats with over 30% away, and above 32 also after a break of all. A seat is back only once it has answered for 3 s |
+| TL2 | A lift that has waited for absent seats for over ten minutes [keeps nodes `stale`](bug-tl2-a-forgotten-lift.md), and takes a recount when they return |
 | D9 | With 40 to 50% of the seats away, the rest say `stale` and take no confirmations. They still block |
 | K3 | A mesh of 3 acknowledges nothing, and makes no new pooled block, while one node is away |
 | K1 | A key that has lost the record beside it writes nothing until it is replaced, or an operator vouches for its disk |

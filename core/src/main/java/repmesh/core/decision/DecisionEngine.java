@@ -365,6 +365,11 @@ public final class DecisionEngine implements Evidence, Demand {
     return scales.isCurrent() && reviews.owesALiftFrom(millis);
   }
 
+  /** The quorums of clears from before that time that wait for absent seats. */
+  public List<Quorums> liftsHeldFrom(long millis) {
+    return reviews.liftsHeldFrom(millis);
+  }
+
   /** Until the node is fresh for the first time, or is opened, only local decisions show. */
   public void setFresh(boolean fresh, long nowMillis) {
     isFresh = fresh;

@@ -136,6 +136,7 @@ final class OwnTally {
     warm.leadsUnanswered |=
         held.isEmpty() && accusersMayBeQuiet() && CLEAR.wins(clearMillis, attackMillis);
     warm.waitingClearMillis = waits ? clearMillis : NEVER;
+    warm.waitsForAbsentSeats = waits && waitsForAbsentSeats(warm, evidence, nowMillis);
     return new Quorums(warm.prefix, attackMillis, waits ? NEVER : clearMillis, NEVER);
   }
 

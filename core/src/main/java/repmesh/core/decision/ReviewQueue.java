@@ -8,6 +8,7 @@ import static repmesh.core.evidence.Stance.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -296,6 +297,14 @@ final class ReviewQueue {
             warm.held.blocks()
                 && warm.waitingClearMillis != NEVER
                 && warm.waitingClearMillis < millis);
+  }
+
+  /** The quorums of clears from before that time that wait for absent seats. */
+  List<Quorums> liftsHeldFrom(long millis) {
+    return waitingLifts.values().stream()
+        .filter(warm -> warm.waitsForAbsentSeats && warm.waitingClearMillis < millis)
+        .map(warm -> new Quorums(warm.prefix, NEVER, warm.waitingClearMillis, NEVER))
+        .toList();
   }
 
   /** What comes to light from now on was not owed before that time. */

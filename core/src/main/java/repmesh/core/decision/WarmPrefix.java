@@ -70,6 +70,9 @@ final class WarmPrefix extends TimerQueue.Timer {
   /** The time of that quorum of clears, while it waits. */
   long waitingClearMillis = NEVER;
 
+  /** Whether it waits for absent seats, which may take longer than its evidence is kept. */
+  boolean waitsForAbsentSeats;
+
   /** From when the lift that waits may have been owed. Its clears may have lain unread. */
   long liftOwedMillis = NOT_DUE;
 

@@ -122,6 +122,10 @@ public final class Recounts {
     } else if (recount != null) {
       recount.pause();
     }
+    if (tallies()) {
+      // From that age on, the span of a recount may begin after them.
+      decisions.liftsHeldFrom(self.nowMillis() - rules.lifeMillis()).forEach(secondLook::takeOver);
+    }
     secondLook.tick(tallies() && !counted.wantsARecount() && isPrompt());
     counted.setHasSentNotices(recount != null && recount.hasCounted());
   }

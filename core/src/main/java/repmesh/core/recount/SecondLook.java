@@ -56,6 +56,9 @@ final class SecondLook {
   /** Whether it withheld a lift before its restart, and has yet to find out which. */
   private boolean hadWithheld;
 
+  /** The time of the newest clears that it has from the tally. */
+  private long takenOverMillis;
+
   private long pauseMillis = ABSENT_MILLIS;
 
   /** The uptime at which the last count ended. */
@@ -101,6 +104,22 @@ final class SecondLook {
       ended.withheld().forEach(clears -> withheld.put(clears.prefix(), clears));
       takeIn(ended.span());
     }
+  }
+
+  /** The tally holds a lift for absent seats, and will soon forget its clears. */
+  void takeOver(Quorums clears) {
+    long now = self.nowMillis();
+    if (!decisions.wouldLift(clears, now) || clears.equals(withheld.put(clears.prefix(), clears))) {
+      return;
+    }
+    takenOverMillis = Math.max(takenOverMillis, clears.clearMillis());
+    takeIn(
+        new Span(
+            Math.max(0, clears.clearMillis() - rules.lifeMillis()),
+            now,
+            now,
+            countedUntil.mostSeats(),
+            countedUntil.shrankMillis()));
   }
 
   /** Liars can show an old page at any time. A new one shows that its author is back. */
@@ -167,7 +186,9 @@ final class SecondLook {
       recount = null;
       endedMillis = self.uptimeMillis();
       hadWithheld = false;
-      withheld.clear();
+      if (running.span().lastMillis() >= takenOverMillis) {
+        withheld.clear();
+      }
       running.withheld().forEach(clears -> withheld.put(clears.prefix(), clears));
       isUnsaved = true;
     }
@@ -205,6 +226,7 @@ final class SecondLook {
     recount = null;
     isWanted = false;
     hadWithheld = false;
+    takenOverMillis = 0;
     pauseMillis = ABSENT_MILLIS;
     awaited.clear();
     linked.clear();

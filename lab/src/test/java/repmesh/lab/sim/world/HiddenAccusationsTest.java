@@ -30,6 +30,7 @@ class HiddenAccusationsTest {
   private static final long LIFE_MILLIS = 60_000;
 
   private DirectedMesh mesh = DirectedMesh.of(16);
+  private long lifeMillis = LIFE_MILLIS;
 
   /** The tally's evidence goes meanwhile, and leaves the clears to a recount. */
   @Test
@@ -227,6 +228,22 @@ class HiddenAccusationsTest {
   }
 
   @Test
+  void theyStayStaleOnceTheClearsHaveLeftTheTally() {
+    lifeMillis = 600_000;
+    completeSlowClearsWithSixDead();
+    mesh.pass(PROMISED_MILLIS);
+
+    mesh.world()
+        .timeline()
+        .runUntil(() -> west().stream().anyMatch(DirectedMesh::isFresh), 740_000);
+    assertThat(blocking(west(), PREFIX)).hasSize(7).noneMatch(DirectedMesh::isFresh);
+
+    east().forEach(Machine::start);
+    mesh.pass(2 * PROMISED_MILLIS);
+    assertTheWestLiftsInTime();
+  }
+
+  @Test
   @KnownBug("D9-late")
   void slowClearsLiftInTimeWithSixDead() {
     completeSlowClearsWithSixDead();
@@ -247,7 +264,7 @@ class HiddenAccusationsTest {
         new DirectedMesh(
             new World(
                 IntStream.range(0, 16).map(seat -> seat % 4).boxed().toList(),
-                new Rules(0.21, LIFE_MILLIS, 600_000, profile),
+                new Rules(0.21, lifeMillis, 10 * lifeMillis, profile),
                 Physics.TYPICAL,
                 new SplittableRandom(1),
                 Trace.NONE));
