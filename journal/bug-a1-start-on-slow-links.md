@@ -1,5 +1,7 @@
 # A1: a node that started on slow links never came up
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** With 0.55 s of delay each way, a restarted node stayed `stale`, showed no pooled block and took no verdicts, while its peers were fresh.
 
 **Cause.** An answer that took over a second gave no reading of the time, so the node never learned it.

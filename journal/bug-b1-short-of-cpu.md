@@ -1,5 +1,7 @@
 # B1: a mesh that is short of CPU
 
+**Found by** the outside checks of `237feff`.
+
 **Much less, and still open.** Its causes were sought in small meshes, in two passes. The run that showed it has not been repeated.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # C2: a captured seat rewrote its archived history
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Witnesses took another page in place of one that they had archived, served it, and at the next `archive move` put it over the true one.
 
 **Cause.** A witness took any sealed page whose number it did not hold. The later record in a volume counts. `archive read` checked seals and no chain.

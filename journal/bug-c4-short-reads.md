@@ -1,5 +1,7 @@
 # C4: a read ended short with a 200
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A node that was cut off, wiped, or had forgotten a silent log's news said that the log was empty. `repmesh log` printed nothing and exited 0.
 
 **Cause.** The read took the last page of news for the log's end, and a timeout for an empty answer. A holder with a gap answered as if the log ended there.

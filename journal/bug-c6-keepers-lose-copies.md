@@ -1,5 +1,7 @@
 # C6: an entry lost while disks were replaced one at a time
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** At 84 seats liars were all 16 witnesses of a log, so its honest copies were the author's and three keepers'. Those disks were replaced
 in turn, with every node `repaired` and no warning before each. Then the liars dropped the page.
 

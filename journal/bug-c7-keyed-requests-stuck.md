@@ -1,5 +1,7 @@
 # C7: a page that was gone stopped all keyed requests
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** After `archive move --older-than-days 0` at every node and a restart, each post with an `Idempotency-Key` got 503 for up to an hour, for a reason that was not the true one.
 
 **Cause.** A start reads its keys back from its log, and waited for every page.

@@ -1,5 +1,7 @@
 # C8: archiving spoiled the count of copies
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A volume with gaps was marked archived whole, so the node claimed pages that neither it nor its archive had. And a disk that was replaced
 after archiving could never be gap-free from page 1, so it never counted again and `short_of_copies` stayed on.
 

@@ -1,5 +1,7 @@
 # D1: liars kept every restarted node from tallying
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Three liars of 16 left two logs that nobody could pull with one honest node, and seconded that node on one log or the other in
 each poll of heads. No restarted node tallied again, so a rolling restart ended all blocking. Scaled seed 722 at `237feff` was the mild form: one wait of 24 s,
 at so many nodes that a bare majority stayed stale for over 20 s.

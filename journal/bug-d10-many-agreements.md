@@ -1,5 +1,7 @@
 # D10: over 174 agreements at once did not finish at 3,000 seats
 
+**Found by** the outside checks of `237feff`.
+
 **Cause.** A node held 2^19 / *N* topics of each seat, and dropped the rest before they were counted. A seat then sent its own again.
 
 **Fix.** It holds at least 2,048. A seat sends no more than that in 10 s, so no notice is pushed out within the time of an agreement, and sends in the order of the prefixes, so all seats work on the same ones.

@@ -1,5 +1,7 @@
 # D11: a renewal that one node alone had found kept it from lifting
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Standard seed 886. A liar's vote raised one node's attack time, and a power loss took the vote. Clears from between the two times lifted the block everywhere else.
 
 **Cause.** A row was checked against the peers only when its own leader changed.

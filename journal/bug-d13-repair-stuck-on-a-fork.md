@@ -1,5 +1,7 @@
 # D13: repair stuck for good on a forked log
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Seed 2823 at `237feff`: six nodes never said `repaired`, and warned of nothing.
 
 **Cause.** The check of a forked log's branches waits for an inventory that enough seats have answered. With some witnesses dead, the rest are too few. And a log

@@ -1,5 +1,7 @@
 # D14: a machine that woke from a suspend said `fresh`
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** After ten minutes of suspension a node said `fresh` without the blocks that it had missed, and had a confirmation acknowledged.
 
 **Cause.** Every lag is measured by the uptime, which stands still while the machine is suspended.

@@ -1,5 +1,7 @@
 # D2: one node on an old roster let liars block anything everywhere
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A node that was cut off as seats joined, or was rebuilt from an old file, took a made-up block from 3 liars. Back in a mesh of 16, its row was the fourth word.
 
 **Cause.** A node's word did not say under which seats it was formed. That held for its rows, for a notice that was on its way, and for the notice with which it answers for a row.

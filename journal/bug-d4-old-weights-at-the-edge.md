@@ -1,5 +1,7 @@
 # D4: discredited liars kept their weight at the edge
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Nine minutes after they sank, 3 liars and one weak honest clear lifted a block. After any restart, old forkers had a certain vote on every prefix.
 
 **Cause.** A claim on a prefix that had a row was judged by the highest weights of 11 minutes. `Scales.start` gave every forker its weight back.

@@ -1,5 +1,7 @@
 # D6: liars alone put every block off by over 10 s
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** At one engine of 3,000 seats, 599 liars accused 240,000 prefixes and repeated themselves. Reviews were 11.7 s late, and none of 20 real attacks was blocked in time.
 
 **Cause.** A repeat raises a prefix's bound, so each one seemed to take it over the floor, and had all its verdicts read ahead of the real blocks.

@@ -1,5 +1,7 @@
 # D7: one liar had its votes counted at one node alone
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A liar gave one node a minute's back-dated pages at once, and no witness any. The first had left the node's memory before a peer pulled it, so nobody else could follow the log.
 Its next vote blocked or lifted at that node alone, for as long as the hold, while all said `fresh`.
 

@@ -1,5 +1,7 @@
 # D8: after two outages in a row, nodes were fresh on each other's word
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** 7 of 16 seats were away for 12 minutes, and came back as 6 others left. The 3 that held the blocks of those minutes were too few to attest them, and the 7 said `fresh` without them. Lifts were missed alike.
 
 **Cause.** When too few members were current, a node took it as enough to have *read* a majority, whatever those held and wherever they had been.

@@ -1,5 +1,7 @@
 # K2 (L4): liars handed a wiped witness a forker's other branch
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** With 12 liars among 64 seats, all witnesses of one log, a wiped witness stored the other branch and said `repaired`, with no warning.
 
 **Cause.** `BranchCheck` kept the branch that most holders had.

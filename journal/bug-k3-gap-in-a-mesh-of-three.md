@@ -1,5 +1,7 @@
 # K3: a gap in a mesh of 3
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** One node was cut off while the other two sealed. It came back and heard the news of those pages, and then the other two lost their disks.
 The log went on with a gap, and a read from entry 1 was 503 for good. This is limit L3 too.
 

@@ -1,5 +1,7 @@
 # K4: a retry was logged twice after an hour's outage
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A node died before it answered and was down for an hour. Its sensor's retry was then logged again.
 
 **Cause.** A start read back the keys of the hour before the present time.

@@ -1,5 +1,7 @@
 # L11: nodes that stay apart
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 Mended apart: [a vote at one node](bug-d7-vote-at-one-node.md), seeds [886](bug-d11-lone-renewal.md), [1509](bug-1509-late-lift-after-two-cuts.md) and [7438](bug-d12-lone-guest.md).
 The tests of the rest are in `TwoFacedLiarsTest`.
 

@@ -1,5 +1,7 @@
 # L11-restarts: late notices split a mesh whose nodes have restarted
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 **How it showed.** Support was 20.5%, and liars drew one honest notice just before the deadline. Over 11 minutes later, 9 of the 13 honest nodes restart. The three liars then give
 their notices to three of the others, which block, alone. If the liars also attest the block to those three, they keep it until its hold ends: 48 minutes in the run.
 If they only repeat their notices, each node takes the block back after 5 s and at once makes it again. The prefix had a real quorum, so this breaks promise 2, and not promise 3.

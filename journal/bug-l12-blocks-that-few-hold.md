@@ -1,5 +1,7 @@
 # L12: blocks that too few nodes hold. Open
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 The tests are in `DocumentedLimitsTest`.
 
 ## A restarted node drops its block (L12-restart). Tried, and failed

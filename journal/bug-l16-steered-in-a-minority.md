@@ -1,5 +1,7 @@
 # L16: a node that was cut off with three liars took their word
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 **How it showed.** On real nodes (`check.py old-roster`): the mesh grew from 10 seats to 16 while one node was cut off with three founders, who then attested made-up blocks. It blocked them, marked `stale`, until it was back.
 
 **Cause.** A node went on taking rows from the lane for 30 s after it was last current, whoever answered. Three are more than *f* of the roster that it knew.

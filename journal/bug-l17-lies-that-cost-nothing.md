@@ -1,5 +1,7 @@
 # L17: lies that cost nothing, and bait that sinks honest seats
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 Four cases, all in `UnpaidLiesTest`. None lets liars block or lift. Two are fixed.
 
 ## A shared mistake repaid older lies. Fixed

@@ -1,5 +1,7 @@
 # L18: a node that started while cut off gave no decision for 30 s, and no pooled block
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 **How it showed.** It answered 503 for 30 s, although the cut might be hours old. After that it listed none of the blocks on its disk.
 
 **Cause.** It could not be told from a node that was catching up, and showed its table only once it had.

@@ -1,5 +1,7 @@
 # L20: an attack that few sites see is not blocked everywhere. Open
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 The tests are in `DocumentedLimitsTest`.
 
 ## A few sites cause only a watch (L20-few). No fix is possible

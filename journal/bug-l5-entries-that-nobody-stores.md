@@ -1,5 +1,7 @@
 # L5: entries that nobody stores made a liar's log unreadable
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 **How it showed.** A captured seat seals a page far beyond its last entry. A read that runs into the gap is a 503, so `repmesh log --all`, the runbook's first step, printed nothing of the last 10,000 entries.
 Nodes could also hold different old pages of a liar, and each gave its own.
 

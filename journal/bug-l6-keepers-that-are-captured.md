@@ -1,5 +1,7 @@
 # L6: three honest copies hold only at odds in a large mesh
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 **Open.** `KeepersTest.anAcknowledgedPageHasMoreHoldersThanCanBeCaptured` shows it, and is expected to fail. A fix exists, and was built and run. It is left out since it is not shown to keep promise 2 at 3,000 seats.
 
 At 3,000 seats a page is acknowledged on about 58 disks, and 599 seats may lie. Liars who were chosen before the keepers were drawn are nearly never enough of them.

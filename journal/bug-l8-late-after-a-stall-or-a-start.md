@@ -1,5 +1,7 @@
 # L8: late after a stall, or after a start with little CPU
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 Seeds [511](bug-t2-fresh-while-a-lift-waits.md) and [722](bug-d1-stalled-catch-up.md) have their own pages.
 
 ## Scaled seed 1119: a late lift as a bare majority recovers. Not reproduced

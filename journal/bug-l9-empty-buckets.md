@@ -1,5 +1,7 @@
 # L9: a block waits for a dead seat's bucket of excerpts
 
+**Found by** the outside checks of `237feff`, among the documented limits.
+
 Above 300 seats, holders pass on a dead seat's untold verdicts out of a token bucket. The tests are in `SilentReportersTest`.
 They leave the log one holder, since the buckets of a mesh of 25 are too large for all to be emptied.
 

@@ -1,5 +1,7 @@
 # O10: saved weak verdicts paused a followed log
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** After a restart with 50,000 weak verdicts waiting, the sensor read no further.
 
 **Cause.** The state file did not say which batches were weak, so all counted as strong.

@@ -1,5 +1,7 @@
 # O13: a bouncer missed a lift
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A bouncer that did not ask between two restarts of the node kept an allowed ban. From reading: one
 whose polls were refused with 503 for 25 s skipped bans and lifts.
 

@@ -1,5 +1,7 @@
 # O14: leaving shadow mode dropped what was only watched
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** After a change from shadow mode with `watch` to enforcing without it, watched prefixes were dropped
 until the node was fresh.
 

@@ -1,5 +1,7 @@
 # O15: a compressed file was logged twice
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A second `sense` of a `.gz` with the same state posted its verdicts again.
 
 **Cause.** It was read as a pipe, with no bookmark.

@@ -1,5 +1,7 @@
 # O16: `repmesh log` did not know a former guest
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** After its sponsor was rotated, the whole id of a guest gave "no reporter is called", though the API
 served the log.
 

@@ -1,5 +1,7 @@
 # O17: a retired node said that it takes verdicts
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** `writable` was true and `status` printed "takes verdicts", though every post failed.
 
 **Cause.** It said only that the end of the log had been found.

@@ -1,5 +1,7 @@
 # O2, T4: a restart ended local blocks
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Above 300 seats, a prefix that only the node's own sensor had accused was `none` after a restart, and left the firewall.
 At any size it left the firewall for a second or two after a lost disk.
 

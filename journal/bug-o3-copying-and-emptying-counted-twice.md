@@ -1,5 +1,7 @@
 # O3: a rotation by copying and emptying counted records twice
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Nine logins gave `bruteforce`, and a scan that straddled the rotation was marked as told and never
 sent.
 

@@ -1,5 +1,7 @@
 # O4: a rotation forgot the header
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** After copying and emptying, every line of a Zeek log was bad, and a `flows` file with `dst` before
 `src` accused the victim.
 

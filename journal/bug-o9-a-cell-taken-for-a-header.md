@@ -1,5 +1,7 @@
 # O9: one cell blinded a flows sensor
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** A user name `format_ms` in an added column made every later line bad.
 
 **Cause.** Any line that contained `at_ms` was a header.

@@ -1,5 +1,7 @@
 # S1: a guest's key stopped every acknowledgement
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Three guests sent TLS key updates to three seats. Every verdict got a 503, and nothing was blocked.
 
 **Cause.** TLS works through records on the core's thread, and every ration counted frames. A key update yields no

@@ -1,5 +1,7 @@
 # S2: a client with no token froze the API
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Sixteen connections asked for a console file, did not read it, and sent key updates that want an answer.
 No verdict was answered, and the node grew to 5 GiB.
 

@@ -1,5 +1,7 @@
 # S3 (also C5, D5): most clocks ahead for seconds stopped the mesh
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Three of five clocks were two hours fast for 10 s. Every block ended, every node sealed a stamp in the future, and all
 answered 429 for two hours while they said `fresh` and `writable`. Restarts did not help.
 

@@ -1,5 +1,7 @@
 # S4: a read token killed the node
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Behind an event stream, 4,000 requests for an unknown path, each with 2,600 tiny headers, held 1.3 GB for each connection.
 
 **Cause.** A refused request was charged to no budget and kept its parsed head. Headers were charged by their text, a hundredth of their cost.

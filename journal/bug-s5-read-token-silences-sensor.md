@@ -1,5 +1,7 @@
 # S5: a read token silenced the sensor and failed `/healthz`
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** (a) A console file with 2,030 dots in its name overflowed the stack, and the request's share of the budget was lost until a
 restart. (b) GETs behind an event stream held the whole budget. Either way verdicts and probes got 503.
 

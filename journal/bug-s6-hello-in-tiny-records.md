@@ -1,5 +1,7 @@
 # S6: someone with no key made a node stale
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** 217 connections sent a ClientHello a byte to a record. The node was stale for 4 to 6 s.
 
 **Cause.** For each record the JDK copies all that it has of the message, on the core's thread.

@@ -1,5 +1,7 @@
 # S7: a hung disk looked healthy
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** With `fsync` hung for 40 s, `/readyz` was 200, the status said `writable`, and the 503s blamed the peers. SIGTERM did not end the node.
 
 **Cause.** Only an `IOException` counted as a failure. A commit that hung, or a committing thread that died of anything else, did not.

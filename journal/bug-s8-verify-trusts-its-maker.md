@@ -1,5 +1,7 @@
 # S8: `verify` passed what a proof's maker had made up
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** With the state `BLOCK` in capitals and no verdict, it printed "Blocked: ..." and exited 0. With `asked` changed, it said that a
 prefix holds an address which it does not.
 

@@ -1,5 +1,7 @@
 # T2, A3: fresh while a lift was up to 24 s late
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** In a slow mesh with seats paused, fresh nodes lifted after 15 to 24 s. At any size, a node that was paused or cut off while a lift waited
 gave a fresh answer without it after 14 s.
 

@@ -1,5 +1,7 @@
 # T3: a lift was missed for the whole hold
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Above 300 seats, clears that all came after the last accusation lifted nothing, if the first came within a second of it.
 
 **Cause.** An accusation that is told late has its age. Over 10 s that was rounded down to whole seconds, which dated it up to 999 ms later, and past the clears.

@@ -1,5 +1,7 @@
 # T5, A4: fresh while a block was 12 s late
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Above 300 seats, in a slow mesh, a block that needed the cold verdict of a seat that had just stopped came after 10.5 to 14 s, at fresh nodes.
 
 **Cause.** Holders wait longer for a silent log in a slow mesh, and freshness did not count that wait.

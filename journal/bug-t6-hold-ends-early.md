@@ -1,5 +1,7 @@
 # T6, L13: a hold ended early after a long outage
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** Above 300 seats, if no majority tallied for over 11 minutes, a block ended a life and a hold after its last *told* quorum, which can be up to a life early.
 
 **Cause.** Quiet accusations passed `Rules.tellableMillis` untold, and no node counted anything that old.
