@@ -192,6 +192,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [V7: a retry was logged twice after archiving and a restart](bug-v7-archived-keys.md)
 - [V8: new seats were fresh on each other's word](bug-v8-new-seats-fresh-on-their-own-word.md)
 - [V9: a stack trace on SIGTERM](bug-v9-stack-trace-at-a-stop.md)
+- [TW1: an upgrade voided all live verdicts of a mesh that had once set its logs back](bug-tw1-an-upgrade-voided-verdicts.md)
+- [TW2: a late roster that replaced a seat made a quorum of expired verdicts](bug-tw2-a-late-swap-of-seats.md)
 - [U1, U5: after archiving, new seats and restored backups left `short_of_copies` on. Fixed in part](bug-u1-new-seats-after-archiving.md)
 - [U2: going back to a build with the same disk version stopped every log](bug-u2-going-back-within-a-version.md)
 - [V12: a lift waited for seats that had just joined](bug-v12-a-lift-as-seats-join.md)

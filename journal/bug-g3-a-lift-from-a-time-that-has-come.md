@@ -30,7 +30,7 @@ A node that has replayed such pages forgets them when it hears of the set-backs.
 
 **Tests.** `DecisionsFromAheadTest`: `norDoTheirOwnClears*`, `norDoTheClearsOfFour*`, and for the drafts `whatSeatsPost*`.
 
-**Cost.** `repmesh/16`. Once any seat has set back, each page has a byte or two more, and an earlier version cannot read it. Pages that an earlier version wrote after so many set-backs no longer count.
+**Cost.** `repmesh/16`. Each page has a byte or two more, and an earlier version cannot read it. Pages that an earlier version wrote [count as they did](bug-tw1-an-upgrade-voided-verdicts.md).
 Confirmations in a draft that is made again get a 503.
 
 ## Left (G3-few)

@@ -56,7 +56,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |
 | W6, what a tally saw | Up to 80 bytes of memory and about 20 on the disk for each block, and one more sort in its reviews |
-| G3-own | `repmesh/16`. A byte or two in each page once any seat has set its log back |
+| G3-own, TW1 | `repmesh/16`. A byte or two in each page |
 | D3-two | After an outage of all, nodes that do not know of a fall wait while up to *f* answers show it and the others are no majority |
 | D3, the weights | With a bare majority in reach, slanderers keep a node that was away from blocking until one more seat is back. Those who have answered are [asked again](bug-j2-slanderers-who-answer-first.md) every 8 s |
 | Y1, T6, Y2 | After 25 s in which no wide majority was current, nodes say `stale` until they have recounted. At 3,000 seats that is [many minutes](bug-r6-what-a-recount-costs.md), by arithmetic |
@@ -78,7 +78,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | Q1, Q2, Q4, Q5 | A bouncer's first pull is repeated for 25 s. Every enforcer writes a second ledger. A last line with no line break waits for the next run. The sensor keeps one more file |
 | Z1, Z5 | A start with an allowlist reads the device. nftables is refilled whenever the kernel has dropped events |
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
-| N1, N3, N4 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
+| N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
 | N6, N8 | A change of seats or a fall of weights tallies all pending renewals in one step. An opposed decision can widen a node's lane for 10 minutes |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.Hash;
 import repmesh.core.log.Header;
+import repmesh.core.log.News;
 import repmesh.core.quorum.Seats;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
@@ -52,6 +53,9 @@ final class SetBackTimes {
   /** After when a page is of a time that was given up, if its author knew of only so many. */
   @SuppressWarnings("ReferenceEquality")
   long givenUpMillis(int setBacks, Seats seats) {
+    if (setBacks == News.UNCOUNTED) {
+      return NOT_DUE;
+    }
     if (sortedUnder != seats) {
       sortedUnder = seats;
       ascendingMillis =

@@ -286,7 +286,7 @@ public final class Logs {
       Bulletin page = run.pages().get(i);
       // The seal that vouches for the end of a retired key's log may lie beyond that end.
       boolean counts = isWithinItsEnd(reporter, page.number());
-      listener.accepted(page, counts ? news.get(i) : News.NONE);
+      listener.accepted(page, counts ? news.get(i) : News.NONE.knowingSetBacks(0));
     }
     listener.followed(run);
     return Result.ACCEPTED;

@@ -18,7 +18,8 @@ import repmesh.core.table.SaltedSet;
  * @param answers to clears that contest a block. They count as of the end of this page
  * @param promptAgeMillis all that may block and was due so long ago is told, of the logs that it
  *     holds and that a mesh at ease would take for silent. Or {@link #NOT_PROMPT}
- * @param setBacks how many keys of the roster it knows to have a {@link SetBack}
+ * @param setBacks how many keys of the roster it knows to have a {@link SetBack}, or {@link
+ *     #UNCOUNTED}
  */
 public record News(
     List<Item> items,
@@ -42,6 +43,9 @@ public record News(
   /** The {@link #promptAgeMillis} that says nothing. All others are less. */
   public static final int NOT_PROMPT = 16_000;
 
+  /** The {@link #setBacks} of a page that an earlier version wrote. It says nothing. */
+  public static final int UNCOUNTED = -1;
+
   private static final List<Owes> OWES = List.of(Owes.values());
 
   /** Added to the state if answers follow, so that pages from before there were any stay valid. */
@@ -64,7 +68,7 @@ public record News(
   }
 
   public News(List<Item> items, List<Notice> notices) {
-    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), NOT_PROMPT, 0);
+    this(items, notices, List.of(), Owes.NOTHING, 0, List.of(), NOT_PROMPT, UNCOUNTED);
   }
 
   /**
@@ -169,7 +173,7 @@ public record News(
     List<Notice> notices = Notice.readAll(in);
     List<Excerpt> excerpts = in.list(MAX_ITEMS, Excerpt::read);
     int whole = in.upTo(2 * HAS_SET_BACKS - 1);
-    int setBacks = whole < HAS_SET_BACKS ? 0 : 1 + in.upTo(Reporter.FIRST_GUEST - 1);
+    int setBacks = whole < HAS_SET_BACKS ? UNCOUNTED : in.upTo(Reporter.FIRST_GUEST);
     int flagged = whole % HAS_SET_BACKS;
     int promptAgeMillis = flagged < IS_PROMPT ? NOT_PROMPT : 0;
     if (flagged >= WAS_PROMPT) {
@@ -207,9 +211,9 @@ public record News(
             + (answers.isEmpty() ? 0 : HAS_ANSWERS)
             + (promptAgeMillis == 0 ? IS_PROMPT : 0)
             + (hasAnAge ? WAS_PROMPT : 0)
-            + (setBacks > 0 ? HAS_SET_BACKS : 0));
-    if (setBacks > 0) {
-      out.number(setBacks - 1L);
+            + (setBacks == UNCOUNTED ? 0 : HAS_SET_BACKS));
+    if (setBacks != UNCOUNTED) {
+      out.number(setBacks);
     }
     if (hasAnAge) {
       out.number(promptAgeMillis - 1L);

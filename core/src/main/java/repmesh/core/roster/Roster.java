@@ -206,12 +206,16 @@ public final class Roster {
 
   /** When the first seat began to count that does not in the earlier roster, if there is one. */
   public long firstJoinedAfter(Roster earlier) {
-    var known = new BitSet();
-    earlier.seats.forEach(seat -> known.set(seat.seat()));
-    return seats.stream()
-        .filter(seat -> !known.get(seat.seat()))
+    return joinedAfter(earlier).stream()
         .mapToLong(Reporter::countsFromMillis)
         .reduce(Long.MAX_VALUE, Math::min);
+  }
+
+  /** The seats that count here, and under no key in the earlier roster. */
+  public List<Reporter> joinedAfter(Roster earlier) {
+    var known = new BitSet();
+    earlier.seats.forEach(seat -> known.set(seat.seat()));
+    return seats.stream().filter(seat -> !known.get(seat.seat())).toList();
   }
 
   private List<Integer> numbersOfSeats() {

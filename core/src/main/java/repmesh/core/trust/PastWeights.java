@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -28,9 +29,10 @@ public final class PastWeights {
 
   private SlidingMaximum seatCounts = new SlidingMaximum();
 
-  // As of the last note.
+  // As of the last note, and the seats that have joined since.
   private int[] lastDeficits = {};
   private int lastSeatCount;
+  private @Nullable Roster lastRoster;
 
   /** The most that the seat counts for, with verdicts that expired at that time. */
   public int ceiling(int seat, long expiredMillis) {
@@ -49,6 +51,17 @@ public final class PastWeights {
     deficits.forEach(it -> it.forgetBefore(millis));
   }
 
+  /** A seat counts from its date, however late that is known, and so beside all retired since. */
+  void admit(Roster roster) {
+    if (lastRoster != null) {
+      for (Reporter key : roster.joinedAfter(lastRoster)) {
+        seatCounts.raiseAfter(key.countsFromMillis());
+        lastSeatCount = Math.min(lastSeatCount + 1, roster.rows().size());
+      }
+      lastRoster = roster;
+    }
+  }
+
   /** A rise lasts until it is attested, since this node's own tally does not use it sooner. */
   void note(Weights table, Roster roster, long nowMillis) {
     resize(roster.rows().size());
@@ -63,6 +76,7 @@ public final class PastWeights {
     if (roster.seatCount() < lastSeatCount) {
       seatCounts.add(lastSeatCount, nowMillis);
     }
+    lastRoster = roster;
     lastDeficits = next;
     lastSeatCount = roster.seatCount();
   }

@@ -33,6 +33,15 @@ final class SlidingMaximum {
     }
   }
 
+  /** What is known of any later time was one too low. */
+  void raiseAfter(long millis) {
+    for (Step step : List.copyOf(steps)) {
+      if (step.untilMillis > millis) {
+        add(step.value + 1, step.untilMillis);
+      }
+    }
+  }
+
   /** 0 if nothing is known of that time. */
   int since(long millis) {
     for (Step step : steps) {

@@ -94,6 +94,7 @@ public final class Trust {
 
   /** The roster or the guests changed. */
   public void admit(Directory next) {
+    past.admit(next.roster());
     directory = next;
     makeRoom();
     publish();

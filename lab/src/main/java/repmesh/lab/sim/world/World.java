@@ -230,6 +230,12 @@ public final class World {
     sign(roster.roster().retire(nameOf(seat)));
   }
 
+  /** Signs a roster in which the seat counts from that time on the wall. */
+  void schedule(Machine seat, long wallMillis) {
+    Roster last = roster.roster();
+    sign(last.schedule(List.of(last.seatNamed(nameOf(seat))), wallMillis));
+  }
+
   /** Has a running seat sponsor a guest, and returns the guest's machine. */
   public Machine addGuest(Machine sponsor) {
     Signer signer = keys.create(this::signed);

@@ -6,12 +6,15 @@ import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
 import static repmesh.lab.sim.world.DirectedMesh.blocking;
 import static repmesh.lab.sim.world.DirectedMesh.post;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.core.decision.Quorums;
+import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message;
@@ -129,6 +132,38 @@ class DecisionsFromAheadTest {
 
     assertThat(outcomes).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
     assertThat(blocking(mesh.seats(4, 16), other)).hasSize(12);
+  }
+
+  /** Their news has no count of set-backs. It takes all three and one more seat to block. */
+  @Test
+  void pagesOfAnEarlierVersionStillCount() {
+    Prefix other = Prefix.parse("198.51.100.0/24");
+    blockAndLiftAheadAndGoBack(YEAR_MILLIS);
+    start(mesh.seats(0, 3), 0);
+    List<Machine> earlier = mesh.seats(13, 16);
+    var last = new HashMap<Machine, Header>();
+    for (Machine each : earlier) {
+      each.tamper((_, message) -> {
+        if (message instanceof Hold hold) {
+          last.put(each, hold.draft().header());
+        }
+        return message;
+      });
+    }
+    post(earlier, Kind.ATTACK, Prefix.parse("203.0.113.0/24"), 100);
+    mesh.pass(PROMISED_MILLIS);
+    earlier.forEach(Machine::kill);
+
+    var news = new News(List.of(new News.Item(Kind.ATTACK, other, 100)), List.of());
+    for (Machine each : earlier) {
+      var page = mesh.page(each, last.get(each), mesh.meshMillis(), news);
+      mesh.seats(0, 13)
+          .forEach(to -> DirectedMesh.send(each, to, new Message.Relay(List.of(page))));
+    }
+    post(mesh.seats(12, 13), Kind.ATTACK, other, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(0, 13), other)).hasSize(13);
   }
 
   @Test

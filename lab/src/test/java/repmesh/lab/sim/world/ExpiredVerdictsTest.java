@@ -88,6 +88,32 @@ class ExpiredVerdictsTest {
     assertThat(DirectedMesh.shareOf(List.of(waiting), mesh.world().machine(1))).isPositive();
   }
 
+  /** They were 1 of 6 seats, and by the late roster's date 1.3 of 7. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norFromALateRosterThatReplacesASeat(boolean isRetiredFirst) {
+    start(6, SHORT_LIFE_MILLIS);
+    Machine waiting = mesh.world().addSeat(0, 3_600_000);
+    publishTheRoster();
+    mesh.start(List.of(waiting));
+    post(mesh.seats(0, 1), Kind.ATTACK, INNOCENT, 100);
+    post(mesh.seats(0, 1), Kind.CLEAR, ATTACKER, 100);
+    post(List.of(waiting), Kind.ATTACK, INNOCENT, 30);
+    post(List.of(waiting), Kind.CLEAR, ATTACKER, 30);
+    long dateMillis = mesh.meshMillis() + SHORT_LIFE_MILLIS - 5_000;
+    mesh.pass(SHORT_LIFE_MILLIS + 5_000);
+
+    mesh.world().retire(mesh.world().machine(5));
+    if (isRetiredFirst) {
+      publishTheRoster();
+      mesh.pass(3_000);
+    }
+    mesh.world().schedule(waiting, dateMillis);
+    publishTheRoster();
+
+    assertThatNothingChanges(mesh.seats(1, 5));
+  }
+
   @Test
   void theyGainNothingFromAWeightThatRises() {
     start(6, SHORT_LIFE_MILLIS);
