@@ -9,6 +9,7 @@ import static repmesh.lab.sim.world.DirectedMesh.post;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import repmesh.core.custody.Outcome;
 import repmesh.core.decision.Quorums;
@@ -156,7 +157,8 @@ class DecisionsFromAheadTest {
 
     var news = new News(List.of(new News.Item(Kind.ATTACK, other, 100)), List.of());
     for (Machine each : earlier) {
-      var page = mesh.page(each, last.get(each), mesh.meshMillis(), news);
+      Header before = Objects.requireNonNull(last.get(each));
+      var page = mesh.page(each, before, mesh.meshMillis(), news);
       mesh.seats(0, 13)
           .forEach(to -> DirectedMesh.send(each, to, new Message.Relay(List.of(page))));
     }
