@@ -28,7 +28,8 @@ So it needs no missing block. In the simulated mesh with no lost disk, all 13 he
 
 **To avoid it,** have new seats [`fresh` before their time](../docs/operating.md#growing-a-mesh).
 
-**No fix was tried, and it has no test yet.** To a new seat, three founders who make a block up look like V8's three who alone hold a true one, so dropping the rule brings back wrong answers marked `fresh`.
+**No fix was tried.** To a new seat, three founders who make a block up look like V8's three who alone hold a true one, so dropping the rule brings back wrong answers marked `fresh`.
 
 **Left to try.** Exempt a founder that kept its disk and was assured until the new seats counted, since it has missed nothing of the old roster. That would not free the new seats.
-A test is `UninformedSeatsTest`'s first set-up without the lost disk, with seats that start 12 s late and liars that attest a made-up block.
+
+**Test.** `LateGrowthTest`, which is expected to fail.
