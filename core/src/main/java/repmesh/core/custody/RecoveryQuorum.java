@@ -183,9 +183,8 @@ final class RecoveryQuorum {
       }
       int needed =
           Math.min(
-                  answersNeeded(seats + Math.min(retired, retiredSince)),
-                  others - Roster.liarsAmong(seats))
-              - doubt.spared(seats);
+              answersNeeded(seats + Math.min(retired, retiredSince)) - doubt.spared(seats),
+              others - Roster.liarsAmong(seats));
       if (joined.getKey() >= since.newestSeatMillis() && others - silent.size() < needed) {
         return new Shortfall("the seats of an earlier roster", silent);
       }

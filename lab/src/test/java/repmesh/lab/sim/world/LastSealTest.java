@@ -209,6 +209,29 @@ class LastSealTest {
     assertThat(postWithOneDeadAndOneWiped(seven)).isInstanceOf(Outcome.NotDurable.class);
   }
 
+  @Test
+  void aHolderThatWasRetiredHidesNone() {
+    var seven = Logbooks.started(7);
+    World world = seven.world();
+    Machine restored = world.machine(0);
+    List<Runnable> restores = List.of(restored.disk().backUp(), restored.lastSeal().backUp());
+    Stream.of(4, 5, 6).map(world::machine).forEach(Machine::losePower);
+    seven.acknowledges(restored, 1);
+    Stream.of(0, 1, 2, 3).map(world::machine).forEach(Machine::losePower);
+    restores.forEach(Runnable::run);
+    world.retire(world.machine(3));
+    Stream.of(4, 5, 6).map(world::machine).forEach(Machine::start);
+    world.machine(4).call(node -> node.enrol(world.roster(), _ -> {}));
+    seven.runFor(5_000);
+    Stream.of(4, 5, 6).map(world::machine).forEach(Machine::kill);
+    world.machine(1).disk().damage(1);
+    seven.runFor(5_000);
+    Stream.of(0, 1, 4, 5, 6).map(world::machine).forEach(Machine::start);
+    seven.runFor(20_000);
+
+    assertThat(seven.post(restored, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
   /** A guest has no heartbeat, and a new key has no page. */
   @Test
   void aDiskThatWasLostBeforeANodeStoppedDoesNotHoldItUp() {
