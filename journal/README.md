@@ -131,7 +131,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Z1: an allowed network was blocked again at a start](bug-z1-an-allowed-stray.md)
 - [Z5: an edit of the node's table behind a large one went unnoticed](bug-z5-an-edit-behind-a-large-one.md)
 - [TF1: a retired holder let a snapshot fork](bug-tf1-a-retired-holder.md)
-- [TF2: the sensor joins halves of two different lines. Open](bug-tf2-halves-of-two-lines.md)
+- [TF2: the sensor joined halves of two different lines](bug-tf2-halves-of-two-lines.md)
 - [O5: loading a saved ruleset went unnoticed](bug-o5-a-saved-ruleset-loaded-again.md)
 - [O6: after a lost disk, `allow add` freed nothing](bug-o6-allow-after-a-lost-disk.md)
 - [O7: `why` forgot retired accusers](bug-o7-why-forgot-retired-accusers.md)

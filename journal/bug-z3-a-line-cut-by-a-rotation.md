@@ -6,9 +6,9 @@
 
 **Cause.** `Tail` took the end of a rotated file for the end of a line, and the start of the next for the start of one.
 
-**Fix.** A file's unfinished line is carried to the next file, and `Intake` joins it to the first line there. The two stay apart only if the second is the header, or if each is whole by itself and the last column is no free text. The bookmark keeps the carried start, for the replay, and the unfinished line, in case no copy is kept.
+**Fix.** A file's unfinished line is carried to the next file, and after a renaming `Intake` joins it to the first line there. After a copying [both halves are dropped](bug-tf2-halves-of-two-lines.md). The two stay apart only if the second is the header, or if each is whole by itself and the last column is no free text. The bookmark keeps the carried start, for the replay, and the unfinished line, in case no copy is kept.
 
-**Test.** `RotationTest.aLineThatARotationCutsIsReadWhole` and the five after it.
+**Test.** `RotationTest.aLineThatARotationCutsIsReadWhole` and those after it.
 
 **Cost.** Two optional fields in the state file, each with part of a line. If a writer dies in mid-line and the next file has no header, its first record is lost with the half line, as it would be within one file.
 

@@ -115,7 +115,10 @@ final class Intake {
     return oldRecords;
   }
 
-  /** A line that a rotation cut is put together. Its rest alone could name another address. */
+  /**
+   * A line that a rotation cut is put together, or dropped if bytes may be lost in between. Its
+   * rest could name another address, alone or after the start of another line.
+   */
   private List<String> withCarried(Lines lines) {
     String start = lines.carried();
     if (start == null || lines.texts().isEmpty()) {
@@ -123,6 +126,15 @@ final class Intake {
     }
     var texts = new ArrayList<>(lines.texts());
     String first = withoutMark(texts.getFirst());
+    if (start.startsWith(Lines.GAP)) {
+      if (!isHeader(first)) {
+        texts.set(0, "");
+        if (!lines.isReplay()) {
+          complain(1, "a rotation cut it, and a part may be lost");
+        }
+      }
+      return texts;
+    }
     boolean areTwo =
         first.equals(reader.header())
             || (!reader.mayEndInFreeText() && isWhole(start) && isWhole(first));
@@ -130,14 +142,32 @@ final class Intake {
     return texts;
   }
 
-  /** Asks a reader of its own, since a line can change the columns. */
-  private boolean isWhole(String line) {
+  /** The free text at the end of a record could pass for a new header. */
+  private boolean isHeader(String line) {
+    if (reader.mayEndInFreeText()) {
+      return line.equals(reader.header());
+    }
+    try {
+      LogReader trial = trialReader();
+      return !trial.read(line, _ -> {}) && (line.equals(trial.header()) || line.startsWith("#"));
+    } catch (BadLine _) {
+      return false;
+    }
+  }
+
+  /** A reader for lines that may not count, since a line can change the columns. */
+  private LogReader trialReader() {
     LogReader trial = newReader.get();
     String header = reader.header();
+    if (header != null) {
+      trial.read(header, _ -> {});
+    }
+    return trial;
+  }
+
+  private boolean isWhole(String line) {
     try {
-      if (header != null) {
-        trial.read(header, _ -> {});
-      }
+      LogReader trial = trialReader();
       return trial.read(line, _ -> {}) || line.equals(trial.header()) || line.startsWith("#");
     } catch (BadLine _) {
       return false;

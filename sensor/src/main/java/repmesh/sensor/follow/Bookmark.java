@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  *     start, where all that has been read may be a header that they all have
  * @param carried the unfinished line that the file before this one ended in
  * @param unfinished what had been read beyond {@code offsetBytes}, in case this file is lost
+ * @param liveKey the key of the file that was last read under the log's own name. If it is not
+ *     {@code fileKey}, this file may be a copy, which lacks what was written last
  */
 public record Bookmark(
     String fileKey,
@@ -25,28 +27,79 @@ public record Bookmark(
     @Nullable String header,
     @Nullable List<Long> earlier,
     @Nullable String carried,
-    @Nullable String unfinished) {
+    @Nullable String unfinished,
+    @Nullable String liveKey) {
   public Bookmark(String fileKey, long offsetBytes, long lines, long checksum) {
-    this(fileKey, offsetBytes, lines, checksum, null, null, null, null, null);
+    this(fileKey, offsetBytes, lines, checksum, null, null, null, null, null, null);
   }
 
   public Bookmark withHeader(@Nullable String line) {
     return new Bookmark(
-        fileKey, offsetBytes, lines, checksum, headChecksum, line, earlier, carried, unfinished);
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        line,
+        earlier,
+        carried,
+        unfinished,
+        liveKey);
+  }
+
+  Bookmark asLive() {
+    return new Bookmark(
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        header,
+        earlier,
+        carried,
+        unfinished,
+        fileKey);
   }
 
   Bookmark withEarlier(List<Long> files) {
     return new Bookmark(
-        fileKey, offsetBytes, lines, checksum, headChecksum, header, files, carried, unfinished);
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        header,
+        files,
+        carried,
+        unfinished,
+        liveKey);
   }
 
   Bookmark withUnfinished(String start) {
     return new Bookmark(
-        fileKey, offsetBytes, lines, checksum, headChecksum, header, earlier, carried, start);
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        header,
+        earlier,
+        carried,
+        start,
+        liveKey);
   }
 
   Bookmark withCarried(@Nullable String start) {
     return new Bookmark(
-        fileKey, offsetBytes, lines, checksum, headChecksum, header, earlier, start, unfinished);
+        fileKey,
+        offsetBytes,
+        lines,
+        checksum,
+        headChecksum,
+        header,
+        earlier,
+        start,
+        unfinished,
+        liveKey);
   }
 }

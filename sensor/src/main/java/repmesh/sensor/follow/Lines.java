@@ -9,7 +9,8 @@ import org.jspecify.annotations.Nullable;
  * @param firstNumber counts from 1, which is where a new file starts
  * @param isReplay an earlier run has read them, and their numbers past the first are unknown
  * @param after where to resume, if that can be done
- * @param carried the unfinished line that the file before ended in. The first line may be its rest
+ * @param carried the unfinished line that the file before ended in. The first line may be its rest.
+ *     It begins with {@link #GAP} if bytes between the two may be lost
  */
 public record Lines(
     List<String> texts,
@@ -19,4 +20,7 @@ public record Lines(
     @Nullable String carried) {
   /** A longer line is cut to this. */
   public static final int MAX_CHARS = 1 << 20;
+
+  /** No line can hold this. */
+  public static final String GAP = "\n";
 }

@@ -35,6 +35,18 @@ final class OpenLog implements Closeable {
     compressed = Compression.isCompressed(file.toString()) ? new CompressedContent(channel) : null;
   }
 
+  /** The file that has the log's own name now. */
+  static OpenLog live(Path file) throws IOException {
+    var log = new OpenLog(file);
+    log.mark = log.mark.asLive();
+    return log;
+  }
+
+  /** Whether the writer wrote to this very file, so that it lacks nothing. */
+  boolean isOriginal() {
+    return compressed == null && key().equals(mark.liveKey());
+  }
+
   static String keyOf(Path file) throws IOException {
     return String.valueOf(Files.readAttributes(file, BasicFileAttributes.class).fileKey());
   }
@@ -61,15 +73,33 @@ final class OpenLog implements Closeable {
               null,
               from.earlier(),
               from.carried(),
-              from.unfinished());
+              from.unfinished(),
+              mark.liveKey() == null ? from.liveKey() : mark.liveKey());
       positionBytes = withReplay ? 0 : from.offsetBytes();
     }
     return fits;
   }
 
+  /** The last bytes that were read of an unfinished line, and where they end. */
+  record LooseEnd(String text, long endBytes) {}
+
+  LooseEnd looseEnd() {
+    String own = splitter.unfinished();
+    int length = own.length() < Lines.MAX_CHARS ? Math.min(CHECKED_BYTES, own.length()) : 0;
+    return new LooseEnd(own.substring(own.length() - length), positionBytes);
+  }
+
   /** Whether the file was emptied in place since that mark, even if it has grown again. */
-  boolean wasOverwritten(Bookmark earlier) throws IOException {
-    return compressed == null && !holds(earlier);
+  boolean wasOverwritten(Bookmark earlier, LooseEnd end) throws IOException {
+    // So near the start, the mark alone may fit the next file too.
+    return compressed == null
+        && (!holds(earlier) || (earlier.offsetBytes() < CHECKED_BYTES && !endsIn(end)));
+  }
+
+  private boolean endsIn(LooseEnd end) throws IOException {
+    var bytes = ByteBuffer.allocate(end.text.length());
+    read(bytes, end.endBytes - bytes.capacity());
+    return StandardCharsets.ISO_8859_1.decode(bytes.flip()).toString().equals(end.text);
   }
 
   /** Whether it begins like the file of the bookmark. It may be shorter than that was. */
@@ -254,7 +284,8 @@ final class OpenLog implements Closeable {
             null,
             null,
             mark.carried(),
-            splitter.unfinishedBytes() == 0 ? null : splitter.unfinished());
+            splitter.unfinishedBytes() == 0 ? null : splitter.unfinished(),
+            mark.liveKey());
     return new Lines(texts, firstNumber, false, mark, firstNumber == 1 ? mark.carried() : null);
   }
 

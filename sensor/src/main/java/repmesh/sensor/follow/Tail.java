@@ -34,6 +34,9 @@ final class Tail implements Feed {
   /** Where reading stopped, once nothing more is to be had from {@link #log}. */
   private @Nullable Bookmark spentAt;
 
+  /** Whether a file may lie between {@link #log} and the successor that was found last. */
+  private boolean mayHaveSkipped;
+
   private long searchedNanos = System.nanoTime() - SEARCH.toNanos();
   private long caughtUpNanos = searchedNanos;
 
@@ -50,7 +53,7 @@ final class Tail implements Feed {
     this.follow = follow;
     this.isFinal = isFinal;
     this.notes = notes;
-    log = new OpenLog(file);
+    log = OpenLog.live(file);
     if (from != null) {
       // So few bytes may be only a header, with which the new file begins too.
       boolean isDistinct = from.offsetBytes() >= OpenLog.CHECKED_BYTES;
@@ -87,10 +90,7 @@ final class Tail implements Feed {
           return lines;
         }
       } else if (successor != null) {
-        successor.carry(
-            spentAt == null
-                ? log.unfinishedLine()
-                : Objects.requireNonNullElse(spentAt.unfinished(), ""));
+        successor.carry(lineToCarry());
         switchTo(successor);
       } else if (follow) {
         caughtUpNanos = System.nanoTime();
@@ -109,11 +109,22 @@ final class Tail implements Feed {
     log.close();
   }
 
+  /** Only a renaming shows that no bytes lie between the two files. */
+  private String lineToCarry() {
+    String start =
+        spentAt == null
+            ? log.unfinishedLine()
+            : Objects.requireNonNullElse(spentAt.unfinished(), "");
+    boolean isSeamless = spentAt == null && log.isOriginal() && !mayHaveSkipped;
+    return start.isEmpty() || isSeamless ? start : Lines.GAP;
+  }
+
   /** Checked after the read, since the file can be emptied at any moment. */
   private @Nullable Lines read(boolean isLast) throws IOException {
     while (spentAt == null) {
       Bookmark before = log.mark();
       String unfinished = log.unfinishedLine();
+      OpenLog.LooseEnd end = log.looseEnd();
       try {
         Lines lines = log.next();
         lines = lines == null && isLast ? log.finish() : lines;
@@ -125,7 +136,7 @@ final class Tail implements Feed {
           resumeIn(copy, before, false);
           continue;
         }
-        if (!log.wasOverwritten(before)) {
+        if (!log.wasOverwritten(before, end)) {
           return lines == null ? null : withEarlierFiles(lines);
         }
       } catch (ZipException | EOFException e) {
@@ -205,8 +216,10 @@ final class Tail implements Feed {
               unplaced.addAll(files.unplaced());
               return next;
             });
+    boolean isLost = !isPlaced[0] && !isRecent(caughtUpNanos);
+    mayHaveSkipped = isLost || !unplaced.isEmpty();
     if (between == null) {
-      if (live != null && !isPlaced[0] && !isRecent(caughtUpNanos)) {
+      if (live != null && isLost) {
         notes.accept(
             ("%s was rotated or replaced, and what was being read cannot be found. Records from"
                     + " before the present file may be skipped; if it is rotated to another folder, give --olddir")
@@ -228,7 +241,7 @@ final class Tail implements Feed {
   /** While the new file is empty, its writer may not have let go of the old one. */
   private @Nullable OpenLog openUnlessEmpty() throws IOException {
     try {
-      return Files.size(file) > 0 ? new OpenLog(file) : null;
+      return Files.size(file) > 0 ? OpenLog.live(file) : null;
     } catch (NoSuchFileException _) {
       return null;
     }
