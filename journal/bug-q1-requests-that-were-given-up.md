@@ -12,5 +12,13 @@
 
 **Cost.** A bouncer's first pull is repeated too, as a renewal already was: four times at the usual poll, 51 MB each at 400,000 bans.
 
-**What is left (Q1-lost).** If the node's answers are swallowed on their way for over 25 s while requests still arrive, the bouncer lacks a ban until its renewal, and a lift until the lease ends
-(`BouncersTest.norDoesAMinuteOfLostAnswersSkipAnything`). The protocol acknowledges nothing, so the node sees what it would see if all had arrived. Only sending everything in every answer would close it. That was not built.
+## Left: Q1-lost
+
+If the node's answers are swallowed on their way for over 25 s while requests still arrive, the node sees what it would see if all had arrived. The bouncer then lacked a ban until its renewal, and a lift until the lease ended.
+
+**Shortened.** Each ban and lift now comes once more after 1, 2, 4, 8, 16 and 32 minutes of polling. So a bouncer is right again within as long as the loss lasted, and two minutes (`BouncersTest.whatLostAnswersHadComesAgainWithinAsLongAndTwoMinutes`). One that polls less often than every 10 s waits longer in proportion.
+That costs six more copies of each ban and lift, and of all bans after the node's start, but none of a renewal.
+
+**Tried, and left out:** everything in every answer. The first answer after a loss is then right, but `aWholeAnswerIsNotGivenAgain` and `aChangeIsRepeatedForAWhileInCaseAnAnswerWasLost` fail, and at 400,000 bans every poll would be 51 MB.
+
+**Test.** `BouncersTest.norDoesAMinuteOfLostAnswersSkipAnything`, expected to fail.

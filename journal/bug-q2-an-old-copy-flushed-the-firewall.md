@@ -12,4 +12,20 @@
 
 **Cost.** A second write of each change.
 
-**What is left,** from reading. If the folder beside the key is put back too, it flushes as before. A list file that is part of the old copy keeps its old lines until the node is fresh, but for [allowed ones](bug-z1-an-allowed-stray.md).
+## If both ledgers are put back
+
+Found by reading. It flushed as before.
+
+**Fix.** A ledger's age is no reason to sweep: that waits until the node is fresh, or has run for a lease. A ledger whose lease has ended counts as missing, and nftables and BIRD end their leases themselves.
+A list does not, so it is still emptied at once, unless it has a line that the ledger does not name. Bouncers are treated as before.
+
+**Test.** `EnforcerTest.norDoOldCopiesOfBothLedgers`, and the three after it.
+
+**Cost.** After an outage of over a lease, `GET /v1/enforcers/list` answers 503 until the node has caught up. At a node that cannot catch up, entries that no ledger names stay for up to a lease from its start.
+
+## Left: Q2-same
+
+A list that has gained no line since the backup, or is put back with it, is still emptied at the start. No fix exists for one that is put back. In one world the node was down for a day, and its lines must go, since their lease has ended. In the other it was down for a moment and was put back a day, and they must stay. The ledgers, the list and the clock are the same in both, and no peer need be in reach. For a list that is merely unchanged, the file's date could tell them apart if the node renewed it; that was not built.
+For the same reason, what a younger backup names is taken back when its lease ends, if the node has not caught up by then, and bouncers lose what an old one names.
+
+**Test.** `EnforcerTest.aListThatHasGainedNothingSinceTheBackupIsKeptToo`, expected to fail. `aListIsEmptiedAfterAnOutageOfOverALease` is the first world.

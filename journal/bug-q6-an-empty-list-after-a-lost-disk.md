@@ -10,4 +10,20 @@
 
 **Test.** `EnforcingApiTest.aNodeWithNoLedgerHandsOutNoListBeforeItHasCaughtUp`, and Q2's.
 
-**What is left,** from reading. If both ledgers and the list file are lost, as on a new machine, the file starts empty.
+## If the list file is lost too
+
+Found by reading. On a new machine the file started empty, and `reload` ran. And once any ledger had been written, a restart gave out a partial list as the whole.
+
+**Fix.** With no ledger and no file, no empty file is written until the node has caught up, a lease has passed, or a network is allowed. If there is a `reload`, no file is. A ledger that was begun from nothing says so, until the node has caught up.
+
+**Test.** `EnforcerTest.onANewMachineNoEmptyListIsWrittenBeforeTheNodeHasCaughtUp`, and the two after it.
+
+**Cost.** A new list appears only once the node has caught up. With a `reload`, its blocks wait for that too, and after 10 s the status says so. A file that is made by hand before the start avoids the wait.
+
+## Left: Q6-watched
+
+With no `reload`, the first block makes the file. A program that watches it and passes it on to another machine flushes the other blocks there, until the node has caught up.
+
+**Tried, and left out:** holding back every new file. A new node that is cut off then enforces none of its own sensor's blocks for a lease, and `aListWhoseDiskHangsSaysSoAndCanStillBeFetched` fails.
+
+**Test.** `EnforcerTest.norDoesAProgramThatWatchesTheFileGetAPart`, expected to fail.

@@ -1,12 +1,21 @@
 # V19: SIGTERM during a start exited with 143
 
+**Found by** the black-box check, on real processes.
+
 **How it showed.** In the black-box check (scaled `hostile`, seed 404, on `dff8de2e`), a node on busy cores got SIGTERM 4.5 s after its start, before it had logged anything. It exited with 143, where promise 53 says 0.
 It started again, and nothing was lost.
 
 **Cause.** `NodeCommand.call` added its shutdown hook only after `Node.start` had returned.
 
-**Fix.** The hook comes first, and closes the node only if there is one. A start that is cut short is as safe as one that is killed. The scenario has not been run again.
+**Fix.** The hook is the first thing that `main` does, before the arguments are parsed, and it closes the node only if there is one. A start that is cut short is as safe as one that is killed. The scenario has not been run again.
 
 **Test.** `StopDuringStartIT`.
 
-**Left.** A signal before the command runs, while the JVM starts and the arguments are parsed, still gives 143.
+## Left: V19-jvm
+
+A signal before `main`, while the launcher or the JVM itself starts, still gives 143. Nothing has been opened by then.
+
+**Tried, and left out:** starting the JVM with the signal held back, by `env`. If it is blocked, the JVM unblocks it before any handler exists, and dies of it. If it is blocked with `-Xrs`, or ignored, the node runs on.
+A shell that stays as the node's parent was not built: SIGKILL and SIGSTOP would then miss the node, and the shell too dies of a signal that comes before its first line.
+
+**Test.** `StopDuringStartIT.andWhileTheJvmStarts`, expected to fail.

@@ -6,8 +6,16 @@
 
 **Cause.** `RotatedFiles` looked for the next file only in the folder of the finished one.
 
-**Fix.** It looks in all the folders that it searches. A file in another must be later by both time and name, and be no copy of one in the finished file's folder or beside the log. Between dated folders, the folder's name decides. If only the time says that a file is later, as for `monday/log.1` and `tuesday/log.1`, it cannot be told from an old backup: it is skipped, and the sensor says so.
+**Fix.** It looks in all the folders that it searches. A file in another must be later by both time and name, and be no copy of one in the finished file's folder or beside the log. Between dated folders, the folder's name decides. If only the time says that a file is later, as for `monday/log.1` and `tuesday/log.1`, its records decide. It is read if its first records are later than the last write to the file before, and the next file's are later than its own last write. An old backup fails the first, and another log mostly one of the two. Otherwise it is skipped, and the sensor says so.
 
-**Test.** `TailTest.filesInSeveralFoldersAreEachReadOnce` and `aLaterFileElsewhereThatItsNameDoesNotPlaceIsReported`.
+**Test.** `TailTest.filesInSeveralFoldersAreEachReadOnce` and `aLaterFileElsewhereThatItsNameDoesNotPlaceIsReported`; `RotationTest.filesWhoseNamesGiveNoOrderAreReadInThatOfTheirRecords`.
 
-**Cost.** If another folder has a later file, the first 8 KiB of the rotated files in those folders are read at a rotation.
+**Cost.** If another folder has a later file, the first 8 KiB of the rotated files in those folders are read at a rotation, and 64 KiB of one whose name gives no order. Another log of the same name there is read if it happens to fill a gap in time.
+
+## Left: Z4-late
+
+Such a file is still skipped if most of its first records are dated before the last write to the file before it, as long flows can be, or if their times cannot be read without an earlier file's header. The note comes only if no later file is found.
+
+**Tried, and left out:** going by the time of writing alone. Old backups and other logs are then read, and `filesWhoseNamesGiveNoOrder...` and `aLaterFileElsewhere...` fail.
+
+**Test.** `RotationTest.evenIfTheirRecordsWereWrittenLate`, expected to fail.

@@ -73,7 +73,19 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine().execute(args));
+    // Building the command line is most of the time before a node's own start.
+    if (args.length > 0 && args[0].equals("node") && !List.of(args).contains("--check")) {
+      StopHook.install();
+    }
+    int status = 1;
+    try {
+      status = commandLine().execute(args);
+    } finally {
+      if (status != 0) {
+        StopHook.remove();
+      }
+    }
+    System.exit(status);
   }
 
   static CommandLine commandLine() {

@@ -7,9 +7,7 @@ import java.nio.file.attribute.PosixFilePermission;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Callable;
-import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import repmesh.lab.hostile.Trick;
@@ -55,34 +53,25 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (checkOnly) {
+      StopHook.remove();
       StartCheck.run(Config.load(config));
       return 0;
     }
-    var started = new AtomicReference<Node>();
-    // Without the halt, the JVM would report a clean stop as death by a signal.
-    var stop =
-        new Thread(
-            () -> {
-              Optional.ofNullable(started.get()).ifPresent(NodeCommand::closeInTime);
-              Runtime.getRuntime().halt(0);
-            },
-            "stop");
-    Runtime.getRuntime().addShutdownHook(stop);
+    StopHook.install();
     try {
-      run(started);
+      run();
     } catch (IOException | RuntimeException | Error failure) {
-      // A failure must not exit 0, and a failed core's half-made change must not be saved.
-      Runtime.getRuntime().removeShutdownHook(stop);
+      StopHook.remove();
       throw failure;
     }
     return 0;
   }
 
-  private void run(AtomicReference<Node> started) throws IOException {
+  private void run() throws IOException {
     Config loaded = Config.load(config);
     Tap tap = tricks.isEmpty() && !takesOrders ? Tap.NONE : new HostileTap(loaded, tricks);
     Node node = Node.start(loaded, tap);
-    started.set(node);
+    StopHook.closeWith(() -> closeInTime(node));
     if (takesOrders && tap instanceof HostileTap hostile) {
       hostile.obey(System.in);
     }

@@ -25,6 +25,7 @@ import repmesh.cli.print.Result;
 import repmesh.sensor.Figures;
 import repmesh.sensor.Sensor;
 import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.follow.Feed;
 import repmesh.sensor.read.Format;
 import repmesh.sensor.report.NodeApi;
@@ -164,9 +165,18 @@ final class SenseCommand implements Callable<Integer> {
   }
 
   private Feed feed(Outlet outlet) throws IOException {
+    Bookmark from = outlet.bookmark();
+    String header = from == null ? null : from.header();
     return file.equals(STDIN)
         ? Feed.of(System.in)
-        : Feed.open(file, oldDir, follow, dryRun, outlet.bookmark(), this::note);
+        : Feed.open(
+            file,
+            oldDir,
+            lines -> format.middleMillis(header, lines),
+            follow,
+            dryRun,
+            from,
+            this::note);
   }
 
   /** By default, one for each pair of a log and a node. */

@@ -3,6 +3,7 @@ package repmesh.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,33 @@ class BirdIT {
             .until(() -> Namespace.shell("ip -6 route show type blackhole").isEmpty());
       }
       outside.assertNeverDropped(PARTNER);
+    }
+  }
+
+  @Test
+  void aLostDiskAndThenARestartFlushNothing() throws IOException {
+    try (var outside = new Outside(ATTACKER);
+        var _ = new Daemon("bird -f -c config -s control", KERNEL + Daemon.documented("bird"));
+        var edge = new Edge("enforce.bird.mode=enforce")) {
+      Namespace.shell("nft '" + Daemon.documented("nft") + "'");
+      edge.block("198.51.100.0/24");
+      outside.awaitDropped(ATTACKER);
+      long passed = outside.passed(ATTACKER);
+      Runnable watch =
+          () ->
+              Mesh.within(Mesh.PROMISED)
+                  .during(Duration.ofSeconds(2))
+                  .until(() -> outside.passed(ATTACKER) == passed);
+
+      edge.kill();
+      edge.wipe();
+      edge.runAlone(watch);
+      edge.wipe();
+      edge.loseSecondLedger();
+      edge.runAlone(watch);
+      edge.startAlone(watch);
+      edge.awaitWorking();
+      assertThat(outside.passed(ATTACKER)).isEqualTo(passed);
     }
   }
 

@@ -123,6 +123,16 @@ final class Edge implements AutoCloseable {
     cluster.awaitFresh(cluster.names());
   }
 
+  /** Starts it and kills it again, before it can have caught up. */
+  void runAlone(Runnable meanwhile) {
+    List<String> others = cluster.names().stream().filter(name -> !name.equals(NAME)).toList();
+    faults.pause(others);
+    cluster.start(ITSELF);
+    meanwhile.run();
+    kill();
+    faults.resume(others);
+  }
+
   JsonNode enforcer() {
     return node().get("/v1/status").body().required("enforcers").required(0);
   }

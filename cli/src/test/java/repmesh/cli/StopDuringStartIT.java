@@ -9,6 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import repmesh.testing.KnownBug;
 
 /** How a node ends before it has started. */
 final class StopDuringStartIT {
@@ -28,6 +29,46 @@ final class StopDuringStartIT {
     } finally {
       node.destroyForcibly();
     }
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void alsoWhileTheArgumentsAreParsed() throws Exception {
+    stopWhileItReadsAPipe(List.of(), "node", "@" + pipe()).succeeds();
+  }
+
+  @Test
+  @KnownBug("V19-jvm")
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void andWhileTheJvmStarts() throws Exception {
+    stopWhileItReadsAPipe(List.of("@" + pipe()), "node", "--config", "missing").succeeds();
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aCheckThatIsCutShortDoesNot() throws Exception {
+    assertThat(stopWhileItReadsAPipe(List.of(), "node", "--check", "--config", pipe()).status())
+        .isNotZero();
+  }
+
+  @Test
+  void norDoesBadUsage() {
+    assertThat(Run.repmesh("node").status()).isEqualTo(2);
+  }
+
+  private Run stopWhileItReadsAPipe(List<String> jvmFlags, Object... arguments) throws Exception {
+    assertThat(new ProcessBuilder("mkfifo", pipe().toString()).start().waitFor()).isZero();
+    Process node = Run.start(jvmFlags, arguments);
+    try (OutputStream _ = Files.newOutputStream(pipe())) {
+      node.toHandle().destroy();
+      return Run.finish(node);
+    } finally {
+      node.destroyForcibly();
+    }
+  }
+
+  private Path pipe() {
+    return folder.resolve("pipe");
   }
 
   @Test

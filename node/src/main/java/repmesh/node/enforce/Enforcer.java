@@ -14,8 +14,8 @@ import repmesh.node.enforce.device.Uptime;
 
 /**
  * One enforcer and its thread. It starts from what the last run enforced, and takes nothing back
- * but what is allowed until it is <em>sure</em>: the node has been fresh, or a lease has passed
- * since it last was.
+ * but what is allowed until it is <em>sure</em>: the node has been fresh, or has run for a lease.
+ * What its ledger names goes sooner, a lease after the node last was fresh.
  */
 final class Enforcer {
   /** A burst goes to the device in batches, while a lone block goes at once. */
@@ -37,6 +37,7 @@ final class Enforcer {
   private final @Nullable Weigher weigher;
   private final Thread thread;
   private final long sureAtMillis;
+  private long lapseAtMillis;
   private final boolean hasLedger;
   private volatile boolean sure;
   private volatile Health health;
@@ -45,14 +46,19 @@ final class Enforcer {
   Enforcer(
       Enforcing.Plan plan, Device device, Ledger ledger, long leaseMillis, Weigher.Scales scales) {
     long wallMillis = System.currentTimeMillis();
-    Ledger.Legacy legacy =
+    Ledger.Legacy found =
         ledger.read(wallMillis, plan.shadow(), device.canSweep() ? 0 : leaseMillis);
+    long leftMillis = found.vouchedMillis() + leaseMillis - wallMillis;
+    // Both copies may have been put back, so their age is no reason to sweep.
+    boolean sweeps = device.canSweep() && !plan.shadow();
+    Ledger.Legacy legacy = sweeps && leftMillis <= 0 ? found.asLapsed() : found;
     List<Prefix> leftovers =
         Stream.concat(legacy.held().stream(), legacy.lifted().stream()).toList();
     this.plan = plan;
     this.ledger = ledger;
     this.hasLedger = !legacy.isMissing();
-    this.sureAtMillis = Uptime.millis() + legacy.vouchedMillis() + leaseMillis - wallMillis;
+    this.lapseAtMillis = Uptime.millis() + leftMillis;
+    this.sureAtMillis = sweeps ? Uptime.millis() + leaseMillis : lapseAtMillis;
     this.selection = new Selection(plan.cap(), legacy.held());
     this.supply =
         new Supply(
@@ -185,6 +191,10 @@ final class Enforcer {
   }
 
   private long work(long nowMillis) {
+    if (nowMillis >= lapseAtMillis) {
+      lapseAtMillis = Long.MAX_VALUE;
+      selection.disinherit();
+    }
     if (!sure && nowMillis >= sureAtMillis) {
       becomeSure();
     }

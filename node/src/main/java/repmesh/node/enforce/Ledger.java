@@ -26,10 +26,11 @@ import repmesh.node.logbook.Logbook;
 /**
  * What a device has been given, in a file, so that the next run can keep it in force and take it
  * back. A line is {@code +PREFIX;}, {@code -PREFIX@MILLIS;}, or {@code @MILLIS;} for a time at
- * which the node stood behind all of it. {@code shadow;} says that none of it was enforced. Nothing
- * is synced, and a failure stops no enforcing: without a ledger, the next run leaves the device as
- * it is until it can sweep. A second copy outlasts the data folder, which may be lost or put back.
- * A change is written before the device gets it, unless the disk is slow: then it follows.
+ * which the node stood behind all of it. {@code shadow;} says that none of it was enforced, and
+ * {@code @-1;} that the device may hold more, from before a ledger was lost. Nothing is synced, and
+ * a failure stops no enforcing: without a ledger, the next run leaves the device as it is until it
+ * can sweep. A second copy outlasts the data folder, which may be lost or put back. A change is
+ * written before the device gets it, unless the disk is slow: then it follows.
  */
 final class Ledger {
   private static final Logbook LOG = Logbook.of(Ledger.class);
@@ -40,6 +41,9 @@ final class Ledger {
   private static final int MOST_LIFTS = 1_000_000;
   private static final String SHADOW = "shadow;";
 
+  /** An older version reads it as a time, which the next line replaces. */
+  private static final String PARTIAL = "@-1;";
+
   private final List<Copy> copies;
 
   /** When each was taken back, oldest first. */
@@ -47,13 +51,27 @@ final class Ledger {
 
   private long liftsKeptMillis;
   private boolean shadow;
+  private boolean isPartial;
   private long vouchedMillis;
 
   /**
    * @param lifted was taken back lately, which the device may not have seen
-   * @param isMissing there was no ledger, so the device may hold anything
+   * @param isMissing there was no whole ledger, so the device may hold anything
+   * @param lapsed was held over a lease ago, and may have been blocked again since
    */
-  record Legacy(Set<Prefix> held, Set<Prefix> lifted, long vouchedMillis, boolean isMissing) {}
+  record Legacy(
+      Set<Prefix> held,
+      Set<Prefix> lifted,
+      long vouchedMillis,
+      boolean isMissing,
+      Set<Prefix> lapsed) {
+    /** A ledger whose lease has ended may be a backup, which says nothing about the device. */
+    Legacy asLapsed() {
+      var named = new SaltedSet<>(held, SALT);
+      named.addAll(lifted);
+      return new Legacy(Set.of(), Set.of(), vouchedMillis, true, named);
+    }
+  }
 
   /** {@code spare} is outside the data folder. */
   Ledger(Path file, Path spare) {
@@ -85,6 +103,8 @@ final class Ledger {
         isMissing = false;
         if (line.equals(SHADOW)) {
           wasInShadow = true;
+        } else if (line.equals(PARTIAL)) {
+          isPartial = true;
         } else if (line.startsWith("@")) {
           vouchedMillis = Math.min(Long.parseLong(value), wallMillis);
         } else if (line.startsWith("+")) {
@@ -108,7 +128,9 @@ final class Ledger {
       held.forEach(prefix -> lifts.putAndMoveToLast(prefix, wallMillis));
       held.clear();
     }
-    return new Legacy(held, new SaltedSet<>(lifts.keySet(), SALT), vouchedMillis, isMissing);
+    isPartial |= isMissing;
+    return new Legacy(
+        held, new SaltedSet<>(lifts.keySet(), SALT), vouchedMillis, isPartial, Set.of());
   }
 
   /** {@code all} is what the device is to hold after the difference. */
@@ -120,7 +142,11 @@ final class Ledger {
 
   /** The node has checked all of it against the mesh. */
   void vouch(Collection<Prefix> all, long wallMillis) {
-    if (Math.abs(wallMillis - vouchedMillis) >= VOUCH_MILLIS) {
+    if (isPartial || Math.abs(wallMillis - vouchedMillis) >= VOUCH_MILLIS) {
+      if (isPartial) {
+        isPartial = false;
+        copies.forEach(Copy::startAnew);
+      }
       vouchedMillis = wallMillis;
       write(Selection.Difference.NONE, all);
     }
@@ -187,6 +213,10 @@ final class Ledger {
       return newest;
     }
 
+    void startAnew() {
+      appendable = false;
+    }
+
     boolean isBehind() {
       return !disk.isBusy() && (hasFailed || !unwritten.isEmpty());
     }
@@ -204,6 +234,7 @@ final class Ledger {
         print(difference.added(), difference.removed());
       } else {
         unwritten = new StringBuilder(shadow ? SHADOW + "\n" : "");
+        unwritten.append(isPartial ? PARTIAL + "\n" : "");
         lines = 0;
         print(all, lifts.keySet());
         replaces = true;

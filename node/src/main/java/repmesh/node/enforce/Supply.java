@@ -63,6 +63,12 @@ final class Supply {
   /** Those with which the node started, if nothing else can name the strays that hold them. */
   private List<Prefix> allowedAtStart = List.of();
 
+  /** What an outdated ledger names, until the device has been compared with it. */
+  private Set<Prefix> lapsed;
+
+  /** While there is nothing to tell, a device is left alone that a restart would then flush. */
+  private boolean waitsForNews;
+
   private final long blindUntilMillis;
   private boolean hasAllowlist;
   private boolean suspectsStrays;
@@ -87,6 +93,15 @@ final class Supply {
     this.ledger = ledger;
     this.leaseMillis = leaseMillis;
     this.doubtful = legacy.lifted();
+    this.lapsed = legacy.lapsed();
+    this.waitsForNews =
+        legacy.isMissing()
+            && legacy.held().isEmpty()
+            && legacy.lifted().isEmpty()
+            && device.dropsStraysAtClose();
+    if (legacy.isMissing()) {
+      device.expectStrays();
+    }
     this.suspectsStrays = legacy.isMissing() || device.canRead();
     this.blindUntilMillis =
         legacy.isMissing() && !device.canSweep() ? Uptime.millis() + leaseMillis : Long.MIN_VALUE;
@@ -150,6 +165,15 @@ final class Supply {
   }
 
   private long advance(boolean sure, long nowMillis) throws IOException {
+    waitsForNews =
+        waitsForNews
+            && !sure
+            && selection.pieces().isEmpty()
+            && allowedAtStart.isEmpty()
+            && newlyAllowed.isEmpty();
+    if (waitsForNews) {
+      return Long.MAX_VALUE;
+    }
     // Seldom, since a busy neighbour can keep it in doubt, and loading holds up new blocks.
     if (step != Step.CLOSED && nowMillis >= nextDoubtMillis && device.isInDoubt()) {
       nextDoubtMillis =
@@ -160,6 +184,7 @@ final class Supply {
     if (step == Step.CLOSED) {
       device.open(nowMillis);
       remove(doubtful, nowMillis);
+      endLapsedLeases(nowMillis);
       step = Step.LOADING;
       renewals.clear();
       renewAtMillis = nowMillis;
@@ -187,6 +212,14 @@ final class Supply {
       retryMillis = FIRST_RETRY_MILLIS;
     }
     return dueMillis;
+  }
+
+  /** Anything else that the device holds shows that the ledger is a backup. */
+  private void endLapsedLeases(long nowMillis) throws IOException {
+    if (!lapsed.isEmpty() && !device.endsLeases()) {
+      remove(device.read().filter(lapsed::containsAll).orElse(List.of()), nowMillis);
+    }
+    lapsed = Set.of();
   }
 
   private void freeAllowedStrays(boolean sure, long nowMillis) throws IOException {

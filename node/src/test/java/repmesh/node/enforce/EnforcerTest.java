@@ -275,6 +275,157 @@ final class EnforcerTest {
     assertThat(device.held).containsOnly(A);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoOldCopiesOfBothLedgers(boolean readable) throws InterruptedException, IOException {
+    device.readable = readable;
+    device.held.addAll(List.of(A, C));
+    putBackLedgers(1_000, "-" + C + "@1000;\n+" + A + ";\n+" + B + ";\n");
+    start().stop();
+    assertThat(device.held).containsOnly(A, C);
+
+    Enforcer next = start();
+    assertThat(next.isPartial()).isTrue();
+    next.changed(A, NONE, BLOCK);
+    next.caughtUp();
+    soonHolds(A);
+  }
+
+  @Test
+  void whenTheirLeaseEndsOnlyWhatTheyNameGoes() throws InterruptedException, IOException {
+    device.held.addAll(List.of(A, B));
+    putBackLedgers(System.currentTimeMillis() - HOUR_MILLIS + 2_000, "+" + B + ";\n");
+    Enforcer enforcer = start();
+    soon(() -> assertThat(device.held).doesNotContain(B));
+    enforcer.stop();
+
+    assertThat(device.held).containsOnly(A);
+  }
+
+  @Test
+  void aListThatIsNewerThanBothLedgersIsKept() throws InterruptedException, IOException {
+    putBackLedgers(1_000, "+" + A + ";\n");
+    Path list = Files.writeString(folder.resolve("list"), A + "\n" + B + "\n");
+    startList(List.of()).stop();
+
+    assertThat(list).hasContent(A + "\n" + B + "\n");
+  }
+
+  @Test
+  void aListIsEmptiedAfterAnOutageOfOverALease() throws InterruptedException, IOException {
+    putBackLedgers(1_000, "+" + A + ";\n");
+    Path list = Files.writeString(folder.resolve("list"), A + "\n");
+    startList(List.of()).stop();
+
+    assertThat(list).isEmptyFile();
+  }
+
+  /** The files are those of the test above, but the node was down for a moment. */
+  @Test
+  @KnownBug("Q2-same")
+  void aListThatHasGainedNothingSinceTheBackupIsKeptToo() throws InterruptedException, IOException {
+    Enforcer first = startList(List.of());
+    first.changed(A, NONE, BLOCK);
+    first.caughtUp();
+    soon(() -> assertThat(folder.resolve("list")).hasContent(A + "\n"));
+    first.stop();
+    putBackLedgers(1_000, "+" + A + ";\n");
+    startList(List.of()).stop();
+
+    assertThat(folder.resolve("list")).hasContent(A + "\n");
+  }
+
+  @Test
+  void onANewMachineNoEmptyListIsWrittenBeforeTheNodeHasCaughtUp() throws InterruptedException {
+    startList(List.of()).stop();
+    assertThat(folder.resolve("list")).doesNotExist();
+
+    startList(List.of()).caughtUp();
+    soon(() -> assertThat(folder.resolve("list")).isEmptyFile());
+  }
+
+  @Test
+  void norIsAPartOfOneReloadedEvenAfterARestart() throws InterruptedException {
+    Path remote = folder.resolve("remote");
+    List<String> reload = List.of("cp", folder.resolve("list").toString(), remote.toString());
+    Enforcer first = startList(reload);
+    first.changed(A, NONE, LOCAL);
+    first.stop();
+    Enforcer second = startList(reload);
+    assertThat(second.isPartial()).isTrue();
+    second.stop();
+    assertThat(remote).doesNotExist();
+
+    Enforcer third = startList(reload);
+    third.changed(B, NONE, BLOCK);
+    third.caughtUp();
+    soon(() -> assertThat(remote).hasContent(B + "\n"));
+    third.stop();
+    assertThat(startList(reload).isPartial()).isFalse();
+  }
+
+  @Test
+  void unlessANetworkIsAllowed() {
+    Enforcer enforcer = startList(List.of("true"));
+    enforcer.changed(B, NONE, LOCAL);
+    enforcer.allow(new Allowlist(List.of(A)), List.of(A));
+    soon(() -> assertThat(folder.resolve("list")).hasContent(B + "\n"));
+  }
+
+  @Test
+  @KnownBug("Q6-watched")
+  void norDoesAProgramThatWatchesTheFileGetAPart() throws InterruptedException {
+    Enforcer enforcer = startList(List.of());
+    enforcer.changed(A, NONE, LOCAL);
+    soon(() -> assertThat(folder.resolve("ledger")).exists());
+    Thread.sleep(300);
+    enforcer.stop();
+
+    assertThat(folder.resolve("list")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ledger", "ledger spare"})
+  void aLostDiskAndThenARestartDoNotFlushBird(String lost) throws Exception {
+    device.bgp = true;
+    leaveEnforced(A);
+    for (String name : lost.split(" ", -1)) {
+      Files.delete(folder.resolve(name));
+    }
+    start().stop();
+    assertThat(device.held).containsOnly(A);
+
+    Enforcer next = start();
+    next.changed(B, NONE, LOCAL);
+    soonHolds(A, B);
+    next.caughtUp();
+    soonHolds(B);
+  }
+
+  @Test
+  void withTheSecondLedgerBirdMayBeToldSomethingInBetween() throws Exception {
+    device.bgp = true;
+    leaveEnforced(A);
+    Files.delete(folder.resolve("ledger"));
+    Enforcer enforcer = start();
+    enforcer.changed(B, NONE, LOCAL);
+    enforcer.stop();
+
+    assertThat(device.held).containsOnly(A, B);
+  }
+
+  @Test
+  @KnownBug("Q10-told")
+  void andWithoutItToo() throws InterruptedException {
+    device.bgp = true;
+    device.held.add(A);
+    Enforcer enforcer = start();
+    enforcer.changed(B, NONE, LOCAL);
+    enforcer.stop();
+
+    assertThat(device.held).containsOnly(A, B);
+  }
+
   @Test
   void whatNoLedgerNamesIsFreedAtAStartIfItIsAllowed() throws InterruptedException {
     device.readable = true;
@@ -414,18 +565,33 @@ final class EnforcerTest {
     assertThat(device.held).containsOnly(prefixes);
   }
 
+  private void putBackLedgers(long vouchedMillis, String lines) throws IOException {
+    for (String name : List.of("ledger", "spare")) {
+      Files.writeString(folder.resolve(name), "@" + vouchedMillis + ";\n" + lines);
+    }
+  }
+
+  private Enforcer startList(List<String> reload) {
+    var list = new CidrList(new Enforcing.ToList(folder.resolve("list"), "{}", reload));
+    return start(list, false, Enforcing.NO_CAP, HOUR_MILLIS);
+  }
+
   private Enforcer start() {
     return start(false, Enforcing.NO_CAP, HOUR_MILLIS);
   }
 
   private Enforcer start(boolean shadow, int cap, long leaseMillis) {
+    return start(device, shadow, cap, leaseMillis);
+  }
+
+  private Enforcer start(Device target, boolean shadow, int cap, long leaseMillis) {
     var plan =
         new Enforcing.Plan("test", shadow, Set.of(BLOCK, LOCAL), cap, new Enforcing.ToNftables(""));
     var scales = new Weigher.Scales(Runnable::run, prefix -> supports.getOrDefault(prefix, 0.0));
     var enforcer =
         new Enforcer(
             plan,
-            device,
+            target,
             new Ledger(folder.resolve("ledger"), folder.resolve("spare")),
             leaseMillis,
             scales);
@@ -456,6 +622,16 @@ final class EnforcerTest {
     volatile boolean readable;
     volatile boolean sweepable = true;
 
+    /** As BIRD does, it drops at the end of a session what that session has not announced. */
+    volatile boolean bgp;
+
+    private final Set<Prefix> stale = ConcurrentHashMap.newKeySet();
+
+    @Override
+    public boolean dropsStraysAtClose() {
+      return bgp;
+    }
+
     @Override
     public Optional<List<Prefix>> read() {
       return readable ? Optional.of(List.copyOf(held)) : Optional.empty();
@@ -474,6 +650,7 @@ final class EnforcerTest {
     @Override
     public void open(long nowMillis) throws IOException {
       check();
+      stale.addAll(held);
     }
 
     @Override
@@ -484,6 +661,7 @@ final class EnforcerTest {
       turn.release();
       additions.addAndGet(added.size());
       held.addAll(added);
+      added.forEach(stale::remove);
       drop(removed);
     }
 
@@ -498,7 +676,12 @@ final class EnforcerTest {
     }
 
     @Override
-    public void close() {}
+    public void close() {
+      if (bgp) {
+        drop(List.copyOf(stale));
+      }
+      stale.clear();
+    }
 
     private void drop(List<Prefix> prefixes) {
       removals.addAndGet(prefixes.size());

@@ -7,7 +7,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,16 +27,29 @@ public interface Feed extends Closeable {
     return open(file, null, follow, true, from, notes);
   }
 
+  static Feed open(
+      Path file,
+      @Nullable Path oldDir,
+      boolean follow,
+      boolean isFinal,
+      @Nullable Bookmark from,
+      Consumer<String> notes)
+      throws IOException {
+    return open(file, oldDir, _ -> Long.MIN_VALUE, follow, isFinal, from, notes);
+  }
+
   /**
    * A file can be resumed, and followed unless it is compressed. A pipe is read once.
    *
    * @param oldDir where it is rotated to, unless that is its own folder or one directly below
+   * @param middleMillis the time of some lines' records, or the least long if they have none
    * @param isFinal no run will go on from this one, so a last line needs no line break
    * @param notes hears of records that may have been skipped
    */
   static Feed open(
       Path file,
       @Nullable Path oldDir,
+      ToLongFunction<List<String>> middleMillis,
       boolean follow,
       boolean isFinal,
       @Nullable Bookmark from,
@@ -45,7 +60,8 @@ public interface Feed extends Closeable {
         throw new IOException(file + " is a folder; name a log in it");
       }
       if (Files.isRegularFile(file)) {
-        return new Tail(file, oldDir, follow, isFinal, from, notes);
+        return new Tail(
+            new RotatedFiles.Places(file, oldDir, middleMillis), follow, isFinal, from, notes);
       }
       InputStream in = Files.newInputStream(file);
       return of(file.toString().endsWith(".gz") ? new GZIPInputStream(in) : in);

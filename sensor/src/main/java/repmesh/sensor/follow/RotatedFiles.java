@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -29,6 +30,7 @@ final class RotatedFiles {
 
   private static final int MOST_TRIES = 20;
 
+  private final Places places;
   private final String liveName;
   private final Path home;
 
@@ -54,13 +56,14 @@ final class RotatedFiles {
    * Rotated files are looked for beside the log, in the folders directly below, and in {@code
    * oldDir}.
    */
-  record Places(Path live, @Nullable Path oldDir) {}
+  record Places(Path live, @Nullable Path oldDir, ToLongFunction<List<String>> middleMillis) {}
 
   interface Search {
     @Nullable Neighbour in(RotatedFiles files) throws IOException;
   }
 
   private RotatedFiles(Places places) throws IOException {
+    this.places = places;
     liveName = places.live.getFileName().toString();
     home = Objects.requireNonNull(places.live.toAbsolutePath().getParent());
     Set<Path> beside = list(home);
@@ -270,7 +273,8 @@ final class RotatedFiles {
         afterInItsFolder(
             known, series.stream().filter(other -> other.folder().equals(known.folder())).toList());
     Neighbour next = beside;
-    for (Neighbour other : writtenSinceElsewhere(known, series)) {
+    List<Neighbour> elsewhere = writtenSinceElsewhere(known, series);
+    for (Neighbour other : elsewhere) {
       if (isNamedLater(other, known)) {
         boolean isFirst =
             next == null
@@ -280,10 +284,36 @@ final class RotatedFiles {
         unplaced.add(other.path);
       }
     }
+    for (Neighbour other : elsewhere) {
+      if (unplaced.contains(other.path) && fillsTheGap(other, known, next)) {
+        next = other;
+        break;
+      }
+    }
     if (next != null) {
       unplaced.clear();
     }
     return next;
+  }
+
+  /**
+   * Whether its records lie between those of the two, or of the one and the present file. Those of
+   * an old backup lie before, and those of another log overlap.
+   */
+  private boolean fillsTheGap(Neighbour file, Neighbour known, @Nullable Neighbour next)
+      throws IOException {
+    long nextMillis = beginningMillis(next == null ? places.live : next.path);
+    return beginningMillis(file.path) > known.modified.toMillis()
+        && (nextMillis == Long.MIN_VALUE ? next == null : nextMillis > file.modified.toMillis());
+  }
+
+  private long beginningMillis(Path file) throws IOException {
+    try (var log = new OpenLog(file)) {
+      Lines first = log.next();
+      return first == null ? Long.MIN_VALUE : places.middleMillis.applyAsLong(first.texts());
+    } catch (NoSuchFileException | ZipException | EOFException _) {
+      return Long.MIN_VALUE;
+    }
   }
 
   /** Oldest first, and without backups of what is in its folder or beside the log. */

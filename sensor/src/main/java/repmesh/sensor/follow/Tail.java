@@ -41,15 +41,14 @@ final class Tail implements Feed {
   private long caughtUpNanos = searchedNanos;
 
   Tail(
-      Path file,
-      @Nullable Path oldDir,
+      RotatedFiles.Places places,
       boolean follow,
       boolean isFinal,
       @Nullable Bookmark from,
       Consumer<String> notes)
       throws IOException {
-    this.file = file;
-    this.places = new RotatedFiles.Places(file, oldDir);
+    this.file = places.live();
+    this.places = places;
     this.follow = follow;
     this.isFinal = isFinal;
     this.notes = notes;

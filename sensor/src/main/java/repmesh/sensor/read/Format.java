@@ -1,7 +1,11 @@
 package repmesh.sensor.read;
 
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
 
 /** The logs that a sensor reads. */
@@ -19,5 +23,20 @@ public enum Format {
       case NFDUMP -> new NfdumpReader(ZoneId.systemDefault());
       case FLOWS -> new FlowsReader();
     };
+  }
+
+  /** The median time of the records, or the least long if there are none. */
+  public long middleMillis(@Nullable String header, List<String> lines) {
+    LogReader reader = reader(_ -> false);
+    var times = new ArrayList<Long>();
+    for (String line : Stream.concat(Stream.ofNullable(header), lines.stream()).toList()) {
+      try {
+        reader.read(line, sighting -> times.add(sighting.atMillis()));
+      } catch (BadLine _) {
+        // It is reported if the file is read.
+      }
+    }
+    times.sort(null);
+    return times.isEmpty() ? Long.MIN_VALUE : times.get(times.size() / 2);
   }
 }

@@ -55,6 +55,12 @@ public final class Bird implements Device {
     });
   }
 
+  /** Graceful restart keeps a route through the end of one session, but not of two. */
+  @Override
+  public boolean dropsStraysAtClose() {
+    return true;
+  }
+
   @Override
   public long tend(long nowMillis) throws IOException {
     try {

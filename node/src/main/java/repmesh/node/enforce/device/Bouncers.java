@@ -26,6 +26,13 @@ public final class Bouncers implements Device {
   /** A longer gap counts for no more: the requests that end a pause may all have been given up. */
   private static final long USUAL_POLL_MILLIS = 10_000;
 
+  /**
+   * A ban or a lift comes once more at each of these ages, so answers that are lost for longer cost
+   * about as long again. A renewal does not: the lease outlasts the next one.
+   */
+  private static final List<Integer> REMINDER_MINUTES = List.of(1, 2, 4, 8, 16, 32);
+
+  private static final long MINUTE_MILLIS = 60_000;
   private static final long MARK_MILLIS = 1_000;
   private static final long SILENCE_MILLIS = 120_000;
   private static final int MOST_LIFTS = 1_000_000;
@@ -46,8 +53,11 @@ public final class Bouncers implements Device {
   private long lastChange;
   private long heardMillis;
 
-  /** {@code changedMillis} is when it was made, renewed or lifted; {@code change} counts those. */
-  public record Ban(long id, Prefix prefix, long changedMillis, long change) {
+  /**
+   * {@code changedMillis} is when it was made, renewed or lifted; {@code change} counts those.
+   * {@code firstChange} is the last that was no renewal.
+   */
+  public record Ban(long id, Prefix prefix, long changedMillis, long change, long firstChange) {
     /** CrowdSec's word for what {@link #value} is. */
     public String scope() {
       return Addresses.isSingle(prefix) ? "Ip" : "Range";
@@ -64,9 +74,20 @@ public final class Bouncers implements Device {
   /** Every answer has had the changes up to this one since that much polling. */
   private record Mark(long change, long pollingMillis) {}
 
+  private record Span(long afterChange, long lastChange) {
+    boolean has(long change) {
+      return change > afterChange && change <= lastChange;
+    }
+  }
+
   /** How far one bouncer is taken to have heard. */
   private static final class Position {
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
+
+    /** The last change at each full minute of polling, newest first. */
+    private final List<Long> minutes = new ArrayList<>(List.of(0L));
+
+    private long countedMinutes;
     private long heardChange;
     private long polledMillis;
     private long pollingMillis;
@@ -80,6 +101,23 @@ public final class Bouncers implements Device {
       while (pollingMillis - marks.getFirst().pollingMillis >= REPEAT_MILLIS) {
         heardChange = marks.remove().change;
       }
+    }
+
+    /** What is due to be told once more, oldest last. */
+    List<Span> takeReminders(long change) {
+      if (pollingMillis / MINUTE_MILLIS == countedMinutes) {
+        return List.of();
+      }
+      countedMinutes++;
+      minutes.addFirst(change);
+      if (minutes.size() > REMINDER_MINUTES.getLast() + 2) {
+        minutes.removeLast();
+      }
+      return REMINDER_MINUTES.stream()
+          .filter(age -> age + 1 < minutes.size())
+          .map(age -> new Span(minutes.get(age + 1), minutes.get(age)))
+          .filter(span -> span.afterChange < span.lastChange)
+          .toList();
     }
 
     void goBackTo(long change) {
@@ -149,7 +187,9 @@ public final class Bouncers implements Device {
     long heardChange = position.heardChange;
     position.answered(lastChange, nowMillis);
     heardMillis = nowMillis;
-    return new Poll(after(bans, heardChange), after(lifts, heardChange), heardChange);
+    List<Span> reminders = position.takeReminders(lastChange);
+    return new Poll(
+        toTell(bans, heardChange, reminders), toTell(lifts, heardChange, reminders), heardChange);
   }
 
   @Override
@@ -208,12 +248,31 @@ public final class Bouncers implements Device {
         prefixes.subList(first, Math.min(prefixes.size(), first + CHANGES_PER_LOCK))) {
       Ban old = bans.get(prefix);
       from.remove(prefix);
+      lastChange++;
+      long firstChange = old != null && to.containsKey(prefix) ? old.firstChange : lastChange;
       to.putAndMoveToLast(
-          prefix, new Ban(old == null ? ++lastId : old.id, prefix, nowMillis, ++lastChange));
+          prefix,
+          new Ban(old == null ? ++lastId : old.id, prefix, nowMillis, lastChange, firstChange));
     }
   }
 
-  private static List<Ban> after(SaltedMap<Prefix, Ban> changes, long change) {
-    return changes.lastValuesWhile(ban -> ban.change > change);
+  private static List<Ban> toTell(
+      SaltedMap<Prefix, Ban> changes, long heardChange, List<Span> reminders) {
+    if (reminders.isEmpty()) {
+      return changes.lastValuesWhile(ban -> ban.change > heardChange);
+    }
+    long afterChange = Math.min(heardChange, reminders.getLast().afterChange);
+    return changes.lastValuesWhile(ban -> ban.change > afterChange).stream()
+        .filter(ban -> ban.change > heardChange || isDue(ban, reminders))
+        .toList();
+  }
+
+  private static boolean isDue(Ban ban, List<Span> reminders) {
+    for (Span span : reminders) {
+      if (span.has(ban.firstChange)) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.file.AccessMode;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -35,6 +37,7 @@ public final class CidrList implements Device {
   private static final long FULL_DISK_REST_MILLIS = 1_000;
 
   private static final long PATIENCE_MILLIS = 5_000;
+  private static final long USUAL_CATCH_UP_MILLIS = 10_000;
 
   private final Enforcing.ToList target;
   private final ListFile file;
@@ -52,6 +55,10 @@ public final class CidrList implements Device {
   /** Set by the disk's thread, since a write that was overdue may yet succeed. */
   private final AtomicBoolean owesReload = new AtomicBoolean();
 
+  /** The file is lost, and its readers may hold more than the node knows of yet. */
+  private boolean isLost;
+
+  private long openedMillis;
   private @Nullable String shortage;
   private boolean dirty;
   private long writeAtMillis;
@@ -65,7 +72,14 @@ public final class CidrList implements Device {
   }
 
   @Override
+  public void expectStrays() {
+    isLost = true;
+  }
+
+  @Override
   public void open(long nowMillis) throws IOException {
+    isLost = isLost && !exists();
+    openedMillis = nowMillis;
     // What is known already stays, or a file that was deleted would come back short.
     if (listed.isEmpty() && !owesRemoval && exists()) {
       try {
@@ -90,6 +104,7 @@ public final class CidrList implements Device {
 
   @Override
   public void sweep(Collection<Prefix> wanted) {
+    isLost = false;
     owesRemoval |= listed.retainAll(wanted);
     unwritten.retainAll(listed);
     dirty |= owesRemoval;
@@ -102,11 +117,22 @@ public final class CidrList implements Device {
 
   @Override
   public Optional<List<Prefix>> read() {
-    return Optional.of(List.copyOf(listed));
+    return isLost ? Optional.empty() : Optional.of(List.copyOf(listed));
+  }
+
+  @Override
+  public boolean endsLeases() {
+    return false;
   }
 
   @Override
   public long tend(long nowMillis) throws IOException {
+    // A reload may hand the file to a device that outlived this machine, and flush that.
+    isLost = isLost && (listed.isEmpty() || !target.reload().isEmpty());
+    if (isLost) {
+      checkFolder();
+      return Long.MAX_VALUE;
+    }
     if (nowMillis >= writeAtMillis && (dirty || !exists())) {
       long startMillis = Uptime.millis();
       long restMillis = LEAST_REST_MILLIS;
@@ -127,7 +153,11 @@ public final class CidrList implements Device {
 
   @Override
   public @Nullable String complaint(long nowMillis) {
-    return shortage;
+    return isLost && !listed.isEmpty() && nowMillis - openedMillis > USUAL_CATCH_UP_MILLIS
+        ? "the list is new, and is not written until the node has caught up; to have it now, create "
+            + target.file()
+            + " and restart the node"
+        : shortage;
   }
 
   @Override
@@ -217,6 +247,19 @@ public final class CidrList implements Device {
 
   private byte[] line(Prefix prefix) {
     return (before + prefix + after + "\n").getBytes(UTF_8);
+  }
+
+  /** A wrong path shows at once, even while the file waits. */
+  private void checkFolder() throws IOException {
+    Path folder = target.file().toAbsolutePath().resolveSibling("");
+    try {
+      onDisk(() -> {
+        folder.getFileSystem().provider().checkAccess(folder, AccessMode.WRITE);
+        return true;
+      });
+    } catch (IOException e) {
+      throw new IOException(explain(e), e);
+    }
   }
 
   private boolean exists() throws IOException {

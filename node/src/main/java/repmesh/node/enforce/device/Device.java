@@ -12,6 +12,9 @@ import repmesh.core.log.Prefix;
  * everything anew, so the message of a failure is for the operator. Times are uptime.
  */
 public interface Device {
+  /** No ledger names all that an earlier run enforced. Called before it is first opened. */
+  default void expectStrays() {}
+
   /** Makes contact. Whatever the device holds from earlier stays. */
   void open(long nowMillis) throws IOException;
 
@@ -37,6 +40,16 @@ public interface Device {
   /** If not, it lets go only of what is named to it, or of what has outlived its lease. */
   default boolean canSweep() {
     return true;
+  }
+
+  /** Whether it lets go by itself of what is not renewed. */
+  default boolean endsLeases() {
+    return true;
+  }
+
+  /** Whether closing it takes away all that has not been added since it was opened. */
+  default boolean dropsStraysAtClose() {
+    return false;
   }
 
   /** Does any upkeep that is due, and returns when to call again at the latest. */

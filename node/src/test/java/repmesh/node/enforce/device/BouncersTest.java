@@ -2,8 +2,11 @@ package repmesh.node.enforce.device;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.log.Prefix;
 import repmesh.node.enforce.device.Bouncers.Ban;
 import repmesh.testing.KnownBug;
@@ -76,6 +79,42 @@ final class BouncersTest {
     }
 
     assertThat(bouncers.poll(0, false, 70_000).added()).map(Ban::prefix).containsExactly(A);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40_000, 60_000, 200_000, 600_000, 1_800_000})
+  void whatLostAnswersHadComesAgainWithinAsLongAndTwoMinutes(long lostMillis) {
+    bouncers.change(List.of(B), List.of(), 0);
+    for (long millis = 0; millis <= 300_000; millis += 10_000) {
+      bouncers.poll(0, millis == 0, millis);
+    }
+    bouncers.change(List.of(A), List.of(B), 301_000);
+    bouncers.change(List.of(A), List.of(), 302_000);
+    var added = new ArrayList<Ban>();
+    var deleted = new ArrayList<Ban>();
+    for (long millis = 10_000; millis <= 2 * lostMillis + 120_000; millis += 10_000) {
+      Bouncers.Poll poll = bouncers.poll(0, false, 300_000 + millis);
+      if (millis > lostMillis) {
+        added.addAll(poll.added());
+        deleted.addAll(poll.deleted());
+      }
+    }
+    assertThat(added).map(Ban::prefix).containsOnly(A);
+    assertThat(deleted).map(Ban::prefix).containsOnly(B);
+  }
+
+  @Test
+  void aRenewalIsNotRepeatedForSoLong() {
+    bouncers.change(List.of(A), List.of(), 0);
+    long told = 0;
+    for (long millis = 0; millis <= 6_000_000; millis += 10_000) {
+      if (millis == 3_000_000) {
+        bouncers.change(List.of(A), List.of(), millis);
+        told = 0;
+      }
+      told += bouncers.poll(0, false, millis).added().size();
+    }
+    assertThat(told).isEqualTo(4);
   }
 
   @Test
