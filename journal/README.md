@@ -131,6 +131,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [Z1: an allowed network was blocked again at a start](bug-z1-an-allowed-stray.md)
 - [Z5: an edit of the node's table behind a large one went unnoticed](bug-z5-an-edit-behind-a-large-one.md)
 - [TF1: a retired holder let a snapshot fork](bug-tf1-a-retired-holder.md)
+- [OA2: after a lost disk the list had only 1,000 of its blocks](bug-oa2-a-slice-of-the-list.md)
+- [OA4: a neighbour's name stopped the sensor](bug-oa4-a-name-that-stopped-the-sensor.md)
+- [OA5: rotated files were skipped with no note](bug-oa5-files-skipped-with-no-note.md)
+- [OA6: a restarted sensor held back stronger evidence](bug-oa6-stronger-evidence-held-back.md)
 - [TF2: the sensor joined halves of two different lines](bug-tf2-halves-of-two-lines.md)
 - [O5: loading a saved ruleset went unnoticed](bug-o5-a-saved-ruleset-loaded-again.md)
 - [O6: after a lost disk, `allow add` freed nothing](bug-o6-allow-after-a-lost-disk.md)

@@ -14,7 +14,7 @@
 
 ## Left: Z4-late
 
-Such a file is still skipped if most of its first records are dated before the last write to the file before it, as long flows can be, or if their times cannot be read without an earlier file's header. The note comes only if no later file is found.
+Such a file is still skipped if most of its first records are dated before the last write to the file before it, as long flows can be, or if their times cannot be read without an earlier file's header.
 
 **Tried, and left out:** going by the time of writing alone. Old backups and other logs are then read, and `filesWhoseNamesGiveNoOrder...` and `aLaterFileElsewhere...` fail.
 

@@ -78,6 +78,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | Q1, Q2, Q4, Q5 | A bouncer's first pull is repeated for 25 s. Every enforcer writes a second ledger. A last line with no line break waits for the next run. The sensor keeps one more file |
 | Z1, Z5 | A start with an allowlist reads the device. nftables is refilled whenever the kernel has dropped events |
 | Q1-lost; Q2, Q6, Q10 with both ledgers gone | Bouncers get each ban and lift six more times. A new list, and the list's route after an outage of over a lease, wait until the node has caught up. So may the session with BIRD |
+| OA2, OA5 | A list is loaded and renewed in one step, for which new blocks wait. A backup can cause a needless note from the sensor |
 | TF2 | The sensor loses the record that a rotation by copying cuts |
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
 | N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |

@@ -278,7 +278,9 @@ final class Supply {
       renewAtMillis = nowMillis + leaseMillis / RENEWALS_PER_LEASE;
     }
     var slice = new ArrayList<Prefix>();
-    while (slice.size() < RENEWALS_PER_STEP && !renewals.isEmpty()) {
+    // A list has no leases to renew, and must not be written while it has only a slice.
+    int most = device.endsLeases() ? RENEWALS_PER_STEP : Integer.MAX_VALUE;
+    while (slice.size() < most && !renewals.isEmpty()) {
       Prefix piece = renewals.remove();
       if (wanted.contains(piece)) {
         slice.add(piece);

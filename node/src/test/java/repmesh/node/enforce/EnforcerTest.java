@@ -365,6 +365,19 @@ final class EnforcerTest {
   }
 
   @Test
+  void aLongListThatWasLostWithTheDataFolderComesBackWhole() throws IOException {
+    var lines = new StringBuilder("@" + System.currentTimeMillis() + ";\n");
+    for (int i = 0; i < 5_000; i++) {
+      lines.append('+').append(Prefix.v4(i << 8, 24)).append(";\n");
+    }
+    Files.writeString(folder.resolve("spare"), lines);
+    startList(List.of("sh", "-c", "cd \"$0\" && wc -l <list >>seen", folder.toString()));
+
+    soon(() -> assertThat(folder.resolve("seen")).exists().content().contains("5000"));
+    assertThat(folder.resolve("seen")).content().startsWith("5000");
+  }
+
+  @Test
   void unlessANetworkIsAllowed() {
     Enforcer enforcer = startList(List.of("true"));
     enforcer.changed(B, NONE, LOCAL);

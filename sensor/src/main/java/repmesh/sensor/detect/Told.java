@@ -47,8 +47,12 @@ final class Told {
     Said before = said.get(finding.subject());
     long firstMillis = before == null ? finding.atMillis() : before.atMillis();
     long atMillis = earlier.getOrDefault(name(finding.subject()), firstMillis);
+    // What was found before the last verdict says nothing about how sure that was.
+    boolean isReplaced =
+        before != null && before.atMillis() < atMillis && atMillis <= finding.atMillis();
     int confidence =
-        Math.max(finding.entry().confidence(), before == null ? 0 : before.confidence());
+        Math.max(
+            finding.entry().confidence(), before == null || isReplaced ? 0 : before.confidence());
     put(finding.subject(), new Said(confidence, Math.min(atMillis, finding.atMillis())));
   }
 

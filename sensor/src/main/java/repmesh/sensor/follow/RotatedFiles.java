@@ -102,11 +102,14 @@ final class RotatedFiles {
   }
 
   private void add(Set<Path> paths) throws IOException {
+    // As text, since a name that the locale cannot spell makes no path.
+    var names = new TreeSet<String>();
+    paths.forEach(path -> names.add(path.getFileName().toString()));
     for (Path path : paths) {
       String whole = path.getFileName().toString();
       String name = Compression.withoutEnding(whole);
       // Both are there while the one is being made from the other.
-      boolean isUnfinished = !name.equals(whole) && paths.contains(path.resolveSibling(name));
+      boolean isUnfinished = !name.equals(whole) && names.contains(name);
       if (!whole.equals(liveName) && !isUnfinished && Files.isReadable(path)) {
         var seen = Files.readAttributes(path, BasicFileAttributes.class);
         if (seen.isRegularFile()) {
@@ -273,25 +276,36 @@ final class RotatedFiles {
         afterInItsFolder(
             known, series.stream().filter(other -> other.folder().equals(known.folder())).toList());
     Neighbour next = beside;
-    List<Neighbour> elsewhere = writtenSinceElsewhere(known, series);
-    for (Neighbour other : elsewhere) {
+    var unordered = new ArrayList<Neighbour>();
+    for (Neighbour other : writtenSinceElsewhere(known, series)) {
       if (isNamedLater(other, known)) {
         boolean isFirst =
             next == null
                 || (next.modified.compareTo(other.modified) >= 0 && isNamedLater(next, other));
         next = isFirst ? other : next;
-      } else if (beside == null && other.modified.compareTo(known.modified) > 0) {
-        unplaced.add(other.path);
+      } else {
+        unordered.add(other);
       }
     }
-    for (Neighbour other : elsewhere) {
-      if (unplaced.contains(other.path) && fillsTheGap(other, known, next)) {
-        next = other;
-        break;
+    neighbours.stream()
+        .filter(other -> other.sizeBytes > 0 && isNumbered(other))
+        .filter(other -> !shape(other).equals(shape(known)))
+        .forEach(unordered::add);
+    return placeByRecords(unordered, known, next);
+  }
+
+  /** The first of the files that belongs between the two, or else the second of those. */
+  private @Nullable Neighbour placeByRecords(
+      List<Neighbour> files, Neighbour known, @Nullable Neighbour next) throws IOException {
+    files.removeIf(other ->
+        other.modified.compareTo(known.modified) <= 0
+            || (next != null && other.modified.compareTo(next.modified) >= 0));
+    files.sort(Comparator.comparing(Neighbour::modified));
+    for (Neighbour other : files) {
+      if (fillsTheGap(other, known, next)) {
+        return other;
       }
-    }
-    if (next != null) {
-      unplaced.clear();
+      unplaced.add(other.path);
     }
     return next;
   }

@@ -217,17 +217,17 @@ final class Tail implements Feed {
             });
     boolean isLost = !isPlaced[0] && !isRecent(caughtUpNanos);
     mayHaveSkipped = isLost || !unplaced.isEmpty();
+    if ((live != null || between != null) && !unplaced.isEmpty()) {
+      notes.accept(
+          "%s is skipped, with any like it: it was written after the file that was read last, but its name does not say so"
+              .formatted(unplaced.first()));
+    }
     if (between == null) {
       if (live != null && isLost) {
         notes.accept(
             ("%s was rotated or replaced, and what was being read cannot be found. Records from"
                     + " before the present file may be skipped; if it is rotated to another folder, give --olddir")
                 .formatted(file));
-      }
-      if (live != null && !unplaced.isEmpty()) {
-        notes.accept(
-            "%s is skipped, with any like it: it was written after the file that was read last, but its name does not say so"
-                .formatted(unplaced.first()));
       }
       return live;
     }

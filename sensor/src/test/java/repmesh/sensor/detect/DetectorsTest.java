@@ -12,6 +12,7 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.sensor.read.Alert;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
 
@@ -217,6 +218,24 @@ class DetectorsTest {
     assertThat(watch(SUSPECT, NOW + 1_000))
         .hasSize(SecondLook.VERDICTS_PER_SECOND)
         .startsWith(attack(SUSPECT, Category.BRUTEFORCE, 65));
+  }
+
+  @Test
+  void afterARestartStrongerEvidenceThanTheLastVerdictsIsNewsAndTheSameIsNot() {
+    var strong = new Alert(NOW, SOURCE, SERVER, Category.SCAN, 90);
+    var weak = new Alert(NOW + 305_000, SOURCE, SERVER, Category.SCAN, 60);
+    for (Alert alert : List.of(strong, weak)) {
+      detectors.see(alert);
+      assertThat(detectors.conclude()).hasSize(1);
+    }
+    var restarted = withHome("203.0.113.0/24");
+    restarted.recall(detectors.toldTimes(NOW + 400_000));
+    List.of(strong, weak).forEach(restarted::seeAgain);
+
+    restarted.see(new Alert(NOW + 390_000, SOURCE, SERVER, Category.SCAN, 60));
+    assertThat(restarted.conclude()).isEmpty();
+    restarted.see(new Alert(NOW + 400_000, SOURCE, SERVER, Category.SCAN, 90));
+    assertThat(restarted.conclude()).containsExactly(attack(SUSPECT, Category.SCAN, 90));
   }
 
   private List<Entry> see(int count, IntFunction<Flow> flows) {

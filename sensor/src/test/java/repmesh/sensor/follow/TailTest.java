@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -329,6 +330,49 @@ class TailTest {
       while (feed.next() != null) {}
     }
     assertThat(notes).singleElement().asString().contains("tuesday", "skipped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "old/log-2027010523 log.1",
+        "log-20270106 log-20270106.1",
+        "old/log.1 tmp/log.1 log.1"
+      })
+  void soIsOneWithAnotherKindOfNameOrBetweenTwoThatAreRead(String places) throws Exception {
+    List<String> names = List.of(places.split(" "));
+    Bookmark mark = readAfterWriting("x".repeat(2_000) + "\n");
+    rotateInTurn(names);
+    append("log", "present\n");
+    var notes = new ArrayList<String>();
+    try (Feed feed = Feed.open(log(), false, mark, notes::add)) {
+      while (feed.next() != null) {}
+    }
+    assertThat(notes).singleElement().asString().contains(names.get(1), "skipped");
+  }
+
+  @Test
+  void aNeighbourWhoseNameTheLocaleCannotSpellStopsNothing() throws Exception {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    String script = "touch \"$(printf 'z\\303\\274rich.log.2.gz')\" && LC_ALL=C exec \"$@\"";
+    String classes = System.getProperty("java.class.path");
+    Process run =
+        new ProcessBuilder("sh", "-c", script, "sh", java, "-cp", classes, Listing.class.getName())
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
+
+    String said = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(run.waitFor()).as(said).isZero();
+  }
+
+  /** Looks for rotated files, in a JVM of its own. */
+  static final class Listing {
+    private Listing() {}
+
+    public static void main(String[] args) throws IOException {
+      RotatedFiles.fingerprints(new RotatedFiles.Places(Path.of("log"), null, _ -> 0), "");
+    }
   }
 
   private void rotateInTurn(List<String> names) throws IOException {
