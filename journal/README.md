@@ -135,6 +135,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [OA4: a neighbour's name stopped the sensor](bug-oa4-a-name-that-stopped-the-sensor.md)
 - [OA5: rotated files were skipped with no note](bug-oa5-files-skipped-with-no-note.md)
 - [OA6: a restarted sensor held back stronger evidence](bug-oa6-stronger-evidence-held-back.md)
+- [OA7: a crash just after a start flushes BIRD. Open](bug-oa7-a-crash-as-the-session-begins.md)
 - [TF2: the sensor joined halves of two different lines](bug-tf2-halves-of-two-lines.md)
 - [O5: loading a saved ruleset went unnoticed](bug-o5-a-saved-ruleset-loaded-again.md)
 - [O6: after a lost disk, `allow add` freed nothing](bug-o6-allow-after-a-lost-disk.md)

@@ -440,6 +440,21 @@ final class EnforcerTest {
   }
 
   @Test
+  @KnownBug("OA7")
+  void norDoesACrashAsTheSessionBegins() throws InterruptedException {
+    device.bgp = true;
+    leaveEnforced(A);
+    device.turn.acquireUninterruptibly();
+    start();
+    soon(() -> assertThat(device.turn.hasQueuedThreads()).isTrue());
+    device.close();
+    Set<Prefix> afterTheCrash = Set.copyOf(device.held);
+    device.turn.release();
+
+    assertThat(afterTheCrash).containsOnly(A);
+  }
+
+  @Test
   void whatNoLedgerNamesIsFreedAtAStartIfItIsAllowed() throws InterruptedException {
     device.readable = true;
     leaveEnforced(A);
