@@ -26,6 +26,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
 - [The count of drafts overflowed after 650 days](bug-attempts-overflow.md)
 - [B1: a mesh that is short of CPU](bug-b1-short-of-cpu.md)
+- [B2: watched reads made blocks late on full cores](bug-b2-watched-reads-made-blocks-late.md)
 - [C1: pages beyond a log's end altered or hid its entries](bug-c1-pages-beyond-the-end.md)
 - [C2: a captured seat rewrote its archived history](bug-c2-archived-history-rewritten.md)
 - [C3: a read believed a forker over all its witnesses](bug-c3-read-believed-the-author.md)

@@ -40,6 +40,7 @@ final class Journal {
   private final Sizes sizes;
   private final WatchedReads reads;
   private final PageCache cache;
+  private final RecentItems recent;
   private final long originNanos = System.nanoTime();
 
   /** Every label that is held. The place is null until the first commit of that label. */
@@ -64,6 +65,7 @@ final class Journal {
     this.root = root;
     this.files = files;
     this.sizes = sizes;
+    this.recent = new RecentItems(sizes.recentBytes());
     for (RecordFile file : files.closed()) {
       file.scan((item, offset) -> place(item.label(), new Place(file, offset, item.size())));
     }
@@ -85,8 +87,9 @@ final class Journal {
 
   synchronized byte @Nullable [] get(Label label) {
     Item waiting = backlog.get(label);
-    if (waiting != null) {
-      return waiting.content();
+    Item inMemory = waiting == null ? recent.get(label) : waiting;
+    if (inMemory != null) {
+      return inMemory.content();
     }
     Place place = places.get(label);
     byte[] content = place == null ? null : read(place, label);
@@ -218,6 +221,7 @@ final class Journal {
     for (Item item : batch.items) {
       place(item.label(), new Place(start.file(), offset, item.size()));
       offset += item.size();
+      recent.add(item);
       if (backlog.remove(item.label(), item)) {
         backlogBytes -= item.size();
       }
@@ -290,6 +294,7 @@ final class Journal {
   }
 
   private void forget(Label label) {
+    recent.remove(label);
     Place place = places.remove(label);
     if (place != null && !label.isPage()) {
       valueBytes -= place.size;

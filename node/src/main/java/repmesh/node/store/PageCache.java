@@ -68,13 +68,13 @@ final class PageCache {
             .filter(item -> item.label().equals(label))
             .map(Item::content);
       } finally {
-        Libc.call(Libc.CLOSE, file);
+        Libc.close(file);
       }
     }
   }
 
   private @Nullable Item itemAt(Arena arena, int file, long offset) {
-    long left = Libc.call(Libc.LSEEK, file, 0L, SEEK_END) - offset;
+    long left = Libc.size(file) - offset;
     if (left < Item.HEADER_BYTES) {
       return null;
     }
@@ -96,7 +96,7 @@ final class PageCache {
     long vector = arena.allocateFrom(JAVA_LONG, bytes.address(), count).address();
     // A tmpfs has no disk to wait for, and refuses the flag.
     int flags = fileSystem.equals("tmpfs") ? 0 : RWF_NOWAIT;
-    long read = Libc.call(Libc.PREADV2, file, vector, 1, offset, flags);
+    long read = Libc.read(file, vector, offset, flags);
     return bytes.asSlice(0, Math.max(0, read)).asByteBuffer();
   }
 
@@ -136,15 +136,35 @@ final class PageCache {
             "syscall",
             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
             Linker.Option.firstVariadicArg(1));
-    static final long PAGE_BYTES = call(link("getpagesize", FunctionDescriptor.of(JAVA_INT)));
+    static final MethodHandle PAGE_SIZE = link("getpagesize", FunctionDescriptor.of(JAVA_INT));
+    static final long PAGE_BYTES = call(() -> (int) PAGE_SIZE.invokeExact());
 
-    static long syscall(long number, long first, long second, long third, long fourth) {
-      return call(SYSCALL, number, first, second, third, fourth);
+    /**
+     * An exact call: any other is many times slower, and has its code made while the core waits.
+     */
+    private interface Call {
+      long make() throws Throwable;
     }
 
-    static long call(MethodHandle function, Object... arguments) {
+    static long syscall(long number, long first, long second, long third, long fourth) {
+      return call(() -> (long) SYSCALL.invokeExact(number, first, second, third, fourth));
+    }
+
+    static long size(int file) {
+      return call(() -> (long) LSEEK.invokeExact(file, 0L, SEEK_END));
+    }
+
+    static long read(int file, long vector, long offset, int flags) {
+      return call(() -> (long) PREADV2.invokeExact(file, vector, 1, offset, flags));
+    }
+
+    static void close(int file) {
+      call(() -> (int) CLOSE.invokeExact(file));
+    }
+
+    private static long call(Call call) {
       try {
-        return ((Number) function.invokeWithArguments(arguments)).longValue();
+        return call.make();
       } catch (Throwable e) {
         throw new IllegalStateException("a C function throws nothing", e);
       }
