@@ -86,7 +86,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [H9: liars alone kept a lift from every node](bug-h9-a-witness-that-never-answers.md)
 - [H10: liars hold up a lift, and every node is stale. Fixed in part](bug-h10-liars-hold-up-a-lift.md)
 - [H11: a wait outlived the lag that had stretched it](bug-h11-a-wait-outlived-its-lag.md)
-- [I1: a guest that few saw start acknowledged entry 1 twice. Fixed in part](bug-i1-a-guest-that-few-saw-start.md)
+- [I1: a guest that few saw start acknowledged entry 1 twice](bug-i1-a-guest-that-few-saw-start.md)
 - [I2: a holder with an old data folder and no record told of no loss](bug-i2-an-old-folder-and-no-record.md)
 - [I3: one dead seat and one lost disk stop the others from writing. Fixed in part](bug-i3-one-dead-and-one-wiped.md)
 - [I4: liars keep a mesh stale after its new seats started late. Open](bug-i4-stale-after-a-late-growth.md)
@@ -119,13 +119,14 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [M3: liars whose clocks wander kept a mesh from starting](bug-m3-liars-whose-clocks-wander.md)
 - [M4: one misled seat made a guest's id a 503 everywhere](bug-m4-one-seat-that-notes-a-second-number.md)
 - [N1, N4: expired verdicts were weighed by the present](bug-n1-expired-verdicts-gained-weight.md)
-- [N2: a verdict that waited in a draft was acknowledged, and never counted. Fixed in part](bug-n2-a-draft-that-waited.md)
+- [N2: a verdict that waited in a draft was acknowledged, and never counted](bug-n2-a-draft-that-waited.md)
 - [N3: a crash of all undid a liar's fall](bug-n3-a-fall-lost-in-a-crash.md)
 - [N5: a recovered confirmation stopped all verdicts at a stale node. Fixed in part](bug-n5-a-recovered-confirmation.md)
 - [N6: a renewal was lost if the scale fell before it was tallied](bug-n6-a-renewal-lost-to-a-fall.md)
 - [N7: all nodes said `stale` when a roster came late. Fixed in part](bug-n7-stale-at-a-late-roster.md)
 - [N8: nodes that alone had counted a renewal kept the block](bug-n8-holders-withdrew-in-turn.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
+- [OA1: a holder with a new key let a snapshot fork](bug-oa1-a-holder-with-a-new-key.md)
 - [O2, T4: a restart ended local blocks](bug-o2-local-blocks-after-a-restart.md)
 - [O3: a rotation by copying and emptying counted records twice](bug-o3-copying-and-emptying-counted-twice.md)
 - [O4: a rotation forgot the header](bug-o4-a-rotation-forgot-the-header.md)
@@ -203,7 +204,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [V9: a stack trace on SIGTERM](bug-v9-stack-trace-at-a-stop.md)
 - [TW1: an upgrade voided all live verdicts of a mesh that had once set its logs back](bug-tw1-an-upgrade-voided-verdicts.md)
 - [TW2: a late roster that replaced a seat made a quorum of expired verdicts](bug-tw2-a-late-swap-of-seats.md)
-- [U1, U5: after archiving, new seats and restored backups left `short_of_copies` on. Fixed in part](bug-u1-new-seats-after-archiving.md)
+- [U1, U5: after archiving, new seats and restored backups left `short_of_copies` on](bug-u1-new-seats-after-archiving.md)
 - [U2: going back to a build with the same disk version stopped every log](bug-u2-going-back-within-a-version.md)
 - [V12: a lift waited for seats that had just joined](bug-v12-a-lift-as-seats-join.md)
 - [V13: a rebuilt founder stayed fresh after it had withdrawn true blocks](bug-v13-fresh-after-a-withdrawal.md)

@@ -1,4 +1,4 @@
-# I1: a guest that few saw start acknowledged entry 1 twice. Fixed in part
+# I1: a guest that few saw start acknowledged entry 1 twice
 
 **How it showed.** Of five seats, two were down when a guest first started and had entry 1 acknowledged. One holder was wiped, the other two went down, and the first two came back.
 The guest's machine was put back to before its first start, and acknowledged another entry 1. Nobody lied. Found by an independent tester of the logs, on real processes.
@@ -11,8 +11,14 @@ The guest's machine was put back to before its first start, and acknowledged ano
 
 **Cost.** If a seat has ever lost its disk, a new guest can need one more answer: 4 of 5. It goes on once a silent seat is back, or an operator vouches for its disk.
 
-## Left (I1-two)
+## Two wiped seats (I1-two)
 
-Two wiped seats can still hide the claim (`LastSealTest.norIfTwoSuchSeatsAreWiped`, expected to fail). By arithmetic they can hide a seat's too.
-To count no lost disk at all would hold up new keys for losses of long ago, which `aDiskThatWasLostBeforeANodeStoppedDoesNotHoldItUp` forbids.
-Left to try: a date in the invitation, so that exactly the losses since then are left out. For a seat the roster has a date, unless it is a founder.
+**How it showed.** Two wiped seats still hid the claim. To count no lost disk at all would hold up new keys for losses of long ago.
+
+**Fix.** Before its first receipt for a log, a seat notes that draft beside its key ([`ReceiptNotes`](bug-i3-one-dead-and-one-wiped.md#meshes-of-up-to-7)), in a mesh of any size. After a wipe it says that it has lost a draft, and is left out of the second count.
+That serves seats as well as guests, and needs no date in the invitation. A seat that comes back with its key alone says so to every guest, and to every seat once it has heard of its own log.
+
+**Tests.** `LastSealTest.norIfTwoSuchSeatsAreWiped`, and the two after it.
+
+**Cost.** The first page of a log waits for one more sync at each holder. A seat without the record of its last seal does not count for a new key while any seat is silent.
+Disks that were lost before there were notes are covered by the first fix alone. Where most who answer are wiped, [K1-snapshot](bug-k1-second-entry-one.md) remains.

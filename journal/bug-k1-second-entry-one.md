@@ -37,12 +37,12 @@ after its last known page. That second count [allows for no liars](bug-i3-one-de
 
 **Tests.** `LastSealTest.norDoesAMachineThatIsPutBackWhole...` and the two after it; `aDiskThatWasLostBeforeANodeStopped...` for what must still be written.
 
-**Cost.** A node can wait after a start if disks were lost while it was down and a seat is silent: in a mesh of 4 or 5, one of each ([I3](bug-i3-one-dead-and-one-wiped.md)). It goes on once that seat is back or retired, or an operator vouches for its own disk, which is refused if that was lost too.
+**Cost.** A node can wait after a start if disks were lost while it was down and a seat is silent: in a mesh of 4 or 5, one of each, unless [its notes](bug-i3-one-dead-and-one-wiped.md#meshes-of-up-to-7) clear the wiped one. It goes on once that seat is back or retired, or an operator vouches for its own disk, which is refused if that was lost too.
 Liars can claim a lost disk, to make a node wait or to reach the limit below. One more number in `Tail` (`repmesh/16`), and the named values `lost-at` and `idle-at`.
 
 **A bug of that fix, and what is left.** At first the rule had no limit. With nine of 16 data folders restored from backups and two seats dead, no node wrote again, and nothing was blocked.
 Found by a developer's run of `DecisionsFromAheadTest`, where four cases show it. Now every answer counts, as before the fix, if at least three of those who answer have lost their disks and they are most of them.
-So a machine that is put back whole can still fork there (`LastSealTest.norIfAllWhoAnswerAreWiped`, expected to fail). It sees what a node sees that was only down during the restore.
+So a machine that is put back whole can still fork there (`LastSealTest.norIfAllWhoAnswerAreWiped`, expected to fail). It sees what a node sees that was only down during the restore, and had a draft under way as it stopped.
 Closing that costs availability alone: such a mesh would stop until each silent seat was back or retired.
 
 ## Why no rule closes all of that

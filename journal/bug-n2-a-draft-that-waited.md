@@ -1,4 +1,4 @@
-# N2: a verdict that waited in a draft was acknowledged, and never counted. Fixed in part
+# N2: a verdict that waited in a draft was acknowledged, and never counted
 
 Found by an independent tester of the core, on real processes.
 
@@ -12,14 +12,21 @@ The verdict counts from its retry, like any other that got 503 in the cut. It ma
 
 A recovered draft is replaced only if no earlier life can have sealed it (`Recovery.mayBeSealed`). The record of the last seal says so, but may have been put back with the machine.
 So an operator must have vouched for the disk, or the seats that lack the draft must be a recovery's quorum by themselves. With their answers alone, the log would always have gone on without it.
-The model has the withdrawal of a life's own draft. It does not have this rule.
+The model has this rule too.
 
 **Tests.** `WaitingDraftsTest`: a cut, a crash and a pause. `aRecoveredDraftThatMostSeatsHoldIsSealedHoweverOld` guards the other side.
 On real processes, with the cut and with the kill, the verdict now makes a block with the new accusation. The tester's script still fails: it also asks for a quorum with verdicts that had expired before the 200.
 
 **Cost.** A verdict that got 503 at the start of a cut of over 20 s may no longer appear without a retry. A node whose drafts all take over 20 s logs no requests with keys. A start with a late draft waits up to 3 s for silent seats, not 0.5 s.
 
-## Left: N2-held
+## A page that cannot be replaced (N2-held)
 
-The page cannot be replaced if it was sealed just as the cut began, or if its author crashed while many seats held the draft. After a life, its retry is still acknowledged and does not count.
-The two tests marked `N2-held` show it. Nothing was built for this. To try: a recount when a page comes so late, which must not let liars date votes back; or telling the verdict again on its retry, which the log would then not explain.
+**How it showed.** The page was sealed just as the cut began, or its author crashed while many seats held the draft. After a life, its retry was acknowledged and did not count.
+
+**Fix.** An author notes the requests of a page that is a life old before most seats have it (`UnheardRequests`). The retry of one gets its old numbers, but only once a new page has told its verdicts again, as news with no entry.
+The note then goes, so a later retry changes nothing. Nothing is dated back, and other nodes need no new rule. `why` and recounts read the news too.
+
+**Tests.** `WaitingDraftsTest.aVerdictInSuchADraftCountsToo` and the five after it.
+
+**Cost.** Such a verdict counts from its retry, while the log has it in its old page. If the seal did get out and only the receipts were lost, it counts twice: a life apart, and the second time against any clears in between.
+Confirmations are not told again. The note is the named value `unheard`, so it goes with a lost disk, and a restart between the seal and that note goes by what the holders show.

@@ -61,5 +61,22 @@ It takes over what 70% have noted, and what more name than can be liars if the k
 
 **Cost.** Two messages and a flag (`repmesh/16`): 8 bytes for each guest that has written, from up to 128 seats at each start. The 503 that the thief of a seat's key gains from one misled node now outlasts the liars, since the others come to suspect its guest.
 
-**What is left (O1-doubt).** A new seat that fewer than 70% answer truly, at each of its starts, has only the suspicion. With many such seats the id stays a 503 (`FirstLogTest.andTheGuestsOnceAllAnswerAgain`, expected to fail).
-To be sure on less would let liars and one misled node turn the id of a seat's stolen key to the thief's log. From reading: the notes are still lost if nearly all keys are replaced at once, before the new seats have run.
+## Seats that are replaced while many are silent (O1-doubt)
+
+**How it showed.** A new seat that fewer than 70% answered truly had only the suspicion. With many such seats the id stayed a 503.
+
+**Tried first.** To ask for one word fewer, since the stolen key's seat is one of the liars. The test still failed: only 6 of its 11 seats answer truly.
+
+**Fix.** Each new seat had to count the 70% again. Now a node that has noted a guest asks on until it has seen 70% note it, and is then *sure*. A new seat is sure on the word of more sure seats than can be liars, since one of those is honest.
+
+**Tests.** `FirstLogTest.andTheGuestsOnceAllAnswerAgain` and the two after it.
+
+**Cost.** A third list in `Guests` (`repmesh/17`). A new note has the sample asked again, at most every 30 s, and then ever more seldom, down to every 10 minutes, while a note is not sure.
+
+## Left: O1-doubt
+
+If under 70% ever saw the guest write, nobody is sure, and the id stays a 503 (`FirstLogTest.butItIsInDoubt`, expected to fail). There four of ten seats die before the guest's page and never return, and one of the others lies.
+Let those four instead be cut off, take a roster that gives the key a seat, and seal that seat's log together with it and the liar. The key is then stolen, and its thief writes as a guest on the other side. The four die.
+The five honest seats see the same in both runs, and the first log is the guest's in one and the seat's in the other. So only a 503 is right in both.
+
+From reading: the notes are still lost, or only suspected, if the sure seats are replaced before more of them than can be liars have answered the new ones.

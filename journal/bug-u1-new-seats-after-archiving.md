@@ -1,4 +1,4 @@
-# U1, U5: after archiving, new seats and restored backups left `short_of_copies` on. Fixed in part
+# U1, U5: after archiving, new seats and restored backups left `short_of_copies` on
 
 Found by an independent tester of operations, on real processes.
 
@@ -14,8 +14,14 @@ And an inventory leaves out what a node holds of pages that it knows to be archi
 
 **Cost.** Pages that few have archived, and that no seat in reach gives, can count as archived at new seats while one that has them is away. They are in an honest node's archive.
 
-## Left: U1-many
+## Many seats at once (U1-many)
 
-If so many seats are added at once that those who archived could all be liars, the new ones count as no copy (`OldPagesTest.soDoTheyIfThoseThatArchivedCouldAllBeLiars`: 3 seats become 17).
-From reading, so it is above 75 seats if a roster moves most of a log's witnesses. No entry is lost. Nothing was built for this.
-To try: the word of most witnesses of the earlier roster, for the count of copies alone. An inventory would have to tell that word from a proof.
+**How it showed.** So many seats were added at once that those who had archived could all be liars: 3 became 17. The new ones counted as no copy.
+
+**Fix.** For the count of copies alone, a witness takes the word of most of those who were witnesses when the last archived page was stamped, and at least two (`LogCopies.onceArchivedUpTo`). It must have asked every seat, and fetched all that any gives.
+An inventory has that in a number of its own, so it vouches for no page and tells no reader that one is archived. More seats than can be liars pass it on to a disk that is replaced.
+
+**Tests.** `OldPagesTest.soDoTheyIfThoseThatArchivedCouldAllBeLiars` and the one after it. Above 75 seats the same rule applies, and no test shows it.
+
+**Cost.** Liars who are most of an earlier roster's witnesses can keep `short_of_copies` off for pages of that time which nobody gives, also once they are retired. The new seats must hear the old ones before those are retired.
+One more number for each log in an inventory (`repmesh/17`), and the named value `once-archived-REPORTER`.

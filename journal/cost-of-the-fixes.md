@@ -44,6 +44,11 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | K3 | A mesh of 3 acknowledges nothing, and makes no new pooled block, while one node is away |
 | K1 | A key that has lost the record beside it writes nothing until it is replaced, or an operator vouches for its disk |
 | I1 | A new guest can need one more answer while a seat is silent, if any seat has ever lost its disk |
+| I1-two, I3 | Up to 7 seats each draft takes a second sync at each holder, beside its key; above, only a log's first. `repmesh/17` |
+| OA1 | A seat's new key counts as a lost disk for the nodes that were down when it first ran |
+| N2-held | A verdict whose page reached the mesh a life late counts from its retry, and counts twice if only the receipts were lost |
+| O1-doubt | A node asks its sample again after a guest's first page. `repmesh/17` |
+| U1-many | Liars who were most of a log's witnesses can keep `short_of_copies` off for its pages of that time. `repmesh/17` |
 | I2 | A seat that starts without the record of its last seal counts as a lost disk, even if its data is current |
 | I3 | From 6 seats up, K1-snapshot's fix no longer covers a wiped holder together with one that lies or is put back |
 | K1-snapshot | After a start a node can wait for a silent seat or an operator, if other seats lost their disks while it was down |
@@ -94,7 +99,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 
 ## Formats
 
-The protocol is `repmesh/16`, which talks to no earlier one, so all nodes upgrade together. The disk is [version 8](bug-u2-going-back-within-a-version.md): a node takes 6 or 7 over as it starts, and there is no way back.
+The protocol is `repmesh/17`, which talks to no earlier one, so all nodes upgrade together. The disk is [version 8](bug-u2-going-back-within-a-version.md): a node takes 6 or 7 over as it starts, and there is no way back.
 A keyed request that got 503 and [waited 20 s in a draft](bug-n2-a-draft-that-waited.md) appears only if it is retried. New seats take pages as [archived on fewer seats' word](bug-u1-new-seats-after-archiving.md).
 After the mesh has [gone back in time](bug-g3-a-lift-from-a-time-that-has-come.md), each further set-back holds up the lane until its paper has spread.
 An earlier version cannot read a log whose stamps were [set back](bug-s3b-stamps-in-the-future.md).

@@ -113,6 +113,21 @@
 #define AWAITS_PAGE_BEFORE true
 #endif
 
+/* ReceiptNotes, and the second count of Recovery.shortfall. 2 leaves out "while a seat is silent". */
+#ifndef NOTES
+#define NOTES 0
+#endif
+#ifndef NOTES_CLAIMS
+#define NOTES_CLAIMS true
+#endif
+/* Recovery.mayBeSealed: a found draft may be replaced if so many other seats lack it. */
+#ifndef REPLACES
+#define REPLACES false
+#endif
+#ifndef TO_REPLACE
+#define TO_REPLACE ANSWERS
+#endif
+
 /* Holder 0 is the author's own disk. */
 #define HOLDERS (SEATS - LIARS)
 #define BIT(n) (1 << (n))
@@ -131,23 +146,35 @@ byte own_news;                /* the highest position that gossip has put on the
 byte record;                  /* the position of the seal that is kept beside the key */
 bool disk_is_lost;            /* since the last seal; only an operator knows */
 
-typedef Holder { byte claim; byte draft; byte vault /* a set of positions */ }
+typedef Holder {
+  byte claim; byte draft; byte vault; /* a set of positions */
+  byte noted_claim; byte noted_draft  /* beside its key */
+}
 Holder holders[HOLDERS];
 
 /* The author's memory. */
 byte incarnation;             /* 0 while it is down */
 byte last;                    /* the position of its last page */
 byte drafting;
-bool may_withdraw;            /* only a draft with clients' confirmations, so no recovered one */
+bool may_withdraw;            /* a draft of this life's making, or one that cannot have been sealed */
 
 /* Scratch, all 0 between steps. */
 hidden byte i, j, swap;
 byte h, x, count, answering, found, best;
+bool is_attested;
 
 #define HAS(holder, p) ((holders[holder].vault & BIT(p)) != 0)
 #define OUTRANKS(a, b) ((b) == 0 || drafts[a].incarnation > drafts[b].incarnation || \
   (drafts[a].incarnation == drafts[b].incarnation && (a) >= (b)))
-#define KEY(n) (holders[n].claim << 16 | holders[n].draft << 8 | holders[n].vault)
+#define IS_ABOVE(a, b) (drafts[a].position > drafts[b].position || \
+  (drafts[a].position == drafts[b].position && !OUTRANKS(b, a)))
+/* Recovery.mayHaveLostAPage, once `best` is the highest draft that was shown. */
+#define MAY_HAVE_LOST(n) (holders[n].noted_claim > x || \
+  (drafts[holders[n].noted_draft].position > found && holders[n].noted_draft != holders[n].draft && \
+   IS_ABOVE(holders[n].noted_draft, best)))
+#define LACKS_A_DRAFT(n) (drafts[holders[n].draft].position <= found && \
+  drafts[holders[n].noted_draft].position <= found && holders[n].noted_claim <= incarnation)
+#define KEY(n) (holders[n].noted_claim << 26 | holders[n].noted_draft << 22 | holders[n].claim << 16 | holders[n].draft << 8 | holders[n].vault)
 #define SWAP(field) swap = holders[j].field; holders[j].field = holders[j + 1].field; \
   holders[j + 1].field = swap
 #define ANY(variable, low, high) select (variable : low .. high); skip
@@ -181,7 +208,9 @@ inline hold() {
        holders[h].vault < BIT(drafts[x].position) &&
        (drafts[x].position == 1 || HAS(h, drafts[x].position - 1) || !ON_TOP_OF_SEALED ||
         (h != 0 && (copied & BIT(x)) != 0)),
-       holders[h].draft = x)
+       holders[h].draft = x);
+  WHEN(NOTES && h != 0 && holders[h].draft == x && IS_ABOVE(x, holders[h].noted_draft),
+       holders[h].noted_draft = x)
 }
 
 /* Witness.seal and keep, of position x at holder h. A sealed draft is never shown again. */
@@ -228,6 +257,8 @@ inline take_answers() {
   WHEN(own_news > found, found = own_news);
   for (j : 0 .. HOLDERS - 1) {
     WHEN(ANSWERS_NOW(j) && CLAIMS, holders[j].claim = x);
+    WHEN(ANSWERS_NOW(j) && NOTES && NOTES_CLAIMS && j != 0 && holders[j].noted_claim < x,
+         holders[j].noted_claim = x);
     for (i : 1 .. POSITIONS) { WHEN(ANSWERS_NOW(j) && HAS(j, i) && i > found, found = i) }
   }
 }
@@ -264,21 +295,40 @@ inline compare_with_the_record() {
 #endif
 }
 
-/* Author.settle, in incarnation x. Liars have shown the draft `best`. */
-inline settle() {
-  incarnation = x;
+/* Liars have shown the draft `best`. */
+inline take_drafts() {
   WHEN(drafts[best].position != found + 1, best = 0);
   for (j : 0 .. HOLDERS - 1) { WHEN(ANSWERS_NOW(j), take_draft(holders[j].draft)) }
+  skip
+}
+
+/* Recovery.shortfall: the count that allows for no liars, without those that have lost a draft. */
+inline count_those_that_lost_nothing() {
+#if NOTES
+  COUNT(1, ANSWERS_NOW(i) && !MAY_HAVE_LOST(i));
+  h = h || (count < SEATS - MAJORITY + 1 && !is_attested &&
+            (NOTES == 2 || answering != BIT(HOLDERS) - 1))
+#else
+  skip
+#endif
+}
+
+/* Author.settle, in incarnation x. */
+inline settle() {
+  incarnation = x;
   x = (found >= last && REDRAFTS -> drafts[best].page : 0);
   last = (found > last -> found : last);
   /* The log goes on from every acknowledged page. */
   assert(acknowledged <= last || (acknowledged == last + 1 && x == sealed[acknowledged]));
-  WHEN(x != 0 && signed_drafts < DRAFTS, propose(x))
+  WHEN(x != 0 && signed_drafts < DRAFTS, propose(x));
+  COUNT(1, ANSWERS_NOW(i) && LACKS_A_DRAFT(i));
+  may_withdraw = REPLACES && drafting != 0 && (count >= TO_REPLACE || (is_attested && RECORDS))
 }
 
 /*
  * Recovery. The clock may be anything, so the claim is any unused incarnation; a holder with a
- * higher one does not count as an answer. More answers than are needed tell no more than gossip.
+ * higher one does not count as an answer. More answers than are needed tell no more than gossip,
+ * but for the two rules that count only some of them.
  */
 inline recover() {
   ANY(x, 1, INCARNATIONS);
@@ -290,13 +340,14 @@ inline recover() {
   }
   if
   :: (x > incarnation && (signed_claims & BIT(x)) == 0 && h == 0 &&
-      (count == (ANSWERS > LIARS -> ANSWERS : LIARS) ||
+      (count == (ANSWERS > LIARS -> ANSWERS : LIARS) || (count > ANSWERS && (NOTES || REPLACES)) ||
        (count == LIARS && ATTESTS && (!disk_is_lost || ATTESTS_FALSELY)))) ->
      ANY(found, 0, POSITIONS);
      ANY(best, 0, signed_drafts);
      d_step {
-       drafting = 0; may_withdraw = false;
+       drafting = 0; may_withdraw = false; is_attested = count < ANSWERS;
        take_answers(); look_for_reasons_to_wait(); compare_with_the_record();
+       take_drafts(); count_those_that_lost_nothing();
        if
        :: h -> incarnation = 0; last = 0
        :: else -> settle()
@@ -324,7 +375,8 @@ inline check_nothing_is_lost() {
 inline sort_holders() {
   for (i : 2 .. HOLDERS - 1) {
     for (j : 1 .. HOLDERS - 2) {
-      WHEN(j != WITNESSES && KEY(j) > KEY(j + 1), SWAP(claim); SWAP(draft); SWAP(vault))
+      WHEN(j != WITNESSES && KEY(j) > KEY(j + 1), SWAP(claim); SWAP(draft); SWAP(vault);
+           SWAP(noted_claim); SWAP(noted_draft))
     }
   }
 }
@@ -355,7 +407,7 @@ active proctype mesh() {
        skip;
        d_step {
          acknowledge(); check_nothing_is_lost(); sort_holders();
-         h = 0; x = 0; count = 0; answering = 0; found = 0; best = 0
+         h = 0; x = 0; count = 0; answering = 0; found = 0; best = 0; is_attested = false
        }
      }
   od

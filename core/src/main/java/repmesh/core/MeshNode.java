@@ -196,7 +196,9 @@ public final class MeshNode implements Inbox {
             teller);
     judgement.decisions().onWanted(this::wanted);
     this.cellExchange = new CellExchange(self, cellmates, teller);
-    this.author = new Author(self, vault, fetcher, untold.besides(teller), freshness, probes);
+    this.author =
+        new Author(
+            self, vault, fetcher, untold.besides(teller), freshness, probes, rules.lifeMillis());
     this.ownVerdicts = new OwnVerdicts(author, judgement.decisions().local());
     this.repair =
         new Repair(
@@ -208,6 +210,7 @@ public final class MeshNode implements Inbox {
             () -> freshness.keepsUp() || freshness.onlyWaits(),
             freshness::hasWholeEvidence);
     author.onKept(repair::given);
+    witness.trustNotesOnce(author::isItsRecordCurrent);
     author.redraft(judgement.decisions()::isOfATimeGivenUp);
     var polls = new PollQueue(self);
     this.firstLogs =

@@ -64,7 +64,8 @@ public final class Node implements AutoCloseable {
               open(SideFile.ofLastSeal(config.keyFile(), own.key().key())),
               open(SideFile.ofKeptPages(config.keyFile(), own.key().key())),
               open(SideFile.ofRequestKeys(config.keyFile(), own.key().key())),
-              open(SideFile.ofFirstLogs(config.keyFile(), own.key().key())));
+              open(SideFile.ofFirstLogs(config.keyFile(), own.key().key())),
+              open(SideFile.ofReceipts(config.keyFile(), own.key().key())));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.

@@ -13,17 +13,18 @@ import repmesh.core.wire.Message.Seal;
 final class Acknowledgements {
   private final Self self;
   private final Holders holders;
+  private final UnheardRequests unheard;
   private final Long2ObjectMap<Waiting> byPage = new Long2ObjectLinkedOpenHashMap<>();
   private Author.KeeperListener keeperListener = (_, _, onceListed) -> onceListed.run();
 
   private record Waiting(long number, Round round, List<Post> posts) {}
 
-  Acknowledgements(Self self, Holders holders) {
+  Acknowledgements(Self self, Holders holders, UnheardRequests unheard) {
+    this.unheard = unheard;
     this.self = self;
     this.holders = holders;
   }
 
-  /** A retry of an old request comes here too, so its answer rests on new receipts. */
   void await(Page sealed, List<Post> posts) {
     long number = sealed.header().number();
     Waiting waiting = byPage.get(number);
@@ -42,10 +43,19 @@ final class Acknowledgements {
     answerIfDurable(waiting);
   }
 
+  /** For a retry of a request that is in that page. Its answer rests on new receipts. */
+  void awaitAgain(Page sealed, Post retry) {
+    unheard.retried(retry);
+    await(sealed, List.of(retry));
+  }
+
   void kept(int peer, long number) {
     Waiting waiting = byPage.get(number);
     if (waiting != null) {
       waiting.round().receipt(peer);
+      if (unheard.isUnderWay(number) && waiting.round().hasMajority()) {
+        unheard.reachedMostSeats();
+      }
       answerIfDurable(waiting);
     }
   }

@@ -70,6 +70,7 @@ public final class Author {
   private final Brake brake;
   private final Holders holders;
   private final Acknowledgements acknowledgements;
+  private final UnheardRequests unheard;
   private final SpotChecks spotChecks;
   private final Every setBackTries = new Every(1_000);
   private final Every noteIdle = new Every(10_000);
@@ -81,6 +82,9 @@ public final class Author {
 
   /** The recovery that found the draft, if that is of an earlier life. */
   private @Nullable Recovery draftFoundBy;
+
+  /** The retries whose verdicts the draft tells again. */
+  private List<Post> retold = List.of();
 
   /** The draft's seal is on its way into the record, so nothing may take the draft's place. */
   private boolean isSealing;
@@ -103,7 +107,8 @@ public final class Author {
       Fetcher fetcher,
       Telling telling,
       Freshness freshness,
-      Probes probes) {
+      Probes probes,
+      long lifeMillis) {
     this.self = self;
     this.vault = vault;
     this.fetcher = fetcher;
@@ -112,7 +117,8 @@ public final class Author {
     this.probes = probes;
     this.brake = new Brake(freshness::isOverloaded);
     this.holders = new Holders(self);
-    this.acknowledgements = new Acknowledgements(self, holders);
+    this.unheard = new UnheardRequests(self, lifeMillis);
+    this.acknowledgements = new Acknowledgements(self, holders, unheard);
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
     this.hasSealedAnotherLog = LastSeal.isOfAnotherLog(self);
     this.recovery = new Recovery(self, 0);
@@ -137,6 +143,11 @@ public final class Author {
 
   public boolean isWritable() {
     return recovery == null && self.storageFailure() == null;
+  }
+
+  /** Whether what it keeps beside its key is no old copy, as far as the mesh can show. */
+  public boolean isItsRecordCurrent() {
+    return recovery == null || recovery.bearsOutTheRecord();
   }
 
   /** Whether it has found its log's end, and has sealed no entry from that number on. */
@@ -244,7 +255,7 @@ public final class Author {
       }
       return Long.MAX_VALUE;
     }
-    boolean hasEntries = outbox.entries() > 0;
+    boolean hasEntries = outbox.entries() > 0 || unheard.areWaiting();
     // A guest's silence tells nobody anything, so it has no heartbeat.
     if (!hasEntries && !telling.hasNews() && self.reporter().isGuest()) {
       return Long.MAX_VALUE;
@@ -271,6 +282,7 @@ public final class Author {
     outbox.removeIf(post -> post.expire(now, post.key() == null ? reason : keyedReason));
     withdrawConfirmations();
     acknowledgements.tick();
+    unheard.tick(reason);
     if (recovery != null) {
       if (recovery.advance() && self.knowsTheTime()) {
         settle(recovery);
@@ -361,6 +373,9 @@ public final class Author {
     Page whole = found.lastFromDraft();
     if (whole != null) {
       vault.put(whole);
+      if (found.wasTheLastSealUnheard()) {
+        unheard.sealed(whole);
+      }
       acknowledgements.await(whole, List.of());
     }
     Page unsettled = found.unsettled();
@@ -379,17 +394,21 @@ public final class Author {
     if (room < 0) {
       return;
     }
-    var batch = new Batch(last.nextSeq(), room);
+    List<Post> retries = unheard.toTell(Math.min(room, News.MAX_ITEMS));
+    List<News.Item> toldAgain = UnheardRequests.itemsOf(retries);
+    int newsRoom = Math.min(room, News.MAX_ITEMS) - toldAgain.size();
+    var batch = new Batch(last.nextSeq(), retries.isEmpty() ? room : newsRoom);
     waiting.removeIf(post -> takeInto(batch, post));
     Body body = batch.body();
     keys.drafted(body);
     News news =
-        telling.tell(body.entries(), stamp, self.uptimeMillis(), Math.min(room, News.MAX_ITEMS));
+        telling.tell(body.entries(), stamp, self.uptimeMillis(), newsRoom).alsoTelling(toldAgain);
     self.count("items_told", news.items().size());
     self.count("notices_told", news.notices().size());
     self.count("pages_behind", news.owes() == News.Owes.NOTHING ? 0 : 1);
     news = news.knowingSetBacks(self.setBackCount());
     propose(Batch.page(last, stamp, allowance, body, news), batch.posts());
+    retold = retries;
   }
 
   /** It needs the first page that is ahead, which a disk that was lost gets back by repair. */
@@ -498,6 +517,7 @@ public final class Author {
 
   private void propose(Page page, List<Post> posts) {
     draftFoundBy = null;
+    retold = List.of();
     var draft = Draft.sign(page, incarnation, ++attempt, self.roster().meshId(), self.signer());
     boolean confirms =
         posts.isEmpty()
@@ -552,7 +572,12 @@ public final class Author {
       telling.recall(page, self.uptimeMillis());
     }
     telling.sealed(last.stampMillis(), self.uptimeMillis());
+    unheard.sealed(page);
     acknowledgements.await(page, held.posts());
+    if (!retold.isEmpty() && self.nowMillis() - last.stampMillis() <= LATE_MILLIS) {
+      unheard.told(retold);
+      acknowledgements.await(page, retold);
+    }
     self.count("pages_sealed");
     self.count("entries_sealed", last.entryCount());
   }

@@ -26,34 +26,45 @@ import repmesh.core.wire.Message.Guests;
  *
  * <pre>
  * it has written, and no other log of its key is known    noted
- * 70% have noted it                                       noted, in place of any other of its key
+ * 70% have noted it                                       sure, in place of any other of its key
+ * more than can be liars are sure of it                   the same
  * more than can be liars name it, and it has one number   noted
  * the same, but its key has several                       suspected: it can stop a read, no more
  * </pre>
+ *
+ * <p>A node goes on asking until it is sure of its notes, so that a few can later pass them on.
  */
 final class GuestNotes {
   private static final long LEAST_REST_MILLIS = 1_000;
   private static final long MOST_REST_MILLIS = 600_000;
 
+  /** A new note has the sample asked again, but liars can make thousands. */
+  private static final long REST_BEFORE_A_NOTE_MILLIS = 30_000;
+
   /** How long to wait for the others, once most have answered. */
   private static final long GRACE_MILLIS = 500;
 
-  /** In the record, this is added to the number of a guest that is only suspected. */
+  /**
+   * In the record, this is added to the number of a guest that is only suspected. One that is sure
+   * is there twice.
+   */
   private static final int SUSPECTED = Reporter.LIMIT;
 
   private final Self self;
   private final IntPredicate hasBegun;
   private final long salt;
   private final IntSet noted = new IntLinkedOpenHashSet();
+  private final IntSet sure = new IntLinkedOpenHashSet();
   private final IntSet suspected = new IntLinkedOpenHashSet();
   private final IntSet heard = new IntLinkedOpenHashSet();
   private final BitSet asked = new BitSet();
   private final BitSet answered = new BitSet();
 
-  /** By guest that this node has not noted. */
+  /** By guest that this node is not sure of. */
   private final Map<Integer, Word> words = new TreeMap<>();
 
   private long askAtMillis;
+  private long askedMillis;
   private long restMillis = LEAST_REST_MILLIS;
   private long informedAtMillis = Long.MAX_VALUE;
   private boolean isInformed;
@@ -62,8 +73,8 @@ final class GuestNotes {
   private boolean hasChanged;
   private boolean isSaving;
 
-  /** The seats that have noted a guest, and with them those that suspect it. */
-  private record Word(BitSet noting, BitSet naming) {}
+  /** The seats that have noted a guest, those and all that suspect it, and those that are sure. */
+  private record Word(BitSet noting, BitSet naming, BitSet sure) {}
 
   GuestNotes(Self self, IntPredicate hasBegun) {
     this.self = self;
@@ -72,7 +83,11 @@ final class GuestNotes {
     byte[] bytes = self.besideKey().firstLogs().load();
     for (var in = new ByteReader(bytes == null ? new byte[0] : bytes); in.remaining() > 0; ) {
       int number = in.integer();
-      (number < SUSPECTED ? noted : suspected).add(number % SUSPECTED);
+      if (number >= SUSPECTED) {
+        suspected.add(number % SUSPECTED);
+      } else if (!noted.add(number)) {
+        sure.add(number);
+      }
     }
   }
 
@@ -120,7 +135,7 @@ final class GuestNotes {
     if (hasNewAnswers) {
       hasNewAnswers = false;
       words.forEach((guest, word) -> takeOver(sample, guest, word));
-      words.keySet().removeIf(this::isNoted);
+      words.keySet().removeIf(guest -> sure.contains((int) guest));
     }
     noteThoseHeard();
     if (hasChanged && !isSaving) {
@@ -130,27 +145,36 @@ final class GuestNotes {
 
   void serve(int peer, AskGuests ask) {
     if (self.mayServe(peer)) {
-      self.rations().charge(peer, (long) Rations.ITEM_BYTES * (noted.size() + suspected.size()));
+      long items = (long) noted.size() + suspected.size() + sure.size();
+      self.rations().charge(peer, Rations.ITEM_BYTES * items);
       self.send(
-          peer, new Guests(fingerprints(noted, ask.salt()), fingerprints(suspected, ask.salt())));
+          peer,
+          new Guests(
+              fingerprints(noted, ask.salt()),
+              fingerprints(suspected, ask.salt()),
+              fingerprints(sure, ask.salt())));
     }
   }
 
   void take(int peer, Guests answer) {
-    if (!asked.get(peer) || answered.get(peer)) {
+    if (!asked.get(peer)) {
       return;
     }
+    asked.clear(peer);
     answered.set(peer);
     hasNewAnswers = true;
     var noting = new TreeSet<>(answer.noted());
     var naming = new TreeSet<>(answer.suspected());
     naming.addAll(noting);
+    var beingSure = new TreeSet<>(answer.sure());
     for (Invitation invitation : self.directory().invitations()) {
       int guest = invitation.number();
-      if (!naming.isEmpty() && !isNoted(guest) && naming.contains(fingerprint(guest, salt))) {
-        Word word = words.computeIfAbsent(guest, _ -> new Word(new BitSet(), new BitSet()));
+      if (!naming.isEmpty() && !sure.contains(guest) && naming.contains(fingerprint(guest, salt))) {
+        Word word =
+            words.computeIfAbsent(guest, _ -> new Word(new BitSet(), new BitSet(), new BitSet()));
         word.naming().set(peer);
         word.noting().set(peer, noting.contains(fingerprint(guest, salt)));
+        word.sure().set(peer, beingSure.contains(fingerprint(guest, salt)));
       }
     }
   }
@@ -162,7 +186,8 @@ final class GuestNotes {
     restMillis = haveMostAnswered ? Math.min(2 * restMillis, MOST_REST_MILLIS) : LEAST_REST_MILLIS;
     askAtMillis = self.uptimeMillis() + self.queueing().stretch(restMillis);
     for (int seat : sample.seats()) {
-      if (!answered.get(seat)) {
+      if (!answered.get(seat) || sure.size() < noted.size()) {
+        askedMillis = self.uptimeMillis();
         asked.set(seat);
         self.send(seat, new AskGuests(salt));
       }
@@ -173,10 +198,16 @@ final class GuestNotes {
     int seats = self.roster().seatCount();
     int needed = FirstLogs.answersNeeded(self.roster());
     List<Reporter> logs = self.directory().withKey(self.directory().get(guest).key());
-    if (among(sample, word.noting())
-        >= (sample.isEverySeat() ? needed : Math.ceilDiv(needed * sample.size(), seats))) {
+    int own = isNoted(guest) && self.reporter().isSeated() ? 1 : 0;
+    if (among(sample, word.sure()) > sample.liarsAtMost()
+        || among(sample, word.noting())
+            >= (sample.isEverySeat()
+                ? needed - own
+                : Math.ceilDiv(needed * sample.size(), seats))) {
       logs.forEach(other -> noted.remove(other.number()));
+      logs.forEach(other -> sure.remove(other.number()));
       note(guest);
+      sure.add(guest);
     } else if (among(sample, word.naming()) > sample.liarsAtMost()) {
       if (logs.size() == 1) {
         note(guest);
@@ -193,8 +224,11 @@ final class GuestNotes {
     }
     for (int guest : heard) {
       Reporter first = self.directory().find(self.directory().get(guest).key());
-      if (first != null && first.number() == guest && isItsKeysOnlyLog(guest)) {
+      if (first != null && first.number() == guest && !isNoted(guest) && isItsKeysOnlyLog(guest)) {
         note(guest);
+        long soonMillis = self.uptimeMillis() + LEAST_REST_MILLIS;
+        askAtMillis =
+            Math.min(askAtMillis, Math.max(soonMillis, askedMillis + REST_BEFORE_A_NOTE_MILLIS));
       }
     }
     heard.clear();
@@ -217,6 +251,7 @@ final class GuestNotes {
     isSaving = true;
     var out = new ByteWriter();
     noted.forEach((int guest) -> out.number(guest));
+    sure.forEach((int guest) -> out.number(guest));
     suspected.forEach((int guest) -> out.number(SUSPECTED + guest));
     self.besideKey().firstLogs().save(out.toBytes(), () -> isSaving = false);
   }

@@ -81,7 +81,14 @@ final class Inventories {
       long last = vault.highest(log);
       if (last > 0) {
         long gapFree = vault.gapFreeUpTo(log);
-        holdings.add(new Holding(log, vault.lowest(log), gapFree, last, vault.hash(log, gapFree)));
+        holdings.add(
+            new Holding(
+                log,
+                vault.lowest(log),
+                gapFree,
+                last,
+                vault.hash(log, gapFree),
+                vault.copyUpTo(log)));
       }
     }
     return holdings;

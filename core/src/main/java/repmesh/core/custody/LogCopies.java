@@ -8,7 +8,10 @@ import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.Hash;
+import repmesh.core.log.Page;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -22,6 +25,9 @@ import repmesh.core.wire.Message.Holding;
  * log's witnesses do, which proves less.
  */
 final class LogCopies {
+  /** Each end of an archive that is checked takes a roster's cells. */
+  private static final int MOST_ARCHIVES = 4;
+
   private final Directory directory;
   private final Reporter author;
   private final Int2ObjectMap<Holding> holdings;
@@ -90,6 +96,46 @@ final class LogCopies {
         .skip(Math.max(1, directory.roster().liarsAtMost()))
         .findFirst()
         .orElse(0L);
+  }
+
+  /**
+   * The same beyond this vault's copy, on the word of most who were witnesses when that page was
+   * stamped, or of more seats than can be liars who have taken that word.
+   */
+  long onceArchivedUpTo(Vault vault) {
+    long own = vault.copyUpTo(author.number());
+    long passedOn =
+        seats()
+            .mapToObj(holdings::get)
+            .map(it -> Math.min(it.first() - 1, it.copyUpTo()))
+            .sorted(Comparator.reverseOrder())
+            .skip(Math.max(1, directory.roster().liarsAtMost()))
+            .findFirst()
+            .orElse(0L);
+    return seats()
+        .mapToLong(this::archivedBy)
+        .filter(upTo -> upTo > Math.max(own, passedOn))
+        .distinct()
+        .limit(MOST_ARCHIVES)
+        .filter(upTo -> isArchivedByItsWitnesses(upTo, vault.get(author.number(), upTo + 1)))
+        .max()
+        .orElse(passedOn);
+  }
+
+  private boolean isArchivedByItsWitnesses(long upTo, @Nullable Page next) {
+    if (next == null) {
+      return false;
+    }
+    long stampMillis = next.header().previousStampMillis();
+    var cells = new Cells(directory.roster().at(stampMillis), directory.profile());
+    // Later seats fill up a roster of which too few are left.
+    int[] witnesses =
+        IntStream.range(0, cells.count())
+            .map(cell -> cells.witness(cell, author.number()))
+            .filter(seat -> directory.get(seat).countsFromMillis() <= stampMillis)
+            .toArray();
+    long saying = IntStream.of(witnesses).filter(seat -> archivedBy(seat) >= upTo).count();
+    return saying > Math.max(1, witnesses.length / 2);
   }
 
   /** Then an honest witness may claim pages on the word of liars, and so adds nothing to it. */
@@ -166,10 +212,15 @@ final class LogCopies {
         .orElse(0L);
   }
 
-  /** As {@link #heldUpTo(int)}, with this vault as one of the holders. */
-  long heldUpTo(int holders, Vault vault) {
-    long heldHere = vault.firstMissing(author.number(), 1) - 1;
-    return Math.max(heldUpTo(holders), Math.min(heldHere, heldUpTo(holders - 1)));
+  /** The highest page of which there are so many copies, with this vault. */
+  long copiedUpTo(int copies, Vault vault) {
+    int log = author.number();
+    long heldHere = vault.firstMissing(log, vault.onceArchived(log) + 1) - 1;
+    return Stream.concat(Stream.of(heldHere), seats().mapToObj(it -> holdings.get(it).copyUpTo()))
+        .sorted(Comparator.reverseOrder())
+        .skip(copies - 1L)
+        .findFirst()
+        .orElse(0L);
   }
 
   boolean outnumberLiars(IntPredicate among) {

@@ -106,6 +106,9 @@ final class LogRepair {
   /** In that inventory, enough seats said that they have archived the pages up to this. */
   private long saidArchived;
 
+  /** See {@link LogCopies#onceArchivedUpTo}. */
+  private long onceArchived;
+
   /** How long this log has waited on the word of its witnesses alone, in all. */
   private long waitedOnWitnessesMillis;
 
@@ -260,12 +263,15 @@ final class LogRepair {
   private void countAsACopyIfArchived() {
     if (isWitness
         && copies != null
-        && saidArchived > vault.gapFreeUpTo(log)
+        && (saidArchived > vault.gapFreeUpTo(log) || onceArchived > vault.copyUpTo(log))
         && copies.enoughAnswered()
         && copies.allWereAsked()) {
       ranges.forEach(range -> range.trim(vault));
       if (ranges.stream().noneMatch(this::isBeingFetched)) {
         vault.noteSaidArchived(log, saidArchived);
+        if (onceArchived > vault.copyUpTo(log)) {
+          vault.noteOnceArchived(log, onceArchived);
+        }
       }
     }
   }
@@ -342,6 +348,7 @@ final class LogRepair {
     copies = found;
     vault.noteArchived(log, found.archivedUpTo());
     saidArchived = found.saidArchivedUpTo();
+    onceArchived = found.onceArchivedUpTo(vault);
     polledUpTo = upTo;
     if (found.enoughAnswered()) {
       checkEnd(found, heardThen);
@@ -393,8 +400,9 @@ final class LogRepair {
   /** Goes by pages that are known to exist, or a liar could raise the alarm with a claim. */
   private boolean areTooFew(LogCopies found) {
     long end = isSilent ? end() : due;
-    return found.heldUpTo(Round.COPIES, vault) < end
-        || (isRepaired && firstMissing(found.vouchedUpTo() + 1) <= end);
+    long accountedFor = Math.max(found.vouchedUpTo(), vault.onceArchived(log));
+    return found.copiedUpTo(Round.COPIES, vault) < end
+        || (isRepaired && firstMissing(accountedFor + 1) <= end);
   }
 
   private boolean isWorthWaitingFor(MissingRange range) {

@@ -5,17 +5,19 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Self;
 
 /**
- * When this node last started on a disk that was empty or an old copy. It may have lost any draft
- * or page that it held before, so an author that asks where its log ends must know that.
+ * When this node last started on a disk that was empty or an old copy, or first ran in place of
+ * another key. It may have lost any draft or page that it held before, so an author that asks where
+ * its log ends must know that.
  */
 final class LostDisk {
   private static final String NAME = "lost-at";
 
   /** Until the mesh's time is known. */
-  private static final long JUST_NOW = ByteReader.MAX_NUMBER;
+  static final long JUST_NOW = ByteReader.MAX_NUMBER;
 
   private final Self self;
   private final long startedMillis;
+  private final boolean tookTheRecord;
   private long millis;
 
   /**
@@ -28,9 +30,10 @@ final class LostDisk {
     byte[] saved = self.disk().load(NAME);
     this.millis = saved == null ? 0 : ByteReader.decode(saved, ByteReader::number);
     LastSeal record = LastSeal.load(self);
-    if (record == null
-        ? !LastSeal.predatesTheRecord(self)
-        : record.number() > Witness.lastDraftOn(self.disk(), self.number())) {
+    this.tookTheRecord = record == null && !LastSeal.predatesTheRecord(self);
+    if (tookTheRecord
+        || isANewKeyOfAnOldSeat()
+        || (record != null && record.number() > Witness.lastDraftOn(self.disk(), self.number()))) {
       note(JUST_NOW);
     }
   }
@@ -40,10 +43,21 @@ final class LostDisk {
     return millis;
   }
 
+  /** Whether this life began without the record of its last seal. */
+  boolean tookTheRecord() {
+    return tookTheRecord;
+  }
+
   void tick() {
     if (millis > self.nowMillis() && self.isSureOfTheTime()) {
       note(Math.max(1, self.timeAtStart() + startedMillis));
     }
+  }
+
+  /** It answers in place of a key whose drafts it need not have, and whose notes it has not. */
+  private boolean isANewKeyOfAnOldSeat() {
+    return self.reporter().seat() != self.number()
+        && !Witness.hasClaimOn(self.disk(), self.number());
   }
 
   private void note(long meshMillis) {

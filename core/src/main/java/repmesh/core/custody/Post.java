@@ -19,6 +19,8 @@ final class Post {
   private final LongConsumer ifLogged;
   private @Nullable Consumer<Outcome> done;
   private long firstSeq;
+  private int pagesAwaited = 1;
+  private Runnable onceAcknowledged = () -> {};
 
   Post(
       List<Entry> entries,
@@ -55,8 +57,17 @@ final class Post {
     ifLogged.accept(page.stampMillis());
   }
 
+  void awaitAnotherPage(Runnable acknowledged) {
+    pagesAwaited++;
+    onceAcknowledged = acknowledged;
+  }
+
+  /** A page that it waits for is durable. */
   void acknowledge() {
-    answer(new Outcome.Acknowledged(firstSeq, firstSeq + entries.size() - 1));
+    if (--pagesAwaited == 0 && !isAnswered()) {
+      onceAcknowledged.run();
+      answer(new Outcome.Acknowledged(firstSeq, firstSeq + entries.size() - 1));
+    }
   }
 
   /** Gives up if it is time to, and says whether the client has its answer. */

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.wire.Message.AskRoster;
 import repmesh.core.wire.Message.AskTail;
+import repmesh.core.wire.Message.Held;
 import repmesh.core.wire.Message.Tail;
 
 /**
@@ -41,7 +43,7 @@ import repmesh.core.wire.Message.Tail;
  * while any seat is silent, the quorum must be met without it. That second count allows for no
  * liars, or their silence and one lost disk would stop the log for good. It ends where most who
  * answer are such seats: a mesh that is restored from backups must write again although a seat is
- * dead.
+ * dead. A seat whose {@link ReceiptNotes} show that it has lost no later draft counts in both.
  *
  * <p>The question is also a claim: whoever has answered refuses older drafts from then on.
  *
@@ -76,11 +78,20 @@ public final class Recovery {
   /** By each peer that has answered, when it last lost its disk, or 0. */
   private final Int2LongMap lostDisks = new Int2LongOpenHashMap();
 
+  /** The same, but for losses of which it can say what they took. */
+  private final Int2LongMap unnotedLosses = new Int2LongOpenHashMap();
+
+  /** By peer, the highest draft that it says it has lost. */
+  private final Map<Integer, Held> lostDrafts = new TreeMap<>();
+
   /** See {@link #noteIdle}. */
   private final long idleAtMillis;
 
   /** By peer, the highest page of which it has shown a draft. */
   private final Int2LongMap draftedUpTo = new Int2LongOpenHashMap();
+
+  /** By peer, the sealed page that it showed in its first answer. */
+  private final Int2LongMap firstShown = new Int2LongOpenHashMap();
 
   /** A roster is large, so one peer at a time is asked for it. */
   private final Every askForRoster = new Every(200);
@@ -150,6 +161,8 @@ public final class Recovery {
   void tell(int peer, Tail tail) {
     takeSealed(peer, tail.sealed());
     takeDraft(tail.draft());
+    SealedHeader end = tail.sealed();
+    firstShown.putIfAbsent(peer, end == null ? 0 : end.header().number());
     Draft shown = tail.draft();
     draftedUpTo.mergeLong(peer, shown == null ? 0 : shown.header().number(), Math::max);
     restoreLostSeals();
@@ -170,7 +183,16 @@ public final class Recovery {
       answeredMillis = answered.containsKey(peer) ? answeredMillis : self.uptimeMillis();
       answered.put(peer, tail.rosterVersion());
       lostDisks.put(peer, tail.lostDiskMillis());
-      if (peer != self.number() && tail.lostDiskMillis() > lostDisks.get(lastToLoseItsDisk)) {
+      unnotedLosses.put(peer, tail.unnotedLossMillis());
+      Held lost = tail.lostDraft();
+      if (lost == null) {
+        lostDrafts.remove(peer);
+      } else {
+        lostDrafts.put(peer, lost);
+        draftedUpTo.mergeLong(peer, lost.number(), Math::max);
+      }
+      if (peer != self.number()
+          && tail.unnotedLossMillis() > unnotedLosses.get(lastToLoseItsDisk)) {
         lastToLoseItsDisk = peer;
       }
     }
@@ -251,6 +273,11 @@ public final class Recovery {
     self.warn("an operator has attested that this node's disk is neither new nor an old copy");
   }
 
+  /** Whether as many have answered as a start needs, and none has shown the record to be old. */
+  boolean bearsOutTheRecord() {
+    return lastSeal != null && shortfall(Doubt.LIARS, _ -> true) == null;
+  }
+
   long incarnation() {
     return claim.incarnation();
   }
@@ -264,6 +291,13 @@ public final class Recovery {
   @Nullable Page lastFromDraft() {
     Draft draft = drafts.get(last().hash());
     return draft == null || sealed == null ? null : draft.page().withSignature(sealed.seal());
+  }
+
+  /** Whether most other holders of the last page had not heard of its seal when first asked. */
+  boolean wasTheLastSealUnheard() {
+    long end = last().number();
+    return answering().filter(it -> firstShown.get(it) < end && draftedUpTo.get(it) == end).count()
+        > answering().filter(it -> firstShown.get(it) >= end).count();
   }
 
   /** The page that an earlier life may have sealed next, and that must therefore come next. */
@@ -362,8 +396,10 @@ public final class Recovery {
     if (shortfall != null) {
       return shortfall;
     }
-    long lost = answering().filter(this::mayHaveLostAPage).count();
-    if (lost == 0 || (lost >= LEAST_DISKS_OF_A_RESTORE && 2 * lost > answering().count())) {
+    long lost =
+        answering().filter(seat -> mayHaveLostAPage(seat) || isRecent(lostDisks, seat)).count();
+    if (answering().noneMatch(this::mayHaveLostAPage)
+        || (lost >= LEAST_DISKS_OF_A_RESTORE && 2 * lost > answering().count())) {
       return null;
     }
     List<Reporter> silent =
@@ -388,16 +424,29 @@ public final class Recovery {
         among.and(answered::containsKey));
   }
 
+  private boolean mayHaveLostAPage(int seat) {
+    Held lost = lostDrafts.get(seat);
+    return (lost != null && !isMadeUpFor(lost)) || isRecent(unnotedLosses, seat);
+  }
+
+  /** Whether this recovery would end the same way if that draft had been shown. */
+  private boolean isMadeUpFor(Held lost) {
+    return lost.number() <= last().number()
+        || drafts.values().stream()
+            .map(ReceiptNotes::receiptFor)
+            .anyMatch(found -> ReceiptNotes.PRECEDENCE.compare(found, lost) >= 0);
+  }
+
   /**
    * A key has sealed nothing unless the seats have had a claim from an earlier life. Two quorums of
    * a guest may share only one seat, so one lost disk can hide that claim.
    */
-  private boolean mayHaveLostAPage(int seat) {
+  private boolean isRecent(Int2LongMap losses, int seat) {
     long knownMillis = Math.max(last().stampMillis(), idleAtMillis);
     boolean mayHideAClaim = seat == lastToLoseItsDisk && self.reporter().isGuest();
-    return lostDisks.get(seat) > 0
+    return losses.get(seat) > 0
         && (hasLivedBefore || last().number() > 0 || mayHideAClaim)
-        && (lostDisks.get(seat) > knownMillis - SKEW_MILLIS
+        && (losses.get(seat) > knownMillis - SKEW_MILLIS
             || knownMillis > self.nowMillis() + SKEW_MILLIS);
   }
 
@@ -423,8 +472,11 @@ public final class Recovery {
   }
 
   private void ask(int peer) {
-    // A peer that did not know the time could not say when it lost its disk.
-    if ((!answered.containsKey(peer) || lostDisks.get(peer) > self.nowMillis())
+    // A peer that did not know the time could not say when it lost its disk, and one that had
+    // just started could not go by its notes.
+    if ((!answered.containsKey(peer)
+            || lostDisks.get(peer) > self.nowMillis()
+            || isRecent(unnotedLosses, peer))
         && (peer == self.number() || !Reporter.isGuest(peer))) {
       self.send(peer, new AskTail(claim));
     }

@@ -140,7 +140,7 @@ final class RequestKeys {
         .subList(request.offset(), request.offset() + request.count())
         .equals(post.entries())) {
       post.foundIn(page.header(), request.offset());
-      acknowledgements.await(page, List.of(post));
+      acknowledgements.awaitAgain(page, post);
     } else {
       post.answer(new Outcome.KeyReused());
     }

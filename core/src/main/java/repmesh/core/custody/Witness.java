@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +63,7 @@ public final class Witness {
   private final Intake intake;
   private final OtherLogs otherLogs;
   private final LostDisk lostDisk;
+  private final ReceiptNotes notes;
   private boolean knowsOfForks = true;
   private BiConsumer<Header, Runnable> onceListed = (_, receipt) -> receipt.run();
   private final Int2ObjectMap<Service> services = new Int2ObjectOpenHashMap<>();
@@ -117,10 +119,17 @@ public final class Witness {
     this.intake = Intake.ofNewPages(self, vault);
     this.otherLogs = new OtherLogs(self, vault, fetcher, recent::hasAny);
     this.lostDisk = new LostDisk(self);
+    this.notes = new ReceiptNotes(self, lostDisk);
   }
 
   public void tick() {
     lostDisk.tick();
+    notes.tick();
+  }
+
+  /** See {@link ReceiptNotes#trustOnce}. */
+  public void trustNotesOnce(BooleanSupplier recordIsCurrent) {
+    notes.trustOnce(recordIsCurrent);
   }
 
   /** A blank disk has lost the proofs of forks. Until they are back, any author may be barred. */
@@ -141,8 +150,9 @@ public final class Witness {
       self.disk().save(claimName(author), ByteWriter.encode(claim::write));
     }
     self.rations().charge(author, SYNC_BYTES);
-    Runnable answer = () -> tellTail(author, claim.incarnation());
-    self.disk().sync(() -> recent.chargeReads(self.rations(), author, answer));
+    Runnable tell = () -> tellTail(author, claim.incarnation());
+    Runnable answer = () -> recent.chargeReads(self.rations(), author, tell);
+    self.disk().sync(() -> notes.claimed(author, claim.incarnation(), answer));
   }
 
   public void hold(int author, Draft draft) {
@@ -211,10 +221,11 @@ public final class Witness {
       }
       service.remember(draft);
       self.disk().save(draftName(author), ByteWriter.encode(draft::write));
+      Held receipt = ReceiptNotes.receiptFor(draft);
       self.disk()
           .syncWithin(
               draftWaitMillis(),
-              () -> self.send(author, new Held(number, draft.incarnation(), draft.attempt())));
+              () -> notes.drafted(author, receipt, () -> self.send(author, receipt)));
     }
   }
 
@@ -406,7 +417,10 @@ public final class Witness {
             claim != null && claim.incarnation() == asked ? service.claimBefore : claim,
             last == null ? null : last.sealed(),
             shown ? draft : null,
-            lostDisk.millis()));
+            lostDisk.millis(),
+            notes.unnotedLossMillis(author, asked),
+            notes.lostDraft(
+                author, draft, Reporter.isGuest(author) || recent.hasAny(self.number()))));
   }
 
   /** A holder can have missed a life's claim and still hold its draft. */

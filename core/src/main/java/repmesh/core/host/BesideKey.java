@@ -7,12 +7,18 @@ package repmesh.core.host;
  * @param keptPages for which pages of other logs the node has given receipts
  * @param requestKeys which idempotency keys its own log has
  * @param firstLogs which guests it has seen write before their keys had another number
+ * @param receipts which drafts of other logs it has held
  */
 public record BesideKey(
-    SideRecord lastSeal, SideRecord keptPages, SideRecord requestKeys, SideRecord firstLogs) {
+    SideRecord lastSeal,
+    SideRecord keptPages,
+    SideRecord requestKeys,
+    SideRecord firstLogs,
+    SideRecord receipts) {
   /** For a new key that ends with its process. */
   public static BesideKey inMemory() {
     return new BesideKey(
+        new MemorySideRecord(),
         new MemorySideRecord(),
         new MemorySideRecord(),
         new MemorySideRecord(),

@@ -144,6 +144,7 @@ public final class Self {
     String failure = storageFailure();
     failure = failure == null ? besideKey().keptPages().failure() : failure;
     failure = failure == null ? besideKey().firstLogs().failure() : failure;
+    failure = failure == null ? besideKey().receipts().failure() : failure;
     return failure == null ? besideKey().requestKeys().failure() : failure;
   }
 

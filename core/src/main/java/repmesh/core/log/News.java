@@ -1,6 +1,7 @@
 package repmesh.core.log;
 
 import java.util.List;
+import java.util.stream.Stream;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -110,6 +111,11 @@ public record News(
     var gone = new SaltedSet<>(entries.stream().map(Item::of).toList(), salt);
     List<Item> left = items.stream().filter(item -> !gone.contains(item)).toList();
     return new News(left, notices, excerpts, owes, roundsLeft, answers, promptAgeMillis, setBacks);
+  }
+
+  public News alsoTelling(List<Item> more) {
+    List<Item> all = Stream.concat(items.stream(), more.stream()).toList();
+    return new News(all, notices, excerpts, owes, roundsLeft, answers, promptAgeMillis, setBacks);
   }
 
   public News owing(Owes untold) {

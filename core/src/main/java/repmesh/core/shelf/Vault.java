@@ -31,6 +31,7 @@ public final class Vault {
   private final @Nullable Disk disk;
   private final Int2LongMap archivedElsewhere = new Int2LongOpenHashMap();
   private final Int2LongMap saidArchived = new Int2LongOpenHashMap();
+  private final Int2LongMap onceArchived = new Int2LongOpenHashMap();
   private final Int2LongMap firstMissingAtStart = new Int2LongOpenHashMap();
   private final Int2LongMap checkedUpTo = new Int2LongOpenHashMap();
   private final Int2LongMap doubtedFrom = new Int2LongOpenHashMap();
@@ -237,6 +238,28 @@ public final class Vault {
 
   private static String saidArchivedName(int reporter) {
     return "said-archived-" + reporter;
+  }
+
+  /** How far this disk counts as a copy of the log. It vouches for nothing. */
+  public long copyUpTo(int reporter) {
+    long archived = Math.max(saidArchived(reporter), onceArchived(reporter));
+    return beforeDoubt(reporter, firstMissing(reporter, archived + 1) - 1);
+  }
+
+  /** The witnesses of their time say so, who could all be liars now. Only for {@link #copyUpTo}. */
+  public void noteOnceArchived(int reporter, long upTo) {
+    if (disk != null && upTo > onceArchived(reporter)) {
+      onceArchived.put(reporter, upTo);
+      disk.save(onceArchivedName(reporter), ByteWriter.encode(out -> out.number(upTo)));
+    }
+  }
+
+  public long onceArchived(int reporter) {
+    return onceArchived.computeIfAbsent(reporter, (int log) -> load(onceArchivedName(log)));
+  }
+
+  private static String onceArchivedName(int reporter) {
+    return "once-archived-" + reporter;
   }
 
   private long beforeDoubt(int reporter, long number) {

@@ -31,6 +31,8 @@ public sealed interface Message {
    *
    * @param claim the one before, if the highest is that which is answered
    * @param lostDiskMillis the sender may have lost what it held before this time; or 0
+   * @param unnotedLossMillis the same, for drafts above {@code lostDraft}
+   * @param lostDraft the sender's receipt for the highest draft that it knows to have lost
    */
   record Tail(
       long asked,
@@ -38,7 +40,9 @@ public sealed interface Message {
       @Nullable Claim claim,
       @Nullable SealedHeader sealed,
       @Nullable Draft draft,
-      long lostDiskMillis)
+      long lostDiskMillis,
+      long unnotedLossMillis,
+      @Nullable Held lostDraft)
       implements Message {
     public Tail(
         long asked,
@@ -46,7 +50,7 @@ public sealed interface Message {
         @Nullable Claim claim,
         @Nullable SealedHeader sealed,
         @Nullable Draft draft) {
-      this(asked, rosterVersion, claim, sealed, draft, 0);
+      this(asked, rosterVersion, claim, sealed, draft, 0, 0, null);
     }
   }
 
@@ -123,7 +127,11 @@ public sealed interface Message {
   record AskGuests(long salt) implements Message {}
 
   /** Answers an {@link AskGuests} with a salted hash of the number and the key of each. */
-  record Guests(List<Long> noted, List<Long> suspected) implements Message {}
+  record Guests(List<Long> noted, List<Long> suspected, List<Long> sure) implements Message {
+    public Guests(List<Long> noted, List<Long> suspected) {
+      this(noted, suspected, List.of());
+    }
+  }
 
   /** Asks how much of each of these logs is held. */
   record AskInventory(long request, List<Integer> reporters) implements Message {}
@@ -141,8 +149,14 @@ public sealed interface Message {
    * {@code gapFreeUpTo} is there, or has been archived.
    *
    * @param hash of the page {@code gapFreeUpTo}, or {@link Hash#NONE} if that is not on the disk
+   * @param copyUpTo the same as {@code gapFreeUpTo}, but with pages that are archived on a word
+   *     which is good only for counting copies
    */
-  record Holding(int reporter, long first, long gapFreeUpTo, long last, Hash hash) {}
+  record Holding(int reporter, long first, long gapFreeUpTo, long last, Hash hash, long copyUpTo) {
+    public Holding(int reporter, long first, long gapFreeUpTo, long last, Hash hash) {
+      this(reporter, first, gapFreeUpTo, last, hash, gapFreeUpTo);
+    }
+  }
 
   // Gossip: news, between any two nodes.
 

@@ -72,7 +72,7 @@ import repmesh.core.wire.Message.Tail;
 /** Turns messages into frames and back. */
 public final class Wire {
   /** Agreed when a link is made. Any change to a message's encoding needs a new one. */
-  public static final String PROTOCOL = "repmesh/16";
+  public static final String PROTOCOL = "repmesh/17";
 
   public static final int MAX_FRAME_BYTES = 8 << 20;
 
@@ -102,7 +102,9 @@ public final class Wire {
                       in.optional(Claim::read),
                       in.optional(SealedHeader::read),
                       in.optional(Draft::read),
-                      in.number()),
+                      in.number(),
+                      in.number(),
+                      in.optional(Wire::readHeld)),
               (m, out) -> {
                 out.number(m.asked());
                 out.number(m.rosterVersion());
@@ -110,16 +112,11 @@ public final class Wire {
                 out.optional(m.sealed(), SealedHeader::write);
                 out.optional(m.draft(), Draft::write);
                 out.number(m.lostDiskMillis());
+                out.number(m.unnotedLossMillis());
+                out.optional(m.lostDraft(), Wire::writeHeld);
               }),
           new Form<>(Hold.class, in -> new Hold(Draft.read(in)), (m, out) -> m.draft().write(out)),
-          new Form<>(
-              Held.class,
-              in -> new Held(in.number(), in.number(), in.integer()),
-              (m, out) -> {
-                out.number(m.number());
-                out.number(m.incarnation());
-                out.number(m.attempt());
-              }),
+          new Form<>(Held.class, Wire::readHeld, Wire::writeHeld),
           new Form<>(
               Seal.class,
               in -> new Seal(in.number(), in.raw(Signer.SIGNATURE_BYTES)),
@@ -398,10 +395,12 @@ public final class Wire {
               in ->
                   new Guests(
                       in.list(Reporter.LIMIT, ByteReader::fixed64),
+                      in.list(Reporter.LIMIT, ByteReader::fixed64),
                       in.list(Reporter.LIMIT, ByteReader::fixed64)),
               (m, out) -> {
                 out.list(m.noted(), (hash, to) -> to.fixed64(hash));
                 out.list(m.suspected(), (hash, to) -> to.fixed64(hash));
+                out.list(m.sure(), (hash, to) -> to.fixed64(hash));
               }));
 
   private static final List<Class<?>> TYPES = FORMS.stream().<Class<?>>map(Form::type).toList();
@@ -490,11 +489,27 @@ public final class Wire {
     out.optional(cursor.resumeAfter(), Prefix::write);
   }
 
+  private static Held readHeld(ByteReader in) {
+    return new Held(in.number(), in.number(), in.integer());
+  }
+
+  private static void writeHeld(Held held, ByteWriter out) {
+    out.number(held.number());
+    out.number(held.incarnation());
+    out.number(held.attempt());
+  }
+
   private static Holding readHolding(ByteReader in) {
     var holding =
-        new Holding(Reporter.readNumber(in), in.number(), in.number(), in.number(), Hash.read(in));
+        new Holding(
+            Reporter.readNumber(in),
+            in.number(),
+            in.number(),
+            in.number(),
+            Hash.read(in),
+            in.number());
     ByteReader.require(
-        (holding.first() | holding.gapFreeUpTo() | holding.last()) < 1L << 48,
+        (holding.first() | holding.gapFreeUpTo() | holding.last() | holding.copyUpTo()) < 1L << 48,
         "a page's number is below 2^48");
     return holding;
   }
@@ -505,6 +520,7 @@ public final class Wire {
     out.number(holding.gapFreeUpTo());
     out.number(holding.last());
     holding.hash().write(out);
+    out.number(holding.copyUpTo());
   }
 
   private static List<Head> readHeads(ByteReader in) {

@@ -89,7 +89,8 @@ class AuthorTest {
             judgement.decisions().lane(),
             _ -> {});
     var fetcher = new Fetcher(node.self, node.vault, node.gossip.forkCheck());
-    return new Author(node.self, node.vault, fetcher, new OnlyHeartbeats(), freshness, probes);
+    return new Author(
+        node.self, node.vault, fetcher, new OnlyHeartbeats(), freshness, probes, 600_000);
   }
 
   private static final class OnlyHeartbeats implements Telling {

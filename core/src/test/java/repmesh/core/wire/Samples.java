@@ -77,7 +77,15 @@ final class Samples {
     Draft draft = Draft.sign(page, 70_000, 3, MESH, AUTHOR);
     return List.of(
         new Message.AskTail(claim),
-        new Message.Tail(69_000, 4, claim, page.sealed(), draft, 1_700_000_000_000L),
+        new Message.Tail(
+            69_000,
+            4,
+            claim,
+            page.sealed(),
+            draft,
+            1_700_000_000_000L,
+            5,
+            new Message.Held(301, 70_000, 1)),
         new Message.Tail(69_000, 4, null, null, null),
         new Message.AskRoster(),
         new Message.Hold(draft),
@@ -92,10 +100,10 @@ final class Samples {
         new Message.AskFirstLog(7),
         new Message.FirstLog(7, 65_536, true),
         new Message.AskGuests(-2),
-        new Message.Guests(List.of(5L, -6L), List.of(7L)),
+        new Message.Guests(List.of(5L, -6L), List.of(7L), List.of(5L)),
         new Message.AskInventory(-2, List.of(7, 65_536)),
         new Message.Inventory(
-            -2, List.of(new Message.Holding(7, 1, 200, 300, Hash.of(new byte[] {1}))), 5_000));
+            -2, List.of(new Message.Holding(7, 1, 200, 300, Hash.of(new byte[] {1}), 250)), 5_000));
   }
 
   private static List<Message> gossipAndFreshness() {

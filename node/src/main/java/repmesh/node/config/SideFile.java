@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Key;
 
 /**
- * A file beside a key. A last seal that fits one sector is overwritten in place. A power loss could
- * tear a longer value, so that goes into a new file. Neither holds an earlier value to fall back
- * on, since damage must read as no record at all.
+ * A file beside a key. A value that changes with each page is overwritten in place if it fits one
+ * sector. A power loss could tear a longer value, so that goes into a new file. Neither holds an
+ * earlier value to fall back on, since damage must read as no record at all.
  */
 public final class SideFile {
   private static final int SECTOR_BYTES = 512;
@@ -56,6 +56,10 @@ public final class SideFile {
 
   public static SideFile ofFirstLogs(Path keyFile, Key id) {
     return new SideFile(keyFile, id + ".guests", false);
+  }
+
+  public static SideFile ofReceipts(Path keyFile, Key id) {
+    return new SideFile(keyFile, id + ".held", true);
   }
 
   /** Null if it is missing or damaged. */

@@ -14,7 +14,7 @@ public record Trace(Consumer<String> lines, boolean withMessages) {
   static String describe(Message message) {
     return switch (message) {
       case Message.AskTail(var claim) -> "AskTail " + claim.incarnation();
-      case Message.Tail(var asked, _, var claim, var sealed, var draft, _) ->
+      case Message.Tail(var asked, _, var claim, var sealed, var draft, _, _, _) ->
           "Tail asked=%d claim=%s sealed=%s draft=%s"
               .formatted(
                   asked,

@@ -95,16 +95,63 @@ class FirstLogTest {
     assertThat(firstLogAt(mesh, reader.number(), seat)).hasValue(guest.number());
   }
 
-  /** Too few answer the new seats for them to be sure, so they pass on a doubt. */
+  /** Under 70% answer the new seats truly, but those have seen 70% note the guest. */
   @Test
   void norIfTheyWereReplacedWhileManyWereSilent() {
     assertThat(afterReplacementsInSilence().stream()).allMatch(Reporter::isGuest);
   }
 
   @Test
-  @KnownBug("O1-doubt")
   void andTheGuestsOnceAllAnswerAgain() {
     assertThat(afterReplacementsInSilence()).isPresent();
+  }
+
+  @Test
+  void seatsNeedNoRestartToBecomeSure() {
+    var mesh = Logbooks.started(10);
+    Machine guest = mesh.world().addGuest(mesh.world().machine(0));
+    guest.start();
+    mesh.runFor(300_000);
+    mesh.acknowledges(guest, 1);
+    mesh.runFor(5_000);
+    guest.kill();
+    Machine seat = seatAndSteal(mesh, guest);
+    for (Machine silent : mesh.world().seats().subList(8, 10)) {
+      silent.tamper((_, message) -> message instanceof Guests ? null : message);
+    }
+    replaceMachines(mesh, mesh.world().seats().subList(0, 10));
+
+    assertThat(firstLogAt(mesh, mesh.world().seats().getLast().number(), seat))
+        .hasValue(guest.number());
+  }
+
+  @Test
+  void itIsNotTheThiefsIfUnder70PercentEverSawTheGuest() {
+    assertThat(afterAGuestThatFewSaw().stream()).allMatch(Reporter::isGuest);
+  }
+
+  /** The dead seats may have seen the seat's log begin first, beyond a cut. */
+  @Test
+  @KnownBug("O1-doubt")
+  void butItIsInDoubt() {
+    assertThat(afterAGuestThatFewSaw()).isPresent();
+  }
+
+  private static OptionalInt afterAGuestThatFewSaw() {
+    var mesh = Logbooks.started(10);
+    Machine guest = mesh.world().addGuest(mesh.world().machine(0));
+    guest.start();
+    mesh.runFor(5_000);
+    List<Machine> dead = List.copyOf(mesh.world().seats().subList(6, 10));
+    dead.forEach(Machine::kill);
+    mesh.acknowledges(guest, 1);
+    mesh.runFor(60_000);
+    guest.kill();
+    Machine seat = seatAndSteal(mesh, guest);
+    replaceMachines(mesh, dead);
+    mesh.runFor(60_000);
+
+    return firstLogAt(mesh, 0, seat);
   }
 
   private static OptionalInt afterReplacementsInSilence() {

@@ -6,6 +6,7 @@ import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import static repmesh.lab.sim.world.Logbooks.SAID;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,11 +97,40 @@ class LastSealTest {
     assertThat(postFromAGuestThatFewSaw(1)).isInstanceOf(Outcome.NotDurable.class);
   }
 
-  /** Nothing tells the guest whether those disks were lost before it was invited. */
   @Test
-  @KnownBug("I1-two")
   void norIfTwoSuchSeatsAreWiped() {
     assertThat(postFromAGuestThatFewSaw(1, 2)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
+  }
+
+  @Test
+  void norIfTheyComeBackWithTheirKeysAlone() {
+    Outcome outcome = postFromAGuestThatFewSaw(seat -> seat.lastSeal().lose(), 1, 2);
+
+    assertThat(outcome).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  /** Here a seat notes only the first draft of each log. */
+  @Test
+  void norInALargerMesh() {
+    var ten = Logbooks.started(10);
+    List<Machine> seats = List.copyOf(ten.world().members());
+    Machine guest = ten.world().addGuest(seats.getFirst());
+    ten.runFor(3_000);
+    List<Runnable> restores = List.of(guest.disk().backUp(), guest.lastSeal().backUp());
+    seats.subList(6, 10).forEach(Machine::kill);
+    guest.start();
+    ten.runFor(12_000);
+    ten.acknowledges(guest, 1);
+    guest.losePower();
+    seats.subList(0, 6).forEach(Machine::losePower);
+    seats.subList(0, 3).forEach(it -> it.disk().damage(1));
+    seats.subList(0, 3).forEach(Machine::start);
+    seats.subList(6, 10).forEach(Machine::start);
+    restores.forEach(Runnable::run);
+    guest.start();
+    ten.runFor(20_000);
+
+    assertThat(ten.post(guest, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
   }
 
   @Test
@@ -167,7 +197,7 @@ class LastSealTest {
   void ifThatHolderWasWipedItWritesOnceTheDeadSeatOrAnOperatorSpeaks(boolean isAttested) {
     author.losePower();
     mesh.world().machine(2).kill();
-    Logbooks.wipe(mesh.world().machine(1));
+    wipeWithItsNotes(mesh.world().machine(1));
     mesh.runFor(5_000);
     author.start();
     mesh.runFor(12_000);
@@ -180,6 +210,44 @@ class LastSealTest {
     }
 
     mesh.acknowledges(author, 1);
+  }
+
+  @Test
+  void itNeedsNeitherIfThatHolderHasItsNotes() {
+    author.losePower();
+    mesh.world().machine(2).kill();
+    Logbooks.wipe(mesh.world().machine(1));
+    mesh.runFor(5_000);
+    author.start();
+    mesh.runFor(12_000);
+
+    mesh.acknowledges(author, 1);
+  }
+
+  @Test
+  void notesThatAreLostHideNoEntry() {
+    Machine holder = mesh.world().machine(1);
+    Runnable rebuild =
+        () -> {
+          holder.disk().damage(1);
+          holder.receipts().lose();
+        };
+
+    assertThat(postFromASnapshot(author, rebuild)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  void norDoNotesFromABackupOfTheFolder() {
+    Machine holder = mesh.world().machine(1);
+    Runnable restore = holder.lastSeal().backUp();
+    mesh.runFor(10_000);
+    Runnable rebuild =
+        () -> {
+          holder.disk().damage(1);
+          restore.run();
+        };
+
+    assertThat(postFromASnapshot(author, rebuild)).isInstanceOf(Outcome.NotDurable.class);
   }
 
   @Test
@@ -230,6 +298,80 @@ class LastSealTest {
     seven.runFor(20_000);
 
     assertThat(seven.post(restored, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesOneThatIsRebuiltWithANewKey(boolean areThereTwo) {
+    var seven = Logbooks.started(7);
+    World world = seven.world();
+    List<Machine> seats = List.copyOf(world.members());
+    Machine restored = seats.getFirst();
+    List<Runnable> restores = List.of(restored.disk().backUp(), restored.lastSeal().backUp());
+    seats.subList(4, 7).forEach(Machine::losePower);
+    seven.acknowledges(restored, 1);
+    seats.subList(0, 4).forEach(Machine::losePower);
+    restores.forEach(Runnable::run);
+    seats.get(1).disk().damage(1);
+    Machine second = areThereTwo ? world.rotateKey(seats.get(1)) : seats.get(1);
+    List.of(second, world.rotateKey(seats.get(3))).forEach(Machine::start);
+    seats.subList(4, 7).forEach(Machine::start);
+    seats.get(4).call(node -> node.enrol(world.roster(), _ -> {}));
+    seven.runFor(5_000);
+    restored.start();
+    seven.runFor(20_000);
+
+    assertThat(seven.post(restored, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
+    seats.get(2).start();
+    seven.runFor(10_000);
+    assertThat(restored.node().recovery().orElseThrow().lacksItsRecord()).isTrue();
+  }
+
+  @Test
+  void norDoNewKeysHideThatAGuestEverStarted() {
+    World world = mesh.world();
+    List<Machine> seats = List.copyOf(world.members());
+    Machine guest = world.addGuest(author);
+    mesh.runFor(3_000);
+    List<Runnable> restores = List.of(guest.disk().backUp(), guest.lastSeal().backUp());
+    seats.subList(3, 5).forEach(Machine::kill);
+    guest.start();
+    mesh.runFor(12_000);
+    mesh.acknowledges(guest, 1);
+    guest.losePower();
+    seats.subList(0, 3).forEach(Machine::losePower);
+    seats.subList(1, 3).stream().map(world::rotateKey).toList().forEach(Machine::start);
+    seats.subList(3, 5).forEach(Machine::start);
+    seats.get(4).call(node -> node.enrol(world.roster(), _ -> {}));
+    restores.forEach(Runnable::run);
+    guest.start();
+    mesh.runFor(20_000);
+    Logbooks.restart(guest);
+    mesh.runFor(20_000);
+
+    assertThat(mesh.post(guest, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
+    author.start();
+    mesh.runFor(10_000);
+    assertThat(guest.node().recovery().orElseThrow().lacksItsRecord()).isTrue();
+  }
+
+  @Test
+  void keysThatWereReplacedBeforeANodeStoppedDoNotHoldItUp() {
+    var seven = Logbooks.started(7);
+    World world = seven.world();
+    List<Machine> seats = List.copyOf(world.members());
+    Machine first = seats.getFirst();
+    seats.subList(1, 4).forEach(Machine::kill);
+    List<Machine> successors = seats.subList(1, 3).stream().map(world::rotateKey).toList();
+    successors.forEach(Machine::start);
+    first.call(node -> node.enrol(world.roster(), _ -> {}));
+    seven.runFor(15_000);
+    Machine guest = world.addGuest(first);
+    guest.start();
+    List.of(first, successors.getFirst()).forEach(Logbooks::restart);
+    seven.runFor(12_000);
+
+    List.of(first, successors.getFirst(), guest).forEach(it -> seven.acknowledges(it, 1));
   }
 
   /** A guest has no heartbeat, and a new key has no page. */
@@ -341,6 +483,10 @@ class LastSealTest {
 
   /** Only seats 0 to 2 see the guest start, and hold its entry 1. Each is then wiped or dead. */
   private Outcome postFromAGuestThatFewSaw(int... wiped) {
+    return postFromAGuestThatFewSaw(_ -> {}, wiped);
+  }
+
+  private Outcome postFromAGuestThatFewSaw(Consumer<Machine> moreHarm, int... wiped) {
     World world = mesh.world();
     Machine guest = world.addGuest(author);
     mesh.runFor(3_000);
@@ -354,6 +500,7 @@ class LastSealTest {
     Stream.of(0, 1, 2).map(world::machine).forEach(Machine::losePower);
     for (int seat : wiped) {
       world.machine(seat).disk().damage(1);
+      moreHarm.accept(world.machine(seat));
       world.machine(seat).start();
     }
     Stream.of(3, 4).map(world::machine).forEach(Machine::start);
@@ -370,6 +517,13 @@ class LastSealTest {
     Stream.of(0, 1, 3, 4, 5, 6).map(world::machine).forEach(Machine::start);
     seven.runFor(20_000);
     return seven.post(world.machine(0), NEVER_SAID, null);
+  }
+
+  private static void wipeWithItsNotes(Machine holder) {
+    holder.losePower();
+    holder.disk().damage(1);
+    holder.receipts().lose();
+    holder.start();
   }
 
   private void waitsInEveryLife() {

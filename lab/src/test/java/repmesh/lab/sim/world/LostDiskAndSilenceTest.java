@@ -5,6 +5,7 @@ import static repmesh.lab.sim.world.Logbooks.NEVER_SAID;
 import static repmesh.lab.sim.world.Logbooks.SAID;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -36,19 +37,37 @@ class LostDiskAndSilenceTest {
     assertThat(mesh.post(author, SAID, null)).isEqualTo(new Outcome.Acknowledged(2, 2));
   }
 
-  /** Here the dead seat and the wiped one may be all who held a page. */
+  /** The two could be all who held a page, but the wiped one has noted that it held none. */
+  @Test
+  void fiveSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
+    writeWithOneDeadAndOneWiped(5, _ -> {});
+  }
+
+  @Test
+  void soDoFour() {
+    writeWithOneDeadAndOneWiped(4, _ -> {});
+  }
+
+  /** A snapshot that must wait sees the same: {@code LastSealTest.notesThatAreLostHideNoEntry}. */
   @Test
   @KnownBug("I3")
-  void fiveSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
-    Logbooks mesh = Logbooks.started(5);
+  void andFiveIfTheWipedOneHasLostItsNotesToo() {
+    writeWithOneDeadAndOneWiped(5, wiped -> wiped.receipts().lose());
+  }
+
+  private static void writeWithOneDeadAndOneWiped(int size, Consumer<Machine> moreHarm) {
+    Logbooks mesh = Logbooks.started(size);
     List<Machine> seats = mesh.world().members();
     seats.forEach(Machine::losePower);
     seats.get(1).disk().damage(1);
+    moreHarm.accept(seats.get(1));
     mesh.runFor(5_000);
-    seats.subList(0, 4).forEach(Machine::start);
+    seats.subList(0, size - 1).forEach(Machine::start);
     mesh.runFor(20_000);
 
-    assertThat(mesh.post(seats.getFirst(), SAID, null)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    for (Machine seat : seats.subList(0, size - 1)) {
+      assertThat(mesh.post(seat, SAID, null)).isEqualTo(new Outcome.Acknowledged(1, 1));
+    }
   }
 
   @Test

@@ -39,9 +39,24 @@ class OldPagesTest {
   }
 
   @Test
-  @KnownBug("U1-many")
   void soDoTheyIfThoseThatArchivedCouldAllBeLiars() {
     replaceASeatAfterArchiving(14);
+  }
+
+  @Test
+  void butTheirWordProvesNothingAndIsPassedOnToADiskThatIsReplaced() {
+    Logbooks mesh = replaceASeatAfterArchiving(14);
+    World world = mesh.world();
+    Machine author = world.machine(0);
+    world.machine(1).kill();
+    Machine wiped = world.witnessesOf(author).getLast();
+    Logbooks.wipe(wiped);
+    mesh.runFor(60_000);
+
+    var vault = new Vault(wiped.disk());
+    assertThat(vault.copyUpTo(author.number())).isEqualTo(vault.highest(author.number()));
+    assertThat(vault.gapFreeUpTo(author.number())).isZero();
+    assertThat(vault.isArchived(author.number(), 1)).isFalse();
   }
 
   @Test
@@ -185,7 +200,7 @@ class OldPagesTest {
         .isEqualTo(new Reading.Entries(1, List.of(SAID)));
   }
 
-  private static void replaceASeatAfterArchiving(int added) {
+  private static Logbooks replaceASeatAfterArchiving(int added) {
     var mesh = Logbooks.started(3);
     World world = mesh.world();
     archiveAnEntry(mesh, world.machine(0));
@@ -200,6 +215,7 @@ class OldPagesTest {
     mesh.runFor(60_000);
 
     assertThat(world.seats()).hasSize(added + 2).allSatisfy(OldPagesTest::assertWhole);
+    return mesh;
   }
 
   private static void archiveAnEntry(Logbooks mesh, Machine author) {

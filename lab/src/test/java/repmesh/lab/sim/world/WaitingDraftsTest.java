@@ -71,7 +71,6 @@ class WaitingDraftsTest {
   }
 
   @Test
-  @KnownBug("N2-held")
   void aVerdictInSuchADraftCountsToo() {
     crashWithADraftAtAll();
 
@@ -79,7 +78,6 @@ class WaitingDraftsTest {
   }
 
   @Test
-  @KnownBug("N2-held")
   void soDoesOneThatWasSealedAsTheCutBegan() {
     awaitASeal();
     long seals = author.seals();
@@ -93,6 +91,62 @@ class WaitingDraftsTest {
     heal.run();
 
     assertThatARetryCounts();
+  }
+
+  @Test
+  void andOneWhoseAuthorDiedBeforeItsSealWasOut() {
+    awaitASeal();
+    long seals = author.seals();
+    author.call(node -> node.post(List.of(VERDICT), "key", _ -> {}));
+    for (int millis = 0; millis < 3_000 && author.seals() == seals; millis++) {
+      mesh.pass(1);
+    }
+    author.tamper((_, _) -> null);
+    mesh.pass(100);
+    author.kill();
+    author.tamper((_, sent) -> sent);
+    mesh.pass(OVER_A_LIFE_MILLIS);
+    mesh.start(List.of(author));
+
+    assertThatARetryCounts();
+  }
+
+  @Test
+  void itCountsThoughItsAuthorRestartsBeforeTheRetry() {
+    crashWithADraftAtAll();
+    mesh.pass(2_000);
+    author.kill();
+    mesh.start(List.of(author));
+
+    assertThatARetryCounts();
+  }
+
+  @Test
+  void butOnlyOnce() {
+    crashWithADraftAtAll();
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(post(author, VERDICT, "key")).isEqualTo(FIRST);
+
+    assertThatARetryAfterALifeDownCountsForNothing();
+  }
+
+  @Test
+  void aVerdictThatWasAcknowledgedInTimeDoesNotCountAgain() {
+    assertThat(post(author, VERDICT, "key")).isEqualTo(FIRST);
+
+    assertThatARetryAfterALifeDownCountsForNothing();
+  }
+
+  private void assertThatARetryAfterALifeDownCountsForNothing() {
+    mesh.pass(100);
+    author.kill();
+    mesh.pass(OVER_A_LIFE_MILLIS);
+    mesh.start(List.of(author));
+
+    assertThat(post(author, VERDICT, "key")).isEqualTo(FIRST);
+    assertThat(post(mesh.world().machine(6), VERDICT, "key")).isEqualTo(FIRST);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(1, 6), PREFIX)).isEmpty();
   }
 
   @Test
