@@ -15,14 +15,32 @@ Falls of up to a twentieth of a point in all are overlooked, so a renewal under 
 
 **Cost.** Each such event reads the evidence of all blocks that were accused since their last review, in one step. Not measured at 3,000 seats.
 
-## Left: N6-unseen
+## N6-unseen: no node could count it in time
 
-A renewal is still lost if the scale falls before nodes can count it:
+**How it showed.** Simulated, from reading the fix above. All nodes crash within 150 s of a renewal, and have a new roster before they tally again.
+Or, above 300 seats, its accusers are [quiet](../docs/telling.md#quiet-once-blocked) and are retired before they have told it. One or two liars then topped up an older clear, and every node lifted.
 
-- Above 300 seats, its accusers were [quiet](../docs/telling.md#quiet-once-blocked) and had not told it, or their pages were on their way ([N8](bug-n8-holders-withdrew-in-turn.md)).
-- All nodes crash within 150 s of it, and have the new roster before they tally again.
+**Fix.** Two rules.
 
-The block then ends by its earlier quorum, and liars can top up clears from between the two. Both cases are in `PendingRenewalsTest`, marked as expected to fail.
+- For 11 minutes after keys are retired, `RetiredAccusers` looks for a renewal that was complete before that, on the roster of that time. It takes only verdicts from while this node knows those keys to have counted,
+  and never a lower bar than the present one. A lift waits until the node has read what they left untold, if that could outdo it. This begins no block, and an inherited one stays so.
+  A key is left out once a page of it turns up over 10 s after the change at a node that tallies, since a thief could date that back.
+- The renewal of a block that has any clear is counted, published and saved within a second or two, for up to 20 blocks a second. That covers seats that join during a crash of all.
 
-**No fix was built.** A retired key must count for nothing, since it could date a vote back. Left to try: withhold a lift whose clears are older than a retirement or a fall, while those seats' unread entries could have outdone them.
-For the second case, review renewals within seconds whenever there is time to spare.
+**Tests.** `PendingRenewalsTest`: `andThroughOneAfterWhich*`, `whateverTheChange`, `alsoIfNobodyHasCleared` and `andSoDoesOne*` fail without the fix. Two more show that retired keys hold up no true lift.
+No test has a thief.
+
+**Cost.** Up to 20 more tallies and rows of the lane a second. One more sort in each review of a block, for 11 minutes after a retirement.
+Above 300 seats, nodes say `stale` while they cannot get such pages of a retired key. A node that was cut off while keys were retired, and then restarted, takes them to have counted until it stopped.
+
+## Left: N6-quiet
+
+Above 300 seats, a renewal that is held back is still lost if its accusers sink, or if so many seats join that it is no quorum. Liars can then top up older clears (`PendingRenewalsTest.alsoIfTheySink`, marked as expected to fail).
+So is one, in any mesh, that seats outgrow during a crash of all, if it had not been counted: the block then ends by its earlier quorum. So does a block whose quiet accusers are retired, unless clears contest it.
+
+The first rule above cannot serve here. Seats that have sunk, or were many in a small roster, can still write, and could date accusations back.
+
+**Tried: no block is quiet while a clear is newer than its quorum.** The test then passes. But `ContestsTest.aForkerCountsOnceTowardsAContest` fails, and one liar can end the quiet of any block.
+With 23 seats accusing 20 blocked prefixes every 3 s, one seat's clears raised the items told in 30 s from 92 to 4,600, which is every one. A mesh that is sized for the quiet would fall behind on one liar's word, so it was left out.
+
+Left to try: read the pages that were followed before a fall, and weigh those entries as before it.

@@ -17,4 +17,4 @@ Splits that are nearly even still take two rounds of withdrawals, so on slower l
 
 **Cost.** A lane that was widened stays so for 10 minutes. Liars in a node's lane can bring that about, by opposing a block whose evidence has expired.
 
-**Left.** Nodes now agree, but often on the lift, and some lift for seconds before the renewal reaches them. That is [N6-unseen](bug-n6-a-renewal-lost-to-a-fall.md#left-n6-unseen).
+**Left.** Nodes then agreed, but often on the lift, and some lifted for seconds before the renewal reached them. That was [N6-unseen](bug-n6-a-renewal-lost-to-a-fall.md#n6-unseen-no-node-could-count-it-in-time). This scenario has not been run on real processes since that fix.

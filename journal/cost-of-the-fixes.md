@@ -88,6 +88,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
 | N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
 | N6, N8 | A change of seats or a fall of weights tallies all pending renewals in one step. An opposed decision can widen a node's lane for 10 minutes |
+| N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. Above 300 seats a lift can wait for the last pages of retired keys |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |
 | M3 | A mesh that starts behind takes the median of the slow clocks, not the latest. If liars keep moving that, it takes the earlier of two |

@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.evidence.CountedVoters;
@@ -78,6 +79,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final EvidenceStore evidence;
   private final DecisionTable table;
   private final AnswerTable answers;
+  private final RetiredAccusers retired;
   private final OwnTally ownTally;
   private final EarlyBlocks earlyBlocks;
   private final EdgeAgreement agreement;
@@ -93,6 +95,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private Consumer<Prefix> onWanted = _ -> {};
   private Consumer<Prefix> onContested = _ -> {};
   private Consumer<Prefix> onTipped = _ -> {};
+  private Consumer<Prefix> onBlocked = _ -> {};
   private Consumer<Prefix> onNear = _ -> {};
   private boolean isFresh;
   private boolean isRestored;
@@ -124,7 +127,8 @@ public final class DecisionEngine implements Evidence, Demand {
     evidence = new EvidenceStore(rules, scales, salt, this::watchFlipped);
     table = new DecisionTable(times, salt, this::decided);
     answers = new AnswerTable(rules.tellableMillis() / 2, salt);
-    ownTally = new OwnTally(rules, ownSeat, scales, answers);
+    retired = new RetiredAccusers(rules, scales);
+    ownTally = new OwnTally(rules, ownSeat, scales, answers, retired);
     earlyBlocks = new EarlyBlocks(rules, scales);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
@@ -176,6 +180,11 @@ public final class DecisionEngine implements Evidence, Demand {
     }
   }
 
+  /** A page of that log has been counted. */
+  public void followed(int log, long nowMillis) {
+    retired.followed(log, nowMillis);
+  }
+
   /** A seat that cannot write has answered for the logs that it holds. No quota pays for that. */
   public void answeredDirectly(int seat, ContestAnswer answer, long askedMillis) {
     Prefix prefix = answer.prefix();
@@ -218,6 +227,11 @@ public final class DecisionEngine implements Evidence, Demand {
   public boolean wouldLift(Quorums found, long nowMillis) {
     Quorums held = table.get(found.prefix());
     return held.blocks() && !found.blocks() && times.isAhead(found, held, nowMillis);
+  }
+
+  /** Whether they would make a difference to the row that this node holds, if any. */
+  public boolean isNewerThanItsRow(Quorums found, long nowMillis) {
+    return times.isAhead(found, table.get(found.prefix()), nowMillis);
   }
 
   /** Comes before each tick and each roster, so that a step of the time is noticed. */
@@ -333,6 +347,12 @@ public final class DecisionEngine implements Evidence, Demand {
 
   public void setUnreadEntries(UnreadEntries unread) {
     ownTally.setUnreadEntries(unread);
+    retired.setUnreadEntries(unread);
+  }
+
+  /** Tells what the record of a key that no longer counts is worth. */
+  public void setCredibility(ToIntFunction<Reporter> credibility) {
+    retired.setCredibility(credibility);
   }
 
   /** Names the witnesses of each log. */
@@ -414,6 +434,8 @@ public final class DecisionEngine implements Evidence, Demand {
       answers.forgetWhatHasEnded(nowMillis);
     }
     evidence.tick(nowMillis);
+    retired.tick(nowMillis);
+    renewals.tick(nowMillis);
     reviews.tick(nowMillis);
   }
 
@@ -610,6 +632,11 @@ public final class DecisionEngine implements Evidence, Demand {
     onTipped = listener;
   }
 
+  /** Names who hears of each block that begins here. It must not call the engine. */
+  public void onBlocked(Consumer<Prefix> listener) {
+    onBlocked = listener;
+  }
+
   /** Names who hears when a prefix comes to be {@link #isNear}. It must not call the engine. */
   public void onNear(Consumer<Prefix> listener) {
     onNear = listener;
@@ -738,6 +765,7 @@ public final class DecisionEngine implements Evidence, Demand {
         mayBeContested(warm.prefix)
             && verdicts.since(CLEAR, scales.heads(), 0) < scales.leastBoundWithForkers();
     if (scales.isCurrent()) {
+      renewByRetiredKeys(warm.held, verdicts, nowMillis);
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
     } else {
       earlyBlocks.find(warm.held, verdicts, nowMillis).ifPresent(it -> table.merge(it, nowMillis));
@@ -765,6 +793,16 @@ public final class DecisionEngine implements Evidence, Demand {
     return Math.min(
         Math.min(dueMillis, reviewContest(warm, nowMillis)),
         Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));
+  }
+
+  /** An inherited block stays so, since the keys that made it may be these. */
+  private void renewByRetiredKeys(Quorums held, PrefixEvidence verdicts, long nowMillis) {
+    long millis = held.blocks() ? retired.renewalMillis(held, verdicts) : NEVER;
+    if (millis != NEVER) {
+      table.renew(
+          new Quorums(held.prefix(), millis, NEVER, NEVER, held.isInherited()), millis, nowMillis);
+      table.publishSmallRenewal(held.prefix());
+    }
   }
 
   private void noteSupport(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
@@ -857,6 +895,7 @@ public final class DecisionEngine implements Evidence, Demand {
    * @param stoodMillis until when those seats are known to have been in force
    */
   private void inherit(BitSet before, long stoodMillis, long nowMillis) {
+    retired.seatsChanged(before, Math.max(stoodMillis, lastRanMillis), nowMillis);
     Seats seats = scales.seats();
     long changedMillis = before.stream().allMatch(seats::has) ? NOT_DUE : stoodMillis;
     var known = new BitSet();
@@ -942,6 +981,9 @@ public final class DecisionEngine implements Evidence, Demand {
     lane.decided(before, after, nowMillis);
     reviews.decided(before, after, nowMillis);
     states.decided(before, after);
+    if (after.blocks() && !before.blocks()) {
+      onBlocked.accept(after.prefix());
+    }
     if (isFresh && !after.isEmpty() && after.blocks() != before.blocks()) {
       onTipped.accept(after.prefix());
     }

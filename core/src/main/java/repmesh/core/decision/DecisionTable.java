@@ -117,13 +117,20 @@ final class DecisionTable {
   }
 
   /** Raises a block's time to a quorum that this node could have found at {@code dueMillis}. */
-  void renew(Prefix prefix, long attackMillis, long dueMillis, long nowMillis) {
-    Row row = Objects.requireNonNull(byChange.get(prefix));
+  void renew(Quorums found, long dueMillis, long nowMillis) {
+    Row row = Objects.requireNonNull(byChange.get(found.prefix()));
     long raisedMillis = Math.max(row.raisedMillis, dueMillis - steppedMillis);
     long foundMillis = row.foundMillis;
-    merge(new Quorums(prefix, attackMillis, NEVER, NEVER), nowMillis);
+    merge(found, nowMillis);
     row.foundMillis = foundMillis;
     row.raisedMillis = Math.min(row.raisedMillis, raisedMillis);
+  }
+
+  void publishSmallRenewal(Prefix prefix) {
+    Row row = unpublished.get(prefix);
+    if (row != null) {
+      publish(row);
+    }
   }
 
   void publishSmallRenewals() {

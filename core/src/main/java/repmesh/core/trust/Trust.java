@@ -503,7 +503,8 @@ public final class Trust {
     say = new Say(assessment.says(), directory.roster().seatCount());
   }
 
-  private int credibility(Reporter reporter) {
+  /** What its record is worth, also if the key does not count. */
+  public int credibility(Reporter reporter) {
     int seat = reporter.seat();
     if (reporter.isSeated()) {
       return assessment.weights().of(seat);

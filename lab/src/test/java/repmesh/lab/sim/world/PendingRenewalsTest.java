@@ -86,21 +86,104 @@ class PendingRenewalsTest {
   }
 
   @Test
-  @KnownBug("N6-unseen")
   void andThroughOneAfterWhichTheChangeComesFirst() {
     blockClearAndRenew();
 
-    mesh.seats(0, 8).forEach(Machine::kill);
-    mesh.start(mesh.seats(1, 2));
-    make(Change.RETIRES);
-    mesh.start(IntStream.of(0, 2, 3, 4, 5, 6).mapToObj(mesh.world()::machine).toList());
+    crashAndComeBackTo(Change.RETIRES);
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"GETS_A_NEW_KEY", "SEATS_JOIN"})
+  void whateverTheChange(Change change) {
+    blockClearAndRenew();
+
+    crashAndComeBackTo(change);
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
+  /** Nothing has made the nodes count the renewal sooner. */
+  @Test
+  void alsoIfNobodyHasCleared() {
+    mesh.start(mesh.seats(0, 8));
+    post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(16_000);
+    renew();
+
+    crashAndComeBackTo(Change.RETIRES);
 
     assertThatTheRenewalHolds(mesh.seats(1, 7));
   }
 
   @Test
-  @KnownBug("N6-unseen")
   void andSoDoesOneThatItsAccusersHeldBack() {
+    blockClearAndAccuseQuietly(24);
+    retireTwoAccusers();
+
+    post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
+
+    assertThatTheTopUpLiftsNothing(mesh.seats(4, 22));
+  }
+
+  @Test
+  @KnownBug("N6-quiet")
+  void alsoIfTheySink() {
+    blockClearAndAccuseQuietly(24);
+    mesh.catchLying(mesh.seats(22, 24), mesh.seats(7, 18));
+    mesh.pass(2 * PROMISED_MILLIS);
+
+    post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
+
+    assertThatTheTopUpLiftsNothing(mesh.seats(4, 22));
+  }
+
+  /** One of the two has accused again. With it the accusers are five of 24, under the threshold. */
+  @Test
+  void retiredKeysThatMadeNoRenewalHoldUpNoLift() {
+    blockClearAndAccuseQuietly(23);
+    retireTwoAccusers();
+
+    post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(4, 22), ATTACKER)).isEmpty();
+    assertThat(mesh.seats(4, 22)).allMatch(DirectedMesh::isFresh);
+  }
+
+  @Test
+  void norDoTheyCountWithAccusationsFromAfterTheChange() {
+    mesh.start(mesh.seats(0, 8));
+    blockAndClear();
+    post(mesh.seats(7, 8), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(2_000);
+    make(Change.RETIRES);
+    post(mesh.seats(6, 7), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(2_000);
+
+    post(mesh.seats(2, 3), Kind.CLEAR, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(0, 7), ATTACKER)).isEmpty();
+    assertThat(mesh.seats(0, 7)).allMatch(DirectedMesh::isFresh);
+  }
+
+  private void crashAndComeBackTo(Change change) {
+    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.start(mesh.seats(1, 2));
+    make(change);
+    mesh.start(IntStream.of(0, 2, 3, 4, 5, 6).mapToObj(mesh.world()::machine).toList());
+  }
+
+  private void retireTwoAccusers() {
+    mesh.seats(22, 24).forEach(mesh.world()::retire);
+    publishTheRoster();
+    mesh.pass(PROMISED_MILLIS);
+  }
+
+  /** Of 24 seats, 18 to 23 block and three clear. */
+  private void blockClearAndAccuseQuietly(int endOfAccusers) {
     mesh =
         new DirectedMesh(
             new World(
@@ -114,15 +197,8 @@ class PendingRenewalsTest {
     mesh.pass(8_000);
     post(mesh.seats(4, 7), Kind.CLEAR, ATTACKER, 100);
     mesh.pass(8_000);
-    post(mesh.seats(18, 24), Kind.ATTACK, ATTACKER, 100);
+    post(mesh.seats(18, endOfAccusers), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(15_000);
-    mesh.seats(22, 24).forEach(mesh.world()::retire);
-    publishTheRoster();
-    mesh.pass(PROMISED_MILLIS);
-
-    post(mesh.seats(1, 3), Kind.CLEAR, ATTACKER, 100);
-
-    assertThatTheTopUpLiftsNothing(mesh.seats(4, 22));
   }
 
   /** One seat is down, so that the others cannot tell that the whole mesh is as late as they. */
