@@ -213,6 +213,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [V16: nodes were fresh without a block whose last verdict was on an island. Open](bug-v16-a-verdict-on-an-island.md)
 - [V17: a lift just after a short cut made connected nodes stale](bug-v17-stale-for-a-lift-after-a-short-cut.md)
 - [V18: a true lift waited for absent seats. Fixed in part](bug-v18-a-true-lift-waits-for-absent-seats.md)
+- [V18b: a block that came after the recount hid its withheld lift](bug-v18b-a-block-after-the-recount.md)
 - [V19: SIGTERM during a start exited with 143](bug-v19-sigterm-during-a-start.md)
 - [W1: a withdrawn lift uncovered a block that liars had made up](bug-w1-block-under-a-lift.md)
 - [W2: seats with 8% of all credibility kept every restarted node from tallying](bug-w2-heads-by-the-head.md)

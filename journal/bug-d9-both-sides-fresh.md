@@ -56,8 +56,15 @@ Found by an independent tester of the lifts, on real processes.
 
 **Test.** `HiddenAccusationsTest.norIfOneEasternSeatAnswers*`.
 
-**Left (D9-back).** A seat that goes on answering counts although it has lost its disk, or takes over 3 s to pass on its pages (`norIfOneComesBackWiped` and `norIfOneIsSlow*`, marked).
-Not tried: count a seat only once this node has the heads that it names, and not if it has lost its disk since the clears.
+**D9-back.** A seat that went on answering still counted although it had lost its disk, or took over 3 s to pass on its pages.
+
+**Fix.** While a lift hangs on it, a seat that has come back since the clears is asked for its heads (`ReturnedSeats`). It counts as away until it has named them, and for each log until those pages are here.
+A probe's answer now says when its sender last lost its disk. A seat that has lost it since the clears counts as away too, at itself as well, and in a recount. That holds only while some seat is really away, since else no wait could bring a page back.
+
+**Tests.** `HiddenAccusationsTest`: `norIfOneIsSlow*`, `norIfOneNamesPages*`, `norIfOneComesBackWiped` and `norOnceARecount*` lift without the fix. `alsoIfAnotherHasStartedAgain*` guards a restart and a wipe.
+
+**Cost.** `repmesh/17`: up to 8 bytes in each answer to a probe. Such a lift takes about a second longer after a seat is back. A seat that is wiped between the first clear and the lift is one of D9-late's 30%, until a dead one is back: the others see just what they see in the test.
+Above 129 seats only the sample is asked.
 
 ## Seen on real processes
 

@@ -40,6 +40,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 |---|---|
 | J4, J5, D9 | Clears under 41% that took over 5 s to gather [wait for absent seats](bug-j4-a-top-up-after-a-short-cut.md), and nodes say `stale`: up to 300 seats with over 30% away, and above 32 also after a break of all. A seat is back only once it has answered for 3 s |
 | TL2 | A lift that has waited for absent seats for over ten minutes [keeps nodes `stale`](bug-tl2-a-forgotten-lift.md), and takes a recount when they return |
+| D9-back | `repmesh/17`. For that wait, a seat that was wiped since the clears counts as away, and one that is back is asked for its heads |
 | D9 | With 40 to 50% of the seats away, the rest say `stale` and take no confirmations. They still block |
 | K3 | A mesh of 3 acknowledges nothing, and makes no new pooled block, while one node is away |
 | K1 | A key that has lost the record beside it writes nothing until it is replaced, or an operator vouches for its disk |
@@ -60,6 +61,7 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | [reads](bug-reads-ask-every-seat.md) | Above 129 seats a node's reads share 2,000 questions a second, and beyond that get 503 |
 | R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |
+| V18b | A node keeps all the clears that its recount could not be sure of, and counts again after a restart |
 | W6, what a tally saw | Up to 80 bytes of memory and about 20 on the disk for each block, and one more sort in its reviews |
 | G3-own, TW1 | `repmesh/16`. A byte or two in each page |
 | D3-two | After an outage of all, nodes that do not know of a fall wait while up to *f* answers show it and the others are no majority |

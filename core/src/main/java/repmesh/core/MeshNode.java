@@ -174,6 +174,7 @@ public final class MeshNode implements Inbox {
             this::witnessed,
             gossip.logs()::counts);
     witness.setKnowsOfForks(savedPapers != null);
+    probes.setLostDisk(witness::lostDiskMillis);
     this.cellmates = new Cellmates(self, rules, gossip.logs()::stampMillis);
     this.teller =
         new Teller(

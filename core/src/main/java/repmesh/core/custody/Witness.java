@@ -397,6 +397,11 @@ public final class Witness {
     onceListed.accept(page, () -> self.send(page.reporter(), new Kept(page.number())));
   }
 
+  /** See {@link LostDisk#millis}. */
+  public long lostDiskMillis() {
+    return lostDisk.millis();
+  }
+
   private void tellTail(int author, long asked) {
     Bulletin last = recent.last(author);
     Draft draft = draftOf(author);

@@ -19,6 +19,7 @@ import repmesh.core.recount.PastVerdicts.Slice;
 import repmesh.core.recount.PastVerdicts.Span;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
+import repmesh.core.sync.Freshness;
 import repmesh.core.table.Salt;
 import repmesh.core.wire.Message.Stretch;
 
@@ -62,6 +63,7 @@ final class Recount {
   private final Rules rules;
   private final Gossip gossip;
   private final DecisionEngine decisions;
+  private final Freshness freshness;
   private final Span span;
   private final long mostBytes;
   private final Roster roster;
@@ -83,11 +85,18 @@ final class Recount {
   private long unsaidMillis;
 
   Recount(
-      Self self, Rules rules, Gossip gossip, DecisionEngine decisions, Span span, long mostBytes) {
+      Self self,
+      Rules rules,
+      Gossip gossip,
+      DecisionEngine decisions,
+      Freshness freshness,
+      Span span,
+      long mostBytes) {
     this.self = self;
     this.rules = rules;
     this.gossip = gossip;
     this.decisions = decisions;
+    this.freshness = freshness;
     this.span = span;
     this.mostBytes = mostBytes;
     this.roster = self.roster();
@@ -109,7 +118,7 @@ final class Recount {
     return span;
   }
 
-  /** The clears that would have lifted a block, had it been sure to have read all accusations. */
+  /** The clears that it would have backed, had it been sure to have read all accusations. */
   List<Quorums> withheld() {
     return withheld;
   }
@@ -218,6 +227,7 @@ final class Recount {
     return new StretchReader(
         self,
         gossip,
+        freshness,
         log,
         isMissed ? span.firstMillis() : span.lastMillis() + 1,
         isMissed ? span.lastMillis() : span.endMillis(),
@@ -267,9 +277,8 @@ final class Recount {
   }
 
   private void withhold(Quorums clears) {
-    if (decisions.wouldLift(clears, self.nowMillis())) {
-      withheld.add(clears);
-    } else {
+    withheld.add(clears);
+    if (!decisions.wouldLift(clears, self.nowMillis())) {
       decisions.lane().foundUnbacked(clears);
     }
   }

@@ -58,7 +58,7 @@ public final class Recounts {
     this.decisions = decisions;
     this.freshness = freshness;
     this.counted = freshness.counted();
-    this.secondLook = new SecondLook(self, rules, gossip, decisions, counted);
+    this.secondLook = new SecondLook(self, rules, gossip, decisions, freshness);
   }
 
   /** A page has been followed. */
@@ -165,7 +165,7 @@ public final class Recounts {
             counted.shrankMillis());
     // Not only at its end, since one peer that ends sooner may close the gap, with the liars.
     secondLook.awaitTheAbsent(span);
-    return new Recount(self, rules, gossip, decisions, span, MOST_BYTES);
+    return new Recount(self, rules, gossip, decisions, freshness, span, MOST_BYTES);
   }
 
   private void advance(Recount running) {

@@ -19,6 +19,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.core.recount.PastVerdicts.Span;
 import repmesh.core.roster.Reporter;
 import repmesh.core.sync.CountedUntil;
+import repmesh.core.sync.Freshness;
 import repmesh.core.wire.Message.Stretch;
 
 /**
@@ -35,6 +36,7 @@ final class SecondLook {
 
   private final Self self;
   private final Rules rules;
+  private final Freshness freshness;
   private final CountedUntil countedUntil;
   private final Gossip gossip;
   private final DecisionEngine decisions;
@@ -46,6 +48,9 @@ final class SecondLook {
   private final IntSet linked = new IntOpenHashSet();
 
   private final NavigableMap<Prefix, Quorums> withheld = new TreeMap<>();
+
+  /** Withheld clears that have no block to lift here. One may still come by the lane. */
+  private final NavigableMap<Prefix, Quorums> idle = new TreeMap<>();
 
   /** That of the last recounts, while what they may have missed still holds. */
   private @Nullable Span counted;
@@ -66,13 +71,14 @@ final class SecondLook {
 
   private boolean isUnsaved;
 
-  SecondLook(
-      Self self, Rules rules, Gossip gossip, DecisionEngine decisions, CountedUntil countedUntil) {
+  SecondLook(Self self, Rules rules, Gossip gossip, DecisionEngine decisions, Freshness freshness) {
     this.self = self;
     this.rules = rules;
-    this.countedUntil = countedUntil;
+    this.freshness = freshness;
+    this.countedUntil = freshness.counted();
     this.gossip = gossip;
     this.decisions = decisions;
+    decisions.onBlocked(this::blocked);
     byte[] saved = self.disk().load(NAME);
     if (saved != null && saved.length > 0) {
       restore(new ByteReader(saved));
@@ -152,11 +158,7 @@ final class SecondLook {
       recount = null;
       isWanted = true;
     }
-    while (!withheld.isEmpty()
-        && !decisions.wouldLift(withheld.firstEntry().getValue(), self.nowMillis())) {
-      withheld.pollFirstEntry();
-      isUnsaved |= withheld.isEmpty();
-    }
+    setAsideThoseThatLiftNothing();
     if (recount == null
         && !isWanted
         && withholdsALift()
@@ -167,7 +169,9 @@ final class SecondLook {
     if (recount == null && isWanted && mayRun && counted != null) {
       self.count("recounts");
       isWanted = false;
-      recount = new Recount(self, rules, gossip, decisions, anew(counted), Recounts.MOST_BYTES);
+      recount =
+          new Recount(
+              self, rules, gossip, decisions, freshness, anew(counted), Recounts.MOST_BYTES);
     }
     if (recount != null) {
       advance(recount);
@@ -180,6 +184,25 @@ final class SecondLook {
     }
   }
 
+  private void blocked(Prefix prefix) {
+    Quorums clears = idle.remove(prefix);
+    if (clears != null) {
+      withheld.putIfAbsent(prefix, clears);
+    }
+  }
+
+  /** Only as far as it takes to tell whether any lifts something. */
+  private void setAsideThoseThatLiftNothing() {
+    while (!withheld.isEmpty()
+        && !decisions.wouldLift(withheld.firstEntry().getValue(), self.nowMillis())) {
+      Quorums clears = withheld.pollFirstEntry().getValue();
+      if (decisions.isNewerThanItsRow(clears, self.nowMillis())) {
+        idle.put(clears.prefix(), clears);
+      }
+      isUnsaved |= withheld.isEmpty();
+    }
+  }
+
   private void advance(Recount running) {
     running.tick();
     if (running.isOver()) {
@@ -188,8 +211,10 @@ final class SecondLook {
       hadWithheld = false;
       if (running.span().lastMillis() >= takenOverMillis) {
         withheld.clear();
+        idle.clear();
       }
       running.withheld().forEach(clears -> withheld.put(clears.prefix(), clears));
+      setAsideThoseThatLiftNothing();
       isUnsaved = true;
     }
   }
@@ -231,6 +256,7 @@ final class SecondLook {
     awaited.clear();
     linked.clear();
     withheld.clear();
+    idle.clear();
     isUnsaved = true;
   }
 
@@ -239,7 +265,7 @@ final class SecondLook {
       out.number(counted.firstMillis());
       out.number(counted.endMillis());
       out.number(counted.seats());
-      out.flag(isWanted || recount != null);
+      out.flag(isWanted || recount != null || !idle.isEmpty());
       out.flag(withholdsALift());
       out.list(awaited, (seat, to) -> to.number(seat));
     }

@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.gossip.Gossip;
 import repmesh.core.host.Self;
@@ -19,6 +20,7 @@ import repmesh.core.roster.Cells;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.shelf.Vault;
+import repmesh.core.sync.Freshness;
 import repmesh.core.wire.Message.AskStretch;
 import repmesh.core.wire.Message.Stretch;
 
@@ -50,6 +52,7 @@ final class StretchReader {
 
   private final Self self;
   private final Gossip gossip;
+  private final Freshness freshness;
   private final int log;
   private final long sinceMillis;
   private final long untilMillis;
@@ -82,6 +85,7 @@ final class StretchReader {
   StretchReader(
       Self self,
       Gossip gossip,
+      Freshness freshness,
       int log,
       long sinceMillis,
       long untilMillis,
@@ -89,6 +93,7 @@ final class StretchReader {
       Consumer<Page> reader) {
     this.self = self;
     this.gossip = gossip;
+    this.freshness = freshness;
     this.log = log;
     this.sinceMillis = sinceMillis;
     this.untilMillis = untilMillis;
@@ -134,7 +139,11 @@ final class StretchReader {
 
   /** Once it is over: whether the seat has said that it has no more, and nothing shows more. */
   boolean hasDeniedHavingMore(int seat) {
-    return !hasGivenUp && !fellShort() && holders.contains(seat) && !awaited.contains(seat);
+    return !hasGivenUp
+        && !fellShort()
+        && holders.contains(seat)
+        && !awaited.contains(seat)
+        && !mayHaveLostMore(seat);
   }
 
   /** Whether the log is known to go on beyond what could be read of the stretch. */
@@ -238,25 +247,35 @@ final class StretchReader {
       isOver = silent == 0 || ++silentRounds >= patience * MOST_SILENT_ROUNDS;
       hasGivenUp = isOver && (isLastHolderOutOfTime || (silent > 0 && fellShort()));
       wereManySilent = isOver && couldTheSilentHoldMore();
-      mayHaveBeenHidden = wereManySilent && (!holders.contains(log) || awaited.contains(log));
+      mayHaveBeenHidden =
+          wereManySilent
+              && (!holders.contains(log) || awaited.contains(log) || mayHaveLostMore(log));
     }
     question = null;
   }
 
   /**
    * Whether those who are away may be all the honest holders of the next page. Any seat may have
-   * stood in for a witness.
+   * stood in for a witness. If nobody is away, no wait could bring back what was lost.
    */
   private boolean couldTheSilentHoldMore() {
     long aliveMillis = self.nowMillis() - self.queueing().stretch(ALIVE_MILLIS);
-    return self.roster().seats().stream()
-            .mapToInt(Reporter::number)
-            .filter(seat ->
-                holders.contains(seat)
-                    ? awaited.contains(seat)
-                    : gossip.logs().stampMillis(seat) < aliveMillis)
-            .count()
-        >= fewestHonestHolders(self);
+    IntPredicate isSilent =
+        seat ->
+            holders.contains(seat)
+                ? awaited.contains(seat)
+                : gossip.logs().stampMillis(seat) < aliveMillis;
+    return countSeats(isSilent) > 0
+        && countSeats(isSilent.or(this::mayHaveLostMore)) >= fewestHonestHolders(self);
+  }
+
+  private long countSeats(IntPredicate test) {
+    return self.roster().seats().stream().mapToInt(Reporter::number).filter(test).count();
+  }
+
+  /** The stretch may begin before the mesh did, when every disk was empty. */
+  private boolean mayHaveLostMore(int seat) {
+    return last != null && freshness.hasLostItsDiskSince(seat, last.stampMillis());
   }
 
   /** Of an acknowledged page: its author and one other, unless a seal takes most of the seats. */

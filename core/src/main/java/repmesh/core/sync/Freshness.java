@@ -65,6 +65,7 @@ public final class Freshness {
   private final DecisionLane lane;
   private final LaneSample laneSample;
   private final SilentSeats silentSeats;
+  private final ReturnedSeats returnedSeats;
   private final EvidenceLag evidence;
   private final CountedUntil counted;
   private final WideCatchUp catchUp;
@@ -122,6 +123,7 @@ public final class Freshness {
     this.onChange = onChange;
     this.laneSample = new LaneSample(self, lane);
     this.silentSeats = new SilentSeats(self, gossip, probes, rounds);
+    this.returnedSeats = new ReturnedSeats(self, gossip, tallier::papersDigest);
     this.evidence = new EvidenceLag(self, gossip, probes, silentSeats, rounds, tallier);
     this.counted = new CountedUntil(self, tallier.rules(), lane);
     this.catchUp = new WideCatchUp(self, gossip, tallier);
@@ -137,7 +139,12 @@ public final class Freshness {
   }
 
   public HiddenPages hiddenPages() {
-    return new AbsentSeats(self, probes, silentSeats);
+    return new AbsentSeats(self, gossip.logs(), probes, silentSeats, returnedSeats);
+  }
+
+  /** See {@link Probes#hasLostItsDiskSince}. */
+  public boolean hasLostItsDiskSince(int seat, long millis) {
+    return probes.hasLostItsDiskSince(seat, millis);
   }
 
   public CountedUntil counted() {
@@ -249,6 +256,7 @@ public final class Freshness {
   public void summary(int peer, NodeSummary summary) {
     evidence.take(peer, summary);
     catchUp.take(peer, summary);
+    returnedSeats.take(peer, summary);
   }
 
   /**
@@ -320,6 +328,7 @@ public final class Freshness {
     }
     evidence.setOverloaded(condition != Condition.FRESH && now - steadyMillis >= PROMISED_MILLIS);
     evidence.measure();
+    returnedSeats.tick();
     if (lane.wasJustDenied()) {
       evidence.doubtTheLogs();
     }

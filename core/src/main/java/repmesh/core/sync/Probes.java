@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
@@ -69,6 +70,7 @@ public final class Probes {
   private Majority majority = new Majority(Integer.MAX_VALUE, Integer.MAX_VALUE);
   private Majority wideMajority = majority;
   private @Nullable Roster sampled;
+  private LongSupplier lostDisk = () -> 0;
   private long inReachMillis;
   private long newcomerMillis;
   private long lackedAWideMajorityMillis = Lag.LONG_AGO;
@@ -87,6 +89,12 @@ public final class Probes {
     long inTouchMillis = Long.MIN_VALUE / 2;
 
     long backMillis;
+
+    /** In mesh time, or 0. */
+    long lostDiskMillis;
+
+    /** What {@link #inTouchMillis} was before that. */
+    long intactMillis = Long.MIN_VALUE / 2;
 
     long tripMillis;
 
@@ -120,6 +128,11 @@ public final class Probes {
             drawn -> Majority.wide(drawn, self.roster().seatCount(), self.reporter().isSeated()));
   }
 
+  /** Tells when this node last lost its disk, in mesh time. */
+  public void setLostDisk(LongSupplier millis) {
+    lostDisk = millis;
+  }
+
   public void probe(int peer, Probe probe) {
     self.send(
         peer,
@@ -128,7 +141,8 @@ public final class Probes {
             Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER),
             self.knowsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0,
             self.lastStampMillis(),
-            self.roster().version()));
+            self.roster().version(),
+            lostDisk.getAsLong()));
   }
 
   public void echo(int peer, Echo echo) {
@@ -145,6 +159,10 @@ public final class Probes {
     long now = self.uptimeMillis();
     long asked = contact.askedAtByNonce.remove(echo.nonce());
     newcomerMillis = contact.answeredMillis < startedMillis ? now : newcomerMillis;
+    if (echo.lostDiskMillis() > contact.lostDiskMillis) {
+      contact.intactMillis = contact.inTouchMillis;
+    }
+    contact.lostDiskMillis = echo.lostDiskMillis();
     if (now - contact.answeredMillis > 2 * overdueMillis()) {
       contact.backMillis = now;
     }
@@ -305,6 +323,29 @@ public final class Probes {
   long inTouchMillis(int seat) {
     Contact contact = contacts.get(seat);
     return contact == null ? Lag.LONG_AGO : contact.inTouchMillis;
+  }
+
+  /** The same, but for its answers since it last lost its disk. */
+  long intactMillis(int seat) {
+    Contact contact = contacts.get(seat);
+    return contact == null ? Lag.LONG_AGO : contact.intactMillis;
+  }
+
+  /** The uptime of the seat's first answer after its last silence. */
+  long backMillis(int seat) {
+    Contact contact = contacts.get(seat);
+    return contact == null ? Lag.LONG_AGO : contact.backMillis;
+  }
+
+  /**
+   * Whether the seat, which may be this one, says that it may have lost pages of that mesh time.
+   * One that had yet to count held none that mattered.
+   */
+  boolean hasLostItsDiskSince(int seat, long millis) {
+    Contact contact = contacts.get(seat);
+    long lostMillis =
+        seat == self.number() ? lostDisk.getAsLong() : contact == null ? 0 : contact.lostDiskMillis;
+    return lostMillis > Math.max(millis, self.directory().get(seat).countsFromMillis());
   }
 
   /**

@@ -235,9 +235,21 @@ public sealed interface Message {
    * @param meshMillis 0 unless the node knows the mesh's time
    * @param stampMillis of the last page of its own that the node had as it started, or 0
    * @param rosterVersion of the node's roster
+   * @param lostDiskMillis as in a {@link Tail}
    */
-  record Echo(long nonce, long wallMillis, long meshMillis, long stampMillis, long rosterVersion)
+  record Echo(
+      long nonce,
+      long wallMillis,
+      long meshMillis,
+      long stampMillis,
+      long rosterVersion,
+      long lostDiskMillis)
       implements Message {
+    public Echo(
+        long nonce, long wallMillis, long meshMillis, long stampMillis, long rosterVersion) {
+      this(nonce, wallMillis, meshMillis, stampMillis, rosterVersion, 0);
+    }
+
     public Echo(long nonce, long wallMillis, long meshMillis, long stampMillis) {
       this(nonce, wallMillis, meshMillis, stampMillis, 0);
     }

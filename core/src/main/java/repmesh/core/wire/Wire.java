@@ -210,13 +210,21 @@ public final class Wire {
               Probe.class, in -> new Probe(in.fixed64()), (m, out) -> out.fixed64(m.nonce())),
           new Form<>(
               Echo.class,
-              in -> new Echo(in.fixed64(), in.number(), in.number(), in.number(), in.number()),
+              in ->
+                  new Echo(
+                      in.fixed64(),
+                      in.number(),
+                      in.number(),
+                      in.number(),
+                      in.number(),
+                      in.number()),
               (m, out) -> {
                 out.fixed64(m.nonce());
                 out.number(m.wallMillis());
                 out.number(m.meshMillis());
                 out.number(m.stampMillis());
                 out.number(m.rosterVersion());
+                out.number(m.lostDiskMillis());
               }),
           new Form<>(
               AskSummary.class,

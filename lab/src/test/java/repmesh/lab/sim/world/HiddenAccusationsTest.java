@@ -97,7 +97,6 @@ class HiddenAccusationsTest {
 
   /** A node that is slow to start answers probes before it passes on any page. */
   @Test
-  @KnownBug("D9-back")
   void norIfOneIsSlowToPassOnItsPages() {
     Machine seat = holdTheLiftAndReachOneEasternSeat();
     long readyMillis = mesh.meshMillis() + 8_000;
@@ -108,16 +107,41 @@ class HiddenAccusationsTest {
   }
 
   @Test
-  @KnownBug("D9-back")
   void norIfOneComesBackWiped() {
+    bringOneEasternSeatBackWiped();
+
+    assertTheWestBlocksFor(3 * PROMISED_MILLIS);
+  }
+
+  @Test
+  void norOnceARecountHasTakenOverFromTheTally() {
+    bringOneEasternSeatBackWiped();
+
+    assertTheWestBlocksFor(3 * LIFE_MILLIS);
+  }
+
+  /** It answers the question for its heads too, and only its pages are late. */
+  @Test
+  void norIfOneNamesPagesThatAreSlowToCome() {
+    Machine seat = holdTheLiftAndReachOneEasternSeat();
+    long readyMillis = mesh.meshMillis() + 8_000;
+    seat.tamper((_, message) ->
+        mesh.meshMillis() >= readyMillis
+                || message instanceof Message.Echo
+                || message instanceof Message.NodeSummary
+            ? message
+            : null);
+
+    assertTheWestBlocksFor(3 * PROMISED_MILLIS);
+  }
+
+  private void bringOneEasternSeatBackWiped() {
     Machine seat = holdTheLiftAndReachOneEasternSeat();
     mesh.world().network().separate(List.of(seat), mesh.seats(3, 8));
     seat.kill();
     seat.disk().damage(1);
     liars().forEach(it -> hideTheEast(it, 8, _ -> false));
     seat.start();
-
-    assertTheWestBlocksFor(3 * PROMISED_MILLIS);
   }
 
   private Machine holdTheLiftAndReachOneEasternSeat() {
@@ -181,6 +205,38 @@ class HiddenAccusationsTest {
     mesh.pass(PROMISED_MILLIS);
 
     post(mesh.seats(9, 12), Kind.CLEAR, PREFIX, 100);
+
+    assertTheWestLiftsInTime();
+  }
+
+  /** The last seat is restarted meanwhile. A wiped one must not make a sixth that is away. */
+  @ParameterizedTest
+  @CsvSource({"5, false", "4, true"})
+  void alsoIfAnotherHasStartedAgainMeanwhile(int dead, boolean isWiped) {
+    blockAndClearOnce(false);
+    mesh.seats(3, 3 + dead).forEach(Machine::kill);
+    Machine restarted = east().getLast();
+    restarted.kill();
+    if (isWiped) {
+      restarted.disk().damage(1);
+    }
+    mesh.start(List.of(restarted));
+
+    post(mesh.seats(9, 12), Kind.CLEAR, PREFIX, 100);
+
+    assertTheWestLiftsInTime();
+    assertThat(blocking(List.of(restarted), PREFIX)).isEmpty();
+  }
+
+  /** The west gets the same messages as in the case of D9-quick, and nobody lies. */
+  @Test
+  void clearsThatTakeThreeSecondsLiftInTimeWithSixDead() {
+    block(false);
+    east().forEach(Machine::kill);
+    mesh.pass(PROMISED_MILLIS);
+    acknowledge(mesh.seats(15, 16), Kind.CLEAR, 3_000);
+
+    post(liars(), Kind.CLEAR, PREFIX, 100);
 
     assertTheWestLiftsInTime();
   }

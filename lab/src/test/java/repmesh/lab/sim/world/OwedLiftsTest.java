@@ -115,6 +115,59 @@ class OwedLiftsTest {
     assertThat(blocking(mesh.seats(5, 11), PREFIX)).hasSize(6).allMatch(DirectedMesh::isFresh);
   }
 
+  /**
+   * Seat 6 alone of those who return holds the last block, whose true lift they all withhold. The
+   * others get none of its accusations, and take it once the two liars attest it too. If they had
+   * an earlier block, their recount has lifted that.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBlockThatIsAdoptedAfterTheRecountIsNotFreshWhileItsLiftIsWithheld(boolean liftsFirst) {
+    mesh.start(mesh.seats(0, 11));
+    mesh.pass(20_000);
+    if (liftsFirst) {
+      acknowledge(mesh.seats(6, 10), Kind.ATTACK);
+      mesh.pass(PROMISED_MILLIS);
+    }
+    mesh.seats(7, 11).forEach(Machine::kill);
+    mesh.pass(5_000);
+    if (liftsFirst) {
+      acknowledge(mesh.seats(1, 6), Kind.CLEAR);
+      mesh.pass(20_000);
+    }
+    long blockedMillis = mesh.meshMillis();
+    acknowledge(mesh.seats(2, 6), Kind.ATTACK);
+    post(mesh.seats(6, 7), Kind.CLEAR, PREFIX, 100);
+    mesh.pass(1_000);
+    mesh.world().machine(6).kill();
+    acknowledge(mesh.seats(0, 2), Kind.CLEAR);
+    mesh.pass(OUTAGE_MILLIS);
+    assertThat(blocking(mesh.seats(0, 6), PREFIX)).as("set-up").isEmpty();
+    mesh.seats(2, 6).forEach(Machine::kill);
+    Predicate<Header> isLate =
+        page -> page.reporter() >= 2 && page.reporter() < 6 && page.stampMillis() >= blockedMillis;
+    List<Machine> holders = seats(0, 1, 6);
+    holders.forEach(it -> it.tamper((_, message) -> without(isLate, message)));
+    mesh.start(mesh.seats(6, 11));
+    mesh.pass(2 * PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(7, 11), PREFIX)).as("set-up").isEmpty();
+
+    for (Machine liar : mesh.seats(0, 2)) {
+      liar.tamper((_, message) ->
+          message instanceof Message.Changes it
+              ? DirectedMesh.attesting(it, PREFIX, blockedMillis)
+              : without(isLate, message));
+    }
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(mesh.seats(7, 11), PREFIX)).hasSize(4).noneMatch(DirectedMesh::isFresh);
+    holders.forEach(it -> it.tamper((_, message) -> message));
+    mesh.start(mesh.seats(2, 6));
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(blocking(mesh.seats(2, 11), PREFIX)).isEmpty();
+    assertThat(mesh.seats(2, 11)).allMatch(DirectedMesh::isFresh);
+  }
+
   /** Of 33 seats six lie, and stay away. With the one that accuses again they would be a quorum. */
   @Test
   void liarsWhoStayAwayFromALargerMeshHoldUpNoLiftThatWasOwed() {
@@ -224,6 +277,18 @@ class OwedLiftsTest {
     mesh.seats(0, 2).forEach(Machine::start);
     mesh.start(mesh.seats(6, 11));
     mesh.pass(2 * PROMISED_MILLIS);
+  }
+
+  private static Message without(Predicate<Header> isLeftOut, Message message) {
+    return switch (message) {
+      case Stretch it ->
+          new Stretch(
+              it.request(),
+              it.pages().stream().filter(page -> !isLeftOut.test(page.header())).toList());
+      case Message.Fetched it ->
+          it.with(it.pages().stream().filter(page -> !isLeftOut.test(page.header())).toList());
+      default -> message;
+    };
   }
 
   private static void hide(List<Machine> liars, Predicate<Header> isHidden) {
