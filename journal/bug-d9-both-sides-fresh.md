@@ -41,7 +41,9 @@ The larger side sees the same as if the smaller were dead and the clears true. S
 - **D9-late is the cost.** With over 30% away, true clears that took over 5 s to gather lift nothing, and the nodes say `stale`. That lasts until enough seats are back, 21% clear within 5 s, 41% have cleared, or the block ends.
   Liars can play absent. Promise 3 comes first.
 - **D9-quick.** If the honest clear, the accusations and the top-up all come within 7 s, the larger side lifts. The accusations are not owed there by then, and the liars could as well have topped up before they came.
-  To close it, nothing under 41% could lift with over 30% away. That was not built.
+  **Tried:** quick clears wait like slow ones. The test then passes, and `soDoSomeWithSixDead` and `clearsThatTakeThreeSeconds*` fail: with six seats dead and no liar, nothing under 41% lifts, and all say `stale`. It was left out.
+  **No rule passes both.** In the second of those tests the east is dead, and seats 0 to 2 are honest and clear 3 s after seat 15. In D9-quick's they lie, and send the west just what they would send then.
+  The east must acknowledge, since with the three it is a majority and the west may be dead. So the west gets the same messages in both runs. Promise 33 demands the lift in one, and promise 7 forbids it in the other.
 - **D9-large.** Above 300 seats the larger side lifts as before. The rule was built for all sizes, and failed `SilentReportersTest.pagesThatLiarsHideHoldUpNoLiftByThemselves` and `aLiftWaitsForPagesThatTheWitnessesLack*`.
   Those demand a slow lift with 9 seats of 25 out of reach, in the first 20% dead and the liars. To close it, drop `!holdsBack` in `AbsentSeats`, give up those lifts, and accept D9-late at all sizes.
 

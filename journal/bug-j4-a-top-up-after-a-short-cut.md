@@ -20,4 +20,19 @@ A log is in doubt unless its pages have come up to the completion, or its author
 **Cost.** Slow clears that are true wait too, if they began before a cut or a restart and the seats that are silent since could have outdone them. Up to 32 seats that takes over 30% away.
 Above, it takes two, who with the newer accusers are 21%. A node takes the lift from peers that had no such break. If all had one, all say `stale`, as in [J3](bug-j3-absent-liars-hold-up-a-recount.md).
 
-**Left.** What is left of J5 and D9. And from reading: above 32 seats [an island can acknowledge](bug-v16-a-verdict-on-an-island.md) in the first seconds of a cut. If it completes a quorum then and stays away, liars can top up older clears among the rest, who had no break.
+**Left.** What is left of J5 and D9, and J4-island.
+
+## Left: J4-island
+
+Found by reading this fix, and then shown in the simulator.
+
+Above 32 seats [an island can acknowledge](bug-v16-a-verdict-on-an-island.md) in the first seconds of a cut. Of 66 seats, 17 are cut off, and one of them completes a renewal. The other 49 had no break, and under 30% are away.
+Ten seconds later 13 liars top up an older clear, and all 49 lift.
+
+**Test.** `IslandRenewalTest.liarsTopUp*`, marked as expected to fail.
+
+**Tried.** A log that fell silent since 10 s before the clears is doubted as if this node had had a break. The test then passes, and `trueClearsLiftInTimeAfterTheSameCut` fails.
+Any loss of two seats while slow clears gather would hold their lift, if those and the newer accusers are 21%, as a large site is by itself. That makes D9-late a matter of ordinary faults, so it was left out.
+
+**No rule for lifts passes both tests.** They differ only in a verdict that never leaves the island, and in whether the 13 mean their clears. So the 49 get the same messages.
+What is left is to refuse that verdict, as V16's second condition does, at the price of a round of probes for each post above 32 seats. That was not built again.

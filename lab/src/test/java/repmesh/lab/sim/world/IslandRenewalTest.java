@@ -1,0 +1,74 @@
+package repmesh.lab.sim.world;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
+import static repmesh.lab.sim.world.DirectedMesh.blocking;
+import static repmesh.lab.sim.world.DirectedMesh.post;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.testing.KnownBug;
+
+/**
+ * Of 66 seats, 13 can lie and a quorum takes 14. One honest seat has cleared a block, and 13 have
+ * accused since. Then a seat and its witnesses fall silent, and 13 more seats clear.
+ */
+class IslandRenewalTest {
+  private static final Prefix PREFIX = Prefix.parse("198.51.100.0/24");
+
+  private final DirectedMesh mesh = DirectedMesh.started(66);
+  private final Machine author = mesh.world().machine(0);
+  private final List<Machine> island =
+      Stream.concat(Stream.of(author), mesh.world().witnessesOf(author).stream())
+          .distinct()
+          .toList();
+  private final List<Machine> rest =
+      mesh.world().members().stream().filter(it -> !island.contains(it)).toList();
+
+  @Test
+  @KnownBug("J4-island")
+  void liarsTopUpNoClearsThatAnIslandHasOutdone() {
+    blockClearAndNearlyRenew();
+    mesh.world().network().cut(island, Network.Way.BOTH);
+    acknowledge(List.of(author), Kind.ATTACK, PROMISED_MILLIS);
+
+    post(rest.subList(15, 28), Kind.CLEAR, PREFIX, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(rest, PREFIX).size()).isEqualTo(rest.size());
+  }
+
+  /** The rest get the same messages, but the island has not accused and nobody lies. */
+  @Test
+  void trueClearsLiftInTimeAfterTheSameCut() {
+    blockClearAndNearlyRenew();
+    mesh.world().network().cut(island, Network.Way.BOTH);
+    mesh.pass(PROMISED_MILLIS);
+
+    post(rest.subList(15, 28), Kind.CLEAR, PREFIX, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(rest, PREFIX)).isEmpty();
+    assertThat(rest).allMatch(DirectedMesh::isFresh);
+  }
+
+  private void blockClearAndNearlyRenew() {
+    acknowledge(rest.subList(0, 14), Kind.ATTACK, 3_000);
+    assertThat(blocking(rest, PREFIX)).as("set-up").hasSameSizeAs(rest);
+    acknowledge(rest.subList(14, 15), Kind.CLEAR, 2_000);
+    acknowledge(rest.subList(0, 13), Kind.ATTACK, 2_000);
+  }
+
+  private void acknowledge(List<Machine> reporters, Kind kind, long millis) {
+    List<Outcome> outcomes = post(reporters, kind, PREFIX, 100);
+    mesh.pass(millis);
+    assertThat(outcomes)
+        .as("set-up")
+        .hasSameSizeAs(reporters)
+        .allMatch(Outcome.Acknowledged.class::isInstance);
+  }
+}
