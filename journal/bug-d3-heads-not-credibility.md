@@ -27,7 +27,7 @@ Nine answers of 16 always settle it. And while the answers are so few, those of 
 
 **Cost.** With a bare majority in reach, *f* slanderers keep a node that was away from deciding until one more seat is back. It could not say `fresh` then anyway. In a large mesh they can make it ask a larger sample.
 
-## Honest seats that knew no better counted with the liars (D3-two). Fixed, short of a majority
+## Honest seats that knew no better counted with the liars (D3-two). Fixed
 
 **How it showed.** An honest seat that is wiped too, or was away for the fall, denied no weight. With the five liars it made six, and the node took their weights and their false block.
 
@@ -42,8 +42,20 @@ if a bare majority returns and two or three of them know of a fall that the othe
 **A bug of that fix.** The nodes that knew of the fall waited too, although they can tell which side is right. So what a node's own weights deny is not in doubt, unless the older rule doubts it too.
 It takes the lower weight. Found by a developer's run of `RestartKeepsBlocksTest.althoughThePeersThatAnswer*`, which shows it.
 
-**Left (D3-many).** Liars and honest seats that do not know of the fall can be a majority together: of 16, five liars, the node and three more (`#norWhileThreeOthers*`, marked as expected to fail).
-Their answers are those of nine honest seats that start a mesh beside three slanderers, where a longer wait would break promise 38. Not tried: the signed confirmations behind a fall would tell the two apart.
+## They were a majority with the liars (D3-many). Fixed for falls of the last two hours
+
+Found by the developer of D3-two's fix.
+
+**How it showed.** Of 16, five liars, the node and three more that did not know of the fall were a majority. Their answers are those of nine honest seats that start a mesh beside three slanderers.
+
+**Fix.** The signed confirmations tell the two apart. If any peer denies a weight that too few tallying peers attest, a node that was away takes no weights until it has [scored them itself](bug-n3-a-fall-lost-in-a-crash.md#nobody-had-heard-them-before-a-long-outage-n3-long-fixed-up-to-300-seats).
+Peers cannot lower the charges that it then has, until over twice as many tally as can be liars of any weight. And in a mesh of 7 or more, seats that have lost half their weight have no say in the debts, however many answer.
+
+**Tests.** `DiscreditedSeatsTest`: `norWhileThreeOthers*` and `norIfTheFallWas*`. `slanderersCannotKeep*` still passes.
+
+**Cost.** While few tally, one slanderer can make each starting node read old pages before it takes or shows any block: 131 minutes of them if it is wiped.
+
+**Left.** [Older falls](bug-n1-expired-verdicts-gained-weight.md#left-n1-old), and [meshes of over 300 seats](bug-n3-a-fall-lost-in-a-crash.md#left-n3-large).
 
 ## The node kept what it had taken. Fixed
 

@@ -162,6 +162,7 @@ public final class Judgement implements Tallier {
 
   @Override
   public void startTally(boolean wasAway) {
+    trust.unscored().tallyStarted();
     decisions.startTally(wasAway, self.nowMillis());
   }
 
@@ -211,6 +212,11 @@ public final class Judgement implements Tallier {
   @Override
   public boolean mayLackCharges() {
     return trust.mayLackCharges();
+  }
+
+  @Override
+  public boolean isCheckingAFall() {
+    return trust.unscored().isOwedForADispute();
   }
 
   @Override

@@ -241,7 +241,9 @@ public final class MeshNode implements Inbox {
             judgement.decisions(),
             judgement.trust()::weights,
             gossip.logs()::head);
-    this.recounts = new Recounts(self, rules, vault, gossip, judgement.decisions(), freshness);
+    this.recounts =
+        new Recounts(
+            self, rules, vault, gossip, judgement.decisions(), judgement.trust(), freshness);
     this.directNotices = new DirectNotices(self, judgement.decisions(), gossip.logs()::stampMillis);
     this.dispatcher =
         new Dispatcher(

@@ -15,6 +15,8 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.shelf.Vault;
 import repmesh.core.sync.CountedUntil;
 import repmesh.core.sync.Freshness;
+import repmesh.core.sync.Lag;
+import repmesh.core.trust.Trust;
 import repmesh.core.wire.Message.AskStretch;
 import repmesh.core.wire.Message.Stretch;
 
@@ -35,14 +37,19 @@ public final class Recounts {
   private final Vault vault;
   private final Gossip gossip;
   private final DecisionEngine decisions;
+  private final Trust trust;
   private final Freshness freshness;
   private final CountedUntil counted;
   private @Nullable Recount recount;
+  private @Nullable Rescoring rescoring;
   private final SecondLook secondLook;
   private boolean isWide;
 
   /** The mesh time at which the node last tallied. */
   private long talliedMillis;
+
+  /** The uptime at which a majority was last in reach. */
+  private long inTouchMillis;
 
   public Recounts(
       Self self,
@@ -50,12 +57,14 @@ public final class Recounts {
       Vault vault,
       Gossip gossip,
       DecisionEngine decisions,
+      Trust trust,
       Freshness freshness) {
     this.self = self;
     this.rules = rules;
     this.vault = vault;
     this.gossip = gossip;
     this.decisions = decisions;
+    this.trust = trust;
     this.freshness = freshness;
     this.counted = freshness.counted();
     this.secondLook = new SecondLook(self, rules, gossip, decisions, freshness);
@@ -99,7 +108,9 @@ public final class Recounts {
   }
 
   public void take(int peer, Stretch answer) {
-    if (recount != null && tallies()) {
+    if (rescoring != null) {
+      rescoring.take(peer, answer);
+    } else if (recount != null && tallies()) {
       recount.take(peer, answer);
     } else if (tallies()) {
       secondLook.take(peer, answer);
@@ -107,6 +118,7 @@ public final class Recounts {
   }
 
   public void tick() {
+    rescore();
     // A recount speaks only for the seats that it has had in reach all along.
     if (recount != null
         && (!counted.wantsARecount()
@@ -128,6 +140,31 @@ public final class Recounts {
     }
     secondLook.tick(tallies() && !counted.wantsARecount() && isPrompt());
     counted.setHasSentNotices(recount != null && recount.hasCounted());
+  }
+
+  /** A mesh that holds verdicts back would be reading for many minutes, with no tally. */
+  private void rescore() {
+    boolean canRead = !rules.profile().holdsBack(self.roster().seatCount());
+    trust.unscored().measure(canRead, counted.hasAGapWithinReach(), self.nowMillis());
+    if (self.uptimeMillis() - inTouchMillis >= Lag.AWAY_MILLIS) {
+      trust.unscored().wasLongOutOfTouch();
+      rescoring = null;
+    }
+    if (rescoring != null && (rescoring.isOutdated() || !trust.unscored().isOwed())) {
+      rescoring = null;
+    }
+    if (freshness.isInTouch()) {
+      inTouchMillis = self.uptimeMillis();
+      if (rescoring == null && trust.unscored().isOwed()) {
+        self.count("rescorings");
+        rescoring = new Rescoring(self, gossip, freshness, decisions, trust);
+      }
+      if (rescoring != null) {
+        rescoring.tick();
+      }
+    } else if (rescoring != null) {
+      rescoring.pause();
+    }
   }
 
   /** A mesh that holds verdicts back asks the holders of each log instead. */

@@ -260,10 +260,15 @@ final class EvidenceLag {
             : now - caughtUpMillis >= LEARNING_MILLIS);
   }
 
-  /** Liars can keep every node waiting for the same logs, so blocks must not wait with them. */
+  /** Whether it has the news and its peers' weights, and has yet to score old confirmations. */
+  boolean waitsForCharges() {
+    return !tallies && credibilityPolledMillis >= caughtUpMillis && tallier.mayLackCharges();
+  }
+
+  /** Liars can keep every node waiting for logs or old pages, so blocks must not wait too. */
   void blockWhileItWaits() {
     BitSet missing = isPulling && !tallies ? missingPages.lastFew() : new BitSet();
-    if (!missing.isEmpty() && isPollRecent(self.uptimeMillis())) {
+    if (waitsForCharges() || (!missing.isEmpty() && isPollRecent(self.uptimeMillis()))) {
       missing.or(missingPages.givenUp());
       tallier.blockDespite(missing, wasAway);
     }
@@ -360,7 +365,7 @@ final class EvidenceLag {
 
   private void pollCredibility(long sinceMillis, long now) {
     if (credibility == null
-        && (credibilityPolledMillis < sinceMillis
+        && ((credibilityPolledMillis < sinceMillis && !tallier.isCheckingAFall())
             || (now >= credibilityDueMillis && !gossip.isBehindByItsOwnFault()))) {
       credibility = poll(AskSummary.Subject.CREDIBILITY);
     }
@@ -370,6 +375,11 @@ final class EvidenceLag {
     Sample asked = credibility.sample();
     if (!tallier.limitWeights(List.copyOf(credibility.answers().values()), asked)) {
       askMoreForCredibility(credibility, now);
+      return;
+    }
+    if (tallier.isCheckingAFall()) {
+      credibilityDueMillis = nextPollMillis(now);
+      credibility = null;
       return;
     }
     List<byte[]> answers = credibleAnswers(credibility, asked.liarsOfAnyWeightAtMost());
@@ -404,7 +414,9 @@ final class EvidenceLag {
 
   /** Where they could make up a majority, those who have lost their credibility have no say. */
   private List<byte[]> credibleAnswers(SamplePoll poll, int liarsOfAnyWeight) {
-    boolean areMostHonest = poll.answers().size() > 2 * liarsOfAnyWeight;
+    // However many answer, the honest ones may be wiped, or have missed the fall.
+    boolean areMostHonest =
+        liarsOfAnyWeight <= poll.liarsAtMost() && poll.answers().size() > 2 * liarsOfAnyWeight;
     return poll.answers().int2ObjectEntrySet().stream()
         .filter(it -> areMostHonest || 2 * tallier.scales().wordOf(it.getIntKey()) >= Weights.FULL)
         .map(Map.Entry::getValue)

@@ -164,6 +164,11 @@ public final class Freshness {
     return condition == Condition.FRESH && self.isSureOfTheTime();
   }
 
+  /** Whether a majority may be in reach, and the time is sure. */
+  public boolean isInTouch() {
+    return probes.mayReachAMajority() && self.isSureOfTheTime();
+  }
+
   /** While it does, the node says stale. It takes blocks and lifts as ever. */
   public void setLacksLocalDecisions(boolean lacks) {
     lacksLocalDecisions = lacks;
@@ -399,7 +404,8 @@ public final class Freshness {
       become(Condition.STALE);
       tallier.open();
     }
-    firstHeardMillis = isAway && !onlyWaits() ? firstHeardMillis : Math.min(firstHeardMillis, now);
+    boolean hasHeard = !isAway || onlyWaits() || (hasTheOldDecisions && evidence.waitsForCharges());
+    firstHeardMillis = hasHeard ? Math.min(firstHeardMillis, now) : firstHeardMillis;
     if (condition == Condition.SYNCING && now - PROMISED_MILLIS >= firstHeardMillis) {
       become(Condition.STALE);
     }

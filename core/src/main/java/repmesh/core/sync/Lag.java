@@ -1,7 +1,7 @@
 package repmesh.core.sync;
 
 /** The limits on how long ago a node may last have been current. */
-final class Lag {
+public final class Lag {
   /** Every block is owed within this. */
   static final long PROMISED_MILLIS = 10_000;
 
@@ -12,7 +12,7 @@ final class Lag {
   static final long FRESH_LAG_MILLIS = PROMISED_MILLIS / 2;
 
   /** After this, the news that a node has missed may not make up for what it has missed. */
-  static final long AWAY_MILLIS = 3 * PROMISED_MILLIS;
+  public static final long AWAY_MILLIS = 3 * PROMISED_MILLIS;
 
   /**
    * Pages can be relayed by anyone. So a node counts as current for no longer than this after most

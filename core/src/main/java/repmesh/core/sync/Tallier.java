@@ -37,6 +37,9 @@ public interface Tallier {
   /** Whether it is still hearing old confirmations that its peers may not have charged either. */
   boolean mayLackCharges();
 
+  /** Whether it is scoring the confirmations behind a fall that only a few peers show. */
+  boolean isCheckingAFall();
+
   Rules rules();
 
   /** What each seat's word weighs. */

@@ -63,6 +63,16 @@ final class Charges {
     }
   }
 
+  /** No seat is charged with less than is left of those. */
+  void raiseTo(Charges least) {
+    int minutes = Math.max(0, minute - least.minute);
+    Arrays.setAll(bySeat, seat -> Math.max(bySeat[seat], after(least.of(seat), minutes)));
+  }
+
+  int minute() {
+    return minute;
+  }
+
   void advance(long nowMillis) {
     int now = Minutes.of(nowMillis);
     if (now > minute) {

@@ -106,6 +106,13 @@ public final class PastWeights {
         });
   }
 
+  void addRisesOf(PastWeights other) {
+    resize(other.deficits.size());
+    for (int seat = 0; seat < other.deficits.size(); seat++) {
+      deficits.get(seat).adopt(List.of(other.deficits.get(seat)), 0);
+    }
+  }
+
   /** For a peer. */
   void write(ByteWriter out) {
     seatCounts.write(out);

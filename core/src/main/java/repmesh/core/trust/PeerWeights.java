@@ -24,6 +24,8 @@ final class PeerWeights {
   /** As much as more peers have attested than can be liars of any weight. */
   private int[] vouched = {};
 
+  private long deniedByAny;
+
   /** How far each seat was under full weight. */
   private record Table(int[] deficits, long fromMillis) {}
 
@@ -94,6 +96,7 @@ final class PeerWeights {
       List<int[]> peers, List<int[]> tallying, int rows, SampleBounds asked, long mostInDoubt) {
     int liarsAtMost = asked.liarsAtMost();
     int liarsOfAnyWeight = asked.liarsOfAnyWeightAtMost();
+    deniedByAny = 0;
     if (peers.size() <= liarsAtMost || liarsOfAnyWeight <= liarsAtMost) {
       vouched = new int[0];
       return true;
@@ -104,10 +107,12 @@ final class PeerWeights {
     for (int seat = 0; seat < rows; seat++) {
       int[] answers = ascending(peers, seat);
       next[seat] = answers[Math.max(0, answers.length - 1 - minority)];
-      if (tallying.size() > liarsOfAnyWeight) {
-        int attested = ascending(tallying, seat)[tallying.size() - 1 - liarsOfAnyWeight];
-        next[seat] = Math.max(next[seat], attested);
-      }
+      int attested =
+          tallying.size() > liarsOfAnyWeight
+              ? ascending(tallying, seat)[tallying.size() - 1 - liarsOfAnyWeight]
+              : 0;
+      next[seat] = Math.max(next[seat], attested);
+      deniedByAny += next[seat] - Math.max(attested, answers[0]);
       int beyondLiars = answers[Math.max(0, answers.length - 1 - liarsOfAnyWeight)];
       int claimed = answers[liarsAtMost];
       // What liars alone may attest, and what only seats that may have missed a fall add to them.
@@ -117,6 +122,14 @@ final class PeerWeights {
     }
     vouched = inDoubt <= mostInDoubt ? next : vouched;
     return inDoubt <= mostInDoubt;
+  }
+
+  /**
+   * How much of the last {@link #limit} some peer denies, and too few that tally attest. That peer
+   * may be a slanderer, or the only one that knows. Only the confirmations can tell.
+   */
+  long deniedByAny() {
+    return deniedByAny;
   }
 
   private int ownWeight(int seat) {

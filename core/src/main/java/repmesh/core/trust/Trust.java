@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -39,12 +40,20 @@ public final class Trust {
   private final Ledger confirmations = new Ledger();
   private final PeerWeights peerWeights = new PeerWeights();
   private final PastWeights past = new PastWeights();
+  private final Unscored unscored = new Unscored();
   private final Docket docket;
   private final EvidenceBySeat evidence;
   private final Outcomes outcomes;
   private final Opinions opinions;
   private final IntSet forks = new IntLinkedOpenHashSet();
   private Charges charges = new Charges();
+
+  /** As of a rescoring. Peers cannot lower them while liars may be most of those who tally. */
+  private @Nullable Charges rescored;
+
+  /** In a rescoring, the says of the present. A clean slate must not give sunk liars theirs. */
+  private @Nullable Weights mostSays;
+
   private Directory directory;
   private Weights weights = new Weights(new int[0]);
   private Say say = new Say(weights, 0);
@@ -193,6 +202,7 @@ public final class Trust {
     }
     isRehearing = isRehearing && opinions.isReplaying();
     mayLackCharges = mayLackCharges && opinions.hasDueAt(Math.min(backMillis, nowMillis));
+    unscored.scoredUntil(nowMillis);
   }
 
   /**
@@ -203,6 +213,7 @@ public final class Trust {
     isInTick = false;
     mayLackCharges = true;
     backMillis = Long.MAX_VALUE;
+    unscored.wentAway();
     advance(nowMillis);
     docket.sweep(Minutes.firstOpen(nowMillis) * Minutes.MILLIS);
     if (isTimeToPublish(nowMillis)) {
@@ -225,7 +236,41 @@ public final class Trust {
    * Whether a seat may weigh more than it did before a crash, for confirmations yet to be heard.
    */
   public boolean mayLackCharges() {
-    return mayLackCharges;
+    return mayLackCharges || unscored.isOwed();
+  }
+
+  /** Always the same object. */
+  public Unscored unscored() {
+    return unscored;
+  }
+
+  public OldConfirmations beginRescoring(Salt salt, long endMillis) {
+    return new OldConfirmations(
+        old -> {
+          var second = new Trust(directory, old, salt);
+          second.mostSays = assessment.says();
+          forks.forEach((int key) -> second.forked(key));
+          return second;
+        },
+        rows(),
+        salt,
+        endMillis);
+  }
+
+  /** Its debts are not taken, since what they shared with older ones has been written off. */
+  public void takeRescored(OldConfirmations old, long nowMillis) {
+    advance(nowMillis);
+    rescored = old.result().charges;
+    rescored.advance(nowMillis);
+    rescored.raiseTo(charges);
+    charges.raiseTo(rescored);
+    past.addRisesOf(old.result().past);
+    unscored.rescored();
+    publishAt(nowMillis);
+  }
+
+  boolean hasUnheard(long nowMillis) {
+    return opinions.hasDueAt(nowMillis) || !outcomes.hasHeardAll();
   }
 
   /**
@@ -280,6 +325,7 @@ public final class Trust {
     confirmations.write(out);
     charges.write(out);
     past.save(out);
+    unscored.save(out);
     return out.toBytes();
   }
 
@@ -301,6 +347,7 @@ public final class Trust {
       // An earlier version kept no past. It begins with the weights that it saved.
       past.note(weights, directory.roster(), 0);
     }
+    unscored.restore(in, wasInformed ? charges.minute() : 0);
   }
 
   /** For a peer that is catching up. */
@@ -317,7 +364,7 @@ public final class Trust {
       charges.write(out);
       out.bytes(verdicts.openCounts(rows()));
       out.bytes(confirmations.openCounts(rows()));
-      out.flag(mayLackCharges);
+      out.flag(mayLackCharges());
       out.bytes(ByteWriter.encode(past::write));
       peerWeights.write(out, rows());
       if (!tallies) {
@@ -342,7 +389,10 @@ public final class Trust {
             .map(Shown::weights)
             .toList();
     long halfAPoint = (long) directory.roster().seatCount() * Weights.FULL / 200;
-    return peerWeights.limit(peers, tallying, rows(), asked, halfAPoint);
+    rescored = tallying.size() > 2 * asked.liarsOfAnyWeightAtMost() ? null : rescored;
+    boolean isTaken = peerWeights.limit(peers, tallying, rows(), asked, halfAPoint);
+    unscored.setDisputed(isTaken && peerWeights.deniedByAny() > halfAPoint);
+    return isTaken;
   }
 
   /**
@@ -356,7 +406,7 @@ public final class Trust {
     // Peers may have closed a minute that is still open here, and it would count twice.
     if (Minutes.of(nowMillis + SKEW_MILLIS) == Minutes.of(nowMillis)) {
       adoptClosed(peers, liarsAtMost);
-      charges.adopt(wholeCharges(peers), liarsAtMost);
+      adoptCharges(wholeCharges(peers), liarsAtMost);
       alignOpen(peers, liarsAtMost, nowMillis);
     }
   }
@@ -403,7 +453,8 @@ public final class Trust {
     List<Shown> peers = readAndLimitWeights(snapshots, liarsAtMost);
     adoptClosed(peers, liarsAtMost);
     List<Charges> whole = wholeCharges(peers);
-    charges.adopt(
+    unscored.setPeersLackCharges(whole.size() <= 2 * liarsAtMost);
+    adoptCharges(
         whole.size() > 2 * liarsAtMost ? whole : peers.stream().map(Shown::charges).toList(),
         liarsAtMost);
     past.adopt(peers.stream().map(Shown::past).toList(), rows(), liarsAtMost);
@@ -412,6 +463,13 @@ public final class Trust {
         peers.stream().map(Shown::openConfirmations).toList(), rows(), liarsAtMost);
     isInformed = true;
     return peers;
+  }
+
+  private void adoptCharges(List<Charges> peers, int liarsAtMost) {
+    charges.adopt(peers, liarsAtMost);
+    if (rescored != null) {
+      charges.raiseTo(rescored);
+    }
   }
 
   private List<Shown> readAndLimitWeights(List<byte[]> snapshots, int liarsAtMost) {
@@ -500,7 +558,8 @@ public final class Trust {
     Weights next =
         peerWeights.publish(assessment.weights(), shared.seats(), rows(), publishedMillis);
     weights = next.equals(weights) && next.isAttestedAs(weights) ? weights : next;
-    say = new Say(assessment.says(), directory.roster().seatCount());
+    Weights says = mostSays == null ? assessment.says() : assessment.says().atMost(mostSays);
+    say = new Say(says, directory.roster().seatCount());
   }
 
   /** What its record is worth, also if the key does not count. */

@@ -35,6 +35,12 @@ public final class Weights {
     return new Weights(bySeat, lower);
   }
 
+  Weights atMost(Weights other) {
+    int[] lower = new int[bySeat.length];
+    Arrays.setAll(lower, seat -> Math.min(bySeat[seat], other.of(seat)));
+    return new Weights(lower);
+  }
+
   /** From 0 to {@link #FULL}. */
   public int of(int seat) {
     return seat < bySeat.length ? bySeat[seat] : 0;

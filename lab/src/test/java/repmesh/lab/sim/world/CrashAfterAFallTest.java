@@ -7,6 +7,7 @@ import static repmesh.lab.sim.world.DirectedMesh.post;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,15 +17,19 @@ import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
+import repmesh.core.wire.Message;
 import repmesh.testing.KnownBug;
 
 /** Confirmations with no quorum sink seat 0 of 6, and all crash before the next regular save. */
 class CrashAfterAFallTest {
   private static final Prefix INNOCENT = Prefix.parse("192.0.2.0/24");
+  private static final Prefix ATTACKER = Prefix.parse("198.51.100.0/24");
   private static final long LONG_OUTAGE_MILLIS = 780_000;
 
-  private final DirectedMesh mesh = DirectedMesh.started(6);
-  private final List<Machine> honest = mesh.seats(1, 6);
+  private DirectedMesh mesh = DirectedMesh.started(6);
+  private List<Machine> honest = mesh.seats(1, 6);
 
   /** No disk has the fall, since nobody had got as far as hearing the confirmations. */
   @ParameterizedTest
@@ -54,7 +59,6 @@ class CrashAfterAFallTest {
   }
 
   @Test
-  @KnownBug("N3-long")
   void soIsOneThatNobodyHadHeardBeforeALongOutage() {
     confirmTheSmears();
 
@@ -63,13 +67,114 @@ class CrashAfterAFallTest {
     assertThatTheLiarStaysSunk();
   }
 
+  /** A replay has the confirmations, but not the verdicts that they judge. */
+  @Test
+  void soIsOneForSmearsThatHaveSinceLeftTheEvidence() {
+    confirmTheSmears(480_000);
+
+    restartAllAfter(300_000, 0);
+
+    assertThatTheLiarStaysSunk();
+  }
+
+  /** They start apart, so the first have a bare majority, and one more is down for good. */
+  @Test
+  void andWithOneSeatWipedAndOneDown() {
+    confirmTheSmears();
+    mesh.seats(0, 6).forEach(Machine::kill);
+    mesh.world().machine(4).disk().damage(1);
+    mesh.pass(LONG_OUTAGE_MILLIS);
+    honest = mesh.seats(1, 5);
+
+    for (Machine machine : mesh.seats(0, 5)) {
+      mesh.start(List.of(machine));
+    }
+
+    assertThatTheLiarStaysSunk();
+  }
+
+  /** The first start gets no page, and saves its credibility meanwhile. */
+  @Test
+  void andIfAllCrashAgainBeforeTheyHaveScoredThem() {
+    confirmTheSmears();
+    mesh.seats(0, 6).forEach(Machine::kill);
+    mesh.pass(LONG_OUTAGE_MILLIS);
+    for (Machine alone : mesh.seats(0, 6)) {
+      mesh.start(List.of(alone));
+      mesh.pass(2 * PROMISED_MILLIS);
+      alone.kill();
+    }
+
+    mesh.seats(0, 6).forEach(Machine::start);
+
+    assertThatTheLiarStaysSunk();
+  }
+
+  /** What it costs: blocks still come in time after such a start. */
+  @Test
+  void aLiarThatServesNoPageDelaysNoBlockBeyondThePromise() {
+    confirmTheSmears();
+    restartAllAfter(LONG_OUTAGE_MILLIS, 0);
+    mesh.world().machine(0).tamper((_, it) -> it instanceof Message.Stretch ? null : it);
+
+    post(honest, Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(honest, ATTACKER)).isEqualTo(honest);
+    assertThatTheLiarStaysSunk();
+  }
+
+  /** No weights that it might find could undo such a block. */
+  @Test
+  void norDoOldPagesThatNobodyServesDelayOneThatMostSeatsWant() {
+    confirmTheSmears();
+    List<Machine> all = mesh.seats(0, 6);
+    all.forEach(Machine::kill);
+    mesh.pass(5_400_000);
+    all.forEach(node -> node.tamper((_, it) -> it instanceof Message.Stretch ? null : it));
+    // The last seat stays down, so every holder is asked where its log ends.
+    mesh.start(mesh.seats(0, 5));
+    honest = mesh.seats(1, 5);
+    mesh.pass(PROMISED_MILLIS);
+
+    post(honest, Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(1_500);
+
+    assertThat(honest).as("set-up").noneMatch(it -> it.node().hasWholeEvidence());
+    assertThat(blocking(honest, ATTACKER)).isEqualTo(honest);
+  }
+
+  @Test
+  @KnownBug("N3-large")
+  void andInAMeshThatHoldsVerdictsBack() {
+    mesh =
+        new DirectedMesh(
+            new World(
+                List.of(0, 1, 2, 3, 0, 1),
+                Rules.DEFAULT.with(Profile.scaledDown(5, 4, 1)),
+                Physics.TYPICAL,
+                new SplittableRandom(1),
+                Trace.NONE));
+    honest = mesh.seats(1, 6);
+    mesh.start(mesh.seats(0, 6));
+    confirmTheSmears();
+
+    restartAllAfter(LONG_OUTAGE_MILLIS, 0);
+
+    assertThatTheLiarStaysSunk();
+  }
+
   private void confirmTheSmears() {
+    confirmTheSmears(4_500);
+  }
+
+  private void confirmTheSmears(long afterMillis) {
     List<Prefix> smeared =
         IntStream.range(0, 60).mapToObj(i -> Prefix.parse("198.18." + i + ".0/24")).toList();
     post(
         mesh.seats(0, 1),
         smeared.stream().map(it -> new Entry(Kind.ATTACK, it, Category.SCAN, 100)).toList());
-    mesh.pass(4_500);
+    mesh.pass(afterMillis);
     var answers = new ArrayList<List<Outcome>>();
     for (int i = 0; i < honest.size(); i++) {
       answers.add(

@@ -151,13 +151,30 @@ class ExpiredVerdictsTest {
     assertThatNothingChanges(mesh.seats(1, 6));
   }
 
-  /** One seat's memory may be slander, so the wiped do not take it. */
+  /** One seat's memory may be slander, so the others score the confirmations again. */
   @Test
-  @KnownBug("N1-wiped")
   void norThoughOnlyOneHonestSeatRemembersTheFall() {
     start(6, LIFE_MILLIS);
     mesh.seats(4, 6).forEach(Machine::kill);
     sinkTheLiar(mesh.seats(1, 4));
+    vote(mesh.world().machine(0), 40);
+
+    restartAllAfterAnOutage(
+        List.of(mesh.world().machine(0), mesh.world().machine(2), mesh.world().machine(3)));
+
+    assertThatNothingChanges(mesh.seats(1, 6));
+  }
+
+  /** A debt from outcomes outlasts the two hours that are scored again. */
+  @Test
+  @KnownBug("N1-old")
+  void norIfThatFallWasHoursBefore() {
+    start(6, LIFE_MILLIS);
+    mesh.seats(4, 6).forEach(Machine::kill);
+    mesh.catchLying(mesh.seats(0, 1), mesh.seats(1, 4));
+    mesh.pass(7_200_000);
+    post(mesh.seats(1, 4), Kind.ATTACK, ATTACKER, 100);
+    assertThat(liarsCredibility()).as("set-up").isLessThan(0.1);
     vote(mesh.world().machine(0), 40);
 
     restartAllAfterAnOutage(
