@@ -1,4 +1,4 @@
-# I4: liars keep a mesh stale after its new seats started late. Open
+# I4: liars keep a mesh stale after its new seats started late
 
 Found by an independent tester, with the black-box check on real processes (`old-roster-file`, seed 606, on `64b63784`).
 
@@ -28,8 +28,14 @@ So it needs no missing block. In the simulated mesh with no lost disk, all 13 he
 
 **To avoid it,** have new seats [`fresh` before their time](../docs/operating.md#growing-a-mesh).
 
-**No fix was tried.** To a new seat, three founders who make a block up look like V8's three who alone hold a true one, so dropping the rule brings back wrong answers marked `fresh`.
+**Fix.** A node that was assured as the new seats began to count has missed nothing of the old roster, so V8's rule passes it over (`Assurance.noteAGrowth`).
+That needs a roster that was known beforehand, and ends with a restart, or if the node withdraws a row of the old seats. More than *f* such founders assure all the others.
 
-**Left to try.** Exempt a founder that kept its disk and was assured until the new seats counted, since it has missed nothing of the old roster. That would not free the new seats.
+**Tests.** `LateGrowthTest`: `threeFounders*` and `norTheOtherFounders*`. The black-box case was not run again. By its numbers it is I4-few.
 
-**Test.** `LateGrowthTest`, which is expected to fail.
+**Cost.** A founder that is cut off in the last 8 s before a growth can be `fresh` without a block of those seconds that no more than *f* honest seats hold.
+
+## Left: I4-few
+
+With no more than *f* such founders, the new seats, and founders that have restarted, still say `stale`. To them, three founders who make a block up, and three who deny it, look like V8's three who alone hold a true one, and three liars.
+So dropping the rule brings back wrong answers marked `fresh`. `LateGrowthTest.norTheNewSeatsThen` shows it. Left to try: keep the exemption across a restart, saved with the decisions. That would not help a wiped founder.
