@@ -33,5 +33,17 @@ What it noted after a key may have ceased to count is void. If an inherited bloc
 **Cost.** One more sort of a blocked prefix's evidence, in a review that follows a new accusation. Up to 80 bytes of memory for each block, and about 20 in two new values on the disk, which are saved with the decisions.
 Between two of the four numbers the earlier time is taken, so such a block can end some minutes early.
 
-**Left,** from reading. It takes more than *b* founders that tallied the block and still have their disks. An accusation that came after the block is noted at the next review, up to 150 s later, so not if its key forks before then.
+## Left: W6-wiped
+
+Found by the developer of the fix above, from reading.
+
+That fix takes more than *b* founders in reach that tallied the block and still have their disks. If one of four accusers forks, and seven founders then lose their disks one by one, the late roster has the block withdrawn.
+`InheritedBlocksTest.norIfMostFoundersHaveSinceLostTheirDisks` shows it.
+
+**Tried, and left out.** The recount assumed a certain accusation of each forked key, for a block that nearly enough members had inherited (`PastVerdicts.quorumMillisInFullCredit`). That test then passed.
+But a new seat cannot tell when a key forked. Four liars of 21 seats and a key that had forked earlier kept a false block at the five honest founders that they had misled, where it is now withdrawn (`#aBlockThatOnlyAnEarlierForker*`). Promise 3 wins.
+
+**Left to try.** Pass `SeenSupport` on with a row, so that a wiped node gets it back. Or count a forked key's page if more than *f* holders serve it.
+
+From reading, two more ways to the same end: an accusation that came after the block is noted at the next review, up to 150 s later, so not if its key forks before then.
 A founder that was down when a key was retired cannot tell when that was, and vouches for nothing. A roster that is published before it counts has none of this.

@@ -14,6 +14,7 @@ import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Changes;
+import repmesh.testing.KnownBug;
 
 /**
  * A roster with a seventeenth seat is published 11 minutes after its date. In between, every honest
@@ -99,6 +100,52 @@ class InheritedBlocksTest {
     }
 
     publish(added, true);
+  }
+
+  /** The seven have the block on the others' word, and only three in reach saw its quorum. */
+  @Test
+  @KnownBug("W6-wiped")
+  void norIfMostFoundersHaveSinceLostTheirDisks() {
+    Machine added = addASeatAndBlockByFour();
+    mesh.fork(mesh.world().machine(15), honest.getFirst());
+    mesh.pass(5_000);
+    wipeOneByOne(mesh.seats(6, 13));
+    assertThat(blocking(honest, ATTACKER)).as("set-up").isEqualTo(honest);
+
+    publish(added, true);
+  }
+
+  /** Four of 21 may be liars, and a key that had forked before adds nothing to them. */
+  @Test
+  void aBlockThatOnlyAnEarlierForkerWouldMakeAQuorumIsStillWithdrawn() {
+    World world = mesh.world();
+    mesh.fork(world.machine(15), honest.getFirst());
+    world.machine(15).kill();
+    mesh.pass(5_000);
+    List<Machine> misled = mesh.seats(4, 9);
+    List<Machine> added = world.addSeats(List.of(0, 1, 2, 3, 0), world.nowMillis());
+    Runnable heal = world.network().cut(mesh.seats(0, 9), Network.Way.BOTH);
+    world.machine(10).call(node -> node.enrol(world.roster(), _ -> {}));
+    mesh.start(added);
+    mesh.pass(15_000);
+    post(mesh.seats(0, 4), Kind.ATTACK, ATTACKER, 100);
+    mesh.pass(Rules.DEFAULT.memoryMillis() + PROMISED_MILLIS);
+    assertThat(blocking(misled, ATTACKER)).as("set-up").isEqualTo(misled);
+
+    heal.run();
+    mesh.pass(40_000);
+
+    assertThat(blocking(mesh.seats(4, 15), ATTACKER)).isEmpty();
+    assertThat(blocking(added, ATTACKER)).isEmpty();
+  }
+
+  private void wipeOneByOne(List<Machine> machines) {
+    for (Machine next : machines) {
+      next.kill();
+      next.disk().damage(1);
+      mesh.start(List.of(next));
+    }
+    mesh.pass(PROMISED_MILLIS);
   }
 
   /** Four accusers are no quorum of 21, whatever the founders made of them. */
