@@ -44,4 +44,4 @@ Above 300 seats nothing is rescored, so N3-long, [N1-wiped](bug-n1-expired-verdi
 The code would run, but reading such a mesh's pages takes [up to an hour](bug-r6-what-a-recount-costs.md), and the tally would wait for it after every outage of all. That was judged worse, and not measured.
 `CrashAfterAFallTest.andInAMeshThatHoldsVerdictsBack` shows it. Left to try: have holders serve only confirmations, and the verdicts on their prefixes.
 
-From reading: at any size, a rescoring goes on without the pages that no holder in reach serves in time.
+From reading: at any size, a rescoring goes on without the pages that no holder in reach serves in time. And liars who have filled its memory with verdicts push the oldest prefixes out.

@@ -31,11 +31,21 @@ public final class OldConfirmations {
   /** Time for a confirmation to be heard, and for the weights to show it. */
   private static final long HEARING_MILLIS = 3_000;
 
+  /** A log is read in runs of pages, so a verdict's repeats are among the last of its prefix. */
+  private static final int MOST_COMPARED = 32;
+
   private static final int WORK_PER_CALL = 4_096;
+  private static final int VERDICTS_PER_WORK = 256;
 
   private record Confirmation(int seat, News.Item item, long stampMillis) {}
 
-  private record Verdict(int key, boolean attack, int confidence, long stampMillis) {}
+  private record Verdict(int key, boolean attack, int confidence, long stampMillis) {
+    boolean repeats(Verdict other) {
+      return key == other.key
+          && attack == other.attack
+          && Minutes.of(stampMillis) == Minutes.of(other.stampMillis);
+    }
+  }
 
   private final Trust trust;
   private final int roomPerSeat;
@@ -45,6 +55,7 @@ public final class OldConfirmations {
   private final ArrayDeque<Confirmation> unheard = new ArrayDeque<>();
   private final SaltedMap<Prefix, List<Verdict>> verdicts;
   private int verdictCount;
+  private int work;
   private long millis;
   private long busyUntilMillis;
 
@@ -91,8 +102,11 @@ public final class OldConfirmations {
       List<Verdict> known = verdicts.get(item.prefix());
       if (known != null && item.kind() != Kind.CONFIRM_ATTACK && item.confidence() > 0) {
         long loggedMillis = stampMillis - item.ageMillis();
-        known.add(new Verdict(key, item.kind() == Kind.ATTACK, item.confidence(), loggedMillis));
-        verdictCount++;
+        var verdict = new Verdict(key, item.kind() == Kind.ATTACK, item.confidence(), loggedMillis);
+        if (known.reversed().stream().limit(MOST_COMPARED).noneMatch(verdict::repeats)) {
+          known.add(verdict);
+          verdictCount++;
+        }
       }
     }
     while (verdictCount > MOST_VERDICTS) {
@@ -102,7 +116,7 @@ public final class OldConfirmations {
 
   /** Goes through some more of the time, and tells whether any is left. */
   public boolean step() {
-    for (int work = 0; work < WORK_PER_CALL && hasTimeLeft(); work += workPerStep) {
+    for (work = 0; work < WORK_PER_CALL && hasTimeLeft(); work += workPerStep) {
       for (; !unheard.isEmpty() && unheard.element().stampMillis <= millis; work++) {
         Confirmation next = unheard.remove();
         var news = new News(List.of(next.item), List.of());
@@ -133,7 +147,9 @@ public final class OldConfirmations {
   }
 
   private void forEachVerdict(Prefix prefix, Evidence.Visitor visitor) {
-    for (Verdict it : verdicts.getOrDefault(prefix, List.of())) {
+    List<Verdict> known = verdicts.getOrDefault(prefix, List.of());
+    work += known.size() / VERDICTS_PER_WORK;
+    for (Verdict it : known) {
       if (it.stampMillis <= millis && it.stampMillis >= millis - Trust.REPLAY_MILLIS) {
         visitor.verdict(it.key, it.attack, it.confidence, it.stampMillis);
       }
