@@ -25,6 +25,8 @@ public final class Unscored {
   Unscored() {}
 
   /**
+   * Called on every tick.
+   *
    * @param canRead whether the old pages are few enough to be read before a tally
    * @param hasAGap whether verdicts from before its absence have left the evidence
    */
