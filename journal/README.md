@@ -123,7 +123,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [N3: a crash of all undid a liar's fall](bug-n3-a-fall-lost-in-a-crash.md)
 - [N5: a recovered confirmation stopped all verdicts at a stale node. Fixed in part](bug-n5-a-recovered-confirmation.md)
 - [N6: a renewal was lost if the scale fell before it was tallied](bug-n6-a-renewal-lost-to-a-fall.md)
-- [N7: all nodes said `stale` when a roster came late. Fixed in part](bug-n7-stale-at-a-late-roster.md)
+- [N7: all nodes said `stale` when a roster came late](bug-n7-stale-at-a-late-roster.md)
 - [N8: nodes that alone had counted a renewal kept the block](bug-n8-holders-withdrew-in-turn.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [OA1: a holder with a new key let a snapshot fork](bug-oa1-a-holder-with-a-new-key.md)

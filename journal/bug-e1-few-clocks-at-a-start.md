@@ -48,10 +48,19 @@ On 11 real processes, six that were 450 s ahead and started 5 s early left all `
 **Cost.** After all nodes were down for one to ten minutes, a start with under 60% of the seats can take 8 s longer, as after a longer outage. Meshes of up to 10 seats are as before.
 Six real nodes of 11, on a very busy machine, showed their block 19 s after their API answered, against 10 s (one run each). That leaves little of the promised 20 s.
 
-## Left: E1-half
+## E1-half: just half of the honest clocks are ahead
 
-If just half of the honest clocks are ahead, the wait is still 2 s, and they and the liars can take the mesh ahead by under ten minutes (`FewWrongClocksTest#norIfJustHalf*`, expected to fail).
-The first four in that test see what those in `theSurvivorsOfACrash*` would after a longer outage. Not tried: to catch up during the wait.
+Found by the developer of E1-near's fix, in the simulator.
+
+**How it showed.** Four of 7 start five minutes ahead, one of them a liar, and the three right clocks 6 s later. The wait was still 2 s, so the mesh ran ahead.
+
+**Fix.** They catch up during the wait. After 2 s they take their time as *tentative*, and show their blocks by it, as `stale`. They name it to no peer and stamp no page, so those who start later go by the clocks alone.
+When the 10 s are over, or enough have answered, they keep it, or go back and catch up anew (`MeshTime.endTheWait`).
+
+**Tests.** `FewWrongClocksTest#norIfJustHalf*` and `andABlockThatHasEndedOnlyByThatHalfStays` failed before. `fourRightClocksOfSeven*` and `theSurvivorsOfACrash*` bound the cost.
+
+**Cost.** After an outage of all of up to ten minutes, a majority that is one short of a wide one, such as 4 of 7 or 5 of 9, takes verdicts up to 8 s later. It shows its blocks as early as before, and was never `fresh`.
+Verdicts that had expired only by the tentative time may be missing from the own tallies of those who go back.
 
 ## Left: E1-late
 

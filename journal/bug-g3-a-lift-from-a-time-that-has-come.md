@@ -33,10 +33,40 @@ A node that has replayed such pages forgets them when it hears of the set-backs.
 **Cost.** `repmesh/16`. Each page has a byte or two more, and an earlier version cannot read it. Pages that an earlier version wrote [count as they did](bug-tw1-an-upgrade-voided-verdicts.md).
 Confirmations in a draft that is made again get a 503.
 
+## Seats that could not set their logs back. Fixed
+
+Found by the developer of G3-own's fix, in the simulator.
+
+**How it showed.** The four that stay down are the only holders of the pages from ahead. The eight that were put back have just their last seals, so no log was set back, and the old clears lifted the later block.
+
+**Fix.** A seat whose last seal has been over a minute ahead for 5 s, and that has not set its log back, signs a paper that says so (`WentBack`). It counts as a set-back does, once for each key, but passes over no page.
+Setting the log back to the last page that can be had was built first, and failed: such a seat cannot write any page, since a draft is held only on top of the page before it.
+
+**Tests.** `DecisionsFromAheadTest.norIfTooFewLogsWereSetBack` failed before. `norAfterARestartOfThoseWhoKnow` starts from the saved papers.
+
+**Cost.** `repmesh/17`. About 75 bytes for each such key, in a value of its own on the disk. A liar can hold up the lane once more, as with a set-back.
+
+## Retired keys were counted (CA2). Fixed
+
+Found by an independent tester of the core, on real processes.
+
+**How it showed.** The time went back twice, and seven of eight seats got new keys in between. One liar then topped up a clear from ahead, and every node lifted.
+
+**Cause.** A page's count included the set-backs of retired keys, and the list that it was compared with did not. So its author seemed to have missed none.
+
+**Fix.** An author leaves out the keys that it has known for 30 s to be retired. By then its readers know that too.
+
+**Test.** `DecisionsFromAheadTest.norIfKeysThatAreRetiredHadGoneBackBefore` failed before.
+
+**Cost.** If over a third of the keys had set back and are retired at once, a node that still lacks that roster does not count the new pages that reach it first.
+
 ## Left (G3-few)
 
-If no more logs were set back than liars can have, nothing shows that the time went back. That is also so if all who hold the pages from ahead are down, since no log can be set back without its first such page.
-The old clears then count when their time has come, and lift the later block. `DecisionsFromAheadTest.norIfTooFewLogsWereSetBack` is expected to fail. No fix has been tried.
+If no more seats know that the time went back than liars of any weight can be, 5 of 16, the old clears count when their time has come, and lift the later block.
+`DecisionsFromAheadTest.norIfOnlyFiveSeatsKnowThatTheTimeWentBack` is expected to fail.
+
+Tried: to take the word of more seats than *f*, 4 of 16. That test then passes, but `fiveSeatsCannotVoidTheVerdictsOfTheRest` fails: five seats can hold under 20% of the credibility, and by dating their word back
+they void everybody's verdicts at nodes that start. To weigh their word would not do, since a node that starts counts pages before it has the mesh's weights.
 
 From reading, and not tested:
 

@@ -26,10 +26,21 @@ Nodes that start apart then move to the median of their times, as ever.
 
 A node that has a time still needs two rounds that agree before it jumps. The same rule was built for it and left out, since none of nine simulated attacks on those rounds held a node up.
 
-## Left: M3-split
+## M3-split: liars held the nodes to two times
 
-Five of 16 clocks are five minutes slow. Three liars name one time to six honest nodes and another to seven, and claim to keep it. With the liars each group is a majority, so the groups stay 198 s apart, and all say `fresh`
-(`FewWrongClocksTest.liarsDoNotHoldTheHonestNodesToTwoTimes`, expected to fail). Blocks of all 13 still reached all 13. Four slow clocks that differed gave 18 s.
-Found by the developer of M3-median's fix, in the simulator. It is the same without that fix. The groups merged if the liars did not claim to keep the time.
+Found by the developer of M3-median's fix, in the simulator.
 
-Not tried: to move forward to any time that more keepers have reached than can be liars. One honest node that is ahead would then take the mesh with it.
+**How it showed.** Five of 16 clocks are five minutes slow. Three liars name one time to six honest nodes and another to seven, and claim to keep it. The groups stayed 198 s apart, and all said `fresh`.
+
+**Cause.** A node moved only to what most keep, and with the liars each group was a majority.
+
+**Fix** (`TimeSplit`). Without liars a minority gives way within a round, so a split that lasts is their work.
+
+- A node goes forward if for 5 s a later time is kept by more than can be liars, and by so many that liars could make them half. That time is no later than an honest node's.
+- With many seats down the later group can be too small to be told from liars. It goes back after 10 s, if more than can be liars keep the earlier time.
+- A node that has moved so is not drawn back for 10 s, in which the rest of its group follows.
+
+**Tests.** `FewWrongClocksTest.liarsDoNotHoldTheHonestNodesToTwoTimes` and five cases of `howeverTheyAreDivided` failed before. `liarsAndNodesThatWereFrozen*` bounds the cost.
+
+**Cost.** The groups are still apart for those seconds, and can say `fresh` in them. Two honest nodes of 16 that stay ahead for 5 s, while they answer all but hear no majority, can now take the mesh forward with the help of three liars.
+Above 129 seats each node goes by its sample, and that was not tested.

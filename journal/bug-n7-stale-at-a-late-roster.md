@@ -1,4 +1,4 @@
-# N7: all nodes said `stale` when a roster came late. Fixed in part
+# N7: all nodes said `stale` when a roster came late
 
 Found by an independent tester of the core, on real processes.
 
@@ -13,10 +13,16 @@ that the honest among them are a wide majority of the new ones. They bear the ro
 
 **Cost.** None.
 
-## Left: N7-growth
+## N7-growth: the old seats were too few for that
 
-Nodes still say `stale` for a round of the lane if the old seats are too few for that: when the mesh grows by over about a quarter, when seats are down, or when the lane is only a sample. So does a node whose row is newer than its members' last answers by over a second.
-`LateRosterTest#alsoIfManyJoin` is marked as expected to fail. A lower bar was not built: liars and new seats can then have the row withdrawn, so the node would be `fresh` with a block that may be the liars' alone.
-Publish a roster before its date.
+**How it showed.** Nodes still said `stale` for a round of the lane when the mesh grew by over about a quarter, when seats were down, or when the lane was only a sample.
 
-Scaled seed 12 looks like the same at a change of key, which has no date: a node turns `stale` 40 ms after it, as blocks are being made. It fails alike before and after this fix, and was not traced further.
+**Fix.** If the members that were as late stand for a wide majority of the new seats, liars included, a node presumes for 2 s that they hold the row (`DecisionLane.wereMostAsLate`). It is `stale` at once if they deny it.
+Liars gain nothing by that, since they could keep the row for good by going on to hold it.
+
+**Tests.** `LateRosterTest#alsoIfManyJoin`, `orIfSeatsAreDown` and `orIfTheMeshIsLarge` failed before.
+
+**Cost.** A row of the old seats that is then withdrawn can be shown as `fresh` for 2 s longer, as if the roster had come that much later.
+If those who were late are no wide majority of the new seats, the row may well be withdrawn, and they say `stale` by L16's rule. Publish a roster before its date.
+
+Scaled seed 12 looks like the same at a change of key, which has no date: a node turns `stale` 40 ms after it, as blocks are being made. It failed alike before and after the first fix, and was not traced further.

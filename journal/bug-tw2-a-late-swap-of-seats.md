@@ -12,4 +12,16 @@ Found by an independent tester of the weights, on real processes.
 
 **Cost.** The bar is then a seat too high for verdicts that expired before that date, so a narrow quorum that is first counted after its expiry may be missed.
 
-From reading, and not tested: a node that starts and gets such a roster before it has first noted the weights has the higher count only from its peers.
+## Across a start (CA1, OA3)
+
+Found by independent testers of the core and of operations, on real processes.
+
+**How it showed.** The same, if all nodes got the roster as they started. Or with no late date at all: while all were down, one seat's date passed, the verdicts expired, and another seat was retired.
+
+**Cause.** A node saved how many seats had counted, but not which. So after a start it could not tell that one had joined.
+
+**Fix.** It saves which, and takes them from its decisions if an earlier version saved the weights.
+
+**Tests.** `ExpiredVerdictsTest.norIfAllGetThatRosterAsTheyStart` and `norIfASeatJoinsAndOneIsRetiredWhileAllAreDown` fail without it.
+
+**Cost.** A bit for each seat at the end of `trust`, which an earlier version passes over.

@@ -95,6 +95,10 @@ The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 | N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. Above 300 seats a lift can wait for the last pages of retired keys |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |
+| E1-half | After an outage of up to ten minutes, 4 of 7 or 5 of 9 take verdicts up to 8 s later |
+| M3-split | Liars and a few honest nodes that stay ahead for 5 s can [take the mesh forward](bug-m3-liars-whose-clocks-wander.md) |
+| G3-few, CA2 | `repmesh/17`. One more paper for each key whose last seal was ahead. A node that lacks a roster which retires very many such keys can miss pages |
+| N7-growth | After a late roster, a row that is then withdrawn can be `fresh` for 2 s longer |
 | M3 | A mesh that starts behind takes the median of the slow clocks, not the latest. If liars keep moving that, it takes the earlier of two |
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
 | E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |

@@ -42,6 +42,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.News;
 import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
+import repmesh.core.log.WentBack;
 import repmesh.core.quorum.Rules;
 import repmesh.core.recount.Recounts;
 import repmesh.core.roster.Directory;
@@ -282,6 +283,7 @@ public final class MeshNode implements Inbox {
                 this::savePapersIfDue));
     registry.forked().forEach(number -> judgement.forked(directory.get(number)));
     registry.setBacks().forEach(this::noteSetBack);
+    registry.wentBack().forEach(this::noteWentBack);
     self.know(directory);
     registry.forked().forEach(repair::forked);
     this.loggedVerdicts =
@@ -444,7 +446,8 @@ public final class MeshNode implements Inbox {
             && !author.hasAnotherLog()
             && !self.reporter().retired()
             && author.aheadMillis() == 0
-            && self.isSureOfTheTime(),
+            && self.isSureOfTheTime()
+            && !probes.isTheTimeTentative(),
         self.nowMillis(),
         author.aheadMillis(),
         self.clockErrorMillis(),
@@ -592,6 +595,10 @@ public final class MeshNode implements Inbox {
     judgement.decisions().setBack(page.reporter(), page.stampMillis(), self.nowMillis());
   }
 
+  private void noteWentBack(WentBack word) {
+    judgement.decisions().setBack(word.reporter(), word.millis(), self.nowMillis());
+  }
+
   private void witnessed(Page page) {
     repair.setReachesAMajority(probes.mayReachAMajority());
     repair.witnessed(page.header());
@@ -614,6 +621,9 @@ public final class MeshNode implements Inbox {
     probes.tick();
     ownVerdicts.timeWasPutRight(self.takeCorrectionMillis());
     registry.tick();
+    if (author.isStuckAhead()) {
+      registry.sayThatTheTimeWentBack();
+    }
     loggedVerdicts.tick(teller.hasRecalled(), gossip.logs().reached(self.number()));
     freshness.setLacksLocalDecisions(loggedVerdicts.areAnyMissing());
     freshness.tick();
@@ -701,6 +711,11 @@ public final class MeshNode implements Inbox {
     @Override
     public void setBack(Header page) {
       noteSetBack(page);
+    }
+
+    @Override
+    public void wentBack(WentBack word) {
+      noteWentBack(word);
     }
 
     @Override

@@ -58,6 +58,9 @@ public final class Author {
   /** A log can be set back only once, so a shorter time is waited out. */
   private static final long LONGEST_WAIT_MILLIS = 60_000;
 
+  /** Time to find the end of the log and set it back, if the pages are within reach. */
+  private static final long SETTING_BACK_MILLIS = 5_000;
+
   /** Under the time by which a tally looks back beyond a life, so no quorum is out of its sight. */
   private static final long LATE_MILLIS = 20_000;
 
@@ -76,6 +79,11 @@ public final class Author {
   private final Every noteIdle = new Every(10_000);
   private final Outbox outbox = new Outbox();
   private final boolean hasSealedAnotherLog;
+
+  /** Of the last seal in the record, as the node started. */
+  private final long recordedStampMillis;
+
+  private long aheadSinceMillis = Long.MAX_VALUE;
 
   private @Nullable Recovery recovery;
   private @Nullable Drafting drafting;
@@ -121,6 +129,8 @@ public final class Author {
     this.acknowledgements = new Acknowledgements(self, holders, unheard);
     this.spotChecks = new SpotChecks(self, vault, fetcher, holders);
     this.hasSealedAnotherLog = LastSeal.isOfAnotherLog(self);
+    Header recorded = lastSealed();
+    this.recordedStampMillis = recorded == null ? 0 : recorded.stampMillis();
     this.recovery = new Recovery(self, 0);
     this.last = Header.origin(self.number());
     this.keys = new RequestKeys(self, vault, fetcher, telling, last);
@@ -165,6 +175,11 @@ public final class Author {
   /** How long until a page after the last could be followed, unless the log is set back. */
   public long aheadMillis() {
     return Math.max(0, last.stampMillis() - MOST_AHEAD_MILLIS - self.nowMillis());
+  }
+
+  /** Whether its log ought to have been set back by now, and has not. */
+  public boolean isStuckAhead() {
+    return self.uptimeMillis() - SETTING_BACK_MILLIS >= aheadSinceMillis;
   }
 
   /**
@@ -283,6 +298,11 @@ public final class Author {
     withdrawConfirmations();
     acknowledgements.tick();
     unheard.tick(reason);
+    long stampMillis = recovery == null ? last.stampMillis() : recordedStampMillis;
+    aheadSinceMillis =
+        stampMillis - self.nowMillis() > LONGEST_WAIT_MILLIS && probes.isTheTimeGoodForStamps()
+            ? Math.min(aheadSinceMillis, now)
+            : Long.MAX_VALUE;
     if (recovery != null) {
       if (recovery.advance() && self.knowsTheTime()) {
         settle(recovery);

@@ -261,7 +261,7 @@ public final class DecisionEngine implements Evidence, Demand {
       long changedMillis = Math.min(nowMillis, roster.firstJoinedAfter(before));
       table
           .ledSince(changedMillis - SPREADING_MILLIS)
-          .forEach(it -> lane.doubt(it, false, nowMillis));
+          .forEach(it -> lane.doubt(it, false, false, nowMillis));
     }
   }
 
@@ -519,6 +519,7 @@ public final class DecisionEngine implements Evidence, Demand {
     if (!contents.seats().isEmpty() && !contents.seats().equals(scales.seats().numbers())) {
       inherit(contents.seats(), NEVER, nowMillis);
     }
+    scales.recallKeys(contents.seats());
     isRestored = true;
     setBacks.heeded().or(contents.setBacks());
     heedSetBacks(nowMillis);
@@ -915,12 +916,13 @@ public final class DecisionEngine implements Evidence, Demand {
       long sinceMillis = changedMillis - (isLate ? HoldTimes.AHEAD_MILLIS : 0);
       // While the mesh was as late as this node, it made the same rows.
       long aloneMillis = nowMillis - lane.sinceTheMeshHadOldSeatsMillis() + ON_TIME_MILLIS;
+      boolean wereMostAsLate = lane.wereMostAsLate(before.cardinality());
       for (Prefix prefix : table.inheritSince(sinceMillis, nowMillis)) {
         // A renewal that was pending has changed no state here.
         boolean mayBeWrong =
             table.hasRisenSince(prefix, aloneMillis)
                 && !table.wasOnlyRenewedSince(prefix, sinceMillis);
-        lane.doubt(prefix, isLate && mayBeWrong, nowMillis);
+        lane.doubt(prefix, isLate && mayBeWrong, wereMostAsLate, nowMillis);
       }
     }
     oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;

@@ -452,6 +452,23 @@ public final class DecisionLane {
         - Draws.highestBut(Math.max(0, needed - 1), read, PeerFeed.Progress.NONE.readMillis());
   }
 
+  /**
+   * Just after a change from so many seats: whether those who had them a moment ago stand for a
+   * wide majority of the new ones. Liars may be among them. But those could as well keep a row of
+   * the old seats by going on to hold it, so they gain nothing if it is presumed that they do.
+   */
+  boolean wereMostAsLate(int seatsBefore) {
+    long asLate =
+        feeds.values().stream()
+            .filter(feed -> scales.seats().has(feed.seat) && isLinked.test(feed.seat))
+            .filter(feed -> lagMillisOf(feed.seat) < HoldTimes.TOLERANCE_MILLIS)
+            .filter(feed -> hasRead(feed.seat, uptimeMillis - TIMEOUT_MILLIS))
+            .count();
+    int own = scales.seats().has(owner.seat()) ? 1 : 0;
+    return asLate > 0
+        && asLate * (seatsBefore - own) >= (long) (bars().wideSeats() - own) * feeds.size();
+  }
+
   /** This node's row has changed. */
   void decided(Quorums before, Quorums after, long nowMillis) {
     if (!after.hasTheLeaderOf(before)) {
@@ -470,9 +487,10 @@ public final class DecisionLane {
    * The decision is to be borne out again, by members that have yet to be read.
    *
    * @param isLate whether it may be from well after the seats had changed for other nodes
+   * @param wereMostAsLate see {@link #wereMostAsLate}
    */
-  void doubt(Prefix prefix, boolean isLate, long nowMillis) {
-    lone.doubt(prefix, isLate, uptimeMillis, nowMillis);
+  void doubt(Prefix prefix, boolean isLate, boolean wereMostAsLate, long nowMillis) {
+    lone.doubt(prefix, isLate, wereMostAsLate, uptimeMillis, nowMillis);
   }
 
   /** Until when the node may have missed decisions, in mesh time. */

@@ -47,6 +47,9 @@ final class LoneDecisions {
   /** By then a node that is fresh has been answered by a wide majority of the new seats. */
   private static final long LINKING_MILLIS = 10_000;
 
+  /** Time for a round of the lane under new seats. */
+  private static final long FIRST_ROUND_MILLIS = 2_000;
+
   /** How many members are looked at in one check, for all decisions together. */
   private static final int MOST_CHECKED = 16_000;
 
@@ -68,6 +71,9 @@ final class LoneDecisions {
 
     /** Whether this node made it under seats that had gone, and members have yet to vouch. */
     boolean isOfOldSeats;
+
+    /** Until this uptime, the members who have yet to answer are taken to hold it. */
+    long presumedUntilMillis = Long.MIN_VALUE;
 
     /** Whether it is such, and may be withdrawn for all that this node knows. */
     boolean isUnchecked;
@@ -153,13 +159,23 @@ final class LoneDecisions {
   }
 
   /** See {@link DecisionLane#doubt}. */
-  void doubt(Prefix prefix, boolean isLate, long uptimeMillis, long nowMillis) {
+  void doubt(
+      Prefix prefix, boolean isLate, boolean wereMostAsLate, long uptimeMillis, long nowMillis) {
     Lone before = lone.get(prefix);
     var one = new Lone(new RowHolders(), false, uptimeMillis);
     remove(prefix);
     lone.put(prefix, one);
     one.isOfOldSeats = isLate || (before != null && before.isOfOldSeats);
-    setUnchecked(one, one.isOfOldSeats && !owner.couldCarry(table.get(prefix), nowMillis));
+    if (before != null && before.isOfOldSeats) {
+      one.presumedUntilMillis = before.presumedUntilMillis;
+    } else if (wereMostAsLate) {
+      one.presumedUntilMillis = uptimeMillis + FIRST_ROUND_MILLIS;
+    }
+    setUnchecked(
+        one,
+        one.isOfOldSeats
+            && uptimeMillis >= one.presumedUntilMillis
+            && !owner.couldCarry(table.get(prefix), nowMillis));
   }
 
   /** Whether no honest member is known to hold the row, or one opposes it. */
@@ -333,7 +349,9 @@ final class LoneDecisions {
       setUnchecked(
           one,
           one.isOfOldSeats
-              && (isDenied || mayYetBeDenied(feeds, one, held, bars, enough, uptimeMillis))
+              && (isDenied
+                  || (uptimeMillis >= one.presumedUntilMillis
+                      && mayYetBeDenied(feeds, one, held, bars, enough, uptimeMillis)))
               && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;

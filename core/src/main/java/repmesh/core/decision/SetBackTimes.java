@@ -17,9 +17,9 @@ import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 
 /**
- * When seats set their logs back. Every node hears of that within seconds. So a quorum that is
- * dated later, and was held without hearing of it, may be from the time that the mesh went back
- * from.
+ * When seats set their logs back, or said that they would if they could. Every node hears of that
+ * within seconds. So a quorum that is dated later, and was held without hearing of it, may be from
+ * the time that the mesh went back from.
  *
  * <p>So is a later page whose author had missed more of them than liars can make. That seat may be
  * down, and never set its own log back. Its page counts nowhere, whoever shows it.
@@ -44,7 +44,7 @@ final class SetBackTimes {
   private long[] ascendingMillis = {};
 
   void add(int log, long millis) {
-    byLog.put(log, millis);
+    byLog.merge(log, millis, Math::min);
     known.set(log);
     sortedUnder = null;
     digest = Hash.of(known.toByteArray()).a() & ByteReader.MAX_NUMBER & ~1L;

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import repmesh.core.host.Self;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.WentBack;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.wire.Message.Papers;
@@ -34,6 +35,7 @@ final class PapersSender {
     var invitations = new ArrayList<Invitation>();
     var forks = new ArrayList<ForkProof>();
     var setBacks = new ArrayList<SealedHeader>();
+    var wentBack = new ArrayList<WentBack>();
     long bytes = 0;
     int next = nextParts.getOrDefault(peer, 0) % parts.size();
     for (; next < parts.size() && bytes < PIECE_BYTES; next++) {
@@ -43,6 +45,7 @@ final class PapersSender {
       invitations.addAll(part.invitations());
       forks.addAll(part.forks());
       setBacks.addAll(part.setBacks());
+      wentBack.addAll(part.wentBack());
     }
     if (next < parts.size()) {
       nextParts.put(peer, next);
@@ -51,7 +54,7 @@ final class PapersSender {
     }
     long items = (long) self.directory().reporters().size() + forks.size();
     self.rations().charge(peer, Math.max(bytes, 200 * items));
-    self.send(peer, new Papers(roster, invitations, forks, setBacks));
+    self.send(peer, new Papers(roster, invitations, forks, setBacks, wentBack));
   }
 
   void startOver(int peer) {

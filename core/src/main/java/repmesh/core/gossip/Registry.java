@@ -16,6 +16,7 @@ import repmesh.core.log.ForkProof;
 import repmesh.core.log.Header;
 import repmesh.core.log.SealedHeader;
 import repmesh.core.log.SetBack;
+import repmesh.core.log.WentBack;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
@@ -30,7 +31,8 @@ import repmesh.core.wire.Wire;
 
 /**
  * The papers that prove themselves and that every node must hold: the roster, the invitations of
- * guests, proofs of forks, and a page of each log that has a {@link SetBack}.
+ * guests, proofs of forks, a page of each log that has a {@link SetBack}, and each {@link
+ * WentBack}.
  */
 public final class Registry {
   /** What the papers are saved as. */
@@ -47,6 +49,8 @@ public final class Registry {
 
     /** The page that sets a seat's log back, and so tells when that was. */
     default void setBack(Header page) {}
+
+    default void wentBack(WentBack word) {}
 
     /** These papers were new here, so they may be new to others. */
     void spread(Papers papers);
@@ -67,6 +71,7 @@ public final class Registry {
   private final Map<Integer, TwinFork> twinForks = new TreeMap<>();
 
   private final Map<Integer, SealedHeader> setBacks = new TreeMap<>();
+  private final Map<Integer, WentBack> wentBack = new TreeMap<>();
   private SignedRoster roster;
   private long digest;
   private boolean unsaved = true;
@@ -87,6 +92,7 @@ public final class Registry {
       }
     }
     papers.setBacks().forEach(this::hold);
+    SavedPapers.loadWentBack(self.disk()).forEach(this::keep);
     this.digest = workOutDigest();
   }
 
@@ -138,6 +144,24 @@ public final class Registry {
         .toList();
   }
 
+  /** The same for {@link Listener#wentBack}. */
+  public List<WentBack> wentBack() {
+    return List.copyOf(wentBack.values());
+  }
+
+  /**
+   * This node's last seal is ahead. It says so unless its key has done that, or set its log back.
+   */
+  public void sayThatTheTimeWentBack() {
+    int own = self.number();
+    if (!Reporter.isGuest(own) && !wentBack.containsKey(own) && !setBacks.containsKey(own)) {
+      self.warn(
+          "this node's last seal is ahead of the mesh's time, and it lacks those pages; it takes no verdicts until a seat that has them is back");
+      noteWentBack(
+          WentBack.sign(own, self.nowMillis(), self.roster().meshId(), self.signer()), own);
+    }
+  }
+
   /** The same at two nodes when neither has anything to learn from the other. */
   public long digest() {
     return digest;
@@ -185,6 +209,7 @@ public final class Registry {
         }
       }
       papers.setBacks().forEach(page -> noteSetBack(page, peer));
+      papers.wentBack().forEach(word -> noteWentBack(word, peer));
     } catch (RefusedException _) {
       self.caughtForging(peer);
     }
@@ -220,6 +245,7 @@ public final class Registry {
           twinForks.values().stream().map(TwinFork::twin).toList(),
           proofs,
           List.copyOf(setBacks.values()));
+      SavedPapers.saveWentBack(self.disk(), wentBack());
       self.disk().syncSoon(() -> {});
     }
   }
@@ -294,6 +320,29 @@ public final class Registry {
   private void hold(SealedHeader setBack) {
     setBacks.put(setBack.header().reporter(), setBack);
     self.know(setBack.header().reporter(), setBack.header().setBack());
+  }
+
+  /** One whose key is not in this roster yet is left for later. */
+  private void noteWentBack(WentBack word, int from) {
+    Reporter author = self.directory().find(word.reporter());
+    if (author == null
+        || author.isGuest()
+        || wentBack.containsKey(word.reporter())
+        || (from != self.number() && !self.rations().hasAny(from))) {
+      return;
+    }
+    if (word.isSignedBy(author.key(), self.roster().meshId(), self.verifier())) {
+      keep(word);
+      listener.wentBack(word);
+      changed(new Papers(word));
+    } else {
+      self.caughtForging(from);
+    }
+  }
+
+  private void keep(WentBack word) {
+    wentBack.put(word.reporter(), word);
+    self.knowThatTheTimeWentBackFor(word.reporter());
   }
 
   private void accuseTwin(Invitation twin, ForkProof proof, int from) {
@@ -383,6 +432,7 @@ public final class Registry {
     setBacks
         .values()
         .forEach(page -> parts.add(new Papers(null, List.of(), List.of(), List.of(page))));
+    wentBack.values().forEach(word -> parts.add(new Papers(word)));
     return parts;
   }
 
@@ -400,6 +450,7 @@ public final class Registry {
               // A guest's place can have two keys, and then no paper of its would suit all nodes.
               setBacks.keySet().stream().filter(log -> !Reporter.isGuest(log)).forEach(out::number);
               setBacks().forEach(page -> out.number(Reporter.FIRST_GUEST + page.reporter()));
+              wentBack.keySet().forEach(key -> out.number(2L * Reporter.FIRST_GUEST + key));
             }))
         .a();
   }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.log.ForkProof;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.WentBack;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
@@ -25,6 +26,9 @@ public final class SavedPapers {
 
   private static final String INVITATIONS = "invitations-";
   private static final String FORKS = "forks-";
+
+  /** Apart from the rest, which an earlier version can then still read. */
+  private static final String WENT_BACK = "went-back";
 
   private SavedPapers() {}
 
@@ -83,6 +87,16 @@ public final class SavedPapers {
     setBacks.forEach(page -> valueOf(values, page.header().reporter()).setBacks().add(page));
     values.forEach((value, papers) ->
         disk.save(value == 0 ? Registry.NAME : FORKS + value, Wire.encode(papers)));
+  }
+
+  static List<WentBack> loadWentBack(Disk disk) {
+    return read(disk, WENT_BACK).wentBack();
+  }
+
+  static void saveWentBack(Disk disk, List<WentBack> words) {
+    if (!words.isEmpty()) {
+      disk.save(WENT_BACK, Wire.encode(new Papers(null, List.of(), List.of(), List.of(), words)));
+    }
   }
 
   private static List<Invitation> valueFrom(List<Invitation> all, int from) {

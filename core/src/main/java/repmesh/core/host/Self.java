@@ -3,6 +3,7 @@ package repmesh.core.host;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,8 @@ import repmesh.core.wire.Message;
 
 /** What every part of one node shares: its machine, who it is, whom it knows, and the time. */
 public final class Self {
+  private static final long ROSTER_SPREAD_MILLIS = 30_000;
+
   /** The least time for which news is remembered beyond its life. */
   private static final long ROUGH_MILLIS = 60_000;
 
@@ -38,11 +41,17 @@ public final class Self {
   private final SpareTime spareTime = new SpareTime();
   private final Map<String, long[]> counts = new HashMap<>();
   private final Int2ObjectMap<SetBack> setBacks = new Int2ObjectOpenHashMap<>();
+  private final BitSet wentBack = new BitSet();
   private List<Message> toItself = new ArrayList<>();
   private Directory directory;
   private Sample sample = Sample.NOBODY;
   private @Nullable Roster sampled;
   private long meshTimeAtStart;
+
+  /** The last roster that has had time to reach the other nodes. */
+  private Roster spreadRoster;
+
+  private long rosterChangedMillis;
   private boolean knowsTheTime;
   private boolean doubtsTheTime;
   private boolean diskVouchesForClock;
@@ -58,6 +67,7 @@ public final class Self {
     this.host = host;
     this.number = number;
     this.directory = directory;
+    this.spreadRoster = directory.roster();
     this.warnings = warnings;
     this.rations = new Rations(host.clock());
     this.suspendedMillis = host.clock().suspendedMillis();
@@ -107,6 +117,9 @@ public final class Self {
   }
 
   public void know(Directory next) {
+    if (next.roster().version() != roster().version()) {
+      rosterChangedMillis = uptimeMillis();
+    }
     directory = next;
     host.links().admit(next);
   }
@@ -116,13 +129,28 @@ public final class Self {
     return setBacks.getOrDefault(log, SetBack.NONE);
   }
 
-  /** How many keys of the roster are known to have one. */
+  /**
+   * How many keys are known to have one, or to have said that the time went back. Whoever reads the
+   * count leaves retired keys out, and so must this, once the readers can know that they are.
+   */
   public int setBackCount() {
-    return (int) setBacks.keySet().intStream().filter(log -> !Reporter.isGuest(log)).count();
+    if (uptimeMillis() - rosterChangedMillis >= ROSTER_SPREAD_MILLIS) {
+      spreadRoster = roster();
+    }
+    List<Reporter> rows = spreadRoster.rows();
+    return (int)
+        wentBack.stream().filter(key -> key >= rows.size() || !rows.get(key).retired()).count();
   }
 
   public void know(int log, SetBack setBack) {
     setBacks.put(log, setBack);
+    if (!Reporter.isGuest(log)) {
+      wentBack.set(log);
+    }
+  }
+
+  public void knowThatTheTimeWentBackFor(int key) {
+    wentBack.set(key);
   }
 
   public Disk disk() {

@@ -19,8 +19,8 @@ import repmesh.core.table.SaltedSet;
  * @param answers to clears that contest a block. They count as of the end of this page
  * @param promptAgeMillis all that may block and was due so long ago is told, of the logs that it
  *     holds and that a mesh at ease would take for silent. Or {@link #NOT_PROMPT}
- * @param setBacks how many keys of the roster it knows to have a {@link SetBack}, or {@link
- *     #UNCOUNTED}
+ * @param setBacks how many keys in use it knows to have a {@link SetBack} or a {@link WentBack}, or
+ *     {@link #UNCOUNTED}
  */
 public record News(
     List<Item> items,

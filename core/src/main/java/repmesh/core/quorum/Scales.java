@@ -240,6 +240,11 @@ public final class Scales {
     return new Scale(bySeat, scale.granted());
   }
 
+  /** See {@link PastWeights#recall}. */
+  public void recallKeys(BitSet keys) {
+    past.recall(keys, seats.roster());
+  }
+
   /** The bar for them, which is that of the largest roster since their end. */
   public long barAsOf(long stampMillis, long bar) {
     int most = Math.max(seats.count(), past.mostSeats(stampMillis + rules.lifeMillis()));

@@ -12,6 +12,7 @@ public enum Domain {
   DRAFT,
   SEAL,
   PROOF,
+  WENT_BACK,
 
   /** Never sent: the signature is the secret from which a node draws its sample. */
   SAMPLE;

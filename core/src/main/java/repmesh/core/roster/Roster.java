@@ -212,7 +212,7 @@ public final class Roster {
   }
 
   /** The seats that count here, and under no key in the earlier roster. */
-  public List<Reporter> joinedAfter(Roster earlier) {
+  private List<Reporter> joinedAfter(Roster earlier) {
     var known = new BitSet();
     earlier.seats.forEach(seat -> known.set(seat.seat()));
     return seats.stream().filter(seat -> !known.get(seat.seat())).toList();

@@ -23,7 +23,7 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
   private static final long SLOW_MILLIS = 1_000;
 
   /** Clocks that no time service has set can be this far apart, and still start a mesh. */
-  private static final long ROUGH_MILLIS = 60_000;
+  static final long ROUGH_MILLIS = 60_000;
 
   /** An answer, which was made at some moment between these two uptimes. */
   record Reading(Echo echo, long askedMillis, long answeredMillis) {
@@ -93,6 +93,32 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
   }
 
   /**
+   * A later time that is kept by so many that, with the liars, they may take themselves for most.
+   * It is no later than an honest keeper's. Only answers to questions since that uptime show one.
+   */
+  OptionalLong keptByALaterGroup(long own, long sinceMillis) {
+    long[] earliest =
+        sorted(
+            own, keepers().mapToLong(it -> it.askedMillis() < sinceMillis ? own : it.earliest()));
+    int group = Math.max(liars + 1, (earliest.length + 1) / 2 - liars);
+    return doMostKeepTheTime()
+            && group <= earliest.length
+            && earliest[earliest.length - group] > own + AGREEMENT_MILLIS
+        ? OptionalLong.of(earliest[earliest.length - group])
+        : OptionalLong.empty();
+  }
+
+  /** The same of an earlier time, if the honest may be too few at this one to draw its keepers. */
+  OptionalLong keptByAnEarlierGroup(long own, long sinceMillis) {
+    long[] latest =
+        sorted(own, keepers().mapToLong(it -> it.askedMillis() < sinceMillis ? own : it.latest()));
+    long earlier = Arrays.stream(latest).filter(it -> it < own - AGREEMENT_MILLIS).count();
+    return doMostKeepTheTime() && earlier > liars && latest.length - earlier <= 2L * liars
+        ? OptionalLong.of(latest[liars])
+        : OptionalLong.empty();
+  }
+
+  /**
    * The time nearest to {@code guess} for a node that starts. Running nodes outrank all clocks.
    * When few are running, the time goes on from the newest stamps, since no log can go back.
    */
@@ -139,14 +165,17 @@ record ClockReadings(List<Reading> readings, int asked, int liars) {
   boolean mayBeOverturned(long time, long ownClock, long ownStampAtStart) {
     long[] clocks = clocks(time, ownClock);
     int silent = asked - readings.size();
-    long reached = reaching(time, clocks);
     long later = Arrays.stream(clocks).filter(it -> it > time + ROUGH_MILLIS).count();
-    boolean mayBeAhead =
-        reaching(time, stamps(ownStampAtStart)) <= liars
-            && mayBeMostHonestClocks(asked + 1 - reached, reached);
     return silent > 0
         && reaching(time, keepers().mapToLong(Reading::latest).toArray()) <= liars
-        && (mayBeAhead || areMost(later + silent));
+        && (mayBeAhead(time, ownClock, ownStampAtStart) || areMost(later + silent));
+  }
+
+  /** Whether half of the honest clocks or more may be short of that time. */
+  boolean mayBeAhead(long time, long ownClock, long ownStampAtStart) {
+    long reached = reaching(time, clocks(time, ownClock));
+    return reaching(time, stamps(ownStampAtStart)) <= liars
+        && mayBeMostHonestClocks(asked + 1 - reached, reached);
   }
 
   /** Whether over half of the honest clocks may be short of that time, the silent ones included. */

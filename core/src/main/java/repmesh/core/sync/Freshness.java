@@ -514,6 +514,7 @@ public final class Freshness {
         condition == Condition.FRESH
                 && (isLate
                     || lacksLocalDecisions
+                    || probes.isTheTimeTentative()
                     || counted.withholdsALift()
                     || lane.holdsAnUncheckedDecision()
                     || !(isAssured && self.isSureOfTheTime()))

@@ -18,7 +18,11 @@ import repmesh.core.host.Self;
  * in doubt  most keep the same time, in newer readings    sure
  * sure      the machine's clock jumps ahead               in doubt: it may have been suspended
  * known     most keep another time, in two rounds         it takes theirs
+ * known     the nodes stay {@linkplain TimeSplit split}   it takes the other group's
  * </pre>
+ *
+ * <p>After a short outage a node may catch up on a tentative time while it waits for the rest. It
+ * shows that time to no peer and puts it in no stamp, so that it can still be taken back.
  */
 final class MeshTime {
   /** A clock or a time that is this near to the others' is left alone, being the more precise. */
@@ -52,6 +56,7 @@ final class MeshTime {
 
   private final Self self;
   private final Runnable askAgain;
+  private final TimeSplit split;
   private long sinceMillis = Lag.LONG_AGO;
   private long borneOutMillis = Lag.LONG_AGO;
 
@@ -60,6 +65,12 @@ final class MeshTime {
 
   /** Since when enough have answered for a first time. */
   private long couldStartMillis = Long.MAX_VALUE;
+
+  /** Whether it goes by a time that the seats which are still silent may overturn. */
+  private boolean isTentative;
+
+  /** Whether it has done so, and most have yet to be found to keep the same time. */
+  private boolean isUnconfirmed;
 
   private int stepsBack;
   private long slewedMillis;
@@ -76,6 +87,7 @@ final class MeshTime {
   MeshTime(Self self, Runnable askAgain) {
     this.self = self;
     this.askAgain = askAgain;
+    this.split = new TimeSplit(self);
     this.clockAtStart = self.wallTimeAtStart();
   }
 
@@ -94,7 +106,16 @@ final class MeshTime {
    */
   boolean isGoodForStamps() {
     long now = self.uptimeMillis();
-    return !awaitsReadings() && now >= settledMillis && !hasLapsed(now);
+    return !awaitsReadings() && !isUnconfirmed && now >= settledMillis && !hasLapsed(now);
+  }
+
+  /** Whether peers may take the time from this node. */
+  boolean keepsTheTime() {
+    return self.knowsTheTime() && !isTentative;
+  }
+
+  boolean isUnconfirmed() {
+    return isUnconfirmed;
   }
 
   /** How often the time has gone back by more than a slew, since it was known. */
@@ -120,7 +141,7 @@ final class MeshTime {
 
   /** Goes by the first of these samples that has been read well enough. */
   void read(List<ClockReadings> samples) {
-    if (!self.knowsTheTime()) {
+    if (!keepsTheTime()) {
       readTheFirstTime(samples);
       return;
     }
@@ -132,12 +153,17 @@ final class MeshTime {
         .flatMapToLong(
             sample -> sample.nearestKeptTo(self.timeAtStart(), !self.isSureOfTheTime()).stream())
         .findFirst()
-        .ifPresent(kept -> {
+        .stream()
+        .filter(kept -> !split.hasJustJoined() || isNear(kept))
+        .forEach(kept -> {
           follow(kept);
           if (!awaitsReadings()) {
             noteBorneOut(samples);
           }
         });
+    if (step == null) {
+      split.timeToJoin(samples.getFirst()).ifPresent(this::moveTo);
+    }
     warnOfClock();
   }
 
@@ -147,15 +173,42 @@ final class MeshTime {
       OptionalLong time = firstTime(sample);
       if (time.isPresent()) {
         couldStartMillis = Math.min(couldStartMillis, now);
-        if (now - couldStartMillis >= waitMillis(sample, time.getAsLong())
-            || !needsMore(sample, time.getAsLong())) {
-          start(time.getAsLong());
-        }
+        startIfDue(sample, time.getAsLong(), now - couldStartMillis);
         return;
       }
     }
     if (step == null) {
       couldStartMillis = Long.MAX_VALUE;
+    }
+  }
+
+  private void startIfDue(ClockReadings sample, long time, long waitedMillis) {
+    boolean isFinal = waitedMillis >= LATECOMERS_MILLIS || !needsMore(sample, time);
+    if (isTentative) {
+      if (isFinal) {
+        endTheWait(time);
+      }
+    } else if (isFinal || waitedMillis >= waitMillis(sample, time)) {
+      start(time);
+      if (!isFinal
+          && self.knowsTheTime()
+          && sample.mayBeAhead(time, self.wallTimeAtStart(), ownStampAtStart())) {
+        isTentative = true;
+        isUnconfirmed = true;
+        self.setDoubtsTheTime(false);
+      }
+    }
+  }
+
+  /** A time that is later, or only a little earlier, is left to those who keep it. */
+  private void endTheWait(long timeAtStart) {
+    if (timeAtStart >= self.timeAtStart() - ClockReadings.ROUGH_MILLIS) {
+      step = null;
+      isTentative = false;
+    } else if (isBorneOut(timeAtStart) || rounds > MOST_ROUNDS) {
+      isTentative = false;
+      stepsBack++;
+      startAt(timeAtStart);
     }
   }
 
@@ -222,10 +275,13 @@ final class MeshTime {
   }
 
   private void follow(long kept) {
-    long behindMillis = kept - self.timeAtStart();
-    if (!isBorneOut(kept)) {
-      return;
+    if (isBorneOut(kept)) {
+      moveTo(kept);
     }
+  }
+
+  private void moveTo(long kept) {
+    long behindMillis = kept - self.timeAtStart();
     if (behindMillis > AGREEMENT_MILLIS) {
       self.makeUpFor(behindMillis);
       clockAtStart = self.wallTimeAtStart();
@@ -249,6 +305,7 @@ final class MeshTime {
       settledMillis = now;
     }
     borneOutMillis = now;
+    isUnconfirmed = false;
   }
 
   /** The first time is in doubt until it is borne out, so it needs no wait besides. */
@@ -273,8 +330,7 @@ final class MeshTime {
    * the time jumps only when two rounds of readings say the same.
    */
   private boolean isBorneOut(long timeAtStart) {
-    if (Math.abs(timeAtStart - self.timeAtStart()) <= AGREEMENT_MILLIS
-        || (step != null && Math.abs(timeAtStart - step) <= AGREEMENT_MILLIS)) {
+    if (isNear(timeAtStart) || (step != null && Math.abs(timeAtStart - step) <= AGREEMENT_MILLIS)) {
       step = null;
       return true;
     }
@@ -282,6 +338,10 @@ final class MeshTime {
     step = timeAtStart;
     readAgain();
     return false;
+  }
+
+  private boolean isNear(long timeAtStart) {
+    return Math.abs(timeAtStart - self.timeAtStart()) <= AGREEMENT_MILLIS;
   }
 
   private void doubt() {

@@ -139,7 +139,7 @@ public final class Probes {
         new Echo(
             probe.nonce(),
             Math.clamp(self.wallTimeAtStart() + self.uptimeMillis(), 0, ByteReader.MAX_NUMBER),
-            self.knowsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0,
+            time.keepsTheTime() ? Math.clamp(self.nowMillis(), 0, ByteReader.MAX_NUMBER) : 0,
             self.lastStampMillis(),
             self.roster().version(),
             lostDisk.getAsLong()));
@@ -183,7 +183,9 @@ public final class Probes {
     contact.awaitedMillis = Long.MAX_VALUE;
     contact.reading = new Reading(echo, asked, now);
     // In a mesh that starts, a peer that has yet to learn the time is about to.
-    if (self.knowsTheTime() && !self.isSureOfTheTime() && !contact.reading.keepsTheTime()) {
+    if (time.keepsTheTime()
+        && (!self.isSureOfTheTime() || time.isUnconfirmed())
+        && !contact.reading.keepsTheTime()) {
       contact.dueMillis =
           Math.min(contact.dueMillis, now + self.queueing().stretchForAnswer(RETRY_MILLIS / 2));
     }
@@ -198,6 +200,11 @@ public final class Probes {
   /** See {@link MeshTime#isGoodForStamps}. */
   public boolean isTheTimeGoodForStamps() {
     return time.isGoodForStamps();
+  }
+
+  /** Whether it took a time before the wait for the other clocks was over, and is still alone. */
+  public boolean isTheTimeTentative() {
+    return time.isUnconfirmed();
   }
 
   int stepsBackInTime() {

@@ -2,9 +2,9 @@ package repmesh.core.trust;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
@@ -32,7 +32,7 @@ public final class PastWeights {
   // As of the last note, and the seats that have joined since.
   private int[] lastDeficits = {};
   private int lastSeatCount;
-  private @Nullable Roster lastRoster;
+  private BitSet lastSeats = new BitSet();
 
   /** The most that the seat counts for, with verdicts that expired at that time. */
   public int ceiling(int seat, long expiredMillis) {
@@ -53,12 +53,25 @@ public final class PastWeights {
 
   /** A seat counts from its date, however late that is known, and so beside all retired since. */
   void admit(Roster roster) {
-    if (lastRoster != null) {
-      for (Reporter key : roster.joinedAfter(lastRoster)) {
+    if (lastSeats.isEmpty()) {
+      return;
+    }
+    for (Reporter key : roster.seats()) {
+      if (!lastSeats.get(key.seat())) {
         seatCounts.raiseAfter(key.countsFromMillis());
         lastSeatCount = Math.min(lastSeatCount + 1, roster.rows().size());
+        lastSeats.set(key.seat());
       }
-      lastRoster = roster;
+    }
+  }
+
+  /** An earlier version saved which keys counted only with its decisions. */
+  public void recall(BitSet keys, Roster roster) {
+    if (lastSeats.isEmpty() && lastSeatCount > 0) {
+      keys.stream()
+          .filter(key -> key < roster.rows().size())
+          .forEach(key -> lastSeats.set(roster.rows().get(key).seat()));
+      admit(roster);
     }
   }
 
@@ -76,7 +89,8 @@ public final class PastWeights {
     if (roster.seatCount() < lastSeatCount) {
       seatCounts.add(lastSeatCount, nowMillis);
     }
-    lastRoster = roster;
+    lastSeats.clear();
+    roster.seats().forEach(key -> lastSeats.set(key.seat()));
     lastDeficits = next;
     lastSeatCount = roster.seatCount();
   }
@@ -125,6 +139,7 @@ public final class PastWeights {
     out.number(lastSeatCount);
     out.number(lastDeficits.length);
     Arrays.stream(lastDeficits).forEach(out::number);
+    out.bytes(lastSeats.toByteArray());
   }
 
   void restore(ByteReader in) {
@@ -132,6 +147,8 @@ public final class PastWeights {
     lastSeatCount = in.upTo(Reporter.FIRST_GUEST);
     lastDeficits = new int[in.upTo(deficits.size())];
     Arrays.setAll(lastDeficits, _ -> in.upTo(Weights.FULL));
+    // An earlier version did not save which seats they were.
+    lastSeats = in.remaining() > 0 ? BitSet.valueOf(in.bytes()) : new BitSet();
   }
 
   private void read(ByteReader in, int mostRows) {

@@ -343,6 +343,7 @@ public final class Trust {
     publish();
     if (in.remaining() > 0) {
       past.restore(in);
+      past.admit(directory.roster());
     } else {
       // An earlier version kept no past. It begins with the weights that it saved.
       past.note(weights, directory.roster(), 0);

@@ -16,6 +16,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.WentBack;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.SignedRoster;
 
@@ -193,8 +194,21 @@ public sealed interface Message {
       @Nullable SignedRoster roster,
       List<Invitation> invitations,
       List<ForkProof> forks,
-      List<SealedHeader> setBacks)
+      List<SealedHeader> setBacks,
+      List<WentBack> wentBack)
       implements Message {
+    public Papers(
+        @Nullable SignedRoster roster,
+        List<Invitation> invitations,
+        List<ForkProof> forks,
+        List<SealedHeader> setBacks) {
+      this(roster, invitations, forks, setBacks, List.of());
+    }
+
+    public Papers(WentBack word) {
+      this(null, List.of(), List.of(), List.of(), List.of(word));
+    }
+
     public Papers(
         @Nullable SignedRoster roster, List<Invitation> invitations, List<ForkProof> forks) {
       this(roster, invitations, forks, List.of());

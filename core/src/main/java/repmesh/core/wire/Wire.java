@@ -20,6 +20,7 @@ import repmesh.core.log.Page;
 import repmesh.core.log.Prefix;
 import repmesh.core.log.Relayed;
 import repmesh.core.log.SealedHeader;
+import repmesh.core.log.WentBack;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.SignedRoster;
@@ -197,13 +198,17 @@ public final class Wire {
                       in.optional(SignedRoster::read),
                       in.list(MAX_REPORTERS, Invitation::read),
                       in.list(MAX_REPORTERS, ForkProof::read),
-                      readSetBacks(in)),
+                      readSetBacks(in),
+                      readWentBack(in)),
               (m, out) -> {
                 out.optional(m.roster(), SignedRoster::write);
                 out.list(m.invitations(), Invitation::write);
                 out.list(m.forks(), ForkProof::write);
-                if (!m.setBacks().isEmpty()) {
+                if (!m.setBacks().isEmpty() || !m.wentBack().isEmpty()) {
                   out.list(m.setBacks(), SealedHeader::write);
+                }
+                if (!m.wentBack().isEmpty()) {
+                  out.list(m.wentBack(), WentBack::write);
                 }
               }),
           new Form<>(
@@ -559,7 +564,17 @@ public final class Wire {
       return List.of();
     }
     List<SealedHeader> pages = in.list(MAX_REPORTERS, SealedHeader::read);
-    ByteReader.require(!pages.isEmpty(), "an empty list of set-backs is left out");
+    ByteReader.require(
+        !pages.isEmpty() || in.remaining() > 0, "an empty list of set-backs is left out");
     return pages;
+  }
+
+  private static List<WentBack> readWentBack(ByteReader in) {
+    if (in.remaining() == 0) {
+      return List.of();
+    }
+    List<WentBack> words = in.list(MAX_REPORTERS, WentBack::read);
+    ByteReader.require(!words.isEmpty(), "an empty list at the end of the papers is left out");
+    return words;
   }
 }

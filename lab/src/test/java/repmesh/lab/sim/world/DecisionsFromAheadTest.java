@@ -6,6 +6,7 @@ import static repmesh.lab.sim.world.DirectedMesh.PROMISED_MILLIS;
 import static repmesh.lab.sim.world.DirectedMesh.blocking;
 import static repmesh.lab.sim.world.DirectedMesh.post;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
 import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
+import repmesh.core.log.WentBack;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Message.Changes;
@@ -83,12 +85,91 @@ class DecisionsFromAheadTest {
     blockAgainUntilTheFourReturn();
   }
 
-  /** Only the four hold the pages that are ahead, so no log can be set back. */
+  /** Only the four hold the pages that are ahead. The others have just their last seals. */
   @Test
-  @KnownBug("G3-few")
   void norIfTooFewLogsWereSetBack() {
     blockAndLiftAheadAndGoBack(200_000, 4);
     blockAgainUntilTheFourReturn();
+  }
+
+  /**
+   * Three of the eight are liars who keep quiet. Liars of any weight can be as many as the rest.
+   */
+  @Test
+  @KnownBug("G3-few")
+  void norIfOnlyFiveSeatsKnowThatTheTimeWentBack() {
+    for (Machine liar : mesh.seats(9, 12)) {
+      liar.tamper((_, message) ->
+          message instanceof Message.Papers it && !it.wentBack().isEmpty() ? null : message);
+    }
+    blockAndLiftAheadAndGoBack(200_000, 4);
+    post(mesh.seats(12, 16), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(250_000);
+    start(mesh.seats(0, 4), 0);
+    mesh.pass(30_000);
+
+    assertThat(blocking(mesh.seats(0, 9), PREFIX)).hasSize(9);
+  }
+
+  /** The eight that said so cannot write until the four are back. Nobody has forked by then. */
+  @Test
+  void norAfterARestartOfThoseWhoKnow() {
+    Prefix other = Prefix.parse("198.51.100.0/24");
+    blockAndLiftAheadAndGoBack(200_000, 4);
+    post(mesh.seats(12, 16), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(250_000);
+    mesh.seats(4, 16).forEach(Machine::kill);
+    start(all, 0);
+    assertThat(blocking(all, PREFIX)).isEqualTo(all);
+
+    List<Outcome> outcomes = post(mesh.seats(2, 6), Kind.ATTACK, other, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(outcomes).hasSize(4).allMatch(Outcome.Acknowledged.class::isInstance);
+    assertThat(blocking(all, other)).isEqualTo(all);
+  }
+
+  /** The pages of the four would otherwise seem to know of nine of the later set-backs. */
+  @Test
+  void norIfKeysThatAreRetiredHadGoneBackBefore() {
+    World world = mesh.world();
+    List<Machine> former = world.addSeats(Collections.nCopies(9, 0), YEAR_MILLIS);
+    former.forEach(world::retire);
+    all.getFirst().call(node -> node.enrol(world.roster(), _ -> {}));
+    mesh.pass(2_000);
+    for (Machine each : former) {
+      WentBack word =
+          WentBack.sign(
+              each.number(), mesh.meshMillis(), world.roster().roster().meshId(), each.signer());
+      DirectedMesh.send(all.getLast(), all.getFirst(), new Message.Papers(word));
+    }
+    mesh.pass(5_000);
+
+    goBackWithoutFour();
+    blockAgainUntilTheFourReturn();
+  }
+
+  /** Five can hold under 20% of the credibility, and can date their word as they like. */
+  @Test
+  void fiveSeatsCannotVoidTheVerdictsOfTheRest() {
+    long beforeMillis = mesh.meshMillis();
+    mesh.pass(15_000);
+    post(mesh.seats(0, 3), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(2_000);
+    for (Machine liar : mesh.seats(11, 16)) {
+      WentBack word =
+          WentBack.sign(
+              liar.number(), beforeMillis, mesh.world().roster().roster().meshId(), liar.signer());
+      DirectedMesh.send(liar, all.getFirst(), new Message.Papers(word));
+    }
+    mesh.pass(2_000);
+    all.forEach(Machine::kill);
+    mesh.start(all);
+
+    post(mesh.seats(3, 4), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(PROMISED_MILLIS);
+
+    assertThat(blocking(all, PREFIX)).isEqualTo(all);
   }
 
   private void goBackWithoutFour() {

@@ -92,16 +92,8 @@ class ExpiredVerdictsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void norFromALateRosterThatReplacesASeat(boolean isRetiredFirst) {
-    start(6, SHORT_LIFE_MILLIS);
-    Machine waiting = mesh.world().addSeat(0, 3_600_000);
-    publishTheRoster();
-    mesh.start(List.of(waiting));
-    post(mesh.seats(0, 1), Kind.ATTACK, INNOCENT, 100);
-    post(mesh.seats(0, 1), Kind.CLEAR, ATTACKER, 100);
-    post(List.of(waiting), Kind.ATTACK, INNOCENT, 30);
-    post(List.of(waiting), Kind.CLEAR, ATTACKER, 30);
-    long dateMillis = mesh.meshMillis() + SHORT_LIFE_MILLIS - 5_000;
-    mesh.pass(SHORT_LIFE_MILLIS + 5_000);
+    Machine waiting = letAVoteOfAWaitingSeatExpire();
+    long dateMillis = mesh.meshMillis() - 10_000;
 
     mesh.world().retire(mesh.world().machine(5));
     if (isRetiredFirst) {
@@ -112,6 +104,62 @@ class ExpiredVerdictsTest {
     publishTheRoster();
 
     assertThatNothingChanges(mesh.seats(1, 5));
+  }
+
+  /** All have it before they know the time, so no peer remembers seven seats. */
+  @Test
+  void norIfAllGetThatRosterAsTheyStart() {
+    Machine waiting = letAVoteOfAWaitingSeatExpire();
+    long dateMillis = mesh.meshMillis() - 10_000;
+    mesh.world().members().forEach(Machine::kill);
+
+    mesh.world().retire(mesh.world().machine(5));
+    mesh.world().schedule(waiting, dateMillis);
+    for (Machine each : IntStream.of(0, 1, 2, 3, 4, 6).mapToObj(mesh.world()::machine).toList()) {
+      each.setClockError(-5_000);
+      each.start();
+      each.call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+    }
+
+    assertThatNothingChanges(mesh.seats(1, 5));
+  }
+
+  /** The date was published in advance. The verdicts are found only by a recount. */
+  @Test
+  void norIfASeatJoinsAndOneIsRetiredWhileAllAreDown() {
+    start(6, LIFE_MILLIS);
+    Machine waiting = mesh.world().addSeat(0, 300_000);
+    publishTheRoster();
+    mesh.start(List.of(waiting));
+    voteWith(waiting);
+    mesh.pass(PROMISED_MILLIS);
+    mesh.world().members().forEach(Machine::kill);
+    mesh.pass(900_000);
+
+    mesh.world().retire(mesh.world().machine(5));
+    for (Machine each : IntStream.of(0, 1, 2, 3, 4, 6).mapToObj(mesh.world()::machine).toList()) {
+      each.start();
+      each.call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+    }
+
+    assertThatNothingChanges(mesh.seats(1, 5));
+  }
+
+  private void voteWith(Machine waiting) {
+    post(mesh.seats(0, 1), Kind.ATTACK, INNOCENT, 100);
+    post(mesh.seats(0, 1), Kind.CLEAR, ATTACKER, 100);
+    post(List.of(waiting), Kind.ATTACK, INNOCENT, 30);
+    post(List.of(waiting), Kind.CLEAR, ATTACKER, 30);
+  }
+
+  private Machine letAVoteOfAWaitingSeatExpire() {
+    start(6, SHORT_LIFE_MILLIS);
+    Machine waiting = mesh.world().addSeat(0, 3_600_000);
+    publishTheRoster();
+    mesh.start(List.of(waiting));
+    voteWith(waiting);
+    mesh.pass(SHORT_LIFE_MILLIS + 5_000);
+    return waiting;
   }
 
   @Test

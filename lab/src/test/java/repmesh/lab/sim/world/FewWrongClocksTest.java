@@ -149,20 +149,8 @@ class FewWrongClocksTest {
   @ParameterizedTest
   @ValueSource(longs = {3_000, 9_000})
   void aBlockThatHasEndedOnlyByTheirClocksStays(long lateMillis) {
-    DirectedMesh brief =
-        new DirectedMesh(
-            new World(
-                IntStream.range(0, 16).map(seat -> seat % 4).boxed().toList(),
-                new Rules(0.21, 120_000, 180_000),
-                Physics.TYPICAL,
-                new SplittableRandom(1),
-                Trace.NONE));
+    DirectedMesh brief = brieflyBlocking(16);
     List<Machine> seats = brief.seats(0, 16);
-    brief.start(seats);
-    post(seats, Kind.ATTACK, ATTACKER, 100);
-    brief.pass(PROMISED_MILLIS);
-    seats.forEach(Machine::kill);
-    brief.pass(120_000);
     brief.seats(0, 9).forEach(it -> it.setClockError(300_000));
 
     brief.seats(0, 9).forEach(Machine::start);
@@ -176,7 +164,6 @@ class FewWrongClocksTest {
 
   /** One of the four is a liar, so three honest clocks are ahead and three are right. */
   @Test
-  @KnownBug("E1-half")
   void norIfJustHalfOfTheHonestClocksAreRight() {
     DirectedMesh seven = DirectedMesh.started(7);
     seven.seats(0, 7).forEach(Machine::kill);
@@ -189,6 +176,59 @@ class FewWrongClocksTest {
 
     assertThat(seven.world().machine(6).node().status().clockErrorMillis())
         .isBetween(-60_000L, 60_000L);
+  }
+
+  /** The first four have shown their blocks by the time that the last three come. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 6_000, 9_000})
+  void andABlockThatHasEndedOnlyByThatHalfStays(long lateMillis) {
+    DirectedMesh brief = brieflyBlocking(7);
+    List<Machine> seats = brief.seats(0, 7);
+    brief.seats(0, 4).forEach(it -> it.setClockError(300_000));
+
+    brief.seats(0, 4).forEach(Machine::start);
+    brief.pass(lateMillis);
+    brief.seats(4, 7).forEach(Machine::start);
+    for (int millis = 0; millis < 20_000; millis += 50) {
+      brief.pass(50);
+      assertThat(freshWithout(seats, ATTACKER)).as("after %d ms", millis).isEmpty();
+    }
+
+    assertThat(seats).allMatch(it -> DirectedMesh.isFresh(it) && it.node().status().writable());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {3_000, 9_000, 15_000})
+  void fourRightClocksOfSevenKeepTheirTimeWheneverTheRestCome(long lateMillis) {
+    DirectedMesh brief = brieflyBlocking(7);
+    List<Machine> seats = brief.seats(0, 7);
+
+    brief.seats(0, 4).forEach(Machine::start);
+    brief.pass(lateMillis);
+    brief.seats(4, 7).forEach(Machine::start);
+    brief.pass(PROMISED_MILLIS);
+
+    assertThat(seats).allMatch(it -> DirectedMesh.isFresh(it) && it.node().status().writable());
+    assertThat(blocking(seats, ATTACKER)).isEqualTo(seats);
+  }
+
+  /** All have been down for two minutes, and the block has three left. */
+  private static DirectedMesh brieflyBlocking(int count) {
+    DirectedMesh brief =
+        new DirectedMesh(
+            new World(
+                IntStream.range(0, count).map(seat -> seat % 4).boxed().toList(),
+                new Rules(0.21, 120_000, 180_000),
+                Physics.TYPICAL,
+                new SplittableRandom(1),
+                Trace.NONE));
+    List<Machine> seats = brief.seats(0, count);
+    brief.start(seats);
+    post(seats, Kind.ATTACK, ATTACKER, 100);
+    brief.pass(PROMISED_MILLIS);
+    seats.forEach(Machine::kill);
+    brief.pass(120_000);
+    return brief;
   }
 
   @Test
@@ -264,7 +304,6 @@ class FewWrongClocksTest {
   }
 
   @Test
-  @KnownBug("M3-split")
   void liarsDoNotHoldTheHonestNodesToTwoTimes() {
     blockAndStopAllFor(OUTAGE_MILLIS);
     mesh.seats(3, 8).forEach(it -> it.setClockError(-300_000));
@@ -274,6 +313,37 @@ class FewWrongClocksTest {
     mesh.pass(30_000);
 
     assertKeepOneTime(mesh.seats(3, 16));
+  }
+
+  /** The seats from {@code later} on get the later time, and those from {@code up} on stop. */
+  @ParameterizedTest
+  @CsvSource({"9, 16", "10, 16", "11, 16", "9, 15", "7, 14", "8, 11", "9, 12", "7, 10"})
+  void howeverTheyAreDivided(int later, int up) {
+    blockAndStopAllFor(OUTAGE_MILLIS);
+    mesh.seats(3, 8).forEach(it -> it.setClockError(-300_000));
+    mesh.seats(0, 3).forEach(liar -> nameOneOfTwoTimes(liar, to -> to.number() < later, true));
+    all.forEach(Machine::start);
+    mesh.pass(3_000);
+    mesh.seats(up, 16).forEach(Machine::kill);
+    mesh.pass(27_000);
+
+    List<Machine> honest = mesh.seats(3, up);
+    for (int second = 0; second < 20; second++) {
+      mesh.pass(1_000);
+      assertKeepOneTime(honest);
+    }
+  }
+
+  @Test
+  void liarsAndNodesThatWereFrozenDoNotTakeTheMeshBack() {
+    mesh.seats(3, 7).forEach(Machine::pause);
+    mesh.pass(298_000);
+    mesh.seats(0, 3).forEach(liar -> nameOneOfTwoTimes(liar, _ -> true, true));
+    mesh.seats(3, 7).forEach(it -> it.wakeAfter(298_000));
+    mesh.pass(30_000);
+
+    assertThat(mesh.seats(3, 16))
+        .allMatch(it -> Math.abs(it.node().status().meshMillis() - mesh.meshMillis()) < 1_000);
   }
 
   private void assertKeepOneTime(List<Machine> machines) {

@@ -12,7 +12,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
-import repmesh.testing.KnownBug;
 
 /** A roster is published after its date. A block from in between is under the new floor. */
 class LateRosterTest {
@@ -26,18 +25,34 @@ class LateRosterTest {
 
   /** Without its liars, the old roster is no wide majority of the new one. */
   @Test
-  @KnownBug("N7-growth")
   void alsoIfManyJoin() {
     assertThatFoundersStayFresh(12, 4, 65);
   }
 
+  @Test
+  void orIfSeatsAreDown() {
+    assertThatFoundersStayFresh(14, 2, 2, 4, 75);
+  }
+
+  /** The lane is then only a sample. */
+  @Test
+  void orIfTheMeshIsLarge() {
+    assertThatFoundersStayFresh(40, 0, 6, 9, 95);
+  }
+
   private static void assertThatFoundersStayFresh(int count, int added, int confidence) {
+    assertThatFoundersStayFresh(count, 0, added, count == 6 ? 2 : 4, confidence);
+  }
+
+  private static void assertThatFoundersStayFresh(
+      int count, int down, int added, int accusers, int confidence) {
     DirectedMesh mesh = DirectedMesh.started(count);
     World world = mesh.world();
-    List<Machine> founders = mesh.seats(0, count);
+    List<Machine> founders = mesh.seats(0, count - down);
+    mesh.seats(count - down, count).forEach(Machine::kill);
     world.addSeats(Collections.nCopies(added, 0), world.nowMillis() + 1_000);
     mesh.pass(5_000);
-    post(mesh.seats(0, count == 6 ? 2 : 4), Kind.ATTACK, ATTACKER, confidence);
+    post(mesh.seats(0, accusers), Kind.ATTACK, ATTACKER, confidence);
     mesh.pass(2_000);
     assertThat(blocking(founders, ATTACKER)).isEqualTo(founders);
 
