@@ -117,9 +117,6 @@
 #ifndef NOTES
 #define NOTES 0
 #endif
-#ifndef NOTES_CLAIMS
-#define NOTES_CLAIMS true
-#endif
 /* Recovery.mayBeSealed: a found draft may be replaced if so many other seats lack it. */
 #ifndef REPLACES
 #define REPLACES false
@@ -257,7 +254,7 @@ inline take_answers() {
   WHEN(own_news > found, found = own_news);
   for (j : 0 .. HOLDERS - 1) {
     WHEN(ANSWERS_NOW(j) && CLAIMS, holders[j].claim = x);
-    WHEN(ANSWERS_NOW(j) && NOTES && NOTES_CLAIMS && j != 0 && holders[j].noted_claim < x,
+    WHEN(ANSWERS_NOW(j) && NOTES && j != 0 && holders[j].noted_claim < x,
          holders[j].noted_claim = x);
     for (i : 1 .. POSITIONS) { WHEN(ANSWERS_NOW(j) && HAS(j, i) && i > found, found = i) }
   }
