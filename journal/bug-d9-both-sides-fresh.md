@@ -66,7 +66,8 @@ A probe's answer now says when its sender last lost its disk. A seat that has lo
 **Tests.** `HiddenAccusationsTest`: `norIfOneIsSlow*`, `norIfOneNamesPages*`, `norIfOneComesBackWiped` and `norOnceARecount*` lift without the fix. `alsoIfAnotherHasStartedAgain*` guards a restart and a wipe.
 
 **Cost.** `repmesh/17`: up to 8 bytes in each answer to a probe. Such a lift takes about a second longer after a seat is back. A seat that is wiped between the first clear and the lift is one of D9-late's 30%, until a dead one is back: the others see just what they see in the test.
-Above 129 seats only the sample is asked.
+Above 129 seats only the sample is asked. Liars can claim a lost disk, which gains them what staying away does.
+At first forkers could too, and held up a true lift in the simulator (`--nodes 24`, seed 60). The tally now passes their word over (`orIfAForker*`).
 
 ## Seen on real processes
 

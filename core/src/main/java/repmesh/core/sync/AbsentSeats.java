@@ -89,8 +89,10 @@ final class AbsentSeats implements HiddenPages {
     return returned.stream().filter(seat -> returnedSeats.holdsMoreOf(seat, log)).count();
   }
 
+  /** A forker is one of the liars, who are allowed for already. */
   private boolean mayHaveLostPages(int seat, long sinceMillis, long untilMillis) {
-    return probes.hasLostItsDiskSince(seat, sinceMillis)
+    return logs.counts(seat)
+        && probes.hasLostItsDiskSince(seat, sinceMillis)
         && self.timeAtStart() + probes.intactMillis(seat) < untilMillis;
   }
 

@@ -14,7 +14,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
+import repmesh.core.log.Header;
 import repmesh.core.log.Kind;
+import repmesh.core.log.News;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Profile;
@@ -226,6 +228,26 @@ class HiddenAccusationsTest {
 
     assertTheWestLiftsInTime();
     assertThat(blocking(List.of(restarted), PREFIX)).isEmpty();
+  }
+
+  @Test
+  void orIfAForkerSaysThatItHasLostItsDisk() {
+    blockAndClearOnce(false);
+    mesh.seats(3, 8).forEach(Machine::kill);
+    Machine liar = liars().getFirst();
+    var other = mesh.page(liar, Header.origin(0), mesh.meshMillis(), News.NONE);
+    west().forEach(it -> DirectedMesh.send(liar, it, new Message.Relay(List.of(other))));
+    long lostMillis = mesh.meshMillis();
+    liar.tamper((_, message) ->
+        message instanceof Message.Echo it
+            ? new Message.Echo(it.nonce(), it.wallMillis(), it.meshMillis(), 0, 0, lostMillis)
+            : message);
+    mesh.pass(PROMISED_MILLIS);
+    assertThat(west().getFirst().node().status().forked()).as("set-up").contains(0);
+
+    post(mesh.seats(9, 12), Kind.CLEAR, PREFIX, 100);
+
+    assertTheWestLiftsInTime();
   }
 
   /** The west gets the same messages as in the case of D9-quick, and nobody lies. */
