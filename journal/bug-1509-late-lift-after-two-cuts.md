@@ -1,5 +1,7 @@
 # Scaled seed 1509: nodes were apart for 10 s after a cut had healed
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** One node lifted a block as the mesh fell apart. When 19 of 28 seats were together again, the others took 8.6 to over 10 s to lift. They said `stale` meanwhile.
 
 **Cause,** traced on `237feff`. No node was alone for good: the lift was late. After 3.7 s to tally again, it began its wait anew, and 9 seats were away.

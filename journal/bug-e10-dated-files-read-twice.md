@@ -1,5 +1,7 @@
 # E10: dated files that shared a state were read twice
 
+Who found it was not recorded.
+
 **How it showed.** From reading, and then in a test. `sense --state S` was run on three files with a date and a time in their names, in turn. The second run read the third file too, so its verdicts were logged twice.
 
 **Cause.** The first file passed for a rotation of the second, and [all that came after it](bug-o11-a-file-skipped-between-rotations.md) for later rotations.

@@ -1,5 +1,7 @@
 # E2: when most machines were frozen, the others could not write
 
+**Found by** [an independent review](review-time-and-edges.md).
+
 **How it showed.** Nine of 16 simulated machines stand still for two minutes, as under a hypervisor, and cannot tell for how long. They wake with the old time and are
 the majority, so the seven that ran step back. Those have just sealed a page by the true time, and take no verdicts for as long as the freeze was. A block that ended
 meanwhile stays at the nine and not at the seven, and all say `fresh`. Where Linux reports the suspension, `Suspension` should prevent it.

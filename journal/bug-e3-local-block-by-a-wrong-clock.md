@@ -1,5 +1,7 @@
 # E3: a local block from before the node knew the time lasted a year, or not at all
 
+**Found by** [an independent review](review-time-and-edges.md).
+
 **How it showed.** A simulated node started cut off, with its clock a year ahead, and its sensor accused a prefix. The local block outlived its ten minutes, and would have lasted the year.
 With the clock behind, it ended as soon as the node learned the time. A sensor that waits for its node to start posts in just that moment.
 

@@ -1,5 +1,7 @@
 # E4: commas in a user name made a sensor accuse another address
 
+**Found by** [an independent review](review-time-and-edges.md).
+
 **How it showed.** A `flows` file had a column `user` before `src`. Logins with a name that held an address and six more cells got that address accused of a scan.
 
 **Cause.** A line could have more cells than its header, and the last were dropped.

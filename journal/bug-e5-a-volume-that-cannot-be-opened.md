@@ -1,5 +1,7 @@
 # E5: a volume that could not be opened read as empty
 
+**Found by** [an independent review](review-time-and-edges.md).
+
 **How it showed.** From reading, and then in tests. The node said that its disk was well. As a witness it would name too low a tail, and store another page in the place of one that it held.
 
 **Cause.** The shelf has no way to fail, so "cannot be opened just now" became "not here".

@@ -1,5 +1,7 @@
 # E6: a hung enforcer showed nowhere
 
+**Found by** [an independent review](review-time-and-edges.md).
+
 **How it showed.** From reading, and then in a test. While its device or its ledger hung, the status and `repmesh_enforcer_up` said that all was well, and `allow add` gave no warning.
 
 **Cause.** The enforcer's own thread wrote its health, after each step.

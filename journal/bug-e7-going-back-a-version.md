@@ -1,5 +1,7 @@
 # E7: the old version ran on the new one's disk
 
+**Found by** [an independent review](review-time-and-edges.md).
+
 **How it showed.** Four real nodes were upgraded, put back to the old package, and upgraded again. The old nodes started, failed in every turn of the core with "bytes left over" and stayed `stale`, but
 acknowledged verdicts. After the second upgrade their last seals were out of date, so they took no verdicts.
 

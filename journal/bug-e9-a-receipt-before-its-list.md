@@ -1,5 +1,7 @@
 # E9: a keeper's receipt did not wait for its list
 
+Who found it was not recorded.
+
 **How it showed.** From reading, and then in a test. A keeper that could not write `last-seal/ID.kept` gave receipts all the same, and only its log said so. A power cut just after a receipt had the same effect.
 After a lost disk it would not have fetched those pages again, and would have called itself repaired.
 

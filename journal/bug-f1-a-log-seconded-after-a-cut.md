@@ -1,5 +1,7 @@
 # F1: liars put blocks off after a cut in which nobody could tally. Open for lifts
 
+**Found by** [an independent review](review-older-fixes.md).
+
 **How it showed.** In the simulator, 16 seats are cut in half. Three liars have left a log with a gap at one honest node, and second that node only once the cut ends.
 Then they hand out the pages of the gap one by one. Verdicts that are acknowledged 2 s after the cut blocked after about 15 s. All said `stale` meanwhile. With no trickle it was 10.7 s after the cut.
 

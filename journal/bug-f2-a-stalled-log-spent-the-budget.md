@@ -1,5 +1,7 @@
 # F2: a liar's stalled log used up the wait for an honest one
 
+**Found by** [an independent review](review-older-fixes.md).
+
 **How it showed.** From reading, and then in a test. After one poll that lacked only a stalled log, the next gave up an honest log after a second, though the catch-up had hardly waited.
 The node would have tallied without it. In whole simulated meshes the honest pages always came within that second.
 

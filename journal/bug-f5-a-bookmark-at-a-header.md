@@ -1,5 +1,7 @@
 # F5: a rotated file was skipped after a bookmark at its header
 
+**Found by** [an independent review](review-older-fixes.md).
+
 **How it showed.** From reading, and then in a test. A sensor stopped when its log held only a header. The log grew, was rotated and compressed. The next run skipped that file, with no word.
 
 **Cause.** The new file began with the same header, so it passed for the file of the bookmark.

@@ -1,5 +1,7 @@
 # F6: a node that is cut off ends a hold early. Open
 
+Who found it was not recorded.
+
 **How it shows.** Scaled seed 100 at `d6467e7f`: a guest lost its links when its sponsor got a new key. It ended a block a life and a hold after the first quorum, while the others held it
 by a second one, which was acknowledged 12 s before the guest was cut off. It said `stale`.
 

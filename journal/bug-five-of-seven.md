@@ -1,5 +1,7 @@
 # Five of seven seats cannot write after all have crashed. Any fix loses entries, or more availability
 
+Who found it was not recorded.
+
 `DocumentedLimitsTest#aMajorityThatComesBackFromACrashOfAllWritesAgain`. Posts get 503 until a sixth seat is back, or an operator vouches for the disks.
 
 Take any rule by which a running author A acknowledges with 4 of 7 seats in reach, as is promised of any majority. The other seats are L, three called X, and two called Y.

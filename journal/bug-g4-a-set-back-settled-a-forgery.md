@@ -1,5 +1,7 @@
 # G4: a set-back let a thief's page be settled
 
+**Found by** [an independent review](review-third-fixes.md).
+
 **How it showed.** A witness missed a page in a cut of under a second, and took a thief's in its place. The thief went on for a few pages and set the log back over all of them.
 The fork was proved only by the others' repair, up to 6 s after the cut. Before that, a local read gave the forgery. That took one liar among 6 seats.
 

@@ -1,5 +1,7 @@
 # The group `repmesh` could read the full token
 
+Who found it was not recorded.
+
 **How it showed.** From reading. The unit opens the data folder to that group, for a program that reads the list of blocks. The config
 belonged to the same group, so that program could also switch off blocking, or vouch for a disk.
 

@@ -1,5 +1,7 @@
 # One guest could cut off the other guests of its seat
 
+Who found it was not recorded.
+
 **How it showed.** From reading, and then in a test: a guest that sent a forgery every 4 s, or flooded, left the other seven unheard.
 
 **Cause.** A seat's guests share one ration, so that a liar gains little by having many. They shared its loss too.

@@ -1,5 +1,7 @@
 # H11: a wait outlived the lag that had stretched it
 
+Who found it was not recorded.
+
 **How it showed.** After a cut of 20 s with no majority, one node was still `stale` 20 s after the heal (scaled seed 40, on an earlier tree). A lift could be as late.
 
 **Cause.** Clears wait for as long as the node's evidence lags. The node first looked at them while its lag was 20.7 s, and put the next look off by that much. The lag was gone a moment later.

@@ -1,5 +1,7 @@
 # H2: a seat was quiet while holders' answers still counted for it
 
+**Found by** [an independent review](review-held-back.md).
+
 **How it showed.** By reading, and in one engine. A seat that was away for all of a contest gave no answer, and so was quiet afterwards. The holders' answers still counted for its log at the next contest.
 One try to get a lift from this in the simulator got none.
 

@@ -1,5 +1,7 @@
 # H3: one node that heard the clears first let liars lift a block everywhere
 
+**Found by** [an independent review](review-held-back.md).
+
 **How it showed.** Above 300 seats. One node heard topped-up clears before the accusations that had made the block. Liars sent notices for the clears, and all 81 honest engines of 100 lifted, with no answer given.
 
 **Cause.** Only a node that held the block waited for the answers before it backed a lift. This one backed it at once. With the liars' notices that is more than can be lies, which every node follows.

@@ -1,5 +1,7 @@
 # H4: holders answered for a log whose bucket was empty
 
+**Found by** [an independent review](review-held-back.md).
+
 **How it showed.** Above 300 seats. A dead accuser's log owed more than its holders may pass on, which liars can arrange by warming what it had logged. Its accusation of a contested prefix waited behind all that.
 The holders answered without it, and topped-up clears lifted the block at every node, for 4 s in the simulator.
 

@@ -1,5 +1,7 @@
 # H5: liars alone could make every seat answer for every block
 
+**Found by** [an independent review](review-held-back.md).
+
 **How it showed.** Above 300 seats. Liars cleared a block, and one of them then forked. The block counted as contested with no honest clear, so every seat answered, and told all that it had kept quiet.
 At 3,000 seats liars can clear 50,000 blocks at once, and the answers would cost each honest seat twice its quota's burst (model).
 

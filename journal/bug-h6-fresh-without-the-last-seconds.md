@@ -1,5 +1,7 @@
 # H6: fresh without a block whose accusers all died untold
 
+**Found by** [an independent review](review-held-back.md).
+
 **How it showed.** Above 300 seats, in a mesh with 0.5 s more delay each way. A quorum accused a new prefix and died before any of it was told. The block came after 12 s if witnesses held the pages,
 and after 24 s if only a keeper did. Nodes said `fresh` throughout.
 

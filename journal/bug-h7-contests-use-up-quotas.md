@@ -1,5 +1,7 @@
 # H7: contests used up honest quotas
 
+Who found it was not recorded.
+
 **How it showed.** Above 300 seats, every seat answers each contested block twice in 5 minutes, out of its quota. That is eight units in a life, for one of each liar's. Answers could take 400 items of every page whatever was left,
 over three times what the quota gains at 3,000 seats. So the seat would refuse its own sensor, and then have no room to tell what it had held back.
 

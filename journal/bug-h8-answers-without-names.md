@@ -1,5 +1,7 @@
 # H8: witnesses that could not write let liars lift a block
 
+Who found it was not recorded.
+
 **How it showed.** Above 300 seats (simulated). The disks were full, and three liars topped up three old clears. Five of the six newer accusers had answered, but their pages were late at one node. It lifted.
 
 **Cause.** An answer in a page [names the logs that it speaks for](bug-t1-topped-up-clears.md#witnesses-answered-for-logs-that-had-answered-them-t1-late-relay). One in `LastPage` named only the prefix, and so stood for every log.

@@ -1,5 +1,7 @@
 # J1: liars' own pages kept every node stale after a recount
 
+Who found it was not recorded.
+
 **How it showed.** Simulated, 16 seats. A quorum of clears was acknowledged, one honest seat accused again, and all stopped before anyone had tallied. All 16 came back.
 Three liars each hid one page of their own. All 13 honest nodes kept the block and said `stale`, which would have lasted until it ended, over an hour later.
 

@@ -1,5 +1,7 @@
 # A node that had only the lane went stale in a flood, if answers were slow
 
+Who found it was not recorded.
+
 **How it showed.** With 6,600 new blocks a second and answers of up to 1 s, its lag passed 8 s. It said `stale`, so no answer was wrongly fresh.
 
 **Cause.** As a flood began, a member's room was 0.3 s of it, and grew by one row for each that was taken. So slow members were made to wait, fell behind by more than an answer holds,

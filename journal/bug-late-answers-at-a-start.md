@@ -1,5 +1,7 @@
 # A restarted node was fresh with a lone saved block, if its peers answered late
 
+Who found it was not recorded.
+
 **How it showed.** By reading ([the review](review-steering.md)). A few members suffice to make a node current. If the others took over half a second more, it turned fresh with a block that it then withdrew.
 
 **Cause.** It waited for the others by a timer, since some may be down for good.

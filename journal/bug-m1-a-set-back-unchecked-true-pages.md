@@ -1,5 +1,7 @@
 # M1: a thief's set-back made an acknowledged entry unreadable
 
+**Found by** [an independent review](review-third-log-fixes.md).
+
 **How it showed.** A key was stolen just after an acknowledgement. Its thief set the log back, and proved a fork 0.7 s later. Every witness had the true page and one liar showed another. Reads of the entry were a 503 for good.
 No node was cut off, and without the set-back the entry was read.
 

@@ -1,5 +1,7 @@
 # Clients could use up a node's file descriptors
 
+Who found it was not recorded.
+
 **How it showed.** With a limit of 512 open files, idle connections to the API with no token took them all. A probe then got no answer, and the node could
 open no link and no file. The packaged unit allows 65,536, which was enough.
 

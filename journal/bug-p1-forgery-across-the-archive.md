@@ -1,5 +1,7 @@
 # P1: a true page bore out a forged one across archived pages
 
+**Found by** [an independent review](review-logs.md).
+
 **How it showed.** One captured seat asked a node that was no witness to keep a forged page in an archived place. The node then fetched the true pages
 after the archive. A read there that was not local answered 200 with the forged entry, followed by the true ones.
 

@@ -1,5 +1,7 @@
 # P2: new witnesses vouched for a forker's other branch
 
+**Found by** [an independent review](review-logs.md).
+
 **How it showed.** A captured seat gave its other branch to seats that were no witnesses, to keep. Retirements then made witnesses of some of them.
 With six liars they were most witnesses and more than can be liars, so a read answered 200 with that branch, against the honest witnesses.
 

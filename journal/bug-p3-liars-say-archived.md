@@ -1,5 +1,7 @@
 # P3: liars stopped the reads of an honest log by saying that they had archived it
 
+**Found by** [an independent review](review-logs.md).
+
 **How it showed.** At 51 seats nine liars were most of a log's witnesses. They said that they had archived its first entry, and every other node's read was a 503, though the author was honest
 and seven witnesses showed the page.
 

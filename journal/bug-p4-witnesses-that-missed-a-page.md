@@ -1,5 +1,7 @@
 # P4: witnesses that had missed a page outvoted those that held it
 
+Who found it was not recorded.
+
 **How it showed.** An entry was acknowledged by 9 of 16 seats while 7 were cut off. Its key was then stolen, and the thief gave those 7 another page. With two more liars they were
 most of the witnesses. After the cut every node read the forgery, and a holder whose disk was replaced fetched it and said `repaired`. At 7 seats one liar was enough for a local read.
 

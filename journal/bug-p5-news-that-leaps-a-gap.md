@@ -1,5 +1,7 @@
 # P5: news that had leapt a gap passed for a check of the pages before it
 
+Who found it was not recorded.
+
 **How it showed.** A thief sealed another branch, longer than the true one, and [set the log back](bug-s3b-stamps-in-the-future.md) over all of it. Every node followed the new page, which contradicted nothing that it held.
 A wiped witness was offered none of the true news, since that was passed over. It took the thief's pages, found that they led to the news, and vouched for them. A local read gave the forgery.
 

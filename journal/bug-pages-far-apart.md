@@ -1,5 +1,7 @@
 # Pages far apart cost a file each
 
+Who found it was not recorded.
+
 **How it showed.** From reading: a liar that sent one tiny page for every second volume cost each node a file, four fsyncs and some memory, up to 250 times a second.
 
 **Fix.** A page that is far from all others of its log is charged the time that its author would need to fill a volume (`Intake`). Four such pages may come at once.

@@ -1,5 +1,7 @@
 # Papers could outgrow a frame, and then reached nobody
 
+Who found it was not recorded.
+
 **How it showed.** From reading, and then in a test. 599 liars can sign 7 MB of invitations and forks, retired ones can go on signing, and nothing is
 pruned. Above the 8 MiB of a frame the papers were silently dropped, so a wiped node never got the roster, the guests or the forks.
 

@@ -1,5 +1,7 @@
 # R1, R2: one liar kept a recount going for good, and busy holders ended it too soon
 
+**Found by** [an independent review](review-recount.md).
+
 **How it showed.** R1: after a restart of all 16 seats, one liar handed out back-dated pages of its own log, one each second. All nodes stayed `stale`, and took no confirmations, for as long as it liked.
 R2: the three holders of a quorum's pages dropped half the questions, as they do for a peer that has used its ration. The others' recounts ended without the block, and were never run again.
 

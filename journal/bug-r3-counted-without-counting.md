@@ -1,5 +1,7 @@
 # R3: a node took itself to have counted a time that it had not
 
+**Found by** [an independent review](review-recount.md).
+
 **How it showed.** Nodes were `fresh` without the block of an outage, and never recounted.
 
 1. They had stopped within 20 s of their first start. Too few came back to write, so no page showed how old the mesh was, and they took it for new.

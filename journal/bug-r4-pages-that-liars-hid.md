@@ -1,5 +1,7 @@
 # R4: liars picked the pages of a recount
 
+**Found by** [an independent review](review-recount.md).
+
 **How it showed.** Six honest seats of 16 and three liars acknowledge a clear, and then four accusations that renew a block. All stop. The other seven return with the liars, who are now the only holders in reach.
 They show the clear, top it up, and hide the accusations. The recount lifts the block.
 Or they hide a first block in the same way. When the six returned they took the others' count, so all were `fresh` without that block, and nothing would have brought it.

@@ -1,5 +1,7 @@
 # A read token could have a node ask every seat without end
 
+Who found it was not recorded.
+
 **How it showed.** From [reading](review-logs.md#asking-every-seat), and then in a test. At 132 seats, 300 reads of one entry each had a node send some 70,000 questions in a second.
 
 **Cause.** The API bounds the entries that are being read. Above 129 seats a read at a node that is no witness [asks every seat](bug-c3-read-believed-the-author.md#asking-every-seat-c3-sample), however few entries it wants.

@@ -1,5 +1,7 @@
 # S3b: a seat with stamps in the future could not write
 
+Who found it was not recorded.
+
 **How it showed.** Twelve of 16 simulated seats ran a year ahead. Nine lost their disks and started first, on right clocks. The other three answered 503 for a year, or until they had new keys.
 
 **Cause.** A log's stamps never went back, and nobody follows a page from the future. To step the mesh forward would end every block.

@@ -1,5 +1,7 @@
 # Scaled seed 700456: `repaired` without a page
 
+**Found by** the outside checks of `237feff`.
+
 **How it showed.** At `237feff` a node was put back to a disk from before a guest had joined. Four seconds later it said `repaired`, with no page of that guest's log.
 
 **Cause.** New pages get one review's time to arrive, so a log was checked up to what had been heard at the review before. The node had learned of the guest

@@ -1,5 +1,7 @@
 # Slow holders of a read token shut the sensor out of events
 
+Who found it was not recorded.
+
 **How it showed.** From reading, while mending [S5](bug-s5-read-token-silences-sensor.md). 256 idle streams with a read token got the sensor's own stream a 503, so it
 took no second look at watched prefixes. Long lists that are taken slowly did the same through the memory for answers, and to bouncers too.
 

@@ -1,5 +1,7 @@
 # Tiny TLS records were charged to no ration
 
+Who found it was not recorded.
+
 **How it showed.** On real nodes, three guests that sent records of one byte, or of padding, took 0.9 of the victim's core. 24 took all of it.
 
 **Cause.** Rations counted frames. And a peer without a ration was still read and decrypted, only to have its frames dropped.

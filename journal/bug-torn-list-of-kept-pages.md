@@ -1,5 +1,7 @@
 # A power cut could spoil the list of kept pages
 
+Who found it was not recorded.
+
 **How it showed.** [From reading](review-logs.md). No power was cut.
 
 **Cause.** `last-seal/ID.kept` was overwritten in place, like the last seal, but it outgrows a sector at some 70 spans. A disk may keep any of a write's sectors, and a mix fails the checksum.

@@ -1,5 +1,7 @@
 # V12: a lift waited for seats that had just joined
 
+**Found by** an independent check on real processes.
+
 **How it showed.** On real nodes with the scaled profile, the roster grew from 20 to 25 just as ten seats cleared a block. All nodes lifted after 34 s, once the new seats had written, and said `stale` meanwhile.
 
 **Cause.** A witness's answer [counts only for the logs that it names](bug-t1-topped-up-clears.md#witnesses-answered-for-logs-that-had-answered-them-t1-late-relay), and was given once in a term. Nobody had named the new logs, and they were enough for a quorum.

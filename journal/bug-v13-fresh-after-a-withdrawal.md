@@ -1,5 +1,7 @@
 # V13: a rebuilt founder stayed fresh after it had withdrawn true blocks
 
+**Found by** an independent check on real processes.
+
 **How it showed.** In the black-box check (`old-roster-file`), a mesh of 7 grew to 16. A founder that had lost its disk took the earlier blocks from three liars, by its old roster.
 Back in the mesh it turned `fresh`, withdrew 12 of them, and stayed `fresh` without them. Three honest founders held them.
 

@@ -1,5 +1,7 @@
 # V14: a node that was stale for its decisions read no log to its end
 
+**Found by** an independent check on real processes.
+
 **How it showed.** In the black-box check (`old-roster-file`, seed 202), nine new seats rightly said `stale` for lack of older blocks. They answered 503 to every read that reached a log's end, and would have for up to 70 minutes.
 
 **Cause.** [V8's fix](bug-v8-new-seats-fresh-on-their-own-word.md), with [C4's](bug-c4-short-reads.md): only a fresh node said where a log ends. What a read needs is the news, and a node can now be stale for long while it has that.

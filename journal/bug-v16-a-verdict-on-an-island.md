@@ -1,5 +1,7 @@
 # V16: nodes were fresh without a block whose last verdict was on an island. Open
 
+**Found by** an independent check on real processes.
+
 **How it showed.** In the black-box check (`lost-disk-among-liars`, seed 303, on `b72dba15`), an island of 12 seats of 34 acknowledged a verdict that took a prefix from 18% to 21%.
 Its author and six liars were killed before the cut ended, and lost their disks. The five honest holders stayed cut off for 49 s more.
 The other 22 said `fresh` and lacked the block until those were back, and then had it within 2.2 s. Nothing was lost.

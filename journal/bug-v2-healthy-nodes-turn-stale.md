@@ -1,5 +1,7 @@
 # V2, V3: healthy nodes turn stale for some seconds
 
+**Found by** an independent check on real processes.
+
 **How it showed.** Above 300 seats, in a slow or busy mesh, connected nodes said `stale` for 2 to 16 s, and refused confirmations. No answer was wrong.
 
 - **V2.** Liars top up old clears while the accusers are away.

@@ -1,5 +1,7 @@
 # V6: a verdict got 503 at a node that could write
 
+**Found by** an independent check on real processes.
+
 **How it showed.** In the scenario `disks`, with 9 of 20 cut away, a node answered a plain verdict "this node lost touch with the mesh" as it turned stale.
 
 **Cause.** A node that turns stale withdraws a draft that confirms, and it gave up all the requests in it. Since [D9](bug-d9-both-sides-fresh.md) a stale node can often still write.

@@ -1,5 +1,7 @@
 # V7: a retry was logged twice after archiving and a restart
 
+**Found by** an independent check on real processes.
+
 **How it showed.** In the scenario `archiving`, whose files look two hours old, retries of requests that were 5 minutes old were logged again.
 
 **Cause.** [C7's fix](bug-c7-keyed-requests-stuck.md) ends the read-back of keys at an archived page, and never archives the last hour. But that hour went by file times and the wall clock,

@@ -1,5 +1,7 @@
 # V8: new seats were fresh on each other's word
 
+**Found by** an independent check on real processes.
+
 **How it showed.** In the black-box check (`old-roster-file`, seed 202), a mesh of 7 grew to 16, and the new seats counted before they had caught up. Three founders were captured and one lost its disk.
 That one and the 9 new seats turned `fresh` without 13 earlier blocks, which the other three founders held.
 

@@ -1,5 +1,7 @@
 # W1: a withdrawn lift uncovered a block that liars had made up
 
+**Found by** [an independent review](review-steering.md).
+
 **How it showed.** Three liars of 16 gave a node on an old roster a made-up lift, with a made-up block just under it. Back in the mesh, the node withdrew the lift, and then blocked the prefix at support 0, `fresh`, for good.
 
 **Cause.** A withdrawal took back only the quorum that led, and ended the doubt of the row. Nobody opposes a block of a prefix that they have no row for.

@@ -1,5 +1,7 @@
 # W2: seats with 8% of all credibility kept every restarted node from tallying
 
+**Found by** [an independent review](review-steering.md).
+
 **How it showed.** Four seats of 16, three of them sunk, said in each poll of heads that every log goes further than it does. After a rolling restart, a prefix that all 12 honest nodes accused was blocked nowhere.
 
 **Cause.** [D3](bug-d3-heads-not-credibility.md) weighed notices and the lane. The poll of heads still believed any *f* + 1 seats, and [D1](bug-d1-stalled-catch-up.md)'s budget covered only *f* logs.

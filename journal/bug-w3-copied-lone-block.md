@@ -1,5 +1,7 @@
 # W3: liars make a lone block last, by having a second node take it
 
+**Found by** [an independent review](review-steering.md).
+
 **How it showed.** One node blocks on a liar's vote that no other can get ([D7](bug-d7-vote-at-one-node.md)). In the seconds before it withdraws, three liars of 16 tell one more node that they hold the block too.
 That node blocks for the whole hold, `fresh`, and the rest do not. The block had signed verdicts of 21%, so it breaks promise 2, and not promise 3.
 

@@ -1,5 +1,7 @@
 # W4: in an outage, what a liar's unshared vote decided was never withdrawn
 
+**Found by** [an independent review](review-steering.md).
+
 **How it showed.** With 4 of 16 seats down and the liars silent, three nodes blocked, or lifted, on a vote that the other six could not get, and stayed apart from them. [D7](bug-d7-vote-at-one-node.md) had left this.
 
 **Cause.** Leaving a log out, and withdrawing, each took more than half of the whole sample.

@@ -1,5 +1,7 @@
 # W7: old votes that had been confirmed were scored as wrong
 
+Who found it was not recorded.
+
 **How it showed.** Three honest seats of 20 accuse 100 prefixes, and a quorum confirms the attacks. Nine minutes later the prefixes are blocked or lifted, which liars can time.
 Four minutes after that, one honest seat and three liars confirm that they are now benign. The three accusers lost over 99% of their weight.
 

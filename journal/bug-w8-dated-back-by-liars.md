@@ -1,5 +1,7 @@
 # W8: liars ended an inherited block by vouching for an expired date
 
+Who found it was not recorded.
+
 **How it showed.** In a test of one engine. A node was down while a seat was retired, so all its rows are inherited. For 4 s only one honest member and three liars answer it. The liars say that they hold its block too, from 1970.
 It took that date, and the block ended.
 

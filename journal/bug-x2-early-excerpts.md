@@ -1,5 +1,7 @@
 # X2: a node that was late to see that nobody writes lost the excerpts of the dead
 
+Who found it was not recorded.
+
 **How it showed.** `SilentReportersTest#whatWasPassedOnWhileNobodyWrote*` failed once an unrelated change had shifted the nodes' heartbeats. Two nodes of 16 lacked three dead
 reporters' verdicts for as long as the disks stayed full.
 

@@ -1,5 +1,7 @@
 # X3: the rig's throttle let its node overrun
 
+Who found it was not recorded.
+
 **How it showed.** `RigIT#theRigThrottlesAndRestartsItsNodeAndCountsItsMessages` failed once on a busy machine: a node held to 0.1 core for 4 s had used 0.122.
 
 **Cause.** The limit stops a node only after it has overrun, and takes that off later periods. An overrun near the end was never paid for. In six traced runs the

@@ -1,5 +1,7 @@
 # X4: three scaled seeds failed
 
+Who found it was not recorded.
+
 **How it showed.** On `6d40f8ea`, `simulate --profile scaled --seeds 1..120` failed three seeds. All were traced on that core.
 
 | seed | what happened | cause |

@@ -1,5 +1,7 @@
 # X6: a node that was out of touch never warned that its log had too few copies
 
+Who found it was not recorded.
+
 **How it showed.** `DiskStateTest.aNodeSaysThatItIsNotRepaired*` failed on busy cores: in 10 of 24 runs of its steps, eight at a time. A node that was left with one peer never named its log in `short_of_copies`.
 
 **Cause.** The warning takes two inventories, and a node takes none once it has lost the majority. So the warning came only if both fell into the few seconds before that.

@@ -1,5 +1,7 @@
 # Y1: an acknowledged quorum expired untallied
 
+Who found it was not recorded.
+
 **How it showed.** 7 of 16 seats were away for 12 minutes. Three liars gave receipts and did nothing else, so the 6 honest seats that were left acknowledged verdicts, but said `stale` and found no quorum.
 When the others were back, all turned `fresh` without the block, or without the lift, for as long as the hold. An outage of half a minute is enough, if the quorum's first verdict is about to expire.
 

@@ -1,5 +1,7 @@
 # Y2: after two outages in a row, connected nodes lacked the blocks of the first
 
+Who found it was not recorded.
+
 **How it showed.** 7 of 16 seats were away for 12 minutes, and returned as 6 others left. They were an honest majority with the 3 that held the block, so promise 2 owed it to them. They said `stale`, and lacked it until a fourth holder was back.
 
 **Cause.** Three holders look like three liars, and the verdicts were too old to be news. This was the rest of [D8](bug-d8-two-outages.md).

@@ -1,5 +1,7 @@
 # Y3: as a bridged cut ended, nodes were fresh a moment too soon
 
+Who found it was not recorded.
+
 **How it showed.** Liars bridged a cut in which neither side was wide, and each side acknowledged half a quorum. When the cut ended, nodes said `fresh` before they had found that quorum: for the time that the other side's pages took, and for a lift also the 3 s or more that it waits.
 
 **Cause.** `Assurance` compared decisions with a wide majority, and nobody had made this one yet. It did not wait for the logs of the seats that were back.

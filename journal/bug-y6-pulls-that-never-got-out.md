@@ -1,5 +1,7 @@
 # Y6: a node that could not send gave up on honest logs, and said fresh
 
+Who found it was not recorded.
+
 **How it showed.** Scaled seed 33. Liars bridged a cut for 55 s. 0.4 s after it ended, one node was cut one way: it heard, but could not send. 3.5 s later it turned `fresh` without a block whose verdicts took both sides, and which all the others had made.
 
 **Cause.** [`WideCatchUp`](bug-y3-fresh-as-a-bridge-ends.md) gives up on as few logs as can be liars', if no page of them comes for 1.5 s. The node had its members' heads, and all but three honest logs. Its pulls of those never got out, and it took that for pages that do not exist.
