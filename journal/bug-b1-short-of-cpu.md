@@ -106,6 +106,8 @@ It counts as in touch for up to 26 s without answers, where it was 10. `fresh` d
 ## What is left
 
 - **320 real nodes have not been run again,** and nothing here shows that they fit in a tenth of a core.
+- `bench burst --nodes 44 --seed 11 --seconds 30 --warmup 35` on 8 cores, near `9704369d`: in two runs most blocks were over 10 s late, 17 and 8 were missing, and 5 and 4 counted as false.
+  The judge's examples of those are true blocks that were later cleared, so they presumably came after their lift was due. That was not traced, and it is not known what the nodes said of their freshness.
 - **There is a floor.** Pages, and the probes that `fresh` needs, are about half of the messages of a mesh at ease. With less CPU than that, blocks are late and posts get 503. `ShortOfCpuTest` has a marked test.
   Keep-alives do not back off, and a node of 320 has over 200 links.
 - **Reads.** Each holder sends whole pages, so many reads at once are a load of their own, and they pass only while that fits in their 15 s. To try: pages from one holder, and hashes from the rest.

@@ -13,4 +13,7 @@ that took 2 to 23% of the core thread's time. So the mesh got later, and read mo
 
 **Test.** `RecentItemsTest`, which fails with nothing kept. The older tests of the store keep nothing in memory, so that their reads still meet the planted hangs and damage.
 
+**Run again,** on `7123ae6f`: three runs of three kept every promise. **The margin is thin:** the slowest block took 6.3 to 7.8 s, against 2.0 to 2.5 s on `237feff` and 2.3 to 4.4 s with no watch at all.
+What takes the rest was not traced. [The figures](cost-of-the-fixes.md#a-hundred-real-nodes) are with the other costs. An independent tester tried rot, full disks, hung syncs and kills on the fix, and lost nothing. No read was hung.
+
 **Cost.** Up to 4 MiB of heap. Damage to a record that is still in memory is not noticed until it has left, and the good copy is given meanwhile.

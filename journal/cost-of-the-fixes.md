@@ -34,6 +34,19 @@ The same again, for the fixes from `b72dba15` to `1e177e0a`. Every run kept ever
 
 The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 
+### A hundred real nodes
+
+`./repmesh bench burst --nodes 100 --seed 11 --seconds 40 --warmup 70`, on 32 cores that it fills and that ran nothing else. Three runs each, and each pair of rows in turn. Cores and MiB are the mean node's.
+
+| commit | p99 to block, ms | p99 to acknowledge, ms | cores | MiB | promises |
+|---|---|---|---|---|---|
+| `237feff` | 2,076; 1,906; 2,272 | 1,675; 1,268; 1,426 | 0.26 to 0.28 | 239 | kept |
+| `9704369d` | **10,523; 20,075; 11,405** | 11,524; 16,585; 11,080 | 0.28 to 0.30 | 263 | **broken**: 34, 697 and 131 late blocks ([B2](bug-b2-watched-reads-made-blocks-late.md)) |
+| `237feff` | 2,166; 1,494; 1,724 | 1,501; 865; 1,056 | 0.27 to 0.30 | 240 | kept |
+| `7123ae6f`, with B2's fix | **5,957; 6,673; 4,626** | 4,445; 4,512; 3,044 | 0.30 to 0.31 | 267 | kept |
+
+So on full cores the fixes have tripled the time to block. The later fixes of `core` were not measured in this way.
+
 ## Availability
 
 | since | a user now meets |
