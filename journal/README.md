@@ -89,7 +89,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [I1: a guest that few saw start acknowledged entry 1 twice](bug-i1-a-guest-that-few-saw-start.md)
 - [I2: a holder with an old data folder and no record told of no loss](bug-i2-an-old-folder-and-no-record.md)
 - [I3: one dead seat and one lost disk stop the others from writing. Fixed in part](bug-i3-one-dead-and-one-wiped.md)
-- [I4: liars keep a mesh stale after its new seats started late](bug-i4-stale-after-a-late-growth.md)
+- [I4: liars keep a mesh stale after its new seats started late. Open](bug-i4-stale-after-a-late-growth.md)
 - [J1: liars' own pages kept every node stale after a recount](bug-j1-hidden-pages-held-up-a-recount.md)
 - [J2: slanderers who answered first kept a node from catching up](bug-j2-slanderers-who-answer-first.md)
 - [J3: absent liars hold up a recount's lift, and every node is stale. Fixed in part](bug-j3-absent-liars-hold-up-a-recount.md)

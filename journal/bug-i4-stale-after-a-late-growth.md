@@ -1,4 +1,4 @@
-# I4: liars keep a mesh stale after its new seats started late
+# I4: liars keep a mesh stale after its new seats started late. Open
 
 Found by an independent tester, with the black-box check on real processes (`old-roster-file`, seed 606, on `64b63784`).
 
@@ -28,14 +28,9 @@ So it needs no missing block. In the simulated mesh with no lost disk, all 13 he
 
 **To avoid it,** have new seats [`fresh` before their time](../docs/operating.md#growing-a-mesh).
 
-**Fix.** A node that was assured as the new seats began to count has missed nothing of the old roster, so V8's rule passes it over (`Assurance.noteAGrowth`).
-That needs a roster that was known beforehand, and ends with a restart, or if the node withdraws a row of the old seats. More than *f* such founders assure all the others.
+**No safe fix is known.** To a new seat, three founders who make a block up look like V8's three who alone hold a true one, so dropping the rule brings back wrong answers marked `fresh`.
 
-**Tests.** `LateGrowthTest`: `threeFounders*` and `norTheOtherFounders*`. The black-box case was not run again. By its numbers it is I4-few.
+**Tried, and undone** (`6cbd06d5`). A founder that was assured as the new seats began to count was exempt from that rule, and more than *f* such founders assured the rest. The test then passed.
+But a founder that was cut off in the last 8 s before a growth could be `fresh` without a block of those seconds, by reading. That is a wrong answer in place of a wait. By its numbers, the black-box case had too few such founders to be mended anyway.
 
-**Cost.** A founder that is cut off in the last 8 s before a growth can be `fresh` without a block of those seconds that no more than *f* honest seats hold.
-
-## Left: I4-few
-
-With no more than *f* such founders, the new seats, and founders that have restarted, still say `stale`. To them, three founders who make a block up, and three who deny it, look like V8's three who alone hold a true one, and three liars.
-So dropping the rule brings back wrong answers marked `fresh`. `LateGrowthTest.norTheNewSeatsThen` shows it. Left to try: keep the exemption across a restart, saved with the decisions. That would not help a wiped founder.
+**Test.** `LateGrowthTest`, which is expected to fail.

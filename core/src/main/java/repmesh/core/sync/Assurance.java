@@ -8,7 +8,6 @@ import repmesh.core.decision.DecisionLane;
 import repmesh.core.host.Self;
 import repmesh.core.quorum.Majority;
 import repmesh.core.quorum.Sample;
-import repmesh.core.roster.Roster;
 
 /**
  * Tells whether a node that is current with the seats that it reaches has missed nothing else. A
@@ -31,9 +30,6 @@ final class Assurance {
   /** Time for the pages of the seats that are back. */
   private static final long ARRIVING_MILLIS = 2_000;
 
-  /** A node that knew of a growth beforehand makes it within this. */
-  private static final long ON_TIME_MILLIS = 1_000;
-
   private final Self self;
   private final Probes probes;
   private final DecisionLane lane;
@@ -48,10 +44,6 @@ final class Assurance {
   private boolean lacksMembers;
   private Sample members = Sample.NOBODY;
   private int wideMembers = Integer.MAX_VALUE;
-  private Roster roster;
-
-  /** The uptime at which seats last joined, if they did so on time and the node was assured. */
-  private long wholeAtGrowthMillis = Long.MIN_VALUE;
 
   Assurance(
       Self self, Probes probes, DecisionLane lane, CountedUntil counted, WideCatchUp catchUp) {
@@ -60,12 +52,10 @@ final class Assurance {
     this.self = self;
     this.probes = probes;
     this.lane = lane;
-    this.roster = self.roster();
   }
 
   /** Takes the uptime up to which the node is current with the seats that it reaches. */
   void measure(long currentMillis) {
-    noteAGrowth();
     long recentMillis = self.uptimeMillis() - MOST_LAG_MILLIS;
     long inTouchMillis = Math.min(currentMillis, probes.wideMajorityAnsweredMillis());
     boolean isInTouch = inTouchMillis >= recentMillis && !counted.hasAGap();
@@ -132,27 +122,9 @@ final class Assurance {
   private boolean hasCompared(long sinceMillis) {
     return lane.assuredMillis() >= sinceMillis
         || (lane.settledWithMillis(wideMembers()) >= sinceMillis
-            && !mayLackWhatOlderSeatsHold()
+            && !lane.mayLackWhatOlderSeatsHold(
+                self.reporter(), self.uptimeMillis() - MOST_LAG_MILLIS, self.nowMillis())
             && catchUp.advance(members, wideMembers));
-  }
-
-  /** A node that was assured until the new seats counted has missed nothing of the old roster. */
-  private boolean mayLackWhatOlderSeatsHold() {
-    return wholeAtGrowthMillis <= lane.givenUpMillis()
-        && lane.mayLackWhatOlderSeatsHold(
-            self.reporter(), self.uptimeMillis() - MOST_LAG_MILLIS, self.nowMillis());
-  }
-
-  @SuppressWarnings("ReferenceEquality")
-  private void noteAGrowth() {
-    if (roster != self.roster()) {
-      long joinedMillis = self.roster().firstJoinedAfter(roster);
-      roster = self.roster();
-      if (joinedMillis != Long.MAX_VALUE) {
-        boolean wasWhole = isRecent() && self.nowMillis() - joinedMillis <= ON_TIME_MILLIS;
-        wholeAtGrowthMillis = wasWhole ? self.uptimeMillis() : Long.MIN_VALUE;
-      }
-    }
   }
 
   @SuppressWarnings("ReferenceEquality")
