@@ -190,6 +190,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [S8: `verify` passed what a proof's maker had made up](bug-s8-verify-trusts-its-maker.md)
 - [Scaled seed 700456: `repaired` without a page](bug-seed-700456-repaired-too-soon.md)
 - [Slow holders of a read token shut the sensor out of events](bug-slow-readers-of-events.md)
+- [S37: a later verdict undid a block that one node had made](bug-s37-a-later-verdict-undid-a-block.md)
 - [T1, A2, L14: liars lifted a block by topping up old clears](bug-t1-topped-up-clears.md)
 - [T2, A3: fresh while a lift was up to 24 s late](bug-t2-fresh-while-a-lift-waits.md)
 - [T3: a lift was missed for the whole hold](bug-t3-rounded-ages.md)

@@ -24,6 +24,6 @@ The past is kept to the instant of each fall. A node that had the fall later tha
 
 **Tests.** `DiscreditedSeatsTest#norCanLiarsWhoHaveOnlyJustBeenSunk`, `EdgeAgreementTest#liarsWhoHaveJust*` and `#aBlockOnVotesThatCameAfterTheFall*`.
 
-**Cost.** A quorum that a few nodes found just before a fall of over a point is withdrawn, and no longer spreads, if the prefix gets another verdict meanwhile.
+**Cost.** A quorum that a few nodes found just before a fall of over a point was withdrawn if the prefix got another verdict meanwhile. That was [S37](bug-s37-a-later-verdict-undid-a-block.md).
 
 **Left.** For 20 s a forker is taken to have voted on prefixes whose verdicts are all from before the proof. That gives liars nothing: they could have cast those very votes a moment earlier, in full credit.

@@ -82,6 +82,7 @@ public final class DecisionEngine implements Evidence, Demand {
   private final RetiredAccusers retired;
   private final OwnTally ownTally;
   private final EarlyBlocks earlyBlocks;
+  private final QuorumsBeforeAFall beforeAFall;
   private final EdgeAgreement agreement;
   private final DecisionLane lane;
   private final PendingRenewals renewals;
@@ -130,7 +131,8 @@ public final class DecisionEngine implements Evidence, Demand {
     retired = new RetiredAccusers(rules, scales);
     ownTally = new OwnTally(rules, ownSeat, scales, answers, retired);
     earlyBlocks = new EarlyBlocks(rules, scales);
-    agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, salt);
+    beforeAFall = new QuorumsBeforeAFall(scales, evidence, salt);
+    agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, beforeAFall, salt);
     lane = new DecisionLane(times, table, scales, new LaneOwner(), salt, random);
     renewals = new PendingRenewals(scales, evidence, table, ownTally, salt);
     reviews =
@@ -269,6 +271,9 @@ public final class DecisionEngine implements Evidence, Demand {
   public void reweigh(Weights weights, long nowMillis) {
     scales.tick(nowMillis);
     renewals.beforeReweighing(weights, nowMillis);
+    if (scales.fallTo(weights) > scales.seats().onePoint()) {
+      beforeAFall.fell(nowMillis);
+    }
     scales.reweigh(weights, nowMillis);
   }
 
@@ -284,6 +289,7 @@ public final class DecisionEngine implements Evidence, Demand {
   public void forked(int seat, long nowMillis) {
     scales.tick(nowMillis);
     renewals.count(nowMillis);
+    beforeAFall.fell(nowMillis);
     scales.forked(seat);
     reviewAgreements(nowMillis);
   }
@@ -296,6 +302,7 @@ public final class DecisionEngine implements Evidence, Demand {
   public void startTally(boolean wasAway, long nowMillis) {
     scales.start(wasAway, nowMillis);
     if (wasAway) {
+      beforeAFall.forgetAll();
       ownTally.cameBack(nowMillis);
     }
     reviews.reviewAll();
@@ -432,6 +439,7 @@ public final class DecisionEngine implements Evidence, Demand {
     if (forgetNotices.isDue(nowMillis)) {
       agreement.heard().forgetBefore(times.noticeHorizonMillis(nowMillis));
       answers.forgetWhatHasEnded(nowMillis);
+      beforeAFall.forgetWhatHasEnded(nowMillis);
     }
     evidence.tick(nowMillis);
     retired.tick(nowMillis);
@@ -492,6 +500,7 @@ public final class DecisionEngine implements Evidence, Demand {
     evidence.forgetBetween(log, afterMillis, untilMillis, nowMillis);
     agreement.heard().forgetAfter(log, afterMillis);
     agreement.own().dropUnsent();
+    beforeAFall.forgetAll();
     reviews.forgetVoters();
     reviews.reviewAll();
   }
@@ -712,6 +721,12 @@ public final class DecisionEngine implements Evidence, Demand {
     }
     Stance stance = Stance.of(item.kind() == Kind.ATTACK);
     int confidence = item.confidence();
+    if (beforeAFall.wantsANote(item.prefix(), stance, nowMillis)
+        && scales.isCurrent()
+        && scales.seats().has(seat)
+        && !table.get(item.prefix()).leads(stance)) {
+      beforeAFall.note(item.prefix(), stance, reviews.find(item.prefix()), nowMillis);
+    }
     int bound = evidence.add(item.prefix(), stance, seat, confidence, stampMillis, nowMillis);
     int before = bound - confidence;
     boolean isFirst = before == 0 && !Reporter.isGuest(seat);
@@ -960,6 +975,7 @@ public final class DecisionEngine implements Evidence, Demand {
 
   /** Forgets what this node was about to back, and weighs the notices again. */
   private void agreeAnew(long nowMillis) {
+    beforeAFall.forgetAll();
     agreement.own().dropUnsent();
     reviewAgreements(nowMillis);
     agreement

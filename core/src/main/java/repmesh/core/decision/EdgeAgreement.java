@@ -34,7 +34,7 @@ final class EdgeAgreement {
   private static final long GRACE_MILLIS = 1_000;
 
   /** How old the weights behind a new quorum may be by the time that it is backed. */
-  private static final long WEIGHTS_LAG_MILLIS = 20_000;
+  static final long WEIGHTS_LAG_MILLIS = 20_000;
 
   /** Others may have had a fall sooner, and not back it. So a lone quorum waits only this long. */
   private static final long WAIT_MILLIS = 3_000;
@@ -43,6 +43,7 @@ final class EdgeAgreement {
   private final int ownSeat;
   private final Scales scales;
   private final OwnTally ownTally;
+  private final QuorumsBeforeAFall beforeAFall;
   private final NoticeTable heard;
   private final NoticeQueue own;
 
@@ -64,7 +65,14 @@ final class EdgeAgreement {
     }
   }
 
-  EdgeAgreement(HoldTimes times, int ownSeat, Scales scales, OwnTally ownTally, Salt salt) {
+  EdgeAgreement(
+      HoldTimes times,
+      int ownSeat,
+      Scales scales,
+      OwnTally ownTally,
+      QuorumsBeforeAFall beforeAFall,
+      Salt salt) {
+    this.beforeAFall = beforeAFall;
     this.times = times;
     this.ownSeat = ownSeat;
     this.scales = scales;
@@ -159,6 +167,7 @@ final class EdgeAgreement {
             ? evidence.quorumOfItsTimeMillis(
                 stance, scaleOfItsVerdicts(warm, stance, evidence, nowMillis), floor, vouchable)
             : NEVER;
+    reached = Math.max(reached, beforeAFall.quorumMillis(warm.prefix, stance, nowMillis));
     long plausible = Math.min(claimed, Math.max(vouchable, reached));
     warm.setOverclaimed(stance, claimed > plausible);
     long waiting = stance == CLEAR ? warm.waitingClearMillis : NEVER;

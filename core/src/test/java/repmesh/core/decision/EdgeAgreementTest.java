@@ -147,6 +147,59 @@ class EdgeAgreementTest {
     assertThat(mesh.longestSplitMillis).isLessThan(10_000);
   }
 
+  /** After seed 37 of 11 nodes. Seat 0 repeats its verdict, and seat 19 is a new accuser. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 19})
+  void aLaterVerdictDoesNotUndoABlockThatForkersShowedToOneNode(int laterSeat) {
+    mesh.tell(ATTACK, 0, 15);
+    mesh.pass(1_000);
+    IntStream.range(94, 100)
+        .forEach(liar -> mesh.send(liar, TestNode.news(ATTACK, PREFIX, 100), node -> node == 0));
+    mesh.pass(300);
+    assertThat(mesh.blocking()).isOne();
+    IntStream.range(94, 100).forEach(mesh::proveFork);
+    mesh.pass(200);
+
+    mesh.tell(ATTACK, laterSeat, laterSeat + 1);
+    mesh.pass(9_000);
+
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  @Test
+  void norOneThatANodeFoundJustBeforeItsAccusersSank() {
+    weighSeat(0, node -> node == 0 ? Weights.FULL : 0);
+    mesh.tell(ATTACK, 0, 2);
+    mesh.tell(ATTACK, HONEST, 100);
+    mesh.pass(300);
+    assertThat(mesh.blocking()).isOne();
+    sinkTheLiarsAt(mesh.nodes);
+    mesh.pass(200);
+
+    mesh.tell(ATTACK, 2, 3);
+    mesh.pass(9_000);
+
+    assertThat(mesh.blocking()).isEqualTo(HONEST);
+  }
+
+  /** Only with the later verdicts would the forkers reach the floor. Each fork is a new fall. */
+  @Test
+  void laterVerdictsGainNothingFromSeatsThatForkedBeforeThem() {
+    mesh.tell(ATTACK, 0, 13);
+    mesh.pass(1_000);
+    IntStream.range(94, 100).forEach(mesh::proveFork);
+    for (int seat = 13; seat < 17; seat++) {
+      mesh.pass(200);
+      mesh.tell(ATTACK, seat, seat + 1);
+      mesh.pass(400);
+      mesh.proveFork(HONEST + seat - 13);
+      mesh.claim(true, START_MILLIS, _ -> true);
+    }
+    mesh.pass(10_000);
+
+    assertThat(mesh.nodes).noneMatch(node -> node.history().contains(State.BLOCK));
+  }
+
   @Test
   void aBlockThatOneNodeMadeJustBeforeTheMeshGrewIsWithdrawn() {
     List<TestNode> others = mesh.nodes.subList(1, HONEST);
