@@ -115,6 +115,7 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | S7 | On full cores, reads that miss the page cache are slow, and [on some file systems](bug-s7-hung-disk.md) all reads |
 | E9 | Above about 70 seats, posts get 503 while the list of keepers cannot be written |
 | C7 | A seal takes three syncs in place of one while over some 35 request keys are newer than their file |
+| PA2 | A node that kept up with a bare majority turns `fresh` up to about 6 s later when the rest are back |
 | S37 | For 10 s after a fork or a fall of over a point, one more reading of each prefix near the floor that gets a verdict |
 | E2 | After a loss of the majority, the first page waits up to 3 s |
 | L16 | A node that learns late of a roster is `stale` until what it has decided since is borne out or withdrawn, some 4 s |

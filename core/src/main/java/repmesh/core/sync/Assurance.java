@@ -35,6 +35,11 @@ final class Assurance {
   private final DecisionLane lane;
   private final CountedUntil counted;
   private final WideCatchUp catchUp;
+  private final long startedMillis;
+
+  /** The end of the last silence of the wide majority in which this node kept up with the rest. */
+  private long apartUntilMillis = LONG_AGO;
+
   private long assuredMillis = LONG_AGO;
   private long answeredMillis = LONG_AGO;
   private long silentSinceMillis = LONG_AGO;
@@ -52,6 +57,7 @@ final class Assurance {
     this.self = self;
     this.probes = probes;
     this.lane = lane;
+    this.startedMillis = self.uptimeMillis();
   }
 
   /** Takes the uptime up to which the node is current with the seats that it reaches. */
@@ -65,6 +71,8 @@ final class Assurance {
             ? reachesMostSinceMillis
             : self.uptimeMillis();
     measuredMillis = self.uptimeMillis();
+    long apartMillis = currentMillis - Math.max(probes.wideMajorityAnsweredMillis(), startedMillis);
+    apartUntilMillis = apartMillis > BRIEF_MILLIS ? self.uptimeMillis() : apartUntilMillis;
     long comparedMillis = Math.max(recentMillis, lane.givenUpMillis() + 1);
     if (holds() || (reachesMost && hasCompared(comparedMillis) && isInTouch)) {
       assuredMillis = Math.max(assuredMillis, inTouchMillis);
@@ -119,8 +127,12 @@ final class Assurance {
     return lacksMembers;
   }
 
+  /**
+   * Members beyond a cut that liars bridged were assured all along, without this side's pages. So
+   * their word counts only once they have had time for those, and for the lifts that they bring.
+   */
   private boolean hasCompared(long sinceMillis) {
-    return lane.assuredMillis() >= sinceMillis
+    return lane.assuredMillis() >= Math.max(sinceMillis, apartUntilMillis + Lag.FRESH_LAG_MILLIS)
         || (lane.settledWithMillis(wideMembers()) >= sinceMillis
             && !lane.mayLackWhatOlderSeatsHold(
                 self.reporter(), self.uptimeMillis() - MOST_LAG_MILLIS, self.nowMillis())
