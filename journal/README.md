@@ -123,7 +123,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [N3: a crash of all undid a liar's fall](bug-n3-a-fall-lost-in-a-crash.md)
 - [N5: a recovered confirmation stopped all verdicts at a stale node. Fixed in part](bug-n5-a-recovered-confirmation.md)
 - [N6: a renewal was lost if the scale fell before it was tallied](bug-n6-a-renewal-lost-to-a-fall.md)
-- [N7: all nodes said `stale` when a roster came late](bug-n7-stale-at-a-late-roster.md)
+- [N7: all nodes said `stale` when a roster came late. Fixed in part](bug-n7-stale-at-a-late-roster.md)
 - [N8: nodes that alone had counted a renewal kept the block](bug-n8-holders-withdrew-in-turn.md)
 - [O1: a guest that was given a seat lost its log](bug-o1-a-guest-is-given-a-seat.md)
 - [OA1: a holder with a new key let a snapshot fork](bug-oa1-a-holder-with-a-new-key.md)
@@ -171,6 +171,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [P3: liars stopped the reads of an honest log by saying that they had archived it](bug-p3-liars-say-archived.md)
 - [P4: witnesses that had missed a page outvoted those that held it](bug-p4-witnesses-that-missed-a-page.md)
 - [P5: news that had leapt a gap passed for a check of the pages before it](bug-p5-news-that-leaps-a-gap.md)
+- [PA1: a late roster during a lift split the nodes. Fixed in part](bug-pa1-a-late-roster-during-a-lift.md)
+- [PA2: the smaller side of a bridged cut turned fresh on the larger side's word](bug-pa2-fresh-on-the-larger-sides-word.md)
 - [Pages far apart cost a file each](bug-pages-far-apart.md)
 - [Papers could outgrow a frame, and then reached nobody](bug-papers-outgrow-a-frame.md)
 - [R1, R2: one liar kept a recount going for good, and busy holders ended it too soon](bug-r1-a-recount-without-end.md)

@@ -49,6 +49,9 @@ final class DecisionTable {
     /** The same, but for rises by {@link #renew}. */
     long foundMillis;
 
+    /** The attack time under a lift that was inherited. Members bear out only the lift. */
+    long inheritedAttackMillis = NEVER;
+
     SeenSupport support = SeenSupport.NONE;
 
     /** When that was last noted, as {@link #raisedMillis}. */
@@ -208,6 +211,7 @@ final class DecisionTable {
     if (row != null && row.quorums.isInherited() != is) {
       Quorums before = row.quorums;
       row.quorums = before.inherited(is);
+      row.inheritedAttackMillis = before.blocks() ? NEVER : before.attackMillis();
       publish(row);
       listener.changed(before, row.quorums, nowMillis);
     }
@@ -215,17 +219,22 @@ final class DecisionTable {
 
   /**
    * Takes back the leading quorum. Only for one that no other node can follow. If it is inherited,
-   * so may be the one that it has overtaken, which goes with it.
+   * or was until members bore it out, so may be the one that it has overtaken, which goes with it.
    */
   void withdraw(Prefix prefix, long nowMillis) {
     Quorums held = get(prefix);
-    if (held.isInherited()) {
+    if (held.isInherited() || coversAnInheritedBlock(held)) {
       replace(held, NEVER, NEVER, NEVER, false, nowMillis);
     } else if (held.blocks()) {
       replace(held, NEVER, held.clearMillis(), NEVER, false, nowMillis);
     } else if (!held.isEmpty()) {
       replace(held, unlessExpired(held, ATTACK, nowMillis), NEVER, nowMillis, false, nowMillis);
     }
+  }
+
+  private boolean coversAnInheritedBlock(Quorums held) {
+    Row row = byChange.get(held.prefix());
+    return row != null && held.leads(CLEAR) && held.attackMillis() == row.inheritedAttackMillis;
   }
 
   /** Takes back the quorums after that time, which the mesh has not reached. */

@@ -25,4 +25,26 @@ class DecisionTableTest {
 
     assertThat(table.get(PREFIX).isEmpty()).isTrue();
   }
+
+  @Test
+  void norDoesOneThatWasInheritedWithTheBlockAndThenBorneOut() {
+    table.merge(new Quorums(PREFIX, START_MILLIS, START_MILLIS + 1, NEVER), START_MILLIS + 1);
+    table.inheritSince(START_MILLIS, START_MILLIS + 2);
+    table.setInherited(PREFIX, false, START_MILLIS + 3);
+
+    table.withdraw(PREFIX, START_MILLIS + 4);
+
+    assertThat(table.get(PREFIX).isEmpty()).isTrue();
+  }
+
+  @Test
+  void aBlockThatWasBorneOutItselfIsUncovered() {
+    table.merge(new Quorums(PREFIX, START_MILLIS, NEVER, NEVER, true), START_MILLIS);
+    table.setInherited(PREFIX, false, START_MILLIS + 1);
+    table.merge(new Quorums(PREFIX, NEVER, START_MILLIS + 2, NEVER), START_MILLIS + 2);
+
+    table.withdraw(PREFIX, START_MILLIS + 3);
+
+    assertThat(table.get(PREFIX).blocks()).isTrue();
+  }
 }
