@@ -1,4 +1,4 @@
-# N7: all nodes said `stale` when a roster came late
+# N7: all nodes said `stale` when a roster came late. Fixed in part
 
 Found by an independent tester of the core, on real processes.
 
@@ -25,4 +25,10 @@ Liars gain nothing by that, since they could keep the row for good by going on t
 **Cost.** A row of the old seats that is then withdrawn can be shown as `fresh` for 2 s longer, as if the roster had come that much later.
 If those who were late are no wide majority of the new seats, the row may well be withdrawn, and they say `stale` by L16's rule. Publish a roster before its date.
 
-Scaled seed 12 looks like the same at a change of key, which has no date: a node turns `stale` 40 ms after it, as blocks are being made. It failed alike before and after the first fix, and was not traced further.
+## Left: N7-undated
+
+Found by the simulator: scaled seeds 4, 12 and 26 on `5da383df`. In each, a node turned `stale` within 80 ms of a change of seats that was not announced: a retirement, a seat that counted at once, and a new key.
+Traced on that commit, each held an unchecked row of the old seats, and had no other reason. So they are N7.
+
+The two fixes do not cover all of it. A retirement has no date, so a node cannot tell how late it is but by its members' last answers. `LateRosterTest#aRetirementJustAsABlockIsMadeTurnsNobodyStale` still shows about a second of `stale`, with two seats of 12 down, and is marked as expected to fail.
+No further fix was built: the wait is L16's rule, which keeps a node from being `fresh` with a block of retired liars.

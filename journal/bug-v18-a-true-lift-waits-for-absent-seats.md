@@ -32,6 +32,9 @@ After an absence of under some 10 minutes it is the tally that decides, and that
 
 **Tests,** marked as expected to fail: `SteeredRecountTest.aTrueLiftComesThoughItsHoldersStayAway` and `andTheSevenAreFreshMeanwhile`.
 
+`simulate --nodes 8 --seeds 10` on `9704369d` is this case: five seats of 11 return as four leave, withhold two lifts, and say `stale`.
+In that run they also lacked a block that had needed a forker's vote, and that only two seats in reach held. That part was not traced further.
+
 **No fix passes the first.** Its six stop 5 s after the clears. Let four of them accuse in one more second, and the liars leave those pages out. The seven then get the same messages, the block is true, and no lift was ever owed.
 To lift breaks promise 3 in that world, and to be `fresh` with the block breaks promise 36 in this one.
 It was tried with 3 s in place of the 10: the test passed, and `OwedLiftsTest.norDoHonestClearsThatWereOutdone*` lifted falsely.

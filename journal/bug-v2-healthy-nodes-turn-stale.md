@@ -47,4 +47,12 @@ Each broke `A_CONNECTED_NODE_IS_FRESH` (promise 38), and none is among those tha
 | `--profile scaled --seeds 36` | `b72dba15` | At 93 s node 5 was stale, 20 s after a restart and 6 s after a cut of 6 of 19 seats had changed |
 | `--profile scaled --seeds 69` | `b72dba15` | At 57.5 s node 5 was stale, just after a full disk, a suspension and a cut had ended |
 
-The last two were not traced, and have no test of their own. As in seed 33, the node had ceased to keep up, and a wide majority had been back for 3 s or less.
+Traced on `b72dba15`, the last two have the cause of seed 33, and its test is theirs. As a cut ended, a wait was dated back by 2.6 s and by 5.4 s, and the node ceased to run as a fresh one.
+It had been current 5.4 s and 2.6 s before, which is what counts now.
+
+## A clear that is older than a life
+
+Found by a reviewer, with `simulate --nodes 6 --seeds 84` on `9704369d`. Traced, not fixed, and with no test of its own.
+
+Verdicts live for 37 s there. A seat crashed as it logged a clear, and came back 43 s later. Its clear completed a quorum that was already older than a life, so the second look took the lift over as withheld (`Recounts.tick`).
+All five other nodes said `stale` for the 3 s that the lift waited (promise 38). No answer was wrong. With the usual life, the clears must be over ten minutes old as they come.

@@ -7,11 +7,16 @@ import static repmesh.lab.sim.world.DirectedMesh.post;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Profile;
+import repmesh.testing.KnownBug;
 
 /** A roster is published after its date. A block from in between is under the new floor. */
 class LateRosterTest {
@@ -38,6 +43,37 @@ class LateRosterTest {
   @Test
   void orIfTheMeshIsLarge() {
     assertThatFoundersStayFresh(40, 0, 6, 9, 95);
+  }
+
+  /** After scaled seeds 4, 12 and 26. It is a race, so several meshes and moments are tried. */
+  @Test
+  @KnownBug("N7-undated")
+  void aRetirementJustAsABlockIsMadeTurnsNobodyStale() {
+    for (int seed = 0; seed < 12; seed++) {
+      var world =
+          new World(
+              IntStream.range(0, 12).map(seat -> seat % 4).boxed().toList(),
+              Rules.DEFAULT.with(Profile.scaledDown(10, 1, 1)),
+              new Physics(100, 5, 5, 20, false),
+              new SplittableRandom(seed),
+              Trace.NONE);
+      var mesh = new DirectedMesh(world);
+      mesh.start(mesh.seats(0, 12));
+      mesh.pass(PROMISED_MILLIS);
+      mesh.seats(9, 11).forEach(Machine::kill);
+      mesh.pass(PROMISED_MILLIS);
+      Machine leaving = world.machine(11);
+      post(List.of(world.machine(0), world.machine(1), leaving), Kind.ATTACK, ATTACKER, 100);
+      mesh.pass(300 + 50 * (seed / 4));
+
+      world.retire(leaving);
+      world.machine(1).call(node -> node.enrol(world.roster(), _ -> {}));
+
+      for (int millis = 0; millis < PROMISED_MILLIS; millis += 10) {
+        mesh.pass(10);
+        assertThat(mesh.seats(0, 9)).as("after %d ms", millis).allMatch(DirectedMesh::isFresh);
+      }
+    }
   }
 
   private static void assertThatFoundersStayFresh(int count, int added, int confidence) {
