@@ -34,6 +34,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [C6: an entry lost while disks were replaced one at a time](bug-c6-keepers-lose-copies.md)
 - [C7: a page that was gone stopped all keyed requests](bug-c7-keyed-requests-stuck.md)
 - [C8: archiving spoiled the count of copies](bug-c8-archiving-spoiled-the-count.md)
+- [CA3: after a late roster, one liar had a true lift withdrawn](bug-ca3-a-true-lift-refused.md)
+- [CA4, CA5: seats that had been away had a true block withdrawn](bug-ca4-denied-by-those-who-were-away.md)
 - [D1: liars kept every restarted node from tallying](bug-d1-stalled-catch-up.md)
 - [D2: one node on an old roster let liars block anything everywhere](bug-d2-one-misled-node.md)
 - [D3: notices and the lane counted seats, not credibility](bug-d3-heads-not-credibility.md)

@@ -75,6 +75,8 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | R4 | A lift on clears from before all nodes in reach came back waits until 11 of 16 seats are back, or [80% and more](bug-j3-absent-liars-hold-up-a-recount.md) above 32 seats. All say `stale` meanwhile, for up to a life and a hold |
 | V18 | That does not hold of a lift that was owed before the absent logs end. If liars hide a new block after it, nodes are `fresh` without that until an honest holder is back |
 | V18b | A node keeps all the clears that its recount could not be sure of, and counts again after a restart |
+| CA4, CA5 | A flag in `Changes`. A holder whose row only returning seats deny keeps it, and all are `stale`, until more seats are back |
+| CA3 | The next row's cost, for each cleared prefix too |
 | W6, what a tally saw | Up to 80 bytes of memory and about 20 on the disk for each block, and one more sort in its reviews |
 | G3-own, TW1 | `repmesh/16`. A byte or two in each page |
 | D3-two | After an outage of all, nodes that do not know of a fall wait while up to *f* answers show it and the others are no majority |

@@ -520,6 +520,7 @@ public final class DecisionEngine implements Evidence, Demand {
           saved.prefix(),
           contents.support().getOrDefault(saved.prefix(), SeenSupport.NONE),
           contents.savedMillis());
+      lane.setMayHaveSpread(saved.prefix(), true);
       if (saved.leadingMillis() < nowMillis - times.rules().memoryMillis()
           && !saved.isInherited()) {
         lane.trust(saved.prefix());
@@ -822,10 +823,13 @@ public final class DecisionEngine implements Evidence, Demand {
   }
 
   private void noteSupport(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
-    if (warm.held.blocks() && warm.heardMillis(ATTACK) >= warm.supportNotedMillis) {
+    Stance leader = warm.held.leader();
+    if (!warm.held.isEmpty() && warm.heardMillis(leader) >= warm.supportNotedMillis) {
       warm.supportNotedMillis = nowMillis;
-      long afterMillis = Math.max(warm.held.clearMillis(), times.noticeHorizonMillis(nowMillis));
-      SeenSupport support = table.supportOf(warm.prefix).with(verdicts, scales, afterMillis);
+      long afterMillis =
+          Math.max(warm.held.millisOf(leader.rival()), times.noticeHorizonMillis(nowMillis));
+      SeenSupport support =
+          table.supportOf(warm.prefix).with(leader, verdicts, scales, afterMillis);
       table.setSupport(warm.prefix, support, nowMillis);
     }
   }
@@ -919,7 +923,8 @@ public final class DecisionEngine implements Evidence, Demand {
     before.stream()
         .filter(key -> key < rows.size())
         .forEach(key -> known.set(rows.get(key).seat()));
-    table.discountSupport(mayHaveJoined(before, known), changedMillis);
+    int joined = mayHaveJoined(before, known);
+    long ceasedMillis = changedMillis;
     for (Reporter key : seats.roster().seats()) {
       if (!known.get(key.seat())) {
         changedMillis = Math.min(changedMillis, key.countsFromMillis());
@@ -938,8 +943,12 @@ public final class DecisionEngine implements Evidence, Demand {
             table.hasRisenSince(prefix, aloneMillis)
                 && !table.wasOnlyRenewedSince(prefix, sinceMillis);
         lane.doubt(prefix, isLate && mayBeWrong, wereMostAsLate, nowMillis);
+        if (joined > 0 && table.supportOf(prefix).among(joined).isEmpty()) {
+          lane.setMayHaveSpread(prefix, false);
+        }
       }
     }
+    table.discountSupport(joined, ceasedMillis);
     oldSeatsEndedMillis = changedMillis > 0 ? changedMillis : NOT_DUE;
   }
 

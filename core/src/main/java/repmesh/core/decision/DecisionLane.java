@@ -503,6 +503,11 @@ public final class DecisionLane {
     attestations.foundUnbacked(clears);
   }
 
+  /** See {@link LoneDecisions#setMayHaveSpread}. */
+  void setMayHaveSpread(Prefix prefix, boolean may) {
+    lone.setMayHaveSpread(prefix, may);
+  }
+
   /** The decision is too old for anyone to check. */
   void trust(Prefix prefix) {
     lone.remove(prefix);

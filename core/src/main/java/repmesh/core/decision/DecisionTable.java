@@ -157,7 +157,7 @@ final class DecisionTable {
 
   void setSupport(Prefix prefix, SeenSupport support, long seenMillis) {
     Row row = byChange.get(prefix);
-    if (row != null && row.quorums.blocks()) {
+    if (row != null && !row.quorums.isEmpty()) {
       row.support = support;
       row.supportedMillis = seenMillis - steppedMillis;
     }

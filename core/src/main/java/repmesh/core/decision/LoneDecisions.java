@@ -30,6 +30,9 @@ import repmesh.core.table.SaltedMap;
  * <p>A row that was borne out is in doubt again for as long as members that cannot all be liars
  * hold the other stance. This node then has a later quorum than they, which spreads or goes in the
  * same way.
+ *
+ * <p>Members that were away lack a row whether it is true or not, and cannot take it from too few
+ * holders. So one that may have spread stays for as long as its other holders may just be absent.
  */
 final class LoneDecisions {
   /** How many are shown with one question. */
@@ -69,13 +72,21 @@ final class LoneDecisions {
     /** Whether it is here only for being opposed. The members that hold it are then not known. */
     boolean wasBorneOut;
 
+    /** Whether it has been borne out before, for all that this node knows. */
+    boolean mayHaveSpread;
+
+    /** Whether it has been kept for holders that were absent, however long they take. */
+    boolean hasAwaitedHolders;
+
     /** Whether this node made it under seats that had gone, and members have yet to vouch. */
     boolean isOfOldSeats;
 
     /** Until this uptime, the members who have yet to answer are taken to hold it. */
     long presumedUntilMillis = Long.MIN_VALUE;
 
-    /** Whether it is such, and may be withdrawn for all that this node knows. */
+    /**
+     * Whether it is such or awaits its holders, and may be withdrawn for all that this node knows.
+     */
     boolean isUnchecked;
 
     Lone(RowHolders holders, boolean isVouched, long decidedMillis) {
@@ -165,6 +176,7 @@ final class LoneDecisions {
     var one = new Lone(new RowHolders(), false, uptimeMillis);
     remove(prefix);
     lone.put(prefix, one);
+    one.mayHaveSpread = before == null || before.mayHaveSpread || before.wasBorneOut;
     one.isOfOldSeats = isLate || (before != null && before.isOfOldSeats);
     if (before != null && before.isOfOldSeats) {
       one.presumedUntilMillis = before.presumedUntilMillis;
@@ -176,6 +188,14 @@ final class LoneDecisions {
         one.isOfOldSeats
             && uptimeMillis >= one.presumedUntilMillis
             && !owner.couldCarry(table.get(prefix), nowMillis));
+  }
+
+  /** A row from the disk may have. One that is no quorum of the seats that counted must not. */
+  void setMayHaveSpread(Prefix prefix, boolean may) {
+    Lone one = lone.get(prefix);
+    if (one != null) {
+      one.mayHaveSpread = may;
+    }
   }
 
   /** Whether no honest member is known to hold the row, or one opposes it. */
@@ -209,6 +229,7 @@ final class LoneDecisions {
       if (one == null && isOpposed(held.prefix(), bars)) {
         one = new Lone(new RowHolders(), false, uptimeMillis);
         one.wasBorneOut = !held.isInherited();
+        one.mayHaveSpread = true;
         lone.put(held.prefix(), one);
       }
     }
@@ -250,7 +271,7 @@ final class LoneDecisions {
   /**
    * Whether one that this node made under other seats is borne out neither by its evidence nor by
    * its members, and those who lack it or have yet to answer are enough to have it withdrawn. Liars
-   * alone never are.
+   * alone never are. Or whether one stays only for the sake of holders that may be absent.
    */
   boolean anyIsUnchecked() {
     return unchecked > 0;
@@ -292,6 +313,7 @@ final class LoneDecisions {
       Lone one = lone.getAndMoveToLast(prefix);
       // Only what this node has found by itself can be too old to check.
       if (uptimeMillis - one.decidedMillis > times.rules().memoryMillis()
+          && !one.hasAwaitedHolders
           && (one.wasBorneOut || !(one.wasTaken || table.get(prefix).isInherited()))) {
         remove(prefix);
         continue;
@@ -336,6 +358,9 @@ final class LoneDecisions {
       if ((isDenied || isOverdue) && vouchForWhatItSaw(one, held, nowMillis)) {
         continue;
       }
+      boolean awaitsHolders = isDenied && awaitsItsHolders(feeds, one, held, bars);
+      isDenied &= !awaitsHolders;
+      one.hasAwaitedHolders |= awaitsHolders;
       boolean mayBeDenied =
           (!owner.tallies() && lacking > enough)
               || (lacking > 0 && awaited > 0 && lacking + awaited > enough);
@@ -348,11 +373,12 @@ final class LoneDecisions {
                   && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
       setUnchecked(
           one,
-          one.isOfOldSeats
-              && (isDenied
-                  || (uptimeMillis >= one.presumedUntilMillis
-                      && mayYetBeDenied(feeds, one, held, bars, enough, uptimeMillis)))
-              && !owner.couldCarry(withTheirRival(held, bars), nowMillis));
+          awaitsHolders
+              || (one.isOfOldSeats
+                  && (isDenied
+                      || (uptimeMillis >= one.presumedUntilMillis
+                          && mayYetBeDenied(feeds, one, held, bars, enough, uptimeMillis)))
+                  && !owner.couldCarry(withTheirRival(held, bars), nowMillis)));
       denied += (isDenied ? 1 : 0) - (one.deniedMillis != NOT_DUE ? 1 : 0);
       one.deniedMillis = isDenied ? Math.min(one.deniedMillis, uptimeMillis) : NOT_DUE;
       if (isDenied && uptimeMillis - one.deniedMillis >= DENIED_MILLIS) {
@@ -378,18 +404,18 @@ final class LoneDecisions {
   }
 
   /**
-   * An inherited block is no work of liars alone if this node has seen it reach the threshold of
-   * all the seats that may have counted. Its members' time would be more exact, so this comes last.
+   * An inherited row is no work of liars alone if this node has seen it reach the threshold of all
+   * the seats that may have counted. Its members' time would be more exact, so this comes last.
    */
   private boolean vouchForWhatItSaw(Lone one, Quorums held, long nowMillis) {
     long seenMillis = table.supportOf(held.prefix()).quorumMillis();
     if (!held.isInherited()
         || one.wasTaken
-        || seenMillis <= held.clearMillis()
+        || seenMillis <= held.millisOf(held.leader().rival())
         || times.hasExpired(seenMillis, nowMillis)) {
       return false;
     }
-    if (seenMillis < held.attackMillis()) {
+    if (seenMillis < held.leadingMillis()) {
       owner.dateBack(held.prefix(), seenMillis, nowMillis);
     }
     table.setInherited(held.prefix(), false, nowMillis);
@@ -525,6 +551,37 @@ final class LoneDecisions {
                     .filter(seat -> !one.holders.has(seat))
                     .filter(seat -> beganSo || opposing.of(held.prefix()).containsKey(seat))),
             bars.beyondLiars());
+  }
+
+  /**
+   * Whether it is denied only by members that were away and by as many as can be liars, while those
+   * out of reach could make its holders enough to pass it on.
+   */
+  private boolean awaitsItsHolders(
+      Collection<PeerFeed> feeds, Lone one, Quorums held, LaneBars bars) {
+    if (!(one.mayHaveSpread || one.wasBorneOut) || owner.mayBeHalfSaved(held)) {
+      return false;
+    }
+    var witnesses = new IntOpenHashSet();
+    var mayHold = new IntOpenHashSet();
+    boolean isAnyAbsent = false;
+    for (PeerFeed feed : feeds) {
+      if (feed.progress().readMillis() < one.decidedMillis) {
+        isAnyAbsent = true;
+        mayHold.add(feed.seat);
+      } else if (one.wasBorneOut
+          ? !opposing.of(held.prefix()).containsKey(feed.seat)
+          : one.holders.has(feed.seat)) {
+        isAnyAbsent |= !isLinked.test(feed.seat);
+        mayHold.add(feed.seat);
+      } else if (!feed.isBack()) {
+        witnesses.add(feed.seat);
+      }
+    }
+    long enough = held.isInherited() ? bars.beyondTheMisled() : bars.beyondLiars();
+    return isAnyAbsent
+        && !bars.reach(witnesses, bars.beyondLiars())
+        && bars.reach(mayHold, enough - bars.wordOf(owner.seat()));
   }
 
   /** An inherited row cannot spread from a few, so those who came too late to deny it abstain. */

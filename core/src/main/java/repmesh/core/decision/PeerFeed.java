@@ -48,6 +48,7 @@ final class PeerFeed {
   private long sentMillis = LONG_AGO;
   private boolean isBusy;
   private boolean isRecounting;
+  private boolean isBack;
 
   /** How many of its waits to be borne out have ended in vain, since it last kept up. */
   private int rewinds;
@@ -74,6 +75,11 @@ final class PeerFeed {
   /** Whether it has said since that uptime that its recount has yet to end. */
   boolean isRecounting(long sinceMillis) {
     return isRecounting && progress.readMillis() >= sinceMillis;
+  }
+
+  /** Whether it has been away, and cannot yet know what was decided meanwhile. */
+  boolean isBack() {
+    return isBack;
   }
 
   /** Whether a reading of several answers is under way. */
@@ -166,6 +172,7 @@ final class PeerFeed {
     cursor = new Cursor(next.epoch(), serial, next.resumeAfter());
     informedSinceMillis = answer.informedSinceMillis();
     isRecounting = answer.isRecounting();
+    isBack = answer.isBack();
 
     open = null;
   }

@@ -1,6 +1,5 @@
 package repmesh.core.decision;
 
-import static repmesh.core.evidence.Stance.ATTACK;
 import static repmesh.core.evidence.Stance.NEVER;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -8,12 +7,13 @@ import java.util.Arrays;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.evidence.PrefixEvidence;
+import repmesh.core.evidence.Stance;
 import repmesh.core.quorum.Scales;
 import repmesh.core.quorum.Seats;
 
 /**
- * What this node's own tally has seen of a block: how many more seats might have counted with the
- * accusations still at the threshold, and when that quorum would be dated.
+ * What this node's own tally has seen of a block or a lift: how many more seats might have counted
+ * with the verdicts still at the threshold, and when that quorum would be dated.
  *
  * <p>A node may learn late that more seats did count. By then the verdicts may be out of reach, or
  * their keys forked or retired, so that nobody can count them again.
@@ -34,12 +34,12 @@ final class SeenSupport {
     this.steps = steps;
   }
 
-  /** With the accusations after that time, on the current weights. */
-  SeenSupport with(PrefixEvidence evidence, Scales scales, long afterMillis) {
+  /** With the verdicts of that stance after that time, on the current weights. */
+  SeenSupport with(Stance stance, PrefixEvidence evidence, Scales scales, long afterMillis) {
     Seats seats = scales.seats();
     var all = new LongArrayList(steps);
     evidence.forEachPeak(
-        ATTACK,
+        stance,
         scales.current(),
         afterMillis,
         (millis, tally) -> {
@@ -68,7 +68,7 @@ final class SeenSupport {
             .toArray());
   }
 
-  /** A time at which the accusations were a quorum for certain, or {@code NEVER}. */
+  /** A time at which the verdicts were a quorum for certain, or {@code NEVER}. */
   long quorumMillis() {
     return isEmpty() ? NEVER : millisOf(steps[0]);
   }

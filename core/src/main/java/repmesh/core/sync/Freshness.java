@@ -77,6 +77,9 @@ public final class Freshness {
   /** The condition, but never fresh without the assurance, or while the time is in doubt. */
   private Condition shown = Condition.SYNCING;
 
+  /** Whether it has started, or lost touch, and has not said fresh since. */
+  private boolean isBack = true;
+
   private boolean lacksLocalDecisions;
   private @Nullable Roster roster;
 
@@ -286,7 +289,10 @@ public final class Freshness {
             || answer.next().serial() - ask.cursor().serial() > DecisionLane.limitOf(ask);
     self.rations().charge(peer, answer.rows().length + (mayHaveScanned ? SCAN_BYTES : 0));
     self.send(
-        peer, answer.withAssurance(assurance.holds(), counted.millis(), counted.isRecounting()));
+        peer,
+        answer
+            .withAssurance(assurance.holds(), counted.millis(), counted.isRecounting())
+            .withBack(isBack));
     if (self.directory().get(peer).isSeated()) {
       lane.hearLone(peer, ask, self.nowMillis());
     }
@@ -501,6 +507,7 @@ public final class Freshness {
     } else if (condition == Condition.FRESH) {
       steadyMillis = self.uptimeMillis();
       firstCaughtUpMillis = Long.MAX_VALUE;
+      isBack = true;
     }
     condition = next;
     tallier.setFresh(next == Condition.FRESH);
@@ -520,6 +527,7 @@ public final class Freshness {
                     || !(isAssured && self.isSureOfTheTime()))
             ? Condition.STALE
             : condition;
+    isBack &= next != Condition.FRESH;
     if (shown != next) {
       shown = next;
       onChange.accept(next);

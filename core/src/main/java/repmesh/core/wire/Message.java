@@ -343,6 +343,7 @@ public sealed interface Message {
    *     absence
    * @param countedMillis the mesh time up to which it holds every quorum that was ever complete
    * @param isRecounting whether it has yet to say what it finds in the pages since then
+   * @param isBack whether it has started, or lost touch, and has not been fresh since
    */
   record Changes(
       long request,
@@ -352,7 +353,8 @@ public sealed interface Message {
       long informedSinceMillis,
       boolean isAssured,
       long countedMillis,
-      boolean isRecounting)
+      boolean isRecounting,
+      boolean isBack)
       implements Message {
     public Changes(
         long request, Cursor next, byte[] rows, long lagMillis, long informedSinceMillis) {
@@ -374,6 +376,7 @@ public sealed interface Message {
           informedSinceMillis,
           isAssured,
           ByteReader.MAX_NUMBER,
+          false,
           false);
     }
 
@@ -386,7 +389,21 @@ public sealed interface Message {
           informedSinceMillis,
           isAssured,
           countedMillis,
-          isRecounting);
+          isRecounting,
+          isBack);
+    }
+
+    public Changes withBack(boolean isBack) {
+      return new Changes(
+          request,
+          next,
+          rows,
+          lagMillis,
+          informedSinceMillis,
+          isAssured,
+          countedMillis,
+          isRecounting,
+          isBack);
     }
   }
 

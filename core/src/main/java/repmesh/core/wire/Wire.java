@@ -343,6 +343,7 @@ public final class Wire {
                       in.number(),
                       in.flag(),
                       in.number(),
+                      in.flag(),
                       in.flag()),
               (m, out) -> {
                 out.fixed64(m.request());
@@ -353,6 +354,7 @@ public final class Wire {
                 out.flag(m.isAssured());
                 out.number(m.countedMillis());
                 out.flag(m.isRecounting());
+                out.flag(m.isBack());
               }),
           new Form<>(
               Excerpts.class,
