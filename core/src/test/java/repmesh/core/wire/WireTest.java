@@ -57,6 +57,17 @@ class WireTest {
         .isEqualTo(Samples.BODY);
   }
 
+  /** No sample has the count, and every new page does. */
+  @Test
+  void theCountOfSetBacksDoesNotChangeUnnoticed() {
+    News counted = News.NONE.knowingSetBacks(300);
+    String uncounted = hex(News.NONE::write);
+
+    assertThat(uncounted).endsWith("00");
+    assertThat(hex(counted::write)).isEqualTo(uncounted.replaceFirst("00$", "36ac02"));
+    assertThat(ByteReader.decode(ByteWriter.encode(counted::write), News::read)).isEqualTo(counted);
+  }
+
   @Test
   void theExamplesInTheSpecificationAreRight() {
     assertThat(hex(out -> out.number(300))).isEqualTo("ac02");
