@@ -19,6 +19,8 @@ import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Body;
 import repmesh.core.log.News;
+import repmesh.core.log.WentBack;
+import repmesh.core.roster.Signer;
 
 class WireTest {
   private static final String SAMPLES = "repmesh.core.wire.Samples#messages";
@@ -66,6 +68,25 @@ class WireTest {
     assertThat(uncounted).endsWith("00");
     assertThat(hex(counted::write)).isEqualTo(uncounted.replaceFirst("00$", "36ac02"));
     assertThat(ByteReader.decode(ByteWriter.encode(counted::write), News::read)).isEqualTo(counted);
+  }
+
+  /** This can be no sample, since papers may end before their last lists. */
+  @Test
+  void norDoesAWordThatTheTimeWentBack() {
+    var papers = new Message.Papers(new WentBack(7, 300, new byte[Signer.SIGNATURE_BYTES]));
+
+    assertThat(HexFormat.of().formatHex(Wire.encode(papers)))
+        .isEqualTo("0f000000000107ac02" + "00".repeat(Signer.SIGNATURE_BYTES));
+    aMessageComesBackAsItWasSent(papers);
+  }
+
+  @Test
+  void norDoTheLastNumbersOfAnEcho() {
+    var echo = new Message.Echo(1, 2, 3, 4, 5, 6);
+
+    assertThat(HexFormat.of().formatHex(Wire.encode(echo)))
+        .isEqualTo("1100000000000000010203040506");
+    aMessageComesBackAsItWasSent(echo);
   }
 
   @Test
