@@ -20,7 +20,7 @@ went wrong. Figures say whether they are from real processes, the rig, a simulat
 
 One file for each: how it showed, its cause, the fix, its test and its cost. Those that are open are in the [known issues](../README.md#known-issues).
 [What the fixes cost](cost-of-the-fixes.md) is summed up apart.
-Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md), [the fixes after those](review-third-fixes.md), [the latest of the logs](review-third-log-fixes.md).
+Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md), [notices and the lane](review-steering.md), [held-back verdicts](review-held-back.md), [the time and the edges](review-time-and-edges.md), [the fixes that those led to](review-second-fixes.md), [older fixes](review-older-fixes.md), [the recount](review-recount.md), [the fixes after those](review-third-fixes.md), [the latest of the logs](review-third-log-fixes.md), [the last changed tests](review-last-tests.md).
 
 - [Scaled seed 1509: nodes were apart for 10 s after a cut had healed](bug-1509-late-lift-after-two-cuts.md)
 - [A1: a node that started on slow links never came up](bug-a1-start-on-slow-links.md)
