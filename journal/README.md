@@ -140,6 +140,10 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [OA5: rotated files were skipped with no note](bug-oa5-files-skipped-with-no-note.md)
 - [OA6: a restarted sensor held back stronger evidence](bug-oa6-stronger-evidence-held-back.md)
 - [OA7: a crash just after a start flushes BIRD. Open](bug-oa7-a-crash-as-the-session-begins.md)
+- [EA1: after a long outage a restart emptied the list](bug-ea1-a-restart-after-a-long-outage.md)
+- [EA2: a backup of the log was read as well as the log](bug-ea2-a-backup-read-as-well.md)
+- [EA3: rotated files with other kinds of names were still skipped](bug-ea3-more-kinds-of-names.md)
+- [EA4: the rest of a line accused an innocent when the rotated file was gone](bug-ea4-the-rest-of-a-lost-line.md)
 - [TF2: the sensor joined halves of two different lines](bug-tf2-halves-of-two-lines.md)
 - [O5: loading a saved ruleset went unnoticed](bug-o5-a-saved-ruleset-loaded-again.md)
 - [O6: after a lost disk, `allow add` freed nothing](bug-o6-allow-after-a-lost-disk.md)

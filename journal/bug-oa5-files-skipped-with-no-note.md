@@ -10,4 +10,4 @@
 
 **Test.** `RotationTest.soAreThoseWithSeveralKindsOfNames`, `TailTest.soIsOneWithAnotherKindOfNameOrBetweenTwoThatAreRead`.
 
-**Cost.** A backup that was made in between can cause a needless note.
+**Cost.** A backup that was made in between can cause a needless note. It could also be read, until [EA2](bug-ea2-a-backup-read-as-well.md) was fixed.

@@ -24,6 +24,8 @@ Found by reading. On a new machine the file started empty, and `reload` ran. And
 
 With no `reload`, the first block makes the file. A program that watches it and passes it on to another machine flushes the other blocks there, until the node has caught up.
 
+`allow add` makes the file too, and runs `reload` on it, even if it is empty (found by reading). That is chosen: only a new list can free the network, and the node cannot name the other lines. `EnforcerTest.unlessANetworkIsAllowed` shows it.
+
 **Tried, and left out:** holding back every new file. A new node that is cut off then enforces none of its own sensor's blocks for a lease, and `aListWhoseDiskHangsSaysSoAndCanStillBeFetched` fails.
 
 **Test.** `EnforcerTest.norDoesAProgramThatWatchesTheFileGetAPart`, expected to fail.

@@ -101,6 +101,7 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | Z1, Z5 | A start with an allowlist reads the device. nftables is refilled whenever the kernel has dropped events |
 | Q1-lost; Q2, Q6, Q10 with both ledgers gone | Bouncers get each ban and lift six more times. A new list, and the list's route after an outage of over a lease, wait until the node has caught up. So may the session with BIRD |
 | OA2, OA5 | A list is loaded and renewed in one step, for which new blocks wait. A backup can cause a needless note from the sensor |
+| EA1 to EA4 | One more write of the ledger after a long outage. The sensor compares rotated files, and drops the first record after one that is lost, skipped or damaged. A quiet log with a similar name can pass for a skipped one |
 | TF2 | The sensor loses the record that a rotation by copying cuts |
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
 | N3-long, N1-wiped, D3-many | Up to 300 seats, after an outage of all, the tally waits while [old pages are read twice](bug-n3-a-fall-lost-in-a-crash.md), in up to 100 MiB. Meanwhile only blocks of about 41% are made. One slanderer can cause that at any start in which few tally |

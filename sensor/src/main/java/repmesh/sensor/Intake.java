@@ -130,7 +130,7 @@ final class Intake {
       if (!isHeader(first)) {
         texts.set(0, "");
         if (!lines.isReplay()) {
-          complain(1, "a rotation cut it, and a part may be lost");
+          complain(1, "a rotation cut it, or may have, and a part may be lost");
         }
       }
       return texts;

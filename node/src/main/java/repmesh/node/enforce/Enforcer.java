@@ -194,6 +194,9 @@ final class Enforcer {
     if (nowMillis >= lapseAtMillis) {
       lapseAtMillis = Long.MAX_VALUE;
       selection.disinherit();
+      if (!sure) {
+        ledger.lapse(System.currentTimeMillis());
+      }
     }
     if (!sure && nowMillis >= sureAtMillis) {
       becomeSure();

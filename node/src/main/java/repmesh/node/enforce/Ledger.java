@@ -152,6 +152,17 @@ final class Ledger {
     }
   }
 
+  /**
+   * What was read has run out, and all that is left is this run's own. Under the old time, the next
+   * run would take that back at once. It is written with the next difference, or by {@link
+   * #catchUp}.
+   */
+  void lapse(long wallMillis) {
+    vouchedMillis = wallMillis;
+    isPartial = true;
+    copies.forEach(Copy::startAnew);
+  }
+
   /** Writes what a slow or failing disk has missed. Call it when there is no difference to take. */
   void catchUp(Collection<Prefix> all) {
     copies.stream()
@@ -186,6 +197,7 @@ final class Ledger {
     private boolean replaces;
     private long lines;
     private boolean appendable;
+    private boolean isOutdated;
 
     /** Set by the disk's thread, and taken back only while that is idle. */
     private volatile boolean hasFailed;
@@ -215,10 +227,11 @@ final class Ledger {
 
     void startAnew() {
       appendable = false;
+      isOutdated = true;
     }
 
     boolean isBehind() {
-      return !disk.isBusy() && (hasFailed || !unwritten.isEmpty());
+      return !disk.isBusy() && (hasFailed || isOutdated || !unwritten.isEmpty());
     }
 
     void write(Selection.Difference difference, Collection<Prefix> all) {
@@ -239,6 +252,7 @@ final class Ledger {
         print(all, lifts.keySet());
         replaces = true;
         appendable = true;
+        isOutdated = false;
       }
       if (isIdle) {
         handOver();

@@ -335,6 +335,23 @@ final class EnforcerTest {
     assertThat(folder.resolve("list")).hasContent(A + "\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-60_000, 1_000})
+  void whatIsBlockedAfterTheLeaseHasEndedOutlastsARestart(long leftMillis) throws Exception {
+    putBackLedgers(System.currentTimeMillis() - HOUR_MILLIS + leftMillis, "+" + A + ";\n");
+    Path list = Files.writeString(folder.resolve("list"), A + "\n");
+    Enforcer first = startList(List.of());
+    soon(() -> assertThat(list).isEmptyFile());
+    first.changed(B, NONE, LOCAL);
+    soon(() -> assertThat(list).hasContent(B + "\n"));
+    first.stop();
+    Enforcer second = startList(List.of());
+    second.stop();
+
+    assertThat(list).hasContent(B + "\n");
+    assertThat(second.isPartial()).isTrue();
+  }
+
   @Test
   void onANewMachineNoEmptyListIsWrittenBeforeTheNodeHasCaughtUp() throws InterruptedException {
     startList(List.of()).stop();

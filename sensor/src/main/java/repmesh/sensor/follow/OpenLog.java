@@ -116,6 +116,19 @@ final class OpenLog implements Closeable {
     return compressed == null && checksum(size) == other.checksum(size);
   }
 
+  /** The same, byte for byte, and for a compressed file too. */
+  boolean isCopyOfStartOf(OpenLog other) throws IOException {
+    var own = ByteBuffer.allocate(Splitter.PIECE_BYTES);
+    var others = ByteBuffer.allocate(Splitter.PIECE_BYTES);
+    for (long from = 0; read(own.clear(), from) > 0; from += own.limit()) {
+      other.read(others.clear().limit(own.position()), from);
+      if (!own.flip().equals(others.flip())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   boolean holds(Bookmark place) throws IOException {
     return place.checksum() >= 0 && checksum(place.offsetBytes()) == place.checksum();
   }

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipException;
@@ -250,14 +251,56 @@ final class RotatedFiles {
    * or a copy of a file that has not been emptied yet.
    */
   @Nullable Neighbour nextToRead(Neighbour known, @Nullable OpenLog live) throws IOException {
-    Neighbour next = after(known);
+    Neighbour next = afterButForBackups(known);
     for (int skipped = 0; next != null && skipped < neighbours.size(); skipped++) {
       if (!passes(next, log -> log.isEmpty() || (live != null && log.isStartOf(live)))) {
         return next;
       }
-      next = after(next);
+      next = afterButForBackups(next);
     }
     return null;
+  }
+
+  private @Nullable Neighbour afterButForBackups(Neighbour known) throws IOException {
+    Set<Path> before = Set.copyOf(unplaced);
+    var rest = new ArrayList<>(neighbours);
+    while (true) {
+      unplaced.retainAll(before);
+      Neighbour next = after(known, rest);
+      Set<Path> passedOver = Set.copyOf(unplaced);
+      rest.remove(next);
+      if (next == null || !isBackup(next, known, rest)) {
+        unplaced.retainAll(passedOver);
+        return next;
+      }
+    }
+  }
+
+  /**
+   * A backup is the start of the file that was read, or of the first that is read without it and
+   * was written to later. Of two that are the same, the first is read.
+   */
+  private boolean isBackup(Neighbour file, Neighbour known, List<Neighbour> rest)
+      throws IOException {
+    Neighbour later = after(known, rest);
+    for (int i = 0;
+        i < rest.size() && later != null && later.modified.compareTo(file.modified) < 0;
+        i++) {
+      later = after(later, rest);
+    }
+    return isCopy(file.path, known.path)
+        || (later == null
+            ? isCopy(file.path, places.live)
+            : isCopy(file.path, later.path) && !isCopy(later.path, file.path));
+  }
+
+  private static boolean isCopy(Path file, Path original) throws IOException {
+    try (var log = new OpenLog(file);
+        var other = new OpenLog(original)) {
+      return log.isCopyOfStartOf(other);
+    } catch (NoSuchFileException | ZipException | EOFException _) {
+      return false;
+    }
   }
 
   /** What {@link #nextToRead} has passed over, though it may have records to be read. */
@@ -266,9 +309,9 @@ final class RotatedFiles {
   }
 
   /** The next that was rotated after it, by both its name and its time, unless that is empty. */
-  private @Nullable Neighbour after(Neighbour known) throws IOException {
+  private @Nullable Neighbour after(Neighbour known, List<Neighbour> files) throws IOException {
     List<Neighbour> series =
-        neighbours.stream()
+        files.stream()
             .filter(other -> other.sizeBytes > 0 && shape(other).equals(shape(known)))
             .filter(other -> !liesBeyondTheLog(other, known))
             .toList();
@@ -287,8 +330,8 @@ final class RotatedFiles {
         unordered.add(other);
       }
     }
-    neighbours.stream()
-        .filter(other -> other.sizeBytes > 0 && isNumbered(other))
+    files.stream()
+        .filter(other -> other.sizeBytes > 0 && other.name.startsWith(stem()))
         .filter(other -> !shape(other).equals(shape(known)))
         .forEach(unordered::add);
     return placeByRecords(unordered, known, next);
@@ -302,12 +345,31 @@ final class RotatedFiles {
             || (next != null && other.modified.compareTo(next.modified) >= 0));
     files.sort(Comparator.comparing(Neighbour::modified));
     for (Neighbour other : files) {
-      if (fillsTheGap(other, known, next)) {
+      boolean isOfSeries = isNumbered(other) || shape(other).equals(shape(known));
+      boolean isOwn = isOfSeries || isNamedAfterTheLog(other);
+      boolean fills = fillsTheGap(other, known, next);
+      if (fills && isOwn) {
         return other;
       }
-      unplaced.add(other.path);
+      boolean mayBeMissed =
+          fills || isOfSeries || (isOwn && beginningMillis(other.path) != Long.MIN_VALUE);
+      if (mayBeMissed
+          && !isCopy(other.path, known.path)
+          && !isCopy(other.path, next == null ? places.live : next.path)) {
+        unplaced.add(other.path);
+      }
     }
     return next;
+  }
+
+  /**
+   * With a date before its extension, or anything after. Any other name may be that of another log.
+   */
+  private boolean isNamedAfterTheLog(Neighbour file) {
+    String extension = liveName.substring(stem().length());
+    String dated = Pattern.quote(stem()) + "[-._]([0-9][-._:T]?){6,}" + Pattern.quote(extension);
+    return file.name.matches(dated)
+        || (!extension.isEmpty() && file.name.matches(Pattern.quote(liveName) + "[-._].+"));
   }
 
   /**

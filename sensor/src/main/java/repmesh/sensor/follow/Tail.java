@@ -37,6 +37,8 @@ final class Tail implements Feed {
   /** Whether a file may lie between {@link #log} and the successor that was found last. */
   private boolean mayHaveSkipped;
 
+  private boolean isDamaged;
+
   private long searchedNanos = System.nanoTime() - SEARCH.toNanos();
   private long caughtUpNanos = searchedNanos;
 
@@ -114,7 +116,11 @@ final class Tail implements Feed {
         spentAt == null
             ? log.unfinishedLine()
             : Objects.requireNonNullElse(spentAt.unfinished(), "");
-    boolean isSeamless = spentAt == null && log.isOriginal() && !mayHaveSkipped;
+    if (mayHaveSkipped || isDamaged) {
+      // What is lost may have ended inside a line.
+      return Lines.GAP;
+    }
+    boolean isSeamless = spentAt == null && log.isOriginal();
     return start.isEmpty() || isSeamless ? start : Lines.GAP;
   }
 
@@ -142,7 +148,7 @@ final class Tail implements Feed {
         if (isLive()) {
           throw e;
         }
-        notes.accept("a rotated file is damaged, so its rest is skipped: " + e.getMessage());
+        noteDamage(e);
         spentAt = before;
         return null;
       }
@@ -181,9 +187,14 @@ final class Tail implements Feed {
     try {
       spentAt = rotated.resume(from, withReplay) ? null : from;
     } catch (ZipException | EOFException e) {
-      notes.accept("a rotated file is damaged, so its rest is skipped: " + e.getMessage());
+      noteDamage(e);
       spentAt = from;
     }
+  }
+
+  private void noteDamage(IOException e) {
+    notes.accept("a rotated file is damaged, so its rest is skipped: " + e.getMessage());
+    isDamaged = true;
   }
 
   private boolean isLive() throws IOException {
@@ -253,6 +264,7 @@ final class Tail implements Feed {
   private void switchTo(OpenLog next) throws IOException {
     log.close();
     log = next;
+    isDamaged = false;
     spentAt = null;
   }
 }
