@@ -8,6 +8,6 @@ Found by an independent checker of the promises, on real processes (`liars-bridg
 
 **Fix.** A node that kept up for 6 s without a wide majority takes its members' assurance only from 5 s after that ended. Until then it must count a wide majority's pages itself, as in Y3.
 
-**Test.** `FreshButWrongTest.norDoesTheSmallerSideOnTheWordOfTheLarger`. Both cases fail without the fix. The real run was not repeated.
+**Test.** `FreshButWrongTest.norDoesTheSmallerSideOnTheWordOfTheLarger`. Both cases fail without the fix. The real scenario was run once more with its seed, and no node of the smaller side was `fresh` too soon. The larger side still lacked blocks, which is D9.
 
 **Cost.** Such a node polls heads and may widen its lane, and turns `fresh` up to about 6 s later. That includes a bare majority when the others return. A node that was simply cut off or down is not affected.
