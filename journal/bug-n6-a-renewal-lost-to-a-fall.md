@@ -20,7 +20,7 @@ Falls of up to a twentieth of a point in all are overlooked, so a renewal under 
 **How it showed.** Simulated, from reading the fix above. All nodes crash within 150 s of a renewal, and have a new roster before they tally again.
 Or, above 300 seats, its accusers are [quiet](../docs/telling.md#quiet-once-blocked) and are retired before they have told it. One or two liars then topped up an older clear, and every node lifted.
 
-**Fix.** Two rules.
+**Fix, in part.** Two rules. After a crash of all the first mostly fails on real processes: see [DA3](#left-da3).
 
 - For 11 minutes after keys are retired, `RetiredAccusers` looks for a renewal that was complete before that, on the roster of that time. It takes only verdicts from while this node knows those keys to have counted,
   and never a lower bar than the present one. A lift waits until the node has read what they left untold, if that could outdo it. This begins no block, and an inherited one stays so.
@@ -28,10 +28,30 @@ Or, above 300 seats, its accusers are [quiet](../docs/telling.md#quiet-once-bloc
 - The renewal of a block that has any clear is counted, published and saved within a second or two, for up to 20 blocks a second. That covers seats that join during a crash of all.
 
 **Tests.** `PendingRenewalsTest`: `andThroughOneAfterWhich*`, `whateverTheChange`, `alsoIfNobodyHasCleared` and `andSoDoesOne*` fail without the fix. Two more show that retired keys hold up no true lift.
-No test has a thief.
+No test has a thief. In those with a crash, the nodes replay their vaults before they get the new roster.
 
 **Cost.** Up to 20 more tallies and rows of the lane a second. One more sort in each review of a block, for 11 minutes after a retirement.
 Above 300 seats, nodes say `stale` while they cannot get such pages of a retired key. A node that was cut off while keys were retired, and then restarted, takes them to have counted until it stopped.
+
+## Left: DA3
+
+Found by an independent tester of the decisions, on real processes.
+
+**How it showed.** Two of 8 seats renewed a block that nobody had cleared. All crashed 5 or 15 s later, and one of the two was retired, in the roster file or at the first node to start.
+All turned `fresh`, and the block kept the end of its first quorum, in 4 runs of 4. So it ends early.
+The second rule saves the renewal of a block with clears, unless the crash comes first. Liars could then top those clears up. Neither case has been run on real processes.
+
+**Cause.** A retired key's log is followed only as far as an honest node is known to have followed it. That is saved only for keys that are retired already, so after a crash of all nobody knows.
+A node that has the roster before it replays its vault therefore skips that log, and `RetiredAccusers` has nothing to weigh.
+`alsoIfNobodyHasCleared` passes since simulated nodes start on the old roster, and replay before the new one reaches them.
+
+**Test.** `PendingRenewalsTest.alsoIfTheRosterComesBeforeTheReplay`, marked as expected to fail.
+
+**Tried: the replay vouches for a retired key's pages in the node's own vault.** The test then passes. But `RetirementsTest.aRestartForgetsNoEndAndMovesNone` fails:
+a vault can hold pages that came after the retirement, and a restart made them count. A thief could date those back, so it was left out.
+
+Left to try: when a node first learns of a retirement, save which of that key's pages its vault holds, and replay only those.
+The highest number is not enough, since a liar can leave a gap below it and fill that later.
 
 ## Left: N6-quiet
 

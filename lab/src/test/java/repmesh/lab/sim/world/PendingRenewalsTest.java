@@ -117,6 +117,26 @@ class PendingRenewalsTest {
     assertThatTheRenewalHolds(mesh.seats(1, 7));
   }
 
+  /** As with a new roster file. Above, the nodes replay their vaults before the roster comes. */
+  @Test
+  @KnownBug("DA3")
+  void alsoIfTheRosterComesBeforeTheReplay() {
+    mesh.start(mesh.seats(0, 8));
+    post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
+    mesh.pass(16_000);
+    renew();
+
+    mesh.seats(0, 8).forEach(Machine::kill);
+    mesh.world().retire(mesh.world().machine(7));
+    for (Machine machine : mesh.seats(0, 7)) {
+      machine.start();
+      machine.call(node -> node.enrol(mesh.world().roster(), _ -> {}));
+    }
+    mesh.pass(3 * PROMISED_MILLIS);
+
+    assertThatTheRenewalHolds(mesh.seats(1, 7));
+  }
+
   @Test
   void andSoDoesOneThatItsAccusersHeldBack() {
     blockClearAndAccuseQuietly(24);
