@@ -52,7 +52,7 @@ It had been current 5.4 s and 2.6 s before, which is what counts now.
 
 ## A clear that is older than a life
 
-Found by a reviewer, with `simulate --nodes 6 --seeds 84` on `9704369d`. Traced, not fixed, and with no test of its own.
+Found by a reviewer, with `simulate --nodes 6 --seeds 84` on `9704369d`. Traced, and no fix was tried. `FailingSeedsTest` runs that seed, and is expected to fail.
 
 Verdicts live for 37 s there. A seat crashed as it logged a clear, and came back 43 s later. Its clear completed a quorum that was already older than a life, so the second look took the lift over as withheld (`Recounts.tick`).
 All five other nodes said `stale` for the 3 s that the lift waited (promise 38). No answer was wrong. With the usual life, the clears must be over ten minutes old as they come.
