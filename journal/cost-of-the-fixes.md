@@ -107,7 +107,7 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | N3-long, N1-wiped, D3-many | Up to 300 seats, after an outage of all, the tally waits while [old pages are read twice](bug-n3-a-fall-lost-in-a-crash.md), in up to 100 MiB. Meanwhile only blocks of about 41% are made. One slanderer can cause that at any start in which few tally |
 | N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
 | N6, N8 | A change of seats or a fall of weights tallies all pending renewals in one step. An opposed decision can widen a node's lane for 10 minutes |
-| N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. Above 300 seats a lift can wait for the last pages of retired keys |
+| N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
 | E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |
 | E1-half | After an outage of up to ten minutes, 4 of 7 or 5 of 9 take verdicts up to 8 s later |

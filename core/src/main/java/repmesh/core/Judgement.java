@@ -56,7 +56,6 @@ public final class Judgement implements Tallier {
         new DecisionEngine(rules, self.roster(), self.number(), self.random(), listener);
     this.trust = new Trust(self.directory(), decisions, Salt.draw(self.random()));
     decisions.onTipped(trust::tipped);
-    decisions.setCredibility(trust::credibility);
     byte[] learned = self.disk().load(CREDIBILITY);
     if (learned != null) {
       trust.restore(learned);
@@ -80,7 +79,6 @@ public final class Judgement implements Tallier {
       return;
     }
     decisions.count(header.reporter(), header.stampMillis(), news, self.nowMillis());
-    decisions.followed(header.reporter(), self.nowMillis());
     if (news.size() > 0) {
       int seat = self.directory().get(header.reporter()).seat();
       trust.count(seat, header.stampMillis(), news, self.nowMillis());

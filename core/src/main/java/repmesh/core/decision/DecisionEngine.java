@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
-import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.evidence.CountedVoters;
@@ -79,7 +78,6 @@ public final class DecisionEngine implements Evidence, Demand {
   private final EvidenceStore evidence;
   private final DecisionTable table;
   private final AnswerTable answers;
-  private final RetiredAccusers retired;
   private final OwnTally ownTally;
   private final EarlyBlocks earlyBlocks;
   private final QuorumsBeforeAFall beforeAFall;
@@ -128,8 +126,7 @@ public final class DecisionEngine implements Evidence, Demand {
     evidence = new EvidenceStore(rules, scales, salt, this::watchFlipped);
     table = new DecisionTable(times, salt, this::decided);
     answers = new AnswerTable(rules.tellableMillis() / 2, salt);
-    retired = new RetiredAccusers(rules, scales);
-    ownTally = new OwnTally(rules, ownSeat, scales, answers, retired);
+    ownTally = new OwnTally(rules, ownSeat, scales, answers);
     earlyBlocks = new EarlyBlocks(rules, scales);
     beforeAFall = new QuorumsBeforeAFall(scales, evidence, salt);
     agreement = new EdgeAgreement(times, ownSeat, scales, ownTally, beforeAFall, salt);
@@ -180,11 +177,6 @@ public final class DecisionEngine implements Evidence, Demand {
         reviews.noticed(seat, notice.prefix(), seats > scales.seats().liarsAtMost(), nowMillis);
       }
     }
-  }
-
-  /** A page of that log has been counted. */
-  public void followed(int log, long nowMillis) {
-    retired.followed(log, nowMillis);
   }
 
   /** A seat that cannot write has answered for the logs that it holds. No quota pays for that. */
@@ -354,12 +346,6 @@ public final class DecisionEngine implements Evidence, Demand {
 
   public void setUnreadEntries(UnreadEntries unread) {
     ownTally.setUnreadEntries(unread);
-    retired.setUnreadEntries(unread);
-  }
-
-  /** Tells what the record of a key that no longer counts is worth. */
-  public void setCredibility(ToIntFunction<Reporter> credibility) {
-    retired.setCredibility(credibility);
   }
 
   /** Names the witnesses of each log. */
@@ -442,7 +428,6 @@ public final class DecisionEngine implements Evidence, Demand {
       beforeAFall.forgetWhatHasEnded(nowMillis);
     }
     evidence.tick(nowMillis);
-    retired.tick(nowMillis);
     renewals.tick(nowMillis);
     reviews.tick(nowMillis);
   }
@@ -782,7 +767,6 @@ public final class DecisionEngine implements Evidence, Demand {
         mayBeContested(warm.prefix)
             && verdicts.since(CLEAR, scales.heads(), 0) < scales.leastBoundWithForkers();
     if (scales.isCurrent()) {
-      renewByRetiredKeys(warm.held, verdicts, nowMillis);
       table.merge(ownTally.count(warm, verdicts, nowMillis), nowMillis);
     } else {
       earlyBlocks.find(warm.held, verdicts, nowMillis).ifPresent(it -> table.merge(it, nowMillis));
@@ -810,16 +794,6 @@ public final class DecisionEngine implements Evidence, Demand {
     return Math.min(
         Math.min(dueMillis, reviewContest(warm, nowMillis)),
         Math.min(ownTally.liftMillis(warm, verdicts, nowMillis), reviewRenewal(warm, nowMillis)));
-  }
-
-  /** An inherited block stays so, since the keys that made it may be these. */
-  private void renewByRetiredKeys(Quorums held, PrefixEvidence verdicts, long nowMillis) {
-    long millis = held.blocks() ? retired.renewalMillis(held, verdicts) : NEVER;
-    if (millis != NEVER) {
-      table.renew(
-          new Quorums(held.prefix(), millis, NEVER, NEVER, held.isInherited()), millis, nowMillis);
-      table.publishSmallRenewal(held.prefix());
-    }
   }
 
   private void noteSupport(WarmPrefix warm, PrefixEvidence verdicts, long nowMillis) {
@@ -915,7 +889,6 @@ public final class DecisionEngine implements Evidence, Demand {
    * @param stoodMillis until when those seats are known to have been in force
    */
   private void inherit(BitSet before, long stoodMillis, long nowMillis) {
-    retired.seatsChanged(before, Math.max(stoodMillis, lastRanMillis), nowMillis);
     Seats seats = scales.seats();
     long changedMillis = before.stream().allMatch(seats::has) ? NOT_DUE : stoodMillis;
     var known = new BitSet();

@@ -66,7 +66,6 @@ final class OwnTally {
   private final int ownSeat;
   private final Scales scales;
   private final AnswerTable answers;
-  private final RetiredAccusers retired;
   private final Int2LongMap spokeMillis = new Int2LongOpenHashMap();
   private IntFunction<IntList> witnessesOf = _ -> IntList.of();
   private UnreadEntries unread = UnreadEntries.NONE;
@@ -78,8 +77,7 @@ final class OwnTally {
   /** When the node last came back. */
   private long backMillis = NEVER;
 
-  OwnTally(Rules rules, int ownSeat, Scales scales, AnswerTable answers, RetiredAccusers retired) {
-    this.retired = retired;
+  OwnTally(Rules rules, int ownSeat, Scales scales, AnswerTable answers) {
     this.answers = answers;
     this.rules = rules;
     this.ownSeat = ownSeat;
@@ -338,9 +336,6 @@ final class OwnTally {
       long nowMillis) {
     if (clearMillis == NEVER) {
       return false;
-    }
-    if (warm.held.blocks() && retired.mayOutdo(warm.prefix, clearMillis, evidence)) {
-      return true;
     }
     long lastMillis = lastClearMillis(warm, evidence);
     boolean isOvertaken = warm.overtakenMillis != NOT_DUE;

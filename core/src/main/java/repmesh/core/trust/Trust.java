@@ -563,8 +563,7 @@ public final class Trust {
     say = new Say(says, directory.roster().seatCount());
   }
 
-  /** What its record is worth, also if the key does not count. */
-  public int credibility(Reporter reporter) {
+  private int credibility(Reporter reporter) {
     int seat = reporter.seat();
     if (reporter.isSeated()) {
       return assessment.weights().of(seat);

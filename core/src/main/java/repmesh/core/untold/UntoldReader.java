@@ -28,7 +28,7 @@ import repmesh.core.untold.UntoldSpans.Span;
  * one whose header this node has followed.
  *
  * <p>What it finds is not counted, since other nodes may not get the same pages. It keeps the log
- * in doubt until a holder has told it. But nobody tells for a retired key, so those are counted.
+ * in doubt until a holder has told it.
  */
 final class UntoldReader implements UnreadEntries {
   /** More wait until some lifts are done. */
@@ -165,19 +165,8 @@ final class UntoldReader implements UnreadEntries {
 
   private void review(int log, Reading reading) {
     reading.searches.keySet().removeIf(prefix -> !forgetAtMillis.containsKey(prefix));
-    if (self.directory().get(log).retired()) {
-      reading.searches.forEach((prefix, search) -> count(log, prefix, search));
-    }
     reading.searches.forEach((prefix, search) ->
         search.found.removeIf(it -> !needs.wouldAdd(prefix, log, it.confidence, it.stampMillis)));
-  }
-
-  private void count(int log, Prefix prefix, Search search) {
-    for (Found one : search.found) {
-      needs.count(
-          log, one.stampMillis, List.of(new News.Item(Kind.ATTACK, prefix, one.confidence)));
-    }
-    search.found.clear();
   }
 
   /** Goes on upwards, and only then back for the searches that have begun behind it. */

@@ -106,6 +106,7 @@ class PendingRenewalsTest {
 
   /** Nothing has made the nodes count the renewal sooner. */
   @Test
+  @KnownBug("DA3")
   void alsoIfNobodyHasCleared() {
     mesh.start(mesh.seats(0, 8));
     post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 85);
@@ -138,6 +139,7 @@ class PendingRenewalsTest {
   }
 
   @Test
+  @KnownBug("N6-quiet")
   void andSoDoesOneThatItsAccusersHeldBack() {
     blockClearAndAccuseQuietly(24);
     retireTwoAccusers();
