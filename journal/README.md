@@ -35,7 +35,7 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [C7: a page that was gone stopped all keyed requests](bug-c7-keyed-requests-stuck.md)
 - [C8: archiving spoiled the count of copies](bug-c8-archiving-spoiled-the-count.md)
 - [CA3: after a late roster, one liar had a true lift withdrawn](bug-ca3-a-true-lift-refused.md)
-- [CA4, CA5: seats that had been away had a true block withdrawn](bug-ca4-denied-by-those-who-were-away.md)
+- [CA4, CA5: seats that had been away had a true block withdrawn. Fixed in part](bug-ca4-denied-by-those-who-were-away.md)
 - [D1: liars kept every restarted node from tallying](bug-d1-stalled-catch-up.md)
 - [D2: one node on an old roster let liars block anything everywhere](bug-d2-one-misled-node.md)
 - [D3: notices and the lane counted seats, not credibility](bug-d3-heads-not-credibility.md)
@@ -113,6 +113,9 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [L18: a node that started while cut off gave no decision for 30 s, and no pooled block](bug-l18-start-while-cut-off.md)
 - [L19: the promises are not shown at 3,000 real nodes. Not tried](bug-l19-not-shown-at-scale.md)
 - [L20: an attack that few sites see is not blocked everywhere. Open](bug-l20-attacks-that-few-see.md)
+- [LA1: nodes that gave up a tentative time lost their local blocks](bug-la1-local-blocks-after-a-tentative-time.md)
+- [LA2: one new key made two lost disks count as a restore](bug-la2-a-new-key-made-a-restore.md)
+- [LA3: a key's word that the time went back counts only once. Open](bug-la3-a-word-that-was-used-up.md)
 - [A node that had only the lane went stale in a flood, if answers were slow](bug-lane-flood.md)
 - [A restarted node was fresh with a lone saved block, if its peers answered late](bug-late-answers-at-a-start.md)
 - [The lift that a replay once reported. Not reproduced](bug-lift-in-a-replay.md)

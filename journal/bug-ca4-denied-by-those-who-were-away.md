@@ -1,4 +1,4 @@
-# CA4, CA5: seats that had been away had a true block withdrawn
+# CA4, CA5: seats that had been away had a true block withdrawn. Fixed in part
 
 Found by an independent tester of the core, on real processes.
 
@@ -21,5 +21,13 @@ Nothing waits for a row that has been lone since it was made, nor for one that t
 **Cost.** One flag in `Changes` (`repmesh/17`). In such an outage the holders and those that are back are `stale` until more seats return, where they used to be `fresh` and wrong.
 So they are if the row is really a lone or misled one, and its holder enforces it for that long.
 
-**Left,** from reading. A block from the last 5 s before its holder stopped waits for nobody, since a power loss may have taken its votes. A wide majority that lacks a block, as after lost disks, still has it withdrawn.
-So do the members, with nobody absent, if so many of its holders were retired that no more than 2*b* honest ones are left.
+## Left (CA4-rest)
+
+Found by the developer of the fix, from reading, and then shown in the simulator. Each case starts as CA4 does, and ends with the block at none of the nodes that are asked.
+Each test, in `AbsentHoldersTest`, has a case that is expected to fail and a control that passes. No fix was tried.
+
+| case | fails | passes | test |
+|---|---|---|---|
+| A block from the last 5 s before its holder stopped waits for nobody, since a power loss may have taken its votes | 2 s old | 15 s old | `aBlockFromJustBefore*` |
+| A wide majority that lacks a block has it withdrawn | two holders wiped | one | `aBlockOutlastsTheLostDisks*` |
+| So do the members, with nobody absent, if so many holders were retired that no more than 2*b* honest ones are left | three holders of six seats, one a liar | no liar | `aBlockOutlastsTheRetirementOfTwoHolders` |

@@ -30,6 +30,10 @@ Its notes count only once a start's quorum has borne out its last seal, since a 
 
 **Cost.** Up to 7 seats, each receipt for a draft waits for a second `fdatasync`, of one sector, or for three syncs above some 22 authors. A node that cannot write `last-seal/ID.held` gives no receipts, or above 7 seats none for a log that is new to it. Two more fields in `Tail` (`repmesh/17`).
 
+The notes also open one more case of K1-snapshot (LA4, found by an independent tester of the logs and clocks, on real processes). A wiped holder's `last-seal/` is from a backup as old as the author's snapshot,
+and nobody in reach knows a later page of either. The old notes then look current, and the author acknowledges an entry number twice, where it used to wait. `LastSealTest.norIfThatBackupIsAsOldAsTheSnapshot` is expected to fail.
+No fix was tried: the answers are those of a plain restart with one seat dead and one wiped, in which the notes are there to let it write.
+
 ## Left
 
 The wait remains if the wiped seat has lost its notes too (`LostDiskAndSilenceTest.andFiveIf...`, expected to fail), or held a draft that nobody in reach has. No rule mends that while 3 of 5 seats can acknowledge:

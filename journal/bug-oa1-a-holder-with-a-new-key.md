@@ -11,4 +11,4 @@
 **Tests.** `LastSealTest.norDoesOneThatIsRebuiltWithANewKey` fails without it. The two after it guard a new guest, and what must still be written.
 
 **Cost.** A node that was down while keys were replaced can wait for a silent seat, as in [I3](bug-i3-one-dead-and-one-wiped.md), even if the new keys have the old data folders.
-Keys that first ran before this fix are not covered. Where most who answer have new keys, [K1-snapshot](bug-k1-second-entry-one.md) remains.
+Keys that first ran before this fix are not covered. At first a new key also counted towards a restore of the mesh, which was [LA2](bug-la2-a-new-key-made-a-restore.md).

@@ -60,11 +60,12 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | I1 | A new guest can need one more answer while a seat is silent, if any seat has ever lost its disk |
 | I1-two, I3 | Up to 7 seats each draft takes a second sync at each holder, beside its key; above, only a log's first. `repmesh/17` |
 | OA1 | A seat's new key counts as a lost disk for the nodes that were down when it first ran |
+| LA2 | One more record, `new-key-at`. That wait no longer ends because most who answer have new keys |
 | N2-held | A verdict whose page reached the mesh a life late counts from its retry, and counts twice if only the receipts were lost |
 | O1-doubt | A node asks its sample again after a guest's first page. `repmesh/17` |
 | U1-many | Liars who were most of a log's witnesses can keep `short_of_copies` off for its pages of that time. `repmesh/17` |
 | I2 | A seat that starts without the record of its last seal counts as a lost disk, even if its data is current |
-| I3 | From 6 seats up, K1-snapshot's fix no longer covers a wiped holder together with one that lies or is put back |
+| I3 | From 6 seats up, K1-snapshot's fix no longer covers a wiped holder together with one that lies or is put back. Up to 7, nor one whose `last-seal/` is from a backup as old as the snapshot (LA4) |
 | K1-snapshot | After a start a node can wait for a silent seat or an operator, if other seats lost their disks while it was down |
 | T1, T2, T5 | Above 300 seats, healthy nodes are `stale` for seconds while a lift or a dead seat's verdicts wait |
 | C2, C3, C4 | More reads answer 503: of a log's end at a node that is not fresh, of what most witnesses have archived, of a contested log |
@@ -109,6 +110,7 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | N6, N8 | A change of seats or a fall of weights tallies all pending renewals in one step. An opposed decision can widen a node's lane for 10 minutes |
 | N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. |
 | E1 | After all were down, a narrow majority starts 10 s later. If over 40% of the clocks are slow, the mesh [starts behind](bug-e1-few-clocks-at-a-start.md) |
+| LA1 | A node that gives up a tentative time reads the last life of its own log again |
 | E1-near | From 11 seats, a narrow majority can start 8 s later after an outage of one to ten minutes |
 | E1-half | After an outage of up to ten minutes, 4 of 7 or 5 of 9 take verdicts up to 8 s later |
 | M3-split | Liars and a few honest nodes that stay ahead for 5 s can [take the mesh forward](bug-m3-liars-whose-clocks-wander.md) |

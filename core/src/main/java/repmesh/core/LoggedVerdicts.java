@@ -17,6 +17,9 @@ import repmesh.core.shelf.Vault;
  * whether the disk has lost any.
  */
 final class LoggedVerdicts {
+  /** More than the time is slewed between two ticks. */
+  private static final long STEP_MILLIS = 1_000;
+
   private final Self self;
   private final Vault vault;
   private final LocalDecisions local;
@@ -40,6 +43,9 @@ final class LoggedVerdicts {
   private final long startedMillis;
 
   private boolean hasKnownTheTime;
+
+  /** If the time at an uptime of 0 falls below this, the node has given up a tentative time. */
+  private long givenUpBelowMillis = Long.MIN_VALUE;
 
   LoggedVerdicts(
       Self self,
@@ -77,7 +83,7 @@ final class LoggedVerdicts {
    * @param isReadBack whether the pages that the disk lacked have been fetched
    * @param followed the last page of this node's log whose news it has
    */
-  void tick(boolean isReadBack, long followed) {
+  void tick(boolean isReadBack, long followed, boolean isTheTimeTentative) {
     // By a clock that was ahead, what is on the disk had expired.
     if (!hasKnownTheTime && self.knowsTheTime()) {
       hasKnownTheTime = true;
@@ -85,6 +91,11 @@ final class LoggedVerdicts {
         restore();
       }
     }
+    // So it had by a tentative time, and the news that was replayed then does not come again.
+    if (self.timeAtStart() < givenUpBelowMillis) {
+      restore();
+    }
+    givenUpBelowMillis = isTheTimeTentative ? self.timeAtStart() - STEP_MILLIS : Long.MIN_VALUE;
     if ((awaited == null && unrestored == null) || !self.knowsTheTime()) {
       return;
     }

@@ -624,7 +624,8 @@ public final class MeshNode implements Inbox {
     if (author.isStuckAhead()) {
       registry.sayThatTheTimeWentBack();
     }
-    loggedVerdicts.tick(teller.hasRecalled(), gossip.logs().reached(self.number()));
+    loggedVerdicts.tick(
+        teller.hasRecalled(), gossip.logs().reached(self.number()), probes.isTheTimeTentative());
     freshness.setLacksLocalDecisions(loggedVerdicts.areAnyMissing());
     freshness.tick();
     noteCatchingUp();

@@ -78,7 +78,7 @@ public final class Recovery {
   /** By each peer that has answered, when it last lost its disk, or 0. */
   private final Int2LongMap lostDisks = new Int2LongOpenHashMap();
 
-  /** The same, but for losses of which it can say what they took. */
+  /** The same, but for losses of which it can say what they took, and with a change of its key. */
   private final Int2LongMap unnotedLosses = new Int2LongOpenHashMap();
 
   /** By peer, the highest draft that it says it has lost. */
@@ -397,7 +397,7 @@ public final class Recovery {
       return shortfall;
     }
     long lost =
-        answering().filter(seat -> mayHaveLostAPage(seat) || isRecent(lostDisks, seat)).count();
+        answering().filter(seat -> hasLostADraft(seat) || isRecent(lostDisks, seat)).count();
     if (answering().noneMatch(this::mayHaveLostAPage)
         || (lost >= LEAST_DISKS_OF_A_RESTORE && 2 * lost > answering().count())) {
       return null;
@@ -425,8 +425,12 @@ public final class Recovery {
   }
 
   private boolean mayHaveLostAPage(int seat) {
+    return hasLostADraft(seat) || isRecent(unnotedLosses, seat);
+  }
+
+  private boolean hasLostADraft(int seat) {
     Held lost = lostDrafts.get(seat);
-    return (lost != null && !isMadeUpFor(lost)) || isRecent(unnotedLosses, seat);
+    return lost != null && !isMadeUpFor(lost);
   }
 
   /** Whether this recovery would end the same way if that draft had been shown. */

@@ -422,7 +422,7 @@ public final class Witness {
             claim != null && claim.incarnation() == asked ? service.claimBefore : claim,
             last == null ? null : last.sealed(),
             shown ? draft : null,
-            lostDisk.millis(),
+            lostDisk.diskMillis(),
             notes.unnotedLossMillis(author, asked),
             notes.lostDraft(
                 author, draft, Reporter.isGuest(author) || recent.hasAny(self.number()))));

@@ -32,7 +32,8 @@ public sealed interface Message {
    *
    * @param claim the one before, if the highest is that which is answered
    * @param lostDiskMillis the sender may have lost what it held before this time; or 0
-   * @param unnotedLossMillis the same, for drafts above {@code lostDraft}
+   * @param unnotedLossMillis the same, for drafts above {@code lostDraft}; a new key counts only
+   *     here
    * @param lostDraft the sender's receipt for the highest draft that it knows to have lost
    */
   record Tail(

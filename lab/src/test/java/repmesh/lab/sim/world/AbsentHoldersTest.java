@@ -16,6 +16,7 @@ import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.wire.Message.Changes;
+import repmesh.testing.KnownBug;
 
 /** Five of eight seats make a block. The other three come back while most of those are down. */
 class AbsentHoldersTest {
@@ -107,6 +108,61 @@ class AbsentHoldersTest {
     assertThat(mesh.seats(4, 7)).allMatch(DirectedMesh::isFresh);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2_000, 15_000})
+  @KnownBug(value = "CA4-rest", cases = "2000")
+  void aBlockFromJustBeforeTheOutageOutlastsTheRetirementToo(long ageMillis) {
+    blockAndLift();
+    blockWithoutThree(ageMillis);
+    world.retire(world.machine(7));
+    mesh.seats(3, 8).forEach(Machine::kill);
+
+    mesh.seats(5, 7).forEach(Machine::start);
+    away.forEach(Machine::start);
+    world.machine(5).call(node -> node.enrol(world.roster(), _ -> {}));
+    mesh.pass(40_000);
+    mesh.start(mesh.seats(3, 5));
+
+    expectItEverywhere(mesh.seats(0, 7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @KnownBug(value = "CA4-rest", cases = "2")
+  void aBlockOutlastsTheLostDisksOfSomeHolders(int wiped) {
+    blockAndLift();
+    blockWithoutThree();
+    world.retire(world.machine(7));
+    mesh.seats(3, 8).forEach(Machine::kill);
+    mesh.seats(3, 3 + wiped).forEach(it -> it.disk().damage(1));
+
+    mesh.seats(0, 7).forEach(Machine::start);
+    world.machine(6).call(node -> node.enrol(world.roster(), _ -> {}));
+    mesh.pass(40_000);
+
+    expectItEverywhere(mesh.seats(0, 7));
+  }
+
+  /** Three holders are left among six seats, and nobody is absent. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @KnownBug(value = "CA4-rest", cases = "true")
+  void aBlockOutlastsTheRetirementOfTwoHolders(boolean doesOneLie) {
+    blockAndLift();
+    blockWithoutThree();
+    mesh.seats(6, 8).forEach(world::retire);
+    mesh.seats(3, 8).forEach(Machine::kill);
+
+    mesh.seats(0, 6).forEach(Machine::start);
+    if (doesOneLie) {
+      hideTheBlock(world.machine(3));
+    }
+    world.machine(4).call(node -> node.enrol(world.roster(), _ -> {}));
+    mesh.pass(40_000);
+
+    expectItEverywhere(List.of(world.machine(0), world.machine(4), world.machine(5)));
+  }
+
   private void blockAndLift() {
     post(mesh.seats(0, 2), Kind.ATTACK, ATTACKER, 100);
     mesh.pass(3_000);
@@ -117,10 +173,14 @@ class AbsentHoldersTest {
   }
 
   private void blockWithoutThree() {
+    blockWithoutThree(15_000);
+  }
+
+  private void blockWithoutThree(long ageMillis) {
     away.forEach(Machine::kill);
     mesh.pass(5_000);
     post(mesh.seats(6, 8), Kind.ATTACK, ATTACKER, 100);
-    mesh.pass(15_000);
+    mesh.pass(ageMillis);
     assertThat(blocking(mesh.seats(3, 8), ATTACKER)).as("set-up").hasSize(5);
   }
 

@@ -149,6 +149,31 @@ class DecisionsFromAheadTest {
     blockAgainUntilTheFourReturn();
   }
 
+  /** The eight that set their logs back have said once before that the time went back. */
+  @Test
+  @KnownBug("LA3")
+  void norIfTheSameKeysHadSaidSoBefore() {
+    for (Machine each : mesh.seats(4, 12)) {
+      WentBack word =
+          WentBack.sign(
+              each.number(),
+              mesh.meshMillis(),
+              mesh.world().roster().roster().meshId(),
+              each.signer());
+      DirectedMesh.send(each, all.getFirst(), new Message.Papers(word));
+    }
+    mesh.pass(5_000);
+
+    goBackWithoutFour();
+    post(mesh.seats(4, 16), Kind.ATTACK, PREFIX, 100);
+    mesh.pass(250_000);
+    assertThat(blocking(mesh.seats(4, 16), PREFIX)).as("set-up").hasSize(12);
+    start(mesh.seats(0, 4), 0);
+    mesh.pass(30_000);
+
+    assertThat(DirectedMesh.freshWithout(all, PREFIX)).isEmpty();
+  }
+
   /** Five can hold under 20% of the credibility, and can date their word as they like. */
   @Test
   void fiveSeatsCannotVoidTheVerdictsOfTheRest() {

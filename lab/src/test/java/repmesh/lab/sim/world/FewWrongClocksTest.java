@@ -17,6 +17,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.core.custody.Outcome;
+import repmesh.core.decision.Block;
 import repmesh.core.decision.State;
 import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
@@ -212,8 +213,39 @@ class FewWrongClocksTest {
     assertThat(blocking(seats, ATTACKER)).isEqualTo(seats);
   }
 
-  /** All have been down for two minutes, and the block has three left. */
-  private static DirectedMesh brieflyBlocking(int count) {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 6_000, 9_000})
+  void nodesThatGoBackFromATentativeTimeKeepTheirLocalBlocks(long lateMillis) {
+    DirectedMesh seven = withALifeOfTwoMinutes(7);
+    List<Machine> seats = seven.seats(0, 7);
+    Machine own = seats.getFirst();
+    Prefix cleared = Prefix.parse("198.51.100.0/24");
+    post(List.of(own), Kind.ATTACK, ATTACKER, 100);
+    post(seven.seats(0, 2), Kind.ATTACK, cleared, 100);
+    seven.pass(3_000);
+    post(seven.seats(2, 6), Kind.CLEAR, cleared, 100);
+    seven.pass(7_000);
+    assertThat(own.node().localBlocks()).as("set-up").hasSize(1);
+    seats.forEach(Machine::kill);
+    seven.pass(5_000);
+    seven.seats(0, 4).forEach(it -> it.setClockError(300_000));
+
+    seven.seats(0, 4).forEach(Machine::start);
+    seven.pass(lateMillis);
+    seven.seats(4, 7).forEach(Machine::start);
+    for (int millis = 0; millis < 20_000; millis += 50) {
+      seven.pass(50);
+      if (DirectedMesh.isFresh(own)) {
+        assertThat(own.node().localBlocks()).extracting(Block::prefix).containsExactly(ATTACKER);
+      }
+    }
+
+    assertThat(DirectedMesh.isFresh(own)).isTrue();
+    seven.pass(87_000 - lateMillis);
+    assertThat(own.node().localBlocks()).as("after its life").isEmpty();
+  }
+
+  private static DirectedMesh withALifeOfTwoMinutes(int count) {
     DirectedMesh brief =
         new DirectedMesh(
             new World(
@@ -222,8 +254,14 @@ class FewWrongClocksTest {
                 Physics.TYPICAL,
                 new SplittableRandom(1),
                 Trace.NONE));
+    brief.start(brief.seats(0, count));
+    return brief;
+  }
+
+  /** All have been down for two minutes, and the block has three left. */
+  private static DirectedMesh brieflyBlocking(int count) {
+    DirectedMesh brief = withALifeOfTwoMinutes(count);
     List<Machine> seats = brief.seats(0, count);
-    brief.start(seats);
     post(seats, Kind.ATTACK, ATTACKER, 100);
     brief.pass(PROMISED_MILLIS);
     seats.forEach(Machine::kill);

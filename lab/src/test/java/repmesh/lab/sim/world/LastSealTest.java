@@ -250,6 +250,24 @@ class LastSealTest {
     assertThat(postFromASnapshot(author, rebuild)).isInstanceOf(Outcome.NotDurable.class);
   }
 
+  /** Nobody in reach knows a later page of the holder, so its notes look current. */
+  @Test
+  @KnownBug("K1-snapshot")
+  void norIfThatBackupIsAsOldAsTheSnapshot() {
+    Machine holder = mesh.world().machine(1);
+    List<Runnable> restores =
+        List.of(author.disk().backUp(), author.lastSeal().backUp(), holder.lastSeal().backUp());
+    hideEntryOne();
+    holder.losePower();
+    holder.disk().damage(1);
+    restores.forEach(Runnable::run);
+    holder.start();
+    author.start();
+    mesh.runFor(12_000);
+
+    assertThat(mesh.post(author, NEVER_SAID, null)).isNotEqualTo(new Outcome.Acknowledged(1, 1));
+  }
+
   @Test
   void sevenSeatsWriteAfterAnOutageThatLeftOneDeadAndOneWiped() {
     var seven = Logbooks.started(7);
@@ -323,6 +341,36 @@ class LastSealTest {
 
     assertThat(seven.post(restored, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
     seats.get(2).start();
+    seven.runFor(10_000);
+    assertThat(restored.node().recovery().orElseThrow().lacksItsRecord()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewKeyDoesNotMakeARestoreOfTwoLostDisks(boolean restartsAgain) {
+    var seven = Logbooks.started(7);
+    World world = seven.world();
+    List<Machine> seats = List.copyOf(world.members());
+    Machine restored = seats.getFirst();
+    List<Runnable> restores = List.of(restored.disk().backUp(), restored.lastSeal().backUp());
+    seats.subList(4, 7).forEach(Machine::losePower);
+    seven.acknowledges(restored, 1);
+    seats.subList(0, 4).forEach(Machine::losePower);
+    restores.forEach(Runnable::run);
+    seats.subList(1, 3).forEach(it -> it.disk().damage(1));
+    Machine successor = world.rotateKey(seats.get(6));
+    successor.start();
+    Stream.of(1, 2, 4, 5).map(seats::get).forEach(Machine::start);
+    seats.get(4).call(node -> node.enrol(world.roster(), _ -> {}));
+    seven.runFor(5_000);
+    if (restartsAgain) {
+      Logbooks.restart(successor);
+    }
+    restored.start();
+    seven.runFor(20_000);
+
+    assertThat(seven.post(restored, NEVER_SAID, null)).isInstanceOf(Outcome.NotDurable.class);
+    seats.get(3).start();
     seven.runFor(10_000);
     assertThat(restored.node().recovery().orElseThrow().lacksItsRecord()).isTrue();
   }
