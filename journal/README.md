@@ -45,6 +45,8 @@ Attempts to break the fixes, and reviews of changed tests: [logs](review-logs.md
 - [D8: after two outages in a row, nodes were fresh on each other's word](bug-d8-two-outages.md)
 - [D9 = A5 = L10: liars kept both sides of a cut fresh](bug-d9-both-sides-fresh.md)
 - [TL2: a lift that waited for absent seats was forgotten](bug-tl2-a-forgotten-lift.md)
+- [DA1: a rescoring sank an honest seat for a mistake that had been excused](bug-da1-the-edge-of-a-rescoring.md)
+- [DA2: a rescoring brings back only a part of a fall (open)](bug-da2-a-rescoring-takes-no-debts.md)
 - [D10: over 174 agreements at once did not finish at 3,000 seats](bug-d10-many-agreements.md)
 - [D11: a renewal that one node alone had found kept it from lifting](bug-d11-lone-renewal.md)
 - [D12: a guest blocked alone, for good](bug-d12-lone-guest.md)

@@ -42,20 +42,20 @@ if a bare majority returns and two or three of them know of a fall that the othe
 **A bug of that fix.** The nodes that knew of the fall waited too, although they can tell which side is right. So what a node's own weights deny is not in doubt, unless the older rule doubts it too.
 It takes the lower weight. Found by a developer's run of `RestartKeepsBlocksTest.althoughThePeersThatAnswer*`, which shows it.
 
-## They were a majority with the liars (D3-many). Fixed for falls of the last two hours
+## They were a majority with the liars (D3-many). Fixed in part
 
 Found by the developer of D3-two's fix.
 
 **How it showed.** Of 16, five liars, the node and three more that did not know of the fall were a majority. Their answers are those of nine honest seats that start a mesh beside three slanderers.
 
-**Fix.** The signed confirmations tell the two apart. If any peer denies a weight that too few tallying peers attest, a node that was away takes no weights until it has [scored them itself](bug-n3-a-fall-lost-in-a-crash.md#nobody-had-heard-them-before-a-long-outage-n3-long-fixed-up-to-300-seats).
+**Fix.** The signed confirmations tell the two apart. If any peer denies a weight that too few tallying peers attest, a node that was away takes no weights until it has [scored them itself](bug-n3-a-fall-lost-in-a-crash.md#nobody-had-heard-them-before-a-long-outage-n3-long-fixed-in-part).
 Peers cannot lower the charges that it then has, until over twice as many tally as can be liars of any weight. And in a mesh of 7 or more, seats that have lost half their weight have no say in the debts, however many answer.
 
 **Tests.** `DiscreditedSeatsTest`: `norWhileThreeOthers*` and `norIfTheFallWas*`. `slanderersCannotKeep*` still passes.
 
 **Cost.** While few tally, one slanderer can make each starting node read old pages before it takes or shows any block: 131 minutes of them if it is wiped.
 
-**Left.** [Older falls](bug-n1-expired-verdicts-gained-weight.md#left-n1-old), and [meshes of over 300 seats](bug-n3-a-fall-lost-in-a-crash.md#left-n3-large).
+**Left.** [The debts of a recent fall](bug-da2-a-rescoring-takes-no-debts.md), [older falls](bug-n1-expired-verdicts-gained-weight.md#left-n1-old), and [meshes of over 300 seats](bug-n3-a-fall-lost-in-a-crash.md#left-n3-large).
 
 ## The node kept what it had taken. Fixed
 

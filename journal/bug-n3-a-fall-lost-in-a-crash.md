@@ -17,7 +17,7 @@ Found by an independent tester of the core, on real processes.
 **Cost.** `repmesh/16`: a byte in a snapshot. After a restart of most nodes, the tally waits for the replay of at most 131,072 confirmations: not at all in a small mesh, and by arithmetic some seconds at 3,000 seats.
 While weights fall fast, credibility is saved with each table, so up to twice a second.
 
-## Nobody had heard them before a long outage (N3-long). Fixed up to 300 seats
+## Nobody had heard them before a long outage (N3-long). Fixed in part
 
 Found by the developer of the fix above.
 
@@ -26,9 +26,9 @@ A shorter outage did the same, if it took the smears out of the evidence.
 
 **Fix.** A node saves the last minute that it has scored. If it starts with a gap, and no more than 2*f* peers lack no charges, it **rescores** before it tallies. So does one that was out of touch for ten minutes.
 
-- It reads every seat's pages from 12 minutes before that minute, and at most 131 minutes back, since no charge lasts longer: first the confirmations, then the verdicts that they judge (`Rescoring`).
+- It reads every seat's pages from 12 minutes before that minute, and at most 131 minutes back, since no charge lasts longer: first the confirmations, then the verdicts that they judge, which may be [11 minutes older](bug-da1-the-edge-of-a-rescoring.md) (`Rescoring`).
 - A second `Trust` lives through that time again (`OldConfirmations`). It is the same rule, so liars alone can charge nobody. No confirmer has more say in it than it has now.
-- The node takes the higher of each seat's charges, and the weights that seats rose from.
+- The node takes the higher of each seat's charges, and the weights that seats rose from. It takes no debts from outcomes, so [only a part of a fall comes back](bug-da2-a-rescoring-takes-no-debts.md).
 
 It stops as soon as enough peers can speak for that time. A single restart, a wipe or a rolling upgrade in a running mesh reads nothing.
 

@@ -105,7 +105,8 @@ So on full cores the fixes have tripled the time to block. The later fixes of `c
 | EA1 to EA4 | One more write of the ledger after a long outage. The sensor compares rotated files, and drops the first record after one that is lost, skipped or damaged. A quiet log with a similar name can pass for a skipped one |
 | TF2 | The sensor loses the record that a rotation by copying cuts |
 | Z2, Z3, Z4 | A sensor that has lost its saved times can renew once early. Its state holds parts of two lines. A half line that is never finished costs the next file's first record. Rotated files in several folders are compared by their first 8 KiB |
-| N3-long, N1-wiped, D3-many | Up to 300 seats, after an outage of all, the tally waits while [old pages are read twice](bug-n3-a-fall-lost-in-a-crash.md), in up to 100 MiB. Meanwhile only blocks of about 41% are made. One slanderer can cause that at any start in which few tally |
+| DA1 | A rescoring reads up to [11 more minutes of pages](bug-da1-the-edge-of-a-rescoring.md) |
+| N3-long, N1-wiped, D3-many (each in part) | Up to 300 seats, after an outage of all, the tally waits while [old pages are read twice](bug-n3-a-fall-lost-in-a-crash.md), in up to 100 MiB. Meanwhile only blocks of about 41% are made. One slanderer can cause that at any start in which few tally |
 | N1, N3, N4, TW2 | Longer snapshots of credibility, and a save at each large fall. After a restart of most nodes the tally waits for old confirmations. A quorum that is first counted after its expiry [may be missed](bug-n1-expired-verdicts-gained-weight.md) |
 | N6, N8 | A change of seats or a fall of weights tallies all pending renewals in one step. An opposed decision can widen a node's lane for 10 minutes |
 | N6-unseen | Up to 20 renewals of blocks with clears are counted and published each second. |

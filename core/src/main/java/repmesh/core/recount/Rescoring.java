@@ -118,7 +118,7 @@ final class Rescoring {
     }
     if (step == Step.CONFIRMATIONS && old.endConfirmations()) {
       step = Step.VERDICTS;
-      firstMillis = Math.max(firstMillis, old.firstVerdictMillis());
+      firstMillis = old.firstVerdictMillis();
       queueTheLogs();
     } else {
       step = Step.SCORING;

@@ -92,9 +92,12 @@ public final class OldConfirmations {
     return !unheard.isEmpty();
   }
 
-  /** No confirmation judges a verdict from before this. */
+  /**
+   * No confirmation judges a verdict from before this. All since must be taken, or a mistake that
+   * many shared could look like the last seat's alone.
+   */
   public long firstVerdictMillis() {
-    return millis - Trust.REPLAY_MILLIS;
+    return Math.max(0, millis - Trust.REPLAY_MILLIS);
   }
 
   public void takeVerdicts(int key, long stampMillis, News news) {

@@ -49,7 +49,7 @@ public final class Unscored {
     return isOwed() && isAFallDisputed;
   }
 
-  /** The stamp of the oldest verdict that a confirmation which it has not scored can judge. */
+  /** The stamp of the oldest confirmation that can still count beside one it has not scored. */
   public long firstMillis(long nowMillis) {
     int now = Minutes.of(nowMillis);
     long minute = Math.clamp(scoredMinute - 1, now - MOST_MINUTES, now);
