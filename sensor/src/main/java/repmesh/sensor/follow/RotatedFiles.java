@@ -262,12 +262,12 @@ final class RotatedFiles {
   }
 
   private @Nullable Neighbour afterButForBackups(Neighbour known) throws IOException {
-    Set<Path> before = Set.copyOf(unplaced);
+    Set<Path> before = new TreeSet<>(unplaced);
     var rest = new ArrayList<>(neighbours);
     while (true) {
       unplaced.retainAll(before);
       Neighbour next = after(known, rest);
-      Set<Path> passedOver = Set.copyOf(unplaced);
+      Set<Path> passedOver = new TreeSet<>(unplaced);
       rest.remove(next);
       if (next == null || !isBackup(next, known, rest)) {
         unplaced.retainAll(passedOver);
