@@ -34,6 +34,13 @@ The same again, for the fixes from `b72dba15` to `1e177e0a`. Every run kept ever
 
 The fixes between `a9adc814` and `b72dba15` were not measured by themselves.
 
+**All the fixes together,** by the same command, three runs each in turn. Every run kept every promise. **The target of 1 s is now missed,** as those for CPU and traffic were already.
+
+| commit | p99, ms | cores | MiB | Mbit/s in |
+|---|---|---|---|---|
+| `237feff` | 669; 667; 651 | 0.88; 0.84; 0.83 | 396; 392; 390 | 13.5; 13.5; 13.5 |
+| `dbd34fc7` | **1,074; 1,149; 1,019** | 0.92; 0.96; 0.90 | 439; 434; 424 | 14.8; 14.3; 14.6 |
+
 ### A hundred real nodes
 
 `./repmesh bench burst --nodes 100 --seed 11 --seconds 40 --warmup 70`, on 32 cores that it fills and that ran nothing else. Three runs each, and each pair of rows in turn. Cores and MiB are the mean node's.
