@@ -33,4 +33,4 @@ So it needs no missing block. In the simulated mesh with no lost disk, all 13 he
 **Tried, and undone** (`6cbd06d5`). A founder that was assured as the new seats began to count was exempt from that rule, and more than *f* such founders assured the rest. The test then passed.
 But a founder that was cut off in the last 8 s before a growth could be `fresh` without a block of those seconds, by reading. That is a wrong answer in place of a wait. By its numbers, the black-box case had too few such founders to be mended anyway.
 
-**Test.** `LateGrowthTest`, which is expected to fail.
+**Test.** `LateGrowthTest`, in which three are expected to fail. The fourth guards against a fix that lets a founder be `fresh` without a block.

@@ -38,11 +38,12 @@ Found by an independent tester of the decisions, on real processes.
 All turned `fresh`, and the block kept the end of its first quorum, in 4 runs of 4. So it ends early.
 The fix above saves the renewal of a block with clears, unless the crash comes first. Liars could then top those clears up. Neither case has been run on real processes.
 
-**Cause.** A retired key's log is followed only as far as an honest node is known to have followed it. That is saved only for keys that are retired already, so after a crash of all nobody knows.
+**Cause.** A retired key counts for nothing, and nobody had counted the renewal. All that follows is about why the rule that was undone did not mend that: a replay alone is not enough.
+A retired key's log is followed only as far as an honest node is known to have followed it. That is saved only for keys that are retired already, so after a crash of all nobody knows.
 A node that has the roster before it replays its vault therefore skips that log, and `RetiredAccusers` had nothing to weigh.
 `alsoIfNobodyHasCleared` had passed since simulated nodes start on the old roster, and replay before the new one reaches them.
 
-**Test.** `PendingRenewalsTest.alsoIfTheRosterComesBeforeTheReplay`, marked as expected to fail.
+**Test.** `PendingRenewalsTest.alsoIfTheRosterComesBeforeTheReplay` and `alsoIfNobodyHasCleared`, marked as expected to fail.
 
 **Tried: the replay vouches for a retired key's pages in the node's own vault.** The test then passes. But `RetirementsTest.aRestartForgetsNoEndAndMovesNone` fails:
 a vault can hold pages that came after the retirement, and a restart made them count. A thief could date those back, so it was left out.
@@ -52,7 +53,7 @@ The highest number is not enough, since a liar can leave a gap below it and fill
 
 ## Left: N6-quiet
 
-Above 300 seats, a renewal that is held back is still lost if its accusers sink or are retired, or if so many seats join that it is no quorum. Liars can then top up older clears (`PendingRenewalsTest.alsoIfTheySink`, marked as expected to fail).
+Above 300 seats, a renewal that is held back is still lost if its accusers sink or are retired, or if so many seats join that it is no quorum. Liars can then top up older clears (`PendingRenewalsTest.alsoIfTheySink` and `andSoDoesOneThatItsAccusersHeldBack`, marked as expected to fail).
 So is one, in any mesh, that seats outgrow during a crash of all, if it had not been counted: the block then ends by its earlier quorum.
 
 The rule that was undone could not serve here either. Seats that have sunk, or were many in a small roster, can still write, and could date accusations back.

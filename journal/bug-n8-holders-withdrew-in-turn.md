@@ -17,4 +17,4 @@ Splits that are nearly even still take two rounds of withdrawals, so on slower l
 
 **Cost.** A lane that was widened stays so for 10 minutes. Liars in a node's lane can bring that about, by opposing a block whose evidence has expired.
 
-**Left.** Nodes then agreed, but often on the lift, and some lifted for seconds before the renewal reached them. That was [N6-unseen](bug-n6-a-renewal-lost-to-a-fall.md#n6-unseen-no-node-could-count-it-in-time). This scenario has not been run on real processes since that fix.
+**Left.** Nodes then agreed, but often on the lift, and some lifted for seconds before the renewal reached them. That was [N6-unseen](bug-n6-a-renewal-lost-to-a-fall.md#n6-unseen-no-node-could-count-it-in-time). This scenario has not been run on real processes since that fix. Part of that fix was undone, so held-back renewals [are still lost](bug-n6-a-renewal-lost-to-a-fall.md#left-n6-quiet).
