@@ -12,6 +12,7 @@
 
   <modules>
     <module>core</module>
+    <module>mesh</module>
     <module>node</module>
     <module>sensor</module>
     <module>lab</module>
@@ -63,6 +64,11 @@
       <dependency>
         <groupId>repmesh</groupId>
         <artifactId>repmesh-core</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>repmesh</groupId>
+        <artifactId>repmesh-mesh</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -1,0 +1,368 @@
+package repmesh.mesh;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.Status;
+import repmesh.core.bytes.Hash;
+import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
+import repmesh.core.decision.State;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Domain;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.RefusedException;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.sync.Condition;
+import repmesh.core.sync.SyncStatus;
+import repmesh.mesh.credibility.Credibility;
+import repmesh.mesh.decision.Decisions;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Diagnostics;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.membership.SavedMembership;
+import repmesh.mesh.replication.Replication;
+import repmesh.mesh.replication.finality.Finality;
+import repmesh.mesh.replication.read.StoredLogs;
+import repmesh.mesh.time.MeshClock;
+
+/**
+ * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
+ * when the time that it returned has come, that thread calls {@link #poll}.
+ */
+@SuppressWarnings("UnusedVariable") // Outline only.
+public final class MeshCore {
+  /** The most entries in one request. */
+  public static final int MAX_REQUEST = 5_000;
+
+  /** Hears what the node decides, on the node's thread. */
+  public interface Listener {
+    void changed(Prefix prefix, State from, State to);
+
+    void conditionChanged(Condition condition);
+
+    /** Once, when {@link #hasCaughtUp} turns true. */
+    void caughtUp();
+
+    /** The node has taken a newer roster, from which it should start even if it loses its disk. */
+    void enrolled(SignedRoster roster);
+
+    /** Something that an operator should know, in a sentence. Rare. */
+    void warn(String message);
+  }
+
+  private final Listener listener;
+  private final PeerLinks links;
+  private final Diagnostics diagnostics;
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final Finality finality;
+  private final Replication replication;
+  private final StoredLogs storedLogs;
+  private final Pool pool;
+  private long tickDueMillis;
+  private long announcedVersion;
+
+  /**
+   * Reads the disk and starts out syncing. Throws {@code RefusedException} if the roster is not
+   * properly signed, or neither it nor the invitation knows the machine's key.
+   */
+  public MeshCore(
+      Machine machine,
+      Rules rules,
+      SignedRoster roster,
+      @Nullable Invitation invitation,
+      Listener listener) {
+    this.listener = listener;
+    links = machine.links();
+    diagnostics = new Diagnostics(listener::warn);
+    SavedMembership saved = SavedMembership.load(machine, roster, invitation);
+    int self = saved.directory().placeOf(machine.signer().key()).number();
+    peers = new Peers(self, links, machine.clock(), diagnostics);
+    signatures = new Signatures(roster.roster().meshId(), machine.signer(), machine.verifier());
+    var pages = new PageStore(machine.disk().vault());
+
+    membership =
+        new Membership(
+            saved,
+            machine,
+            peers,
+            signatures,
+            diagnostics,
+            this::isReadyFor,
+            this::membershipChanged);
+
+    clock = new MeshClock(machine, peers, membership, diagnostics);
+
+    gossip =
+        new Gossip(
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            machine.random(),
+            diagnostics,
+            rules,
+            this::horizonMillis,
+            this::hasWeight,
+            new Heard());
+
+    finality =
+        new Finality(machine, peers, signatures, membership, clock, pages, gossip, diagnostics);
+
+    replication =
+        new Replication(
+            machine,
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            gossip,
+            finality,
+            diagnostics,
+            this::sections,
+            () -> condition() == Condition.FRESH);
+
+    storedLogs =
+        new StoredLogs(
+            machine,
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            gossip,
+            finality,
+            replication,
+            diagnostics);
+
+    pool =
+        new Pool(
+            machine, rules, peers, signatures, membership, clock, gossip, diagnostics, listener);
+
+    announcedVersion = membership.newest().roster().version();
+    links.admit(membership.directory());
+  }
+
+  /** Does what is due, and returns the uptime at which to call again at the latest. */
+  public long poll() {
+    long uptimeMillis = clock.uptimeMillis();
+    if (uptimeMillis >= tickDueMillis) {
+      tickDueMillis = (uptimeMillis / Timing.TICK_MILLIS + 1) * Timing.TICK_MILLIS;
+      tick();
+    }
+    long dueMillis = Math.min(replication.poll(), Math.min(gossip.poll(), tickDueMillis));
+    boolean hasMore = pool.step();
+    return peers.deliverOwn() || hasMore ? uptimeMillis : dueMillis;
+  }
+
+  /** A link came up. If it replaces another, {@link #linkDown} comes first. */
+  public void linkUp(int peer) {
+    membership.linkUp(peer);
+    clock.linkUp(peer);
+    gossip.linkUp(peer);
+    replication.linkUp(peer);
+  }
+
+  public void linkDown(int peer) {
+    gossip.linkDown(peer);
+  }
+
+  /** Charges the peer for a frame before it is read. If this says false, the frame is dropped. */
+  public boolean admit(int peer, int frameBytes) {
+    Reporter sender = directory().find(peer);
+    return sender != null
+        && !sender.retired()
+        && peer != peers.self()
+        && peers.admit(peer, frameBytes);
+  }
+
+  /** A frame that has just been admitted. */
+  public void receive(int peer, byte[] frame) {
+    peers.receive(peer, frame);
+  }
+
+  /** Logs 1 to {@link #MAX_REQUEST} entries, whole or not at all. Answers once, within 5 s. */
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
+      throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
+    }
+    replication.post(List.copyOf(entries), idempotencyKey, done);
+  }
+
+  /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    storedLogs.read(reporter, fromSeq, limit, local, done);
+  }
+
+  /** The header of the last page of a log that this node has heard. */
+  public PageHeader lastPage(int reporter) {
+    return gossip.last(reporter);
+  }
+
+  /** The age of the reporter's last heartbeat here, or {@link Long#MAX_VALUE} if there is none. */
+  public long silenceMillis(int reporter) {
+    Heartbeat newest = gossip.newest(reporter);
+    return newest == null ? Long.MAX_VALUE : Math.max(0, clock.nowMillis() - newest.stampMillis());
+  }
+
+  /** This node's signature on a proof that it has made, given the proof's hash. */
+  public byte[] attest(Hash proof) {
+    return signatures.signer().sign(Domain.PROOF.message(signatures.mesh(), proof::write));
+  }
+
+  /** Not to be shown to anyone while syncing. */
+  public Decisions decisions() {
+    return pool.decisions();
+  }
+
+  public Credibility credibility() {
+    return pool.credibility();
+  }
+
+  public Condition condition() {
+    return pool.condition();
+  }
+
+  /** Whether it has been fresh, and has its local decisions back, which are in its log. */
+  public boolean hasCaughtUp() {
+    return pool.hasCaughtUp();
+  }
+
+  /** A node can be fresh on the others' certificates, and still lack evidence. */
+  public boolean hasWholeEvidence() {
+    return pool.isWhole();
+  }
+
+  /** What a rolling restart must wait for, in words for an operator, or null if nothing. */
+  public @Nullable String unreadyReason() {
+    String reason = pool.unreadyReason();
+    return reason != null ? reason : replication.obstacle();
+  }
+
+  public Status status() {
+    return new Status(
+        directory().get(peers.self()),
+        condition(),
+        new SyncStatus(!pool.isWhole(), pool.lagMillis(), 0),
+        replication.obstacle() == null,
+        clock.nowMillis(),
+        0,
+        clock.errorMillis(),
+        membership.forkers(),
+        null,
+        storedLogs.repairStatus(),
+        diagnostics.counts());
+  }
+
+  public Directory directory() {
+    return membership.directory();
+  }
+
+  public SignedRoster roster() {
+    return membership.newest();
+  }
+
+  /** Why that roster is not in force yet, in words for an operator, or null if it is. */
+  public @Nullable String rosterWaitsFor() {
+    return membership.waitsFor();
+  }
+
+  /** Takes a newer roster, or throws {@code RefusedException}. Answers once it is on the disk. */
+  public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
+    membership.enrol(next, clock.nowMillis(), done);
+  }
+
+  /** Sponsors a guest, or throws {@code RefusedException}. Answers once that is on the disk. */
+  public void invite(Key guest, String name, Consumer<Invitation> done) {
+    RefusedException.unless(
+        condition() == Condition.FRESH,
+        "this node is not fresh, so it may not know all its guests yet");
+    membership.invite(guest, name, done);
+  }
+
+  /** Saves what is not saved yet, as before a clean stop. */
+  public void checkpoint() {
+    pool.save();
+  }
+
+  private void tick() {
+    clock.tick();
+    membership.tick(clock.nowMillis(), clock.isKnown());
+    gossip.tick();
+    pool.tick();
+    finality.tick();
+    replication.tick();
+    storedLogs.tick();
+    if (clock.isKnown()
+        && silenceMillis(peers.self()) > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
+      gossip.publish(
+          Heartbeat.sign(
+              signatures, peers.self(), clock.nowMillis(), replication.head(), sections()));
+    }
+  }
+
+  private Sections sections() {
+    return Sections.NONE
+        .with(Sections.Tag.MEMBERSHIP, membership.section())
+        .with(Sections.Tag.CERTIFICATION, pool.section())
+        .with(Sections.Tag.FINALITY, finality.section());
+  }
+
+  private long horizonMillis() {
+    return pool.horizonMillis();
+  }
+
+  private boolean hasWeight(int reporter) {
+    return pool.weights().of(reporter) > 0;
+  }
+
+  private boolean isReadyFor(Roster next) {
+    return pool.isReadyFor(next);
+  }
+
+  private void membershipChanged() {
+    links.admit(membership.directory());
+    pool.membershipChanged();
+    if (roster().roster().version() > announcedVersion) {
+      announcedVersion = roster().roster().version();
+      listener.enrolled(roster());
+    }
+  }
+
+  private final class Heard implements Gossip.Listener {
+    @Override
+    public void page(Page page, List<Entry> entries) {
+      pool.heard(page, entries);
+      finality.heard(page);
+    }
+
+    @Override
+    public void heartbeat(Heartbeat heartbeat) {
+      membership.heard(heartbeat);
+      pool.heard(heartbeat);
+      finality.heard(heartbeat);
+    }
+  }
+}

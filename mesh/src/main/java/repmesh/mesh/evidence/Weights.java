@@ -1,0 +1,70 @@
+package repmesh.mesh.evidence;
+
+import java.util.Arrays;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Roster;
+
+/**
+ * What each key weighs, and the bars to meet, under one roster. Immutable. A tally is a sum of
+ * weight times confidence in whole numbers, so every node gets the same.
+ */
+public final class Weights {
+  /** The weight of a seat in full credit. */
+  public static final int FULL = 1 << 16;
+
+  private static final long FULL_VOTE = (long) FULL * Entry.CERTAIN;
+  private static final int POINT = 100;
+
+  private final Roster roster;
+  private final int[] byKey;
+  private final long thresholdBasisPoints;
+
+  /** {@code byKey} is by reporter number, and must be 0 for any key that does not count. */
+  public Weights(Roster roster, double threshold, int[] byKey) {
+    this.roster = roster;
+    this.byKey = byKey.clone();
+    this.thresholdBasisPoints = Math.round(threshold * 10_000);
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  /** From 0 to {@link #FULL}. */
+  public int of(int reporter) {
+    return reporter < byKey.length ? byKey[reporter] : 0;
+  }
+
+  /** 21%: a node finds a quorum here. */
+  public long findBar() {
+    return bar(thresholdBasisPoints);
+  }
+
+  /** 20%: it bears out another's finding here. Liars alone never reach this. */
+  public long bearOutBar() {
+    return bar(thresholdBasisPoints - POINT);
+  }
+
+  /** 21% and f seats more: the honest are a quorum by themselves. */
+  public long withoutLiarsBar() {
+    return findBar() + roster.liarsAtMost() * FULL_VOTE;
+  }
+
+  /** 1%. */
+  public long watchBar() {
+    return bar(POINT);
+  }
+
+  public double share(long tally) {
+    return (double) tally / (roster.seatCount() * FULL_VOTE);
+  }
+
+  /** Whether every tally and bar is the same under both. */
+  public boolean tallyAs(Weights other) {
+    return roster.seatCount() == other.roster.seatCount() && Arrays.equals(byKey, other.byKey);
+  }
+
+  private long bar(long basisPoints) {
+    return Math.ceilDiv(basisPoints * roster.seatCount() * FULL_VOTE, 10_000);
+  }
+}

@@ -1,0 +1,19 @@
+package repmesh.mesh.host;
+
+import repmesh.core.host.SideRecord;
+
+/**
+ * What a node keeps beside its key, and so does not forget when its data is wiped or rolled back.
+ *
+ * @param tail its own last page. It is made with the key, empty, so a missing one has been lost
+ * @param marks for each log, the end of the line that this node saw first
+ * @param keptPages for which pages of other logs it has given receipts
+ * @param requestKeys which idempotency keys its own log has
+ * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
+ */
+public record KeyFolder(
+    SideRecord tail,
+    SideRecord marks,
+    SideRecord keptPages,
+    SideRecord requestKeys,
+    SideRecord bootMarker) {}

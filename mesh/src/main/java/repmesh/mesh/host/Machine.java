@@ -1,0 +1,18 @@
+package repmesh.mesh.host;
+
+import java.util.random.RandomGenerator;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
+import repmesh.core.roster.Signer;
+import repmesh.core.roster.Verifier;
+
+/** All that the core is given. {@code random} must be unguessable on a real machine. */
+public record Machine(
+    Clock clock,
+    PeerLinks links,
+    Disk disk,
+    SegmentLog claims,
+    KeyFolder keyFolder,
+    Signer signer,
+    Verifier verifier,
+    RandomGenerator random) {}

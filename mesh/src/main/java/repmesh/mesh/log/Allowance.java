@@ -1,0 +1,94 @@
+package repmesh.mesh.log;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Timing;
+
+/**
+ * How much one reporter may write: two token buckets, whose state is in each header, so that every
+ * reader admits the same pages. The rate bounds the work of a second, and the quota, which is
+ * slower and deeper, the memory of a verdict's life.
+ */
+public record Allowance(
+    double pageMillis, double rateEntryMillis, double quotaEntryMillis, int divisor) {
+  /** Time for a new roster to reach every author, before readers hold them to its smaller share. */
+  private static final long ROSTER_GRACE_MILLIS = 3_600_000;
+
+  private static final long RATE_BURST_MILLIS = 15_000;
+  private static final long QUOTA_BURST_MILLIS = 150_000;
+  private static final double MESH_RATE_PER_SECOND = 4_200_000;
+  private static final double MESH_QUOTA_PER_SECOND = 1_000_000;
+  private static final double MOST_RATE_PER_SECOND = 10_000;
+
+  /** Five times a sensor's mean rate, however large the mesh. */
+  private static final double LEAST_QUOTA_PER_SECOND = 750;
+
+  /** All the guests of a seat together get half as much as the seat. */
+  private static final int GUEST_DIVISOR = 2 * Reporter.GUESTS_PER_SEAT;
+
+  /** Until when each bucket is spent. Neither is before the stamp of its page. */
+  public record Usage(long rateUntilMillis, long quotaUntilMillis) {
+    public static final Usage NONE = new Usage(0, 0);
+
+    static Usage read(ByteReader in, long stampMillis) {
+      return new Usage(stampMillis + in.integer(), stampMillis + in.integer());
+    }
+
+    void write(ByteWriter out, long stampMillis) {
+      out.number(rateUntilMillis - stampMillis);
+      out.number(quotaUntilMillis - stampMillis);
+    }
+  }
+
+  /** What an author keeps to. It is never more than any reader admits. */
+  public static Allowance toWrite(Roster roster, int reporter) {
+    return shareOf(roster.seatsMadeBy(Long.MAX_VALUE), reporter);
+  }
+
+  /** What a reader admits of a page. */
+  public static Allowance toRead(Roster roster, PageHeader page) {
+    long beforeGrace = Math.max(0, page.stampMillis() - ROSTER_GRACE_MILLIS);
+    return shareOf(roster.seatsMadeBy(beforeGrace), page.reporter());
+  }
+
+  /** The state after a page with so many entries. */
+  public Usage after(Usage before, long stampMillis, int entries) {
+    return new Usage(
+        Math.max(before.rateUntilMillis, stampMillis)
+            + (long) Math.ceil(pageMillis + entries * rateEntryMillis),
+        Math.max(before.quotaUntilMillis, stampMillis)
+            + (long) Math.ceil(entries * quotaEntryMillis));
+  }
+
+  /** With {@link Usage#NONE}, checks as much as can be without the page before. */
+  public boolean admits(Usage before, PageHeader page) {
+    Usage due = after(before, page.stampMillis(), page.entryCount());
+    Usage stated = page.usage();
+    return stated.rateUntilMillis >= due.rateUntilMillis
+        && stated.quotaUntilMillis >= due.quotaUntilMillis
+        && stated.rateUntilMillis - page.stampMillis() <= divisor * RATE_BURST_MILLIS
+        && stated.quotaUntilMillis - page.stampMillis() <= divisor * QUOTA_BURST_MILLIS;
+  }
+
+  /** The most entries that the reporter can have stamped within so long a time. */
+  public long mostEntriesIn(long millis) {
+    return (long)
+        Math.min(
+            (millis + divisor * RATE_BURST_MILLIS) / rateEntryMillis,
+            (millis + divisor * QUOTA_BURST_MILLIS) / quotaEntryMillis);
+  }
+
+  private static Allowance shareOf(int seats, int reporter) {
+    int divisor = Reporter.isGuest(reporter) ? GUEST_DIVISOR : 1;
+    double rate =
+        Math.clamp(MESH_RATE_PER_SECOND / seats, 2 * LEAST_QUOTA_PER_SECOND, MOST_RATE_PER_SECOND);
+    double quota = Math.max(MESH_QUOTA_PER_SECOND / seats, LEAST_QUOTA_PER_SECOND);
+    return new Allowance(
+        divisor * Timing.pageMillis(seats) / 8.0,
+        divisor * 1_000 / rate,
+        divisor * 1_000 / quota,
+        divisor);
+  }
+}

@@ -1,0 +1,73 @@
+package repmesh.mesh.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Signer;
+
+/**
+ * A batch of a log's entries, as every node hears it. Its signature is that of the heartbeat that
+ * went with it, which has the page's stamp and names the page as the head.
+ *
+ * @param content the entries, encoded. Later versions may add bytes after them
+ */
+public record Page(PageHeader header, byte[] content, SignedHead signed) {
+  private static final int MAX_BYTES_PER_ENTRY = 32;
+
+  public static byte[] encode(List<Entry> entries) {
+    return ByteWriter.encode(out -> entries.forEach(entry -> entry.write(out)));
+  }
+
+  public int reporter() {
+    return header.reporter();
+  }
+
+  public long number() {
+    return header.number();
+  }
+
+  public long stampMillis() {
+    return header.stampMillis();
+  }
+
+  public Head head() {
+    return signed.head();
+  }
+
+  /** Decodes them each time. Throws {@code MalformedException} if the author signed nonsense. */
+  public List<Entry> entries() {
+    var in = new ByteReader(content);
+    var entries = new ArrayList<Entry>(Math.min(header.entryCount(), content.length));
+    for (int i = 0; i < header.entryCount(); i++) {
+      entries.add(Entry.read(in));
+    }
+    return entries;
+  }
+
+  /** The signature is left for the caller to check, and covers all the rest. */
+  public static Page read(ByteReader in) {
+    byte[] content = in.raw(in.upTo(PageHeader.MAX_ENTRIES * MAX_BYTES_PER_ENTRY));
+    PageHeader header = PageHeader.readWith(in, Hash.of(content));
+    ByteReader.require(
+        content.length <= header.entryCount() * MAX_BYTES_PER_ENTRY,
+        "a page is too long for its entries");
+    var signed =
+        new SignedHead(
+            header.reporter(),
+            header.stampMillis(),
+            header.head(),
+            Hash.read(in),
+            in.raw(Signer.SIGNATURE_BYTES));
+    return new Page(header, content, signed);
+  }
+
+  public void write(ByteWriter out) {
+    out.bytes(content);
+    header.writeWithoutEntriesHash(out);
+    signed.sectionsHash().write(out);
+    out.raw(signed.signature());
+  }
+}

@@ -1,0 +1,123 @@
+package repmesh.mesh.log;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Reporter;
+
+/**
+ * Places a page in its log, and commits to its content.
+ *
+ * @param number the page's position in the log, from 1
+ * @param previousStampMillis lets a reader start here and know that it skipped nothing newer
+ * @param stampMillis the time of each of its entries
+ * @param usage the state of the reporter's {@link Allowance} after this page
+ * @param firstSeq the number of its first entry
+ * @param previous the hash of the header before
+ * @param ancestry commits to earlier headers, so that any of them has a short proof
+ * @param extension fields of later versions, which are hashed and passed on unread
+ */
+public record PageHeader(
+    int reporter,
+    long number,
+    long previousStampMillis,
+    long stampMillis,
+    Allowance.Usage usage,
+    long firstSeq,
+    int entryCount,
+    Hash previous,
+    Hash ancestry,
+    Hash entriesHash,
+    Hash requestsHash,
+    byte[] extension) {
+  public static final int MAX_ENTRIES = 10_000;
+
+  /** Page numbers, entry numbers and times are below this. */
+  public static final long LIMIT = 1L << 48;
+
+  private static final int MAX_EXTENSION_BYTES = 128;
+
+  /** What comes before page 1. */
+  public static PageHeader origin(int reporter) {
+    return new PageHeader(
+        reporter,
+        0,
+        0,
+        0,
+        Allowance.Usage.NONE,
+        1,
+        0,
+        Hash.NONE,
+        Hash.NONE,
+        Hash.NONE,
+        Hash.NONE,
+        new byte[0]);
+  }
+
+  /** Hashes the header each time. A {@link Page} remembers the result. */
+  public Head head() {
+    return number == 0 ? Head.NONE : new Head(number, Hash.of(ByteWriter.encode(this::write)));
+  }
+
+  public long nextSeq() {
+    return firstSeq + entryCount;
+  }
+
+  /** Whether this is the page right after {@code before}, whose hash is given. */
+  public boolean follows(PageHeader before, Hash beforeHash) {
+    return reporter == before.reporter
+        && number == before.number + 1
+        && previous.equals(beforeHash)
+        && previousStampMillis == before.stampMillis
+        && firstSeq == before.nextSeq();
+  }
+
+  public static PageHeader read(ByteReader in) {
+    return readWith(in, Hash.read(in));
+  }
+
+  public void write(ByteWriter out) {
+    entriesHash.write(out);
+    writeWithoutEntriesHash(out);
+  }
+
+  static PageHeader readWith(ByteReader in, Hash entriesHash) {
+    int reporter = Reporter.readNumber(in);
+    long number = in.number();
+    long previousStamp = in.number();
+    long stamp = previousStamp + in.number();
+    Allowance.Usage usage = Allowance.Usage.read(in, stamp);
+    long firstSeq = in.number();
+    int entryCount = in.upTo(MAX_ENTRIES);
+    ByteReader.require(
+        number >= 1 && firstSeq >= 1 && entryCount >= 1 && (number | stamp | firstSeq) < LIMIT,
+        "a page has entries, and its numbers are from 1 and below 2^48");
+    return new PageHeader(
+        reporter,
+        number,
+        previousStamp,
+        stamp,
+        usage,
+        firstSeq,
+        entryCount,
+        Hash.read(in),
+        Hash.read(in),
+        entriesHash,
+        Hash.read(in),
+        in.raw(in.upTo(MAX_EXTENSION_BYTES)));
+  }
+
+  void writeWithoutEntriesHash(ByteWriter out) {
+    out.number(reporter);
+    out.number(number);
+    out.number(previousStampMillis);
+    out.number(stampMillis - previousStampMillis);
+    usage.write(out, stampMillis);
+    out.number(firstSeq);
+    out.number(entryCount);
+    previous.write(out);
+    ancestry.write(out);
+    requestsHash.write(out);
+    out.bytes(extension);
+  }
+}

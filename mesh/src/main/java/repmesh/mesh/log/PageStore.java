@@ -1,0 +1,19 @@
+package repmesh.mesh.log;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Shelf;
+
+/** The pages on this node's disk. Only pages whose signatures were checked are put here. */
+public record PageStore(Shelf shelf) {
+  /** In place of any with that number. It is durable after the disk's next sync. */
+  public void put(StoredPage stored) {
+    shelf.put(stored.page().reporter(), stored.page().number(), ByteWriter.encode(stored::write));
+  }
+
+  public @Nullable StoredPage get(int reporter, long number) {
+    byte[] bytes = shelf.get(reporter, number);
+    return bytes == null ? null : StoredPage.read(new ByteReader(bytes));
+  }
+}

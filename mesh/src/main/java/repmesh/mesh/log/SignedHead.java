@@ -1,0 +1,51 @@
+package repmesh.mesh.log;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Signer;
+import repmesh.mesh.host.Signatures;
+
+/**
+ * The signed part of a heartbeat. It covers the sections only by their hash, so that a page can
+ * keep its signature without them.
+ */
+public record SignedHead(
+    int reporter, long stampMillis, Head head, Hash sectionsHash, byte[] signature) {
+  public static SignedHead sign(
+      Signatures signatures, int reporter, long stampMillis, Head head, Hash sectionsHash) {
+    var unsigned = new SignedHead(reporter, stampMillis, head, sectionsHash, new byte[0]);
+    byte[] signature = signatures.sign(Signatures.Use.HEARTBEAT, unsigned::writeSubject);
+    return new SignedHead(reporter, stampMillis, head, sectionsHash, signature);
+  }
+
+  /** False too if the directory does not know the reporter. */
+  public boolean isGenuine(Directory directory, Signatures signatures) {
+    Reporter author = directory.find(reporter);
+    return author != null
+        && signatures.verify(author.key(), Signatures.Use.HEARTBEAT, this::writeSubject, signature);
+  }
+
+  public static SignedHead read(ByteReader in) {
+    return new SignedHead(
+        Reporter.readNumber(in),
+        in.number(),
+        Head.read(in),
+        Hash.read(in),
+        in.raw(Signer.SIGNATURE_BYTES));
+  }
+
+  public void write(ByteWriter out) {
+    writeSubject(out);
+    out.raw(signature);
+  }
+
+  private void writeSubject(ByteWriter out) {
+    out.number(reporter);
+    out.number(stampMillis);
+    head.write(out);
+    sectionsHash.write(out);
+  }
+}

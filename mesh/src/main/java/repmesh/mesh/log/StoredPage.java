@@ -1,0 +1,49 @@
+package repmesh.mesh.log;
+
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.RequestKey;
+
+/**
+ * A page as its holders keep it: with the idempotency keys of its requests. Those can be longer
+ * than the entries, and only the author needs them, so they are not relayed.
+ */
+public record StoredPage(Page page, List<Request> requests) {
+  /** A request with an idempotency key, and where its entries are in the page. */
+  public record Request(RequestKey key, int offset, int count) {
+    static Request read(ByteReader in) {
+      return new Request(
+          new RequestKey(in.fixed64(), in.fixed64()),
+          in.upTo(PageHeader.MAX_ENTRIES),
+          in.upTo(PageHeader.MAX_ENTRIES));
+    }
+
+    void write(ByteWriter out) {
+      out.fixed64(key.high());
+      out.fixed64(key.low());
+      out.number(offset);
+      out.number(count);
+    }
+  }
+
+  /** What a header says of these requests. */
+  public static Hash hashOf(List<Request> requests) {
+    return Hash.of(ByteWriter.encode(out -> out.list(requests, Request::write)));
+  }
+
+  public static StoredPage read(ByteReader in) {
+    Page page = Page.read(in);
+    List<Request> requests = in.list(page.header().entryCount(), Request::read);
+    ByteReader.require(
+        hashOf(requests).equals(page.header().requestsHash()),
+        "the requests do not match the header");
+    return new StoredPage(page, requests);
+  }
+
+  public void write(ByteWriter out) {
+    page.write(out);
+    out.list(requests, Request::write);
+  }
+}

@@ -1,0 +1,20 @@
+package repmesh.mesh.membership;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.SignedRoster;
+import repmesh.mesh.host.Machine;
+
+/** What a node knows of the mesh's members as it starts. */
+public record SavedMembership(SignedRoster roster, Directory directory) {
+  /** Throws {@code RefusedException} if the roster or the invitation is not properly signed. */
+  public static SavedMembership load(
+      Machine machine, SignedRoster roster, @Nullable Invitation invitation) {
+    roster.check(machine.verifier());
+    var directory = new Directory(roster.roster().at(machine.clock().wallMillis()));
+    return new SavedMembership(
+        roster, invitation == null ? directory : directory.with(List.of(invitation)));
+  }
+}
