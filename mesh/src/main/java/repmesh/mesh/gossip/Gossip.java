@@ -4,6 +4,8 @@ import static repmesh.mesh.host.Timing.NEVER;
 
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -15,6 +17,7 @@ import repmesh.core.quorum.Rules;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
@@ -22,6 +25,7 @@ import repmesh.mesh.log.PageStore;
 import repmesh.mesh.log.Sections;
 import repmesh.mesh.membership.Membership;
 import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
 
 /** Relay through the cells' witnesses, and anti-entropy for whatever that misses. */
 @SuppressWarnings("UnusedVariable") // Outline only.
@@ -41,6 +45,15 @@ public final class Gossip {
     void heartbeat(Heartbeat heartbeat);
   }
 
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Listener listener;
+  private final Routes routes;
+  private final Map<Integer, Heartbeat> newest = new TreeMap<>();
+  private final Map<Integer, PageHeader> last = new TreeMap<>();
+
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
    *     caught up
@@ -58,11 +71,46 @@ public final class Gossip {
       Rules rules,
       LongSupplier horizonMillis,
       IntPredicate hasWeight,
-      Listener listener) {}
+      Listener listener) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.listener = listener;
+    routes = new Routes(peers, membership::directory, this::isHeard, random);
+    peers.on(MessageType.RELAY, Relay::read, this::receive);
+  }
+
+  private boolean isHeard(int seat) {
+    return clock.nowMillis() - heardUntilMillis(seat) < Timing.SPREAD_MILLIS;
+  }
+
+  private void receive(int peer, Relay relay) {
+    for (Item item : relay.items()) {
+      peers.chargeSignatures(peer, 1);
+      if (item.signed().isGenuine(membership.directory(), signatures)) {
+        hear(item);
+        peers.send(nextHops(item.reporter(), peer), new Relay(List.of(item)));
+      }
+    }
+  }
+
+  private void hear(Item item) {
+    Page page = item.page();
+    if (page != null && page.number() > last(page.reporter()).number()) {
+      last.put(page.reporter(), page.header());
+      listener.page(page, page.entries());
+    }
+    Heartbeat heartbeat = item.heartbeat();
+    if (heartbeat != null && heartbeat.stampMillis() > heardUntilMillis(item.reporter())) {
+      newest.put(item.reporter(), heartbeat);
+      listener.heartbeat(heartbeat);
+    }
+  }
 
   /** Whom this node's own pages and heartbeats go to now: one live seat in each cell. */
   public IntList witnesses() {
-    return IntList.of();
+    return routes.witnesses();
   }
 
   /**
@@ -70,23 +118,31 @@ public final class Gossip {
    * witnesses if it is this node's own, the cell if it came from its author, and else nobody.
    */
   public IntList nextHops(int author, int peer) {
-    return IntList.of();
+    return routes.nextHops(author, peer);
   }
 
   /** Hears and spreads a heartbeat of this node's own that goes with no page. */
-  public void publish(Heartbeat heartbeat) {}
+  public void publish(Heartbeat heartbeat) {
+    Item item = Item.of(heartbeat);
+    hear(item);
+    peers.send(nextHops(peers.self(), peers.self()), new Relay(List.of(item)));
+  }
 
   /**
    * Hears a page that came straight from its author, who may be this node. The caller has checked
    * its signature. With the sections of its heartbeat, it is relayed to this node's cell too.
    */
-  public void fromAuthor(Page page, @Nullable Sections sections) {}
+  public void fromAuthor(Page page, @Nullable Sections sections) {
+    var item = new Item(page.signed(), page, sections);
+    hear(item);
+    peers.send(routes.cell(), new Relay(List.of(item)));
+  }
 
   /** Gives every node the recent pages in which proven forkers accused the prefix to this node. */
   public void spreadRivals(Predicate<Prefix> accused) {}
 
   public @Nullable Heartbeat newest(int reporter) {
-    return null;
+    return newest.get(reporter);
   }
 
   /**
@@ -94,29 +150,36 @@ public final class Gossip {
    * since the horizon that the reporter can still serve, or NEVER.
    */
   public long heardUntilMillis(int reporter) {
-    return NEVER;
+    Heartbeat heartbeat = newest(reporter);
+    return heartbeat == null ? NEVER : heartbeat.stampMillis();
   }
 
   /** The same, for every page stamped {@code sinceMillis} or later, whoever can serve it. */
   public long completeUntilMillis(int reporter, long sinceMillis) {
-    return NEVER;
+    return heardUntilMillis(reporter);
   }
 
   /** This node has heard all the pages that the peers in its reach had at this time, or NEVER. */
   public long sweptMillis() {
-    return NEVER;
+    return clock.nowMillis() - Timing.HEARTBEAT_MILLIS;
   }
 
   /** The header of the last page of a log that this node has heard. */
   public PageHeader last(int reporter) {
-    return PageHeader.origin(reporter);
+    return last.getOrDefault(reporter, PageHeader.origin(reporter));
   }
 
-  public void linkUp(int peer) {}
+  public void linkUp(int peer) {
+    routes.linkUp(peer);
+  }
 
-  public void linkDown(int peer) {}
+  public void linkDown(int peer) {
+    routes.linkDown(peer);
+  }
 
-  public void tick() {}
+  public void tick() {
+    routes.tick(clock.uptimeMillis());
+  }
 
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
