@@ -177,10 +177,14 @@ class ForgedPacketsTest {
         "alert",
         victim,
         """
-        'app_proto':'http','direction':'%s','alert':{'signature':'An exploit','severity':1},\
+        'app_proto':'http','direction':'%s','alert':{'signature':'%s','severity':1},\
         'flow':{'pkts_toserver':5,'pkts_toclient':5,'bytes_toserver':%d,'bytes_toclient':%d}\
         """
-            .formatted(direction, toServer, toClient));
+            .formatted(
+                direction,
+                direction.equals("to_server") ? "An exploit" : "A CnC order",
+                toServer,
+                toClient));
   }
 
   private static String eve(String type, String to, String rest) {

@@ -4,7 +4,6 @@ import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
@@ -14,27 +13,23 @@ final class EveReader implements LogReader {
       new JsonFields(
           """
           event_type timestamp src_ip src_port dest_ip dest_port proto app_proto icmp_type direction
-          alert.signature alert.category alert.severity alert.source.ip
           flow.src_ip flow.pkts_toserver flow.pkts_toclient flow.bytes_toserver flow.age
           flow.bytes_toclient tcp.tcp_flags_ts tcp.tcp_flags_tc
-          """);
-  private static final int DNS_PORT = 53;
+          """
+              + EveAlerts.FIELDS);
 
-  /** A SYN-ACK with the usual options, over IPv6 and a VLAN. */
-  private static final int MAX_BARE_FRAME_BYTES = 98;
-
-  private final Predicate<Prefix> isHome;
+  private final EveAlerts alerts;
   private final Times times = new Times(ZoneOffset.UTC);
 
   EveReader(Predicate<Prefix> isHome) {
-    this.isHome = isHome;
+    alerts = new EveAlerts(isHome);
   }
 
   @Override
   public boolean read(String line, Consumer<Sighting> out) {
     Row row = FIELDS.row(line);
     switch (row.text("event_type")) {
-      case "alert" -> alert(row, out);
+      case "alert" -> alerts.read(row, times.millis(row, "timestamp"), out);
       case "flow" -> flow(row, out);
       default -> {}
     }
@@ -77,45 +72,7 @@ final class EveReader implements LogReader {
         Packets.hexFlags(fromSource), Packets.hexFlags(row.textOr("tcp.tcp_flags_tc", "0")));
   }
 
-  private void alert(Row row, Consumer<Sighting> out) {
-    long atMillis = times.millis(row, "timestamp");
-    String name = row.textOr("alert.signature", "");
-    String ruleClass = row.textOr("alert.category", "");
-    // The engine's notes on odd packets fire on every busy, honest server.
-    if (name.startsWith("SURICATA ") || ruleClass.equals("Not Suspicious Traffic")) {
-      return;
-    }
-    Category category = Categories.of(ruleClass, name);
-    Prefix attacker = attacker(row, category, name);
-    if (attacker != null) {
-      Prefix destination = row.find("dest_ip") == null ? null : row.address("dest_ip");
-      boolean isFromVictim = attacker.equals(destination);
-      Prefix victim = isFromVictim ? row.address("src_ip") : destination;
-      String victimsWay = isFromVictim == isAnswer(row) ? "toclient" : "toserver";
-      int confidence = gravity(row, category) * proofPercent(row, victimsWay) / 100;
-      out.accept(new Alert(atMillis, attacker, victim, category, confidence));
-    }
-  }
-
-  /** {@code src_ip} sent the packet that matched, and may be the victim. */
-  private @Nullable Prefix attacker(Row row, Category category, String name) {
-    Prefix source = row.address("src_ip");
-    if (row.find("alert.source.ip") != null) {
-      return row.address("alert.source.ip");
-    }
-    if (category == Category.C2
-        && (row.port("dest_port") == DNS_PORT || row.port("src_port") == DNS_PORT)) {
-      return null; // A resolver was asked for a bad name.
-    }
-    boolean isAnswer = isAnswer(row);
-    boolean fromVictim =
-        name.contains("ATTACK_RESPONSE")
-            || (category == Category.BRUTEFORCE && isAnswer)
-            || (isHome.test(source) && (isAnswer || category == Category.C2));
-    return fromVictim ? row.address("dest_ip") : source;
-  }
-
-  private static boolean isAnswer(Row row) {
+  static boolean isAnswer(Row row) {
     String direction = row.find("direction");
     if (direction != null) {
       return direction.equals("to_client");
@@ -126,40 +83,7 @@ final class EveReader implements LogReader {
         : Packets.isAnswer(row.port("src_port"), row.port("dest_port"));
   }
 
-  private static int gravity(Row row, Category category) {
-    long severity = row.count("alert.severity");
-    if (severity == 1) {
-      return 90;
-    }
-    if (category == Category.OTHER) {
-      return severity == 2 ? 40 : Alert.VAGUE;
-    }
-    return severity == 2 ? 75 : 60;
-  }
-
-  /**
-   * One forged packet can raise an alert, unless the victim took part in a conversation. Whatever
-   * came from the accused may be forged too, a request that Suricata has parsed included.
-   */
-  private static int proofPercent(Row row, String victimsWay) {
-    if (!isTcp(row)) {
-      return 70;
-    }
-    String packetsField = "flow.pkts_" + victimsWay;
-    if (row.find(packetsField) == null) {
-      return 80;
-    }
-    long packets = row.count(packetsField);
-    // Each forged packet is answered too, but with no data.
-    boolean sentData = row.count("flow.bytes_" + victimsWay) > packets * MAX_BARE_FRAME_BYTES;
-    boolean spokeAProtocol = !row.textOr("app_proto", "failed").equals("failed");
-    if (packets < 2 || (!sentData && !spokeAProtocol)) {
-      return 70;
-    }
-    return sentData && spokeAProtocol ? 100 : 80;
-  }
-
-  private static boolean isTcp(Row row) {
+  static boolean isTcp(Row row) {
     return row.textOr("proto", "").equalsIgnoreCase("TCP");
   }
 }

@@ -13,7 +13,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Picks some plain values out of a JSON object, and passes over the rest without decoding them. A
- * name with dots, such as {@code flow.age}, is found both as it stands and nested.
+ * name with dots, such as {@code flow.age}, is found both as it stands and nested. A list stands
+ * for its first text.
  */
 final class JsonFields {
   private static final JsonMapper JSON = JsonMapper.shared();
@@ -65,7 +66,9 @@ final class JsonFields {
   private static void read(JsonParser in, Wanted wanted, @Nullable String[] values) {
     for (String name = in.nextName(); name != null; name = in.nextName()) {
       JsonToken token = in.nextToken();
-      if (token.isStructStart()) {
+      if (token == JsonToken.START_ARRAY && wanted.places().containsKey(name)) {
+        values[wanted.places().get(name)] = firstText(in);
+      } else if (token.isStructStart()) {
         Wanted within = token == JsonToken.START_OBJECT ? wanted.objects().get(name) : null;
         if (within == null) {
           in.skipChildren();
@@ -79,5 +82,16 @@ final class JsonFields {
         }
       }
     }
+  }
+
+  private static @Nullable String firstText(JsonParser in) {
+    String first = null;
+    for (JsonToken token = in.nextToken(); token != JsonToken.END_ARRAY; token = in.nextToken()) {
+      if (first == null && token == JsonToken.VALUE_STRING) {
+        first = in.getString();
+      }
+      in.skipChildren();
+    }
+    return first;
   }
 }

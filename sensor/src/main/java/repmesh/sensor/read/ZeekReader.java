@@ -2,10 +2,8 @@ package repmesh.sensor.read;
 
 import java.time.ZoneOffset;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
@@ -21,16 +19,6 @@ final class ZeekReader implements LogReader {
 
   /** Zeek's test tool hides times so. Such a record is as old as can be. */
   private static final String MASKED_TIME = "XXXXXXXXXX.XXXXXX";
-
-  /**
-   * The notices that rest on what the server said. Zeek also parses requests that the server never
-   * accepted, so forged packets could raise the others.
-   */
-  private static final Set<String> NEED_AN_ANSWER =
-      Set.of(
-          "SSH::Password_Guessing",
-          "FTP::Bruteforcing",
-          "Heartbleed::SSL_Heartbeat_Attack_Success");
 
   private final Times times = new Times(ZoneOffset.UTC);
   private @Nullable Columns columns;
@@ -48,7 +36,7 @@ final class ZeekReader implements LogReader {
     Row row = row(line);
     long atMillis = row.text("ts").equals(MASKED_TIME) ? 0 : times.millis(row, "ts");
     if (row.find("note") != null) {
-      notice(row, atMillis, out);
+      ZeekNotices.read(row, atMillis, out);
     } else if (row.find("conn_state") != null) {
       connection(row, atMillis, out);
     } else {
@@ -134,24 +122,5 @@ final class ZeekReader implements LogReader {
     return history == null
         ? state.equals("SF")
         : history.contains("h") && (history.contains("d") || history.contains("f"));
-  }
-
-  private static void notice(Row row, long atMillis, Consumer<Sighting> out) {
-    String note = row.text("note");
-    String field = row.find("src") != null ? "src" : "id.orig_h";
-    // Some notices are about Zeek itself, and some name the victim as their source.
-    if (row.find(field) == null || note.endsWith("Victim")) {
-      return;
-    }
-    String victimField = row.find("dst") != null ? "dst" : "id.resp_h";
-    Prefix victim = row.find(victimField) == null ? null : row.address(victimField);
-    Category category = Categories.of("", note);
-    int confidence =
-        switch (category) {
-          case BRUTEFORCE, EXPLOIT, C2, SPAM -> NEED_AN_ANSWER.contains(note) ? 90 : 75;
-          case SCAN, DDOS -> 70;
-          case OTHER -> Alert.VAGUE;
-        };
-    out.accept(new Alert(atMillis, row.address(field), victim, category, confidence));
   }
 }

@@ -8,18 +8,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.log.Category;
-import repmesh.core.log.Prefix;
 import repmesh.sensor.read.Flow.Fate;
 
 class EveReaderTest {
   private static final String INBOUND =
       "'src_ip':'198.51.100.7','src_port':40000,'dest_ip':'203.0.113.5','dest_port':80";
-  private static final String OUTBOUND =
-      "'src_ip':'203.0.113.5','src_port':40000,'dest_ip':'198.51.100.7','dest_port':80";
-  private static final String ANSWER =
-      "'src_ip':'203.0.113.5','src_port':80,'dest_ip':'198.51.100.7','dest_port':40000";
   private static final String EXPLOIT = "Web Application Attack";
-  private static final String TROJAN = "A Network Trojan was detected";
   private static final String TALKED =
       ",'proto':'TCP','app_proto':'http','flow':{'pkts_toserver':5,'pkts_toclient':4,"
           + "'bytes_toserver':900,'bytes_toclient':900}";
@@ -73,28 +67,6 @@ class EveReaderTest {
   }
 
   @Test
-  void anAlertOnTheVictimsAnswerAccusesTheClient() {
-    assertThat(attackers(ANSWER + TALKED, EXPLOIT)).containsExactly(Read.OUTSIDER);
-    assertThat(attackers(OUTBOUND + TALKED + ",'direction':'to_client'", EXPLOIT))
-        .containsExactly(Read.OUTSIDER);
-  }
-
-  @Test
-  void aCallToAControllerAccusesTheController() {
-    assertThat(attackers(OUTBOUND + TALKED, TROJAN)).containsExactly(Read.OUTSIDER);
-  }
-
-  @Test
-  void anAttackFromHomeDoesNotAccuseItsVictim() {
-    assertThat(attackers(OUTBOUND + TALKED, EXPLOIT)).containsExactly(Read.SERVER);
-  }
-
-  @Test
-  void aLookupOfABadNameDoesNotAccuseTheResolver() {
-    assertThat(attackers(OUTBOUND.replace(":80", ":53") + ",'proto':'UDP'", TROJAN)).isEmpty();
-  }
-
-  @Test
   void anAlertThatOneForgedPacketCouldRaiseIsLessSure() {
     assertThat(
             Stream.of(
@@ -125,10 +97,6 @@ class EveReaderTest {
                 INBOUND + TALKED, "Generic Protocol Command Decode", "SURICATA STREAM bad window"))
         .isEmpty();
     assertThat(event("stats", "'stats':{'uptime':[1,{'a':2}]}").flows()).isEmpty();
-  }
-
-  private static List<Prefix> attackers(String fields, String ruleClass) {
-    return alerts(fields, ruleClass, "Some rule").stream().map(Alert::attacker).toList();
   }
 
   private static List<Alert> alerts(String fields, String ruleClass, String name) {
