@@ -1,5 +1,6 @@
 package repmesh.mesh;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,7 @@ import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
 import repmesh.core.sync.SyncStatus;
+import repmesh.mesh.certification.Certification;
 import repmesh.mesh.credibility.Credibility;
 import repmesh.mesh.decision.Decisions;
 import repmesh.mesh.gossip.Gossip;
@@ -46,7 +48,6 @@ import repmesh.mesh.time.MeshClock;
  * One node's rules, joined up. One thread makes every call. After each batch of calls, and again
  * when the time that it returned has come, that thread calls {@link #poll}.
  */
-@SuppressWarnings("UnusedVariable") // Outline only.
 public final class MeshCore {
   /** The most entries in one request. */
   public static final int MAX_REQUEST = 5_000;
@@ -79,6 +80,7 @@ public final class MeshCore {
   private final Replication replication;
   private final StoredLogs storedLogs;
   private final Pool pool;
+  private final Certification certification;
   private long tickDueMillis;
   private long announcedVersion;
 
@@ -157,9 +159,8 @@ public final class MeshCore {
             replication,
             diagnostics);
 
-    pool =
-        new Pool(
-            machine, rules, peers, signatures, membership, clock, gossip, diagnostics, listener);
+    pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, listener);
+    certification = pool.certification();
 
     announcedVersion = membership.newest().roster().version();
     links.admit(membership.directory());
@@ -208,7 +209,12 @@ public final class MeshCore {
     if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
       throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
     }
-    replication.post(List.copyOf(entries), idempotencyKey, done);
+    var atOnce = new ArrayList<Outcome>(1);
+    replication.post(List.copyOf(entries), idempotencyKey, done.andThen(atOnce::add));
+    // What is refused counts for nothing, and a retry that is in the log has been counted.
+    if (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable) {
+      pool.posted(entries, idempotencyKey);
+    }
   }
 
   /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
@@ -238,7 +244,7 @@ public final class MeshCore {
   }
 
   public Credibility credibility() {
-    return pool.credibility();
+    return certification.credibility();
   }
 
   public Condition condition() {
@@ -252,7 +258,7 @@ public final class MeshCore {
 
   /** A node can be fresh on the others' certificates, and still lack evidence. */
   public boolean hasWholeEvidence() {
-    return pool.isWhole();
+    return certification.freshness().isWhole();
   }
 
   /** What a rolling restart must wait for, in words for an operator, or null if nothing. */
@@ -265,7 +271,7 @@ public final class MeshCore {
     return new Status(
         directory().get(peers.self()),
         condition(),
-        new SyncStatus(!pool.isWhole(), pool.lagMillis(), 0),
+        new SyncStatus(!certification.freshness().isWhole(), pool.lagMillis(), 0),
         replication.obstacle() == null,
         clock.nowMillis(),
         0,
@@ -304,7 +310,7 @@ public final class MeshCore {
 
   /** Saves what is not saved yet, as before a clean stop. */
   public void checkpoint() {
-    pool.save();
+    certification.save();
   }
 
   private void tick() {
@@ -326,25 +332,25 @@ public final class MeshCore {
   private Sections sections() {
     return Sections.NONE
         .with(Sections.Tag.MEMBERSHIP, membership.section())
-        .with(Sections.Tag.CERTIFICATION, pool.section())
+        .with(Sections.Tag.CERTIFICATION, certification.section())
         .with(Sections.Tag.FINALITY, finality.section());
   }
 
   private long horizonMillis() {
-    return pool.horizonMillis();
+    return certification.horizonMillis();
   }
 
   private boolean hasWeight(int reporter) {
-    return pool.weights().of(reporter) > 0;
+    return certification.weights().of(reporter) > 0;
   }
 
   private boolean isReadyFor(Roster next) {
-    return pool.isReadyFor(next);
+    return certification.freshness().isReadyFor(next);
   }
 
   private void membershipChanged() {
     links.admit(membership.directory());
-    pool.membershipChanged();
+    certification.membershipChanged();
     if (roster().roster().version() > announcedVersion) {
       announcedVersion = roster().roster().version();
       listener.enrolled(roster());
@@ -361,7 +367,7 @@ public final class MeshCore {
     @Override
     public void heartbeat(Heartbeat heartbeat) {
       membership.heard(heartbeat);
-      pool.heard(heartbeat);
+      certification.heard(heartbeat);
       finality.heard(heartbeat);
     }
   }

@@ -2,36 +2,62 @@ package repmesh.mesh;
 
 import static repmesh.mesh.host.Timing.NEVER;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.State;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
-import repmesh.core.roster.Roster;
 import repmesh.core.sync.Condition;
 import repmesh.core.table.Salt;
-import repmesh.mesh.credibility.CertifiedDebts;
-import repmesh.mesh.credibility.Credibility;
-import repmesh.mesh.credibility.DebtWeights;
+import repmesh.core.table.SaltedSet;
+import repmesh.mesh.certification.Certification;
+import repmesh.mesh.certification.Freshness;
 import repmesh.mesh.decision.Decisions;
-import repmesh.mesh.evidence.EvidenceStore;
-import repmesh.mesh.evidence.Weights;
+import repmesh.mesh.decision.FirstTries;
 import repmesh.mesh.gossip.Gossip;
-import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
-import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.membership.Membership;
 import repmesh.mesh.time.MeshClock;
 
-/** The way from verdicts to decisions: evidence, credibility, certification, and the answers. */
-@SuppressWarnings("UnusedVariable") // Outline only.
-final class Pool {
-  private final Weights weights;
-  private final EvidenceStore evidence;
-  private final Credibility credibility;
-  private final Decisions decisions = new Decisions();
+/**
+ * The way from verdicts to answers, and how far those can be relied on:
+ *
+ * <pre>
+ * SYNCING --fresh--> FRESH &lt;--&gt; STALE
+ * SYNCING --10 s without--> STALE
+ * </pre>
+ *
+ * While it is syncing a node announces no pooled block, since it may lack the clears that ended it.
+ */
+final class Pool implements Certification.Listener {
+  private record OwnVerdict(Entry entry, long stampMillis) {}
+
+  private final int self;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final MeshCore.Listener listener;
+  private final Certification certification;
+  private final Decisions decisions;
+  private final FirstTries firstTries;
+  private final long startedUptimeMillis;
+
+  /** Reviewed together, so that a history that is taken whole shows only its outcome. */
+  private final SaltedSet<Prefix> changed;
+
+  /** From this node's log, and from before its start. */
+  private final Deque<OwnVerdict> recalled = new ArrayDeque<>();
+
+  private Condition condition = Condition.SYNCING;
+  private long firstFreshUptimeMillis = Long.MAX_VALUE;
+  private boolean hasCaughtUp;
 
   Pool(
       Machine machine,
@@ -41,72 +67,159 @@ final class Pool {
       Membership membership,
       MeshClock clock,
       Gossip gossip,
-      Diagnostics diagnostics,
       MeshCore.Listener listener) {
-    var debts = new CertifiedDebts();
+    this.self = peers.self();
+    this.clock = clock;
+    this.gossip = gossip;
+    this.listener = listener;
     Salt salt = Salt.draw(machine.random());
-    weights = DebtWeights.of(debts, membership.inForce(), rules, membership::hasForked, _ -> false);
-    evidence = new EvidenceStore(rules, weights, salt);
-    credibility =
-        new Credibility(
-            evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
+    changed = new SaltedSet<>(salt);
+    firstTries = new FirstTries(salt);
+    startedUptimeMillis = clock.uptimeMillis();
+    certification =
+        new Certification(machine, rules, peers, signatures, membership, clock, gossip, this);
+    decisions = new Decisions(rules, certification, clock, salt, this::announce);
   }
 
-  void heard(Page page, List<Entry> entries) {}
-
-  void heard(Heartbeat heartbeat) {}
-
-  void membershipChanged() {}
-
-  void tick() {}
-
-  void save() {}
-
-  boolean step() {
-    return false;
-  }
-
-  byte[] section() {
-    return new byte[0];
-  }
-
-  long horizonMillis() {
-    return NEVER;
-  }
-
-  long lagMillis() {
-    return 0;
-  }
-
-  Weights weights() {
-    return weights;
-  }
-
-  boolean isReadyFor(Roster next) {
-    return true;
-  }
-
-  boolean isWhole() {
-    return true;
-  }
-
-  boolean hasCaughtUp() {
-    return true;
-  }
-
-  @Nullable String unreadyReason() {
-    return null;
-  }
-
-  Condition condition() {
-    return Condition.FRESH;
+  Certification certification() {
+    return certification;
   }
 
   Decisions decisions() {
     return decisions;
   }
 
-  Credibility credibility() {
-    return credibility;
+  /** A node turns stale by the clock, and fresh only once its decisions are up to date. */
+  Condition condition() {
+    if (condition == Condition.FRESH && !certification.freshness().isFresh()) {
+      become(Condition.STALE);
+    }
+    return condition;
+  }
+
+  boolean hasCaughtUp() {
+    return hasCaughtUp;
+  }
+
+  /** How long ago it last held all that there was to decide, or else started. */
+  long lagMillis() {
+    long watermarkMillis = certification.freshness().meshWatermarkMillis();
+    return watermarkMillis == NEVER ? runningMillis() : clock.nowMillis() - watermarkMillis;
+  }
+
+  @Nullable String unreadyReason() {
+    if (condition() != Condition.FRESH) {
+      return "the node is " + condition.name().toLowerCase(Locale.ROOT);
+    }
+    Freshness freshness = certification.freshness();
+    return freshness.isWhole() && freshness.hasWatermark()
+        ? null
+        : "the node is still fetching its evidence";
+  }
+
+  /** The sensor's verdicts count here before they are logged, and even if they never are. */
+  void posted(List<Entry> entries, @Nullable String idempotencyKey) {
+    List<Entry> strong = entries.stream().filter(decisions::isLocalEvidence).toList();
+    if (!strong.isEmpty()) {
+      long ageMillis = firstTries.ageMillis(idempotencyKey, strong, clock.uptimeMillis());
+      strong.forEach(entry -> decisions.sensed(entry, ageMillis));
+    }
+  }
+
+  void heard(Page page, List<Entry> entries) {
+    certification.heard(page, entries);
+    if (page.reporter() == self && page.stampMillis() < clock.nowMillis() - runningMillis()) {
+      entries.stream()
+          .filter(decisions::isLocalEvidence)
+          .forEach(entry -> recalled.add(new OwnVerdict(entry, page.stampMillis())));
+    }
+  }
+
+  @Override
+  public void changed(Prefix prefix) {
+    changed.add(prefix);
+  }
+
+  @Override
+  public void watched(Prefix prefix, boolean isWatched) {
+    decisions.watched(prefix, isWatched);
+  }
+
+  void tick() {
+    Condition before = condition();
+    if (clock.isKnown()) {
+      certification.tick();
+    }
+    boolean isFresh = certification.freshness().isFresh();
+    if (before == Condition.SYNCING && !isFresh && runningMillis() < Timing.PROMISE_MILLIS) {
+      return;
+    }
+    if (isFresh && firstFreshUptimeMillis == Long.MAX_VALUE) {
+      firstFreshUptimeMillis = clock.uptimeMillis();
+      // Until now the saved blocks may have been judged by the machine's guess of the time.
+      changed.addAll(certification.certifiedPrefixes());
+    }
+    boolean isTallied = !tally();
+    decide(isTallied);
+    decisions.tick(isTallied);
+    become(isFresh ? Condition.FRESH : Condition.STALE);
+    noteCatchingUp();
+  }
+
+  /** Does a few milliseconds of work, and tells whether there is more. */
+  boolean step() {
+    boolean hasMore = tally();
+    if (condition() != Condition.SYNCING) {
+      decide(!hasMore);
+    }
+    boolean isScoring =
+        clock.isKnown()
+            && certification
+                .credibility()
+                .step(clock.nowMillis(), certification.freshness().isWhole());
+    return hasMore || isScoring;
+  }
+
+  private boolean tally() {
+    return clock.isKnown() && certification.tally();
+  }
+
+  private void decide(boolean isTallied) {
+    while (!changed.isEmpty()) {
+      decisions.review(changed.removeFirst(), isTallied);
+    }
+    while (!recalled.isEmpty()) {
+      OwnVerdict verdict = recalled.remove();
+      decisions.sensed(verdict.entry, clock.nowMillis() - verdict.stampMillis);
+    }
+  }
+
+  /** Until then enforcers lift nothing, so a log that cannot be read back is given up. */
+  private void noteCatchingUp() {
+    if (!hasCaughtUp
+        && condition == Condition.FRESH
+        && ((certification.freshness().isWhole() && gossip.heardUntilMillis(self) != NEVER)
+            || clock.uptimeMillis() - firstFreshUptimeMillis >= Timing.PROMISE_MILLIS)) {
+      hasCaughtUp = true;
+      listener.caughtUp();
+    }
+  }
+
+  private void announce(Prefix prefix, State from, State to) {
+    if (from == State.BLOCK || to == State.BLOCK) {
+      certification.credibility().tipped(prefix);
+    }
+    listener.changed(prefix, from, to);
+  }
+
+  private void become(Condition next) {
+    if (next != condition) {
+      condition = next;
+      listener.conditionChanged(next);
+    }
+  }
+
+  private long runningMillis() {
+    return clock.uptimeMillis() - startedUptimeMillis;
   }
 }

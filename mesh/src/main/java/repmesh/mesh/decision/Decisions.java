@@ -1,52 +1,286 @@
 package repmesh.mesh.decision;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.decision.Allowlist;
 import repmesh.core.decision.Block;
 import repmesh.core.decision.BlockList;
 import repmesh.core.decision.Decision;
 import repmesh.core.decision.State;
+import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.core.table.SaltedSet;
+import repmesh.mesh.certification.Certification;
+import repmesh.mesh.evidence.Support;
+import repmesh.mesh.time.MeshClock;
 
-/** What this node does about each prefix. */
+/** Ranks what is known of a prefix into its state, and announces each change. */
 public final class Decisions {
+  /** Hears each change of a prefix's state. */
+  public interface Listener {
+    void changed(Prefix prefix, State from, State to);
+  }
+
+  private static final int CERTAIN = 95;
+  private static final int LIKELY = 80;
+
+  private final Rules rules;
+  private final Certification certification;
+  private final MeshClock clock;
+  private final Listener listener;
+  private final Salt salt;
+  private final PooledBlocks pooled;
+  private final SensorAccusations certain;
+  private final SensorAccusations likely;
+  private final Set<Prefix> watched;
+  private Allowlist allowlist = new Allowlist(List.of());
+
+  public Decisions(
+      Rules rules, Certification certification, MeshClock clock, Salt salt, Listener listener) {
+    this.rules = rules;
+    this.certification = certification;
+    this.clock = clock;
+    this.listener = listener;
+    this.salt = salt;
+    pooled = new PooledBlocks(rules, certification, salt);
+    certain = new SensorAccusations(CERTAIN, salt);
+    likely = new SensorAccusations(LIKELY, salt);
+    watched = new SaltedSet<>(salt);
+  }
+
   public Decision decide(Prefix prefix) {
-    return new Decision(prefix, State.NONE, 0, 0, 0);
-  }
-
-  /**
-   * Whether a certificate bears out the pooled block of exactly this prefix, or of one that it is a
-   * listed piece of.
-   */
-  public boolean isCertified(Prefix prefix) {
-    return false;
-  }
-
-  /** The blocks among so many decisions, less what is allowed, for a walk in short steps. */
-  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
-    return new BlockList(List.of(), null);
-  }
-
-  /** All pooled blocks, with what this node's allowlist overrides. */
-  public List<Block> blocksAllowedOrNot() {
-    return List.of();
-  }
-
-  /** What only this node blocks. */
-  public List<Block> localBlocks() {
-    return List.of();
+    Support support = certification.evidence().support(prefix, clock.nowMillis());
+    return new Decision(
+        prefix, stateOf(prefix), support.attack(), support.clear(), support.sites());
   }
 
   /** For ranking prefixes: it changes no state. */
   public double support(Prefix prefix) {
-    return 0;
+    return certification.evidence().support(prefix, clock.nowMillis()).attack();
+  }
+
+  /**
+   * Whether a certificate bears out the block of this prefix, or of one that it is a listed piece
+   * of.
+   */
+  public boolean isCertified(Prefix prefix) {
+    for (Prefix whole = prefix; whole.isReportable(); whole = whole.wider()) {
+      if (certification.certified(whole).blocks(rules, clock.nowMillis())
+          && (whole.equals(prefix) || allowlist.subtractFrom(whole).contains(prefix))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** The block of exactly this prefix that rests on a quorum, whatever the allowlist says. */
+  public @Nullable Block pooledBlock(Prefix prefix) {
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    return shown == null ? null : pooled.blockOf(shown);
+  }
+
+  /** The blocks among so many decisions, less what is allowed, for a walk in short steps. */
+  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
+    var some = new ArrayList<PooledBlocks.Shown>();
+    Iterator<PooledBlocks.Shown> rest = pooled.after(after).iterator();
+    while (rest.hasNext() && some.size() < decisions) {
+      some.add(rest.next());
+    }
+    return new BlockList(
+        lessAllowed(firmAmong(some)), rest.hasNext() ? some.getLast().prefix() : null);
+  }
+
+  /** All pooled blocks, with what this node's allowlist overrides. */
+  public List<Block> blocksAllowedOrNot() {
+    return firmAmong(pooled.after(null)).filter(this::holds).toList();
+  }
+
+  /** What only this node blocks, less what is allowed. */
+  public List<Block> localBlocks() {
+    var prefixes = new SaltedSet<>(likely.prefixes(), salt);
+    pooled.after(null).stream()
+        .filter(shown -> !shown.isFirm())
+        .forEach(shown -> prefixes.add(shown.prefix()));
+    return lessAllowed(
+        prefixes.stream().filter(prefix -> stateOf(prefix) == State.LOCAL).map(this::localBlockOf));
   }
 
   /** Visits every prefix that is in one of these states, other than NONE. */
-  public void forEachIn(Set<State> wanted, BiConsumer<Prefix, State> visitor) {}
+  public void forEachIn(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    // Most clients want only blocks, and there are many times more watches.
+    for (Prefix prefix : known(wanted.equals(Set.of(State.BLOCK)))) {
+      State state = stateOf(prefix);
+      if (state != State.NONE && wanted.contains(state)) {
+        visitor.accept(prefix, state);
+      }
+    }
+  }
 
   /** Replaces this node's allowlist. */
-  public void allow(List<Prefix> networks) {}
+  public void allow(List<Prefix> networks) {
+    var next = new Allowlist(networks);
+    var before = new SaltedMap<Prefix, State>(salt);
+    for (Prefix prefix : known(false)) {
+      if (allowlist.covers(prefix) != next.covers(prefix)) {
+        before.put(prefix, stateOf(prefix));
+      }
+    }
+    allowlist = next;
+    before.forEach(this::announce);
+  }
+
+  /** Whether the entry can make a local decision. */
+  public boolean isLocalEvidence(Entry entry) {
+    return likely.takes(entry);
+  }
+
+  /** Takes a verdict of this node's own sensor, logged or not. */
+  public void sensed(Entry entry, long ageMillis) {
+    boolean isCleared =
+        ageMillis > 0
+            && clock.nowMillis() - ageMillis
+                < certification.certified(entry.prefix()).clearMillis();
+    if (ageMillis < rules.lifeMillis() && !isCleared) {
+      change(
+          entry.prefix(),
+          () -> {
+            certain.add(entry, clock.uptimeMillis() - ageMillis);
+            likely.add(entry, clock.uptimeMillis() - ageMillis);
+          });
+    }
+  }
+
+  public void watched(Prefix prefix, boolean isWatched) {
+    change(
+        prefix,
+        () -> {
+          if (isWatched) {
+            watched.add(prefix);
+          } else {
+            watched.remove(prefix);
+          }
+        });
+  }
+
+  /**
+   * What is found or certified of the prefix may have changed.
+   *
+   * @param isTallied whether every quorum in the evidence has been found
+   */
+  public void review(Prefix prefix, boolean isTallied) {
+    long nowMillis = clock.nowMillis();
+    change(
+        prefix,
+        () -> {
+          pooled.review(prefix, nowMillis, isTallied);
+          endAccusations(
+              prefix,
+              clock.uptimeMillis() - (nowMillis - certification.certified(prefix).clearMillis()));
+        });
+  }
+
+  /** Ends what has run out, and what the node can now be sure is over. */
+  public void tick(boolean isTallied) {
+    for (Prefix prefix : pooled.ended(clock.nowMillis())) {
+      certification.attacks().refresh(prefix);
+      review(prefix, isTallied);
+    }
+    if (certification.freshness().isFresh()) {
+      pooled.doubted().forEach(prefix -> review(prefix, isTallied));
+    }
+    expire(certain);
+    expire(likely);
+  }
+
+  private void expire(SensorAccusations accusations) {
+    long oldestMillis = clock.uptimeMillis() - rules.lifeMillis();
+    for (Prefix next; (next = accusations.overdue(oldestMillis)) != null; ) {
+      Prefix prefix = next;
+      change(prefix, () -> accusations.removeIfBefore(prefix, Long.MAX_VALUE));
+    }
+  }
+
+  private void endAccusations(Prefix prefix, long beforeUptimeMillis) {
+    certain.removeIfBefore(prefix, beforeUptimeMillis);
+    likely.removeIfBefore(prefix, beforeUptimeMillis);
+  }
+
+  private State stateOf(Prefix prefix) {
+    if (allowlist.covers(prefix)) {
+      return State.ALLOWED;
+    }
+    PooledBlocks.Shown shown = pooled.get(prefix);
+    if (shown != null) {
+      return shown.isFirm() ? State.BLOCK : State.LOCAL;
+    }
+    if (accusationOf(prefix) != null) {
+      return State.LOCAL;
+    }
+    return watched.contains(prefix) ? State.WATCH : State.NONE;
+  }
+
+  private SensorAccusations.@Nullable Accusation accusationOf(Prefix prefix) {
+    return (watched.contains(prefix) ? likely : certain).get(prefix);
+  }
+
+  private Block localBlockOf(Prefix prefix) {
+    Block block = pooledBlock(prefix);
+    if (block != null) {
+      return block;
+    }
+    long ageMillis =
+        clock.uptimeMillis() - Objects.requireNonNull(accusationOf(prefix)).uptimeMillis();
+    long madeMillis = clock.nowMillis() - ageMillis;
+    return new Block(prefix, madeMillis, madeMillis + rules.lifeMillis());
+  }
+
+  private Set<Prefix> known(boolean onlyPooled) {
+    var prefixes = new SaltedSet<Prefix>(salt);
+    pooled.after(null).forEach(shown -> prefixes.add(shown.prefix()));
+    if (!onlyPooled) {
+      prefixes.addAll(certain.prefixes());
+      prefixes.addAll(watched);
+    }
+    return prefixes;
+  }
+
+  private Stream<Block> firmAmong(Collection<PooledBlocks.Shown> some) {
+    return some.stream().filter(PooledBlocks.Shown::isFirm).map(pooled::blockOf);
+  }
+
+  private List<Block> lessAllowed(Stream<Block> blocks) {
+    return blocks
+        .filter(this::holds)
+        .flatMap(whole ->
+            allowlist.subtractFrom(whole.prefix()).stream()
+                .map(piece -> new Block(piece, whole.sinceMillis(), whole.untilMillis())))
+        .toList();
+  }
+
+  private boolean holds(Block block) {
+    return clock.nowMillis() < block.untilMillis();
+  }
+
+  private void change(Prefix prefix, Runnable change) {
+    State before = stateOf(prefix);
+    change.run();
+    announce(prefix, before);
+  }
+
+  private void announce(Prefix prefix, State before) {
+    State after = stateOf(prefix);
+    if (after != before) {
+      listener.changed(prefix, before, after);
+    }
+  }
 }

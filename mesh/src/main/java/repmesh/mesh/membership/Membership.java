@@ -65,6 +65,11 @@ public final class Membership {
     return null;
   }
 
+  /** Whether this node has a roster as new as the signer's. */
+  public boolean holdsRosterOf(Heartbeat heartbeat) {
+    return true;
+  }
+
   public boolean hasForked(int reporter) {
     return false;
   }

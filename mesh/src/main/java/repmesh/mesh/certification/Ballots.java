@@ -1,0 +1,222 @@
+package repmesh.mesh.certification;
+
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.time.MeshClock;
+
+/** Counts the votes on claims. A certified claim enters the history once its ancestors are here. */
+final class Ballots {
+  /** A claim is endorsed for half of this, and a slow node counts the votes in the rest. */
+  private static final long OPEN_MILLIS = 2 * Timing.PROMISE_MILLIS;
+
+  private final CertifiedHistory history;
+  private final SeatVotes votes;
+  private final ClaimLog log;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final NavigableMap<ClaimId, Ballot> open = new TreeMap<>();
+
+  /** Those with new votes, and those that are certified but lack an ancestor. */
+  private final NavigableSet<ClaimId> unsettled = new TreeSet<>();
+
+  /** Claims that are not certified here yet: fetched as ancestors, or read from the disk. */
+  private final Map<ClaimId, Staged> staged = new TreeMap<>();
+
+  /** The ancestors that certified claims lack, each with one of the ballots that wait for it. */
+  private final NavigableMap<ClaimId, Ballot> missing = new TreeMap<>();
+
+  private record Staged(Claim claim, boolean isOnDisk) {}
+
+  Ballots(
+      CertifiedHistory history,
+      SeatVotes votes,
+      ClaimLog log,
+      Membership membership,
+      MeshClock clock) {
+    this.history = history;
+    this.votes = votes;
+    this.log = log;
+    this.membership = membership;
+    this.clock = clock;
+  }
+
+  /** Counts the votes on the claim from now on, beginning with each seat's newest. */
+  Ballot open(Claim claim) {
+    return open.computeIfAbsent(
+        claim.id(),
+        id -> {
+          var ballot = new Ballot(claim, clock.uptimeMillis());
+          votes.forEachNewest(signed -> ballot.add(signed.heartbeat(), signed.vote()));
+          unsettled.add(id);
+          return ballot;
+        });
+  }
+
+  boolean isOpen(ClaimId id) {
+    return open.containsKey(id);
+  }
+
+  void count(SeatVotes.Signed signed) {
+    for (ClaimRef ref : signed.vote().vouchedFor()) {
+      Ballot ballot = open.get(ref.id());
+      // A tip goes on gathering votes, since a new roster will need other signers.
+      if (ballot != null
+          && (history.isTip(ref.id()) || !history.holds(ref))
+          && ballot.add(signed.heartbeat(), signed.vote())
+          && !history.holds(ref)) {
+        unsettled.add(ref.id());
+      }
+    }
+  }
+
+  /** Takes a certificate that proves something new. Only then are its signatures checked. */
+  boolean take(ClaimMessage.Certificate certificate, Predicate<Heartbeat> isGenuine) {
+    var ballot = new Ballot(certificate.claim(), clock.uptimeMillis());
+    for (Heartbeat heartbeat : certificate.heartbeats()) {
+      Vote vote = heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+      if (vote != null) {
+        ballot.add(heartbeat, vote);
+      }
+    }
+    var proved = new ClaimRef(certificate.claim().id(), certified(ballot));
+    Ballot known = open.get(proved.id());
+    if (proved.isWithin(known == null ? new BitSet() : certified(known))
+        || history.holds(proved)
+        || !certificate.heartbeats().stream().allMatch(isGenuine)) {
+      return false;
+    }
+    open(certificate.claim()).addAll(ballot);
+    unsettled.add(proved.id());
+    return true;
+  }
+
+  void stage(Claim claim, boolean isOnDisk) {
+    staged.putIfAbsent(claim.id(), new Staged(claim, isOnDisk));
+  }
+
+  /** For a node that holds what the mesh names: nothing that is left over will be needed. */
+  void dropStaged() {
+    if (missing.isEmpty()) {
+      staged.clear();
+    }
+  }
+
+  @Nullable Claim find(ClaimId id) {
+    Ballot ballot = open.get(id);
+    if (ballot != null) {
+      return ballot.claim();
+    }
+    Staged waiting = staged.get(id);
+    return waiting != null ? waiting.claim : history.find(id);
+  }
+
+  /** As of the last {@link #settle}. */
+  NavigableMap<ClaimId, Ballot> missing() {
+    return missing;
+  }
+
+  /** Moves into the history whatever is certified and has its ancestors. */
+  void settle() {
+    missing.clear();
+    for (ClaimId id : List.copyOf(unsettled)) {
+      Ballot ballot = open.get(id);
+      BitSet certified = ballot == null ? new BitSet() : certified(ballot);
+      if (ballot == null
+          || certified.isEmpty()
+          || history.holds(new ClaimRef(id, certified))
+          || hold(ballot, certified)) {
+        unsettled.remove(id);
+      }
+    }
+    long oldestMillis = clock.uptimeMillis() - OPEN_MILLIS;
+    open.values()
+        .removeIf(ballot ->
+            ballot.openedUptimeMillis() < oldestMillis && !history.isTip(ballot.claim().id()));
+  }
+
+  /** A tip keeps its ballot, so whoever names a claim can prove it. */
+  ClaimMessage.Certificate certificateOf(ClaimId tip) {
+    Ballot ballot = Objects.requireNonNull(open.get(tip));
+    var heartbeats = new LinkedHashSet<>(ballot.certificate(membership.inForce()));
+    Roster outgoing = membership.outgoing();
+    if (outgoing != null) {
+      heartbeats.addAll(ballot.certificate(outgoing));
+    }
+    return new ClaimMessage.Certificate(ballot.claim(), List.copyOf(heartbeats));
+  }
+
+  /** Whether the seats that count now vouch for the whole history. */
+  boolean certifyEveryTip() {
+    return history.uncovered().stream()
+        .allMatch(tip -> tip.isWithin(certified(Objects.requireNonNull(open.get(tip.id())))));
+  }
+
+  /** Empties the history. What the seats that count now vouch for comes back as it is settled. */
+  void emptyHistory() {
+    history.clear().forEach(claim -> stage(claim, true));
+  }
+
+  /** Other seats count now. */
+  void countAgain() {
+    unsettled.addAll(open.keySet());
+  }
+
+  private BitSet certified(Ballot ballot) {
+    BitSet certified = ballot.certifiedBy(membership.inForce());
+    Roster outgoing = membership.outgoing();
+    if (outgoing != null) {
+      certified.or(ballot.certifiedBy(outgoing));
+    }
+    return certified;
+  }
+
+  /** All or nothing, so that a certificate whose ancestors nobody has can hold nothing up. */
+  private boolean hold(Ballot ballot, BitSet certified) {
+    long floorMillis = Math.max(history.floorMillis(), ballot.claim().floorMillis());
+    var wanted = new TreeMap<ClaimId, BitSet>(Map.of(ballot.claim().id(), certified));
+    boolean isComplete = true;
+    for (ClaimId id = wanted.lastKey(); id != null; id = wanted.lowerKey(id)) {
+      Claim claim = find(id);
+      if (id.turnMillis() < floorMillis) {
+        wanted.remove(id);
+      } else if (claim == null) {
+        missing.put(id, ballot);
+        isComplete = false;
+      } else {
+        floorMillis = Math.max(floorMillis, claim.floorMillis());
+        claim.parents().stream()
+            .filter(parent -> !history.holds(parent))
+            .forEach(
+                parent -> wanted.computeIfAbsent(parent.id(), _ -> new BitSet()).or(parent.mask()));
+      }
+    }
+    if (isComplete) {
+      history.raiseFloor(floorMillis);
+      wanted.forEach(this::add);
+    }
+    return isComplete;
+  }
+
+  private void add(ClaimId id, BitSet certified) {
+    Claim claim = Objects.requireNonNull(find(id));
+    Staged waiting = staged.remove(id);
+    if (history.find(id) == null && (waiting == null || !waiting.isOnDisk)) {
+      log.append(claim);
+    }
+    history.add(claim, certified);
+  }
+}

@@ -1,0 +1,282 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.List;
+import java.util.Set;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
+import repmesh.mesh.credibility.CertifiedDebts;
+import repmesh.mesh.credibility.Credibility;
+import repmesh.mesh.credibility.DebtWeights;
+import repmesh.mesh.evidence.EvidenceStore;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.evidence.Weights;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.time.MeshClock;
+
+/** Turns this node's evidence into findings and votes, and the seats' votes into certificates. */
+public final class Certification {
+  /** Hears what may change a decision. */
+  public interface Listener {
+    /** What is found or certified of the prefix has changed. */
+    void changed(Prefix prefix);
+
+    void watched(Prefix prefix, boolean isWatched);
+  }
+
+  /** Leaves room for the heartbeat's other sections. */
+  private static final int MAX_VOTE_BYTES = Sections.MAX_BYTES / 2;
+
+  private final Rules rules;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final Listener listener;
+  private final CertifiedDebts debts = new CertifiedDebts();
+  private final WeightSchedule schedule;
+  private final EvidenceStore evidence;
+  private final Credibility credibility;
+  private final CertifiedFindings certified;
+  private final CertifiedHistory history;
+  private final HistoryReplica replica;
+  private final Freshness freshness;
+  private final Tallies tallies;
+  private final FoundAttacks attacks;
+  private final FoundLifts lifts;
+  private final OwnFindings findings;
+  private final Endorsements endorsements;
+  private final Turns turns;
+  private final Alerts alerts = new Alerts();
+  private long weighedVersion = -1;
+  private int forkerCount;
+
+  /** Reads the saved history, and tells the listener of its prefixes. */
+  public Certification(
+      Machine machine,
+      Rules rules,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      Listener listener) {
+    this.rules = rules;
+    this.membership = membership;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.listener = listener;
+    Salt salt = Salt.draw(machine.random());
+    schedule = new WeightSchedule(dueWeights());
+    evidence = new EvidenceStore(rules, schedule.inForce(), salt);
+    credibility =
+        new Credibility(
+            evidence, debts, membership::directory, schedule::inForce, membership::hasForked, salt);
+    certified = new CertifiedFindings(rules, debts, salt);
+    history = new CertifiedHistory(rules, this::onCertified);
+    var votes = new SeatVotes(history, membership::holdsRosterOf);
+    replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
+    freshness = new Freshness(votes, gossip, membership, clock);
+    tallies = new Tallies(rules, evidence, schedule, freshness);
+    attacks =
+        new FoundAttacks(rules, tallies, certified, freshness, clock, salt, listener::changed);
+    lifts = new FoundLifts(tallies, certified, gossip, clock, salt);
+    findings = new OwnFindings(attacks, lifts, credibility, certified, history, freshness);
+    endorsements = new Endorsements(history, findings);
+    turns =
+        new Turns(
+            peers,
+            signatures,
+            membership,
+            clock,
+            gossip,
+            machine.random(),
+            history,
+            freshness,
+            findings,
+            this::onClaim);
+    replica.load(signatures);
+    clock.atLeast(history.newestTurnMillis());
+    weigh();
+  }
+
+  public QuorumTimes certified(Prefix prefix) {
+    return certified.of(prefix);
+  }
+
+  public Set<Prefix> certifiedPrefixes() {
+    return certified.prefixes();
+  }
+
+  public FoundAttacks attacks() {
+    return attacks;
+  }
+
+  public FoundLifts lifts() {
+    return lifts;
+  }
+
+  public Freshness freshness() {
+    return freshness;
+  }
+
+  public Weights weights() {
+    return schedule.inForce();
+  }
+
+  public EvidenceStore evidence() {
+    return evidence;
+  }
+
+  public Credibility credibility() {
+    return credibility;
+  }
+
+  /** Evidence expires behind the mesh's progress, so an outage of all loses nothing uncounted. */
+  public long horizonMillis() {
+    return Math.max(NEVER, certified.progressMillis() - rules.memoryMillis());
+  }
+
+  public void heard(Page page, List<Entry> entries) {
+    evidence.file(page.reporter(), page.stampMillis(), entries);
+    credibility.heard(page.reporter(), page.stampMillis(), entries, clock.nowMillis());
+  }
+
+  public void heard(Heartbeat heartbeat) {
+    replica.heard(heartbeat);
+  }
+
+  public void membershipChanged() {
+    schedule.announce(dueWeights(), clock.uptimeMillis());
+    if (membership.forkers().size() > forkerCount && attacks.oldestDue() != null) {
+      gossip.spreadRivals(attacks::needsOutgoingWeight);
+    }
+    forkerCount = membership.forkers().size();
+  }
+
+  /** This seat's vote. A watermark is good only with all that it rests on. */
+  public byte[] section() {
+    List<ClaimRef> tips = history.tips().reversed();
+    List<ClaimRef> endorsed = endorsements.outstanding();
+    for (int refs = Vote.MAX_REFS; ; refs /= 2) {
+      var vote =
+          new Vote(
+              tips.size() <= refs ? freshness.watermarkMillis() : NEVER,
+              tips.stream().limit(refs).toList(),
+              endorsed.stream().limit(refs).toList());
+      byte[] bytes = ByteWriter.encode(vote::write);
+      if (bytes.length <= MAX_VOTE_BYTES) {
+        return bytes;
+      }
+    }
+  }
+
+  public void save() {
+    replica.save();
+  }
+
+  /** Only while the time is known. */
+  public void tick() {
+    if (replica.recountIfNeeded()) {
+      startOver();
+    }
+    freshness.review(replica.tick(freshness.isFresh()));
+    clock.atLeast(history.newestTurnMillis());
+    weigh();
+    evidence.expire(horizonMillis());
+    attacks.tick(horizonMillis());
+    lifts.tick();
+    freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
+    turns.tick();
+    endorsements.tick(clock.nowMillis(), freshness.isWhole());
+  }
+
+  /**
+   * Does a few milliseconds of tallying, and tells whether there is more. Only while the time is
+   * known.
+   */
+  public boolean tally() {
+    weigh();
+    return tallies.step(clock.nowMillis(), alerts);
+  }
+
+  /**
+   * A node that is not whole may have learned of a change long after the rest, so it gives no
+   * notice.
+   */
+  private void weigh() {
+    if (debts.version() != weighedVersion) {
+      debts.dropBefore(history.floorMillis());
+      weighedVersion = debts.version();
+      schedule.announce(dueWeights(), clock.uptimeMillis());
+    }
+    boolean isWhole = freshness.isWhole();
+    if (schedule.advanceTo(isWhole ? clock.uptimeMillis() : Long.MAX_VALUE)) {
+      evidence.weigh(schedule.inForce());
+      attacks.weightsChanged(isWhole ? WeightSchedule.NOTICE_MILLIS : 0);
+    }
+  }
+
+  private Weights dueWeights() {
+    return DebtWeights.of(
+        debts,
+        membership.inForce(),
+        rules,
+        membership::hasForked,
+        key -> membership.directory().get(key).retired());
+  }
+
+  private void startOver() {
+    List<Prefix> prefixes = List.copyOf(certified.prefixes());
+    certified.clear();
+    endorsements.clear();
+    freshness.startOver();
+    for (Prefix prefix : prefixes) {
+      evidence.alertAfter(prefix, Stance.ATTACK, NEVER);
+      evidence.alertAfter(prefix, Stance.CLEAR, NEVER);
+      listener.changed(prefix);
+    }
+  }
+
+  private void onClaim(Claim claim) {
+    replica.countVotesOn(claim);
+    endorsements.consider(claim);
+  }
+
+  private void onCertified(Finding finding, long turnMillis) {
+    boolean isNew = certified.isNew(finding, turnMillis);
+    certified.merge(finding, turnMillis);
+    if (isNew && finding instanceof Finding.Quorum quorum) {
+      attacks.certified(quorum.prefix(), quorum.stance());
+      lifts.certified(quorum.prefix());
+      listener.changed(quorum.prefix());
+    }
+  }
+
+  private final class Alerts implements EvidenceStore.Listener {
+    @Override
+    public void quorum(Prefix prefix, Stance stance, long quorumMillis) {
+      if (stance == Stance.ATTACK) {
+        attacks.alerted(prefix, quorumMillis);
+      } else {
+        attacks.refresh(prefix);
+        lifts.alerted(prefix, quorumMillis);
+      }
+    }
+
+    @Override
+    public void watched(Prefix prefix, boolean isWatched) {
+      listener.watched(prefix, isWatched);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.Iterator;
+import java.util.Set;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.mesh.credibility.CertifiedDebts;
+import repmesh.mesh.evidence.Stance;
+
+/** The maximum of all certified findings, by subject. */
+final class CertifiedFindings {
+  private final Rules rules;
+  private final CertifiedDebts debts;
+
+  /** In the order of their last change, which is nearly that in which they end. */
+  private final SaltedMap<Prefix, QuorumTimes> quorums;
+
+  private long progressMillis = NEVER;
+  private long progressTurnMillis = NEVER;
+
+  CertifiedFindings(Rules rules, CertifiedDebts debts, Salt salt) {
+    this.rules = rules;
+    this.debts = debts;
+    this.quorums = new SaltedMap<>(salt);
+  }
+
+  QuorumTimes of(Prefix prefix) {
+    return quorums.getOrDefault(prefix, QuorumTimes.NONE);
+  }
+
+  Set<Prefix> prefixes() {
+    return quorums.keySet();
+  }
+
+  long progressMillis() {
+    return progressMillis;
+  }
+
+  boolean hasProgressInMinuteOf(long millis) {
+    return progressTurnMillis / CertifiedDebts.MINUTE_MILLIS
+        >= millis / CertifiedDebts.MINUTE_MILLIS;
+  }
+
+  /** Whether a certificate for the finding, in a claim of that turn, would change anything. */
+  boolean isNew(Finding finding, long turnMillis) {
+    return switch (finding) {
+      case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
+          millis > (stance == Stance.ATTACK ? of(prefix).attackMillis() : of(prefix).clearMillis());
+      case Finding.Debt(int account, int level) -> level > debts.statedAt(turnMillis, account);
+      case Finding.Progress(long millis) -> millis > progressMillis;
+      case Finding.Unknown() -> false;
+    };
+  }
+
+  void merge(Finding finding, long turnMillis) {
+    debts.noteClaim(turnMillis);
+    if (!isNew(finding, turnMillis)) {
+      return;
+    }
+    switch (finding) {
+      case Finding.Quorum quorum ->
+          quorums.putAndMoveToLast(quorum.prefix(), raised(quorum, turnMillis));
+      case Finding.Debt(int account, int level) -> debts.add(turnMillis, account, level);
+      case Finding.Progress(long millis) -> {
+        progressMillis = millis;
+        progressTurnMillis = Math.max(progressTurnMillis, turnMillis);
+        forgetEnded();
+      }
+      case Finding.Unknown() -> {}
+    }
+  }
+
+  void clear() {
+    quorums.clear();
+    debts.dropBefore(Long.MAX_VALUE);
+    progressMillis = NEVER;
+    progressTurnMillis = NEVER;
+  }
+
+  private QuorumTimes raised(Finding.Quorum quorum, long turnMillis) {
+    QuorumTimes before = of(quorum.prefix());
+    if (quorum.stance() == Stance.CLEAR) {
+      return new QuorumTimes(before.attackMillis(), quorum.millis(), before.sinceMillis());
+    }
+    long sinceMillis = before.blocks(rules, turnMillis) ? before.sinceMillis() : turnMillis;
+    return new QuorumTimes(quorum.millis(), before.clearMillis(), sinceMillis);
+  }
+
+  private void forgetEnded() {
+    Iterator<QuorumTimes> oldestFirst = quorums.values().iterator();
+    while (oldestFirst.hasNext()) {
+      QuorumTimes times = oldestFirst.next();
+      if (QuorumTimes.endOf(Math.max(times.attackMillis(), times.clearMillis()), rules)
+          > progressMillis) {
+        return;
+      }
+      oldestFirst.remove();
+    }
+  }
+}

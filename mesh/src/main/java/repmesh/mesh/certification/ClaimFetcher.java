@@ -1,0 +1,235 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Catches up: fetches the claims, certificates and ancestors that other seats' votes show to exist.
+ */
+final class ClaimFetcher {
+  /**
+   * The votes that a peer has counted are on their way here too, and cost far less than its
+   * certificate.
+   */
+  private static final long PATIENCE_MILLIS = Timing.SPREAD_MILLIS / 4;
+
+  private static final int CERTIFICATE_ASKS_PER_TICK = 4;
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final RandomGenerator random;
+  private final CertifiedHistory history;
+  private final SeatVotes votes;
+  private final Ballots ballots;
+
+  /** By the uptime of the request. */
+  private final Map<ClaimId, Long> askedFor = new TreeMap<>();
+
+  private final Map<Integer, Long> askedForCertificates = new TreeMap<>();
+
+  /** Claims without a ballot here, for which more seats vouch than can be liars. */
+  private final Set<ClaimId> vouchedFor = new TreeSet<>();
+
+  private long lastAncestorMillis = NEVER;
+  private long sweptMillis = NEVER;
+
+  ClaimFetcher(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      RandomGenerator random,
+      CertifiedHistory history,
+      SeatVotes votes,
+      Ballots ballots) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.random = random;
+    this.history = history;
+    this.votes = votes;
+    this.ballots = ballots;
+    peers.on(MessageType.CLAIMS, ClaimMessage.Claims::read, this::onClaims);
+    peers.on(MessageType.CERTIFICATE, ClaimMessage.Certificate::read, this::onCertificate);
+  }
+
+  /** Every neighbour that was ahead by this time has had its chance to prove it. */
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  void tick() {
+    askedFor
+        .values()
+        .removeIf(askedMillis -> clock.uptimeMillis() - askedMillis >= PATIENCE_MILLIS);
+    fetchVouchedClaims();
+    fetchAncestors();
+    fetchCertificates(clock.nowMillis());
+  }
+
+  private void fetchVouchedClaims() {
+    Roster roster = membership.inForce();
+    var vouchers = new TreeMap<ClaimId, Set<Integer>>();
+    votes.forEachNewest(signed -> {
+      for (ClaimRef ref : signed.vote().vouchedFor()) {
+        if (!ballots.isOpen(ref.id())
+            && !history.holds(ref)
+            && isRecent(signed)
+            && Ballot.counts(roster, signed.heartbeat().reporter())) {
+          vouchers
+              .computeIfAbsent(ref.id(), _ -> new TreeSet<>())
+              .add(signed.heartbeat().reporter());
+        }
+      }
+    });
+    vouchers.values().removeIf(seats -> seats.size() <= roster.liarsAtMost());
+    vouchedFor.clear();
+    vouchers.forEach((id, seats) -> {
+      Claim known = ballots.find(id);
+      if (known != null) {
+        ballots.open(known);
+      } else {
+        vouchedFor.add(id);
+        ask(id, id.turnMillis(), seats);
+      }
+    });
+  }
+
+  /** One range at a time for each waiting claim, since the newest one's answer has the others. */
+  private void fetchAncestors() {
+    var served = new TreeSet<ClaimId>();
+    ballots
+        .missing()
+        .descendingMap()
+        .forEach((id, waiting) -> {
+          if (served.add(waiting.claim().id())) {
+            long heldMillis = history.before(id).findFirst().map(Claim::turnMillis).orElse(NEVER);
+            ask(id, heldMillis, waiting.voters());
+          }
+        });
+  }
+
+  private void ask(ClaimId id, long afterMillis, Set<Integer> holders) {
+    List<Integer> others = holders.stream().filter(seat -> seat != peers.self()).toList();
+    List<Integer> linked = others.stream().filter(peers::isUp).toList();
+    List<Integer> ahead = aheadNeighbours();
+    List<Integer> choice = Stream.concat(linked.stream(), ahead.stream()).distinct().toList();
+    choice = choice.isEmpty() ? others : choice;
+    if (!choice.isEmpty() && askedFor.putIfAbsent(id, clock.uptimeMillis()) == null) {
+      peers.send(
+          choice.get(random.nextInt(choice.size())), new ClaimMessage.AskClaims(id, afterMillis));
+    }
+  }
+
+  private void fetchCertificates(long nowMillis) {
+    List<Integer> ahead = aheadNeighbours();
+    long chanceMillis = nowMillis - Timing.SPREAD_MILLIS;
+    if (lastAncestorMillis > nowMillis - PATIENCE_MILLIS && !ballots.missing().isEmpty()) {
+      return;
+    }
+    if (lastAncestorMillis < chanceMillis || ballots.missing().isEmpty()) {
+      sweptMillis =
+          ahead.stream()
+              .mapToLong(votes::aheadSinceMillis)
+              .filter(sinceMillis -> sinceMillis > chanceMillis)
+              .min()
+              .orElse(nowMillis);
+    }
+    ahead.stream()
+        .filter(seat ->
+            nowMillis - votes.aheadSinceMillis(seat) >= PATIENCE_MILLIS
+                && lastAskedMillis(seat) < chanceMillis)
+        .sorted(Comparator.comparingLong(this::lastAskedMillis))
+        .limit(CERTIFICATE_ASKS_PER_TICK)
+        .forEach(seat -> {
+          askedForCertificates.put(seat, nowMillis);
+          peers.send(
+              seat,
+              new ClaimMessage.AskCertificates(
+                  history.tips().stream().limit(Vote.MAX_REFS).toList()));
+        });
+  }
+
+  private long lastAskedMillis(int seat) {
+    return askedForCertificates.getOrDefault(seat, NEVER);
+  }
+
+  private List<Integer> aheadNeighbours() {
+    var ahead = new ArrayList<Integer>();
+    votes.forEachNewest(signed -> {
+      int seat = signed.heartbeat().reporter();
+      if (votes.aheadSinceMillis(seat) != NEVER
+          && seat != peers.self()
+          && isRecent(signed)
+          && peers.isUp(seat)) {
+        ahead.add(seat);
+      }
+    });
+    return ahead;
+  }
+
+  private boolean isRecent(SeatVotes.Signed signed) {
+    return clock.nowMillis() - signed.heartbeat().stampMillis() < Timing.PROMISE_MILLIS;
+  }
+
+  private void onClaims(int peer, ClaimMessage.Claims answer) {
+    var ancestors = new TreeSet<>(ballots.missing().keySet());
+    boolean hasGained = false;
+    for (Claim claim : answer.claims()) {
+      if (vouchedFor.remove(claim.id())) {
+        ballots.open(claim);
+        hasGained = true;
+      }
+      if (ancestors.remove(claim.id())) {
+        claim.parents().stream()
+            .filter(parent -> !history.holds(parent))
+            .forEach(parent -> ancestors.add(parent.id()));
+        ballots.stage(claim, false);
+        peers.refund(peer, claim.bytes().length);
+        lastAncestorMillis = clock.nowMillis();
+        hasGained = true;
+      }
+    }
+    if (hasGained) {
+      ballots.settle();
+      fetchAncestors();
+    }
+  }
+
+  private void onCertificate(int peer, ClaimMessage.Certificate certificate) {
+    if (ballots.take(certificate, heartbeat -> isGenuine(heartbeat, peer))) {
+      lastAncestorMillis = clock.nowMillis();
+      ballots.settle();
+      fetchAncestors();
+    }
+  }
+
+  private boolean isGenuine(Heartbeat heartbeat, int peer) {
+    peers.chargeSignatures(peer, 1);
+    boolean isGenuine = heartbeat.signed().isGenuine(membership.directory(), signatures);
+    if (!isGenuine && membership.directory().find(heartbeat.reporter()) != null) {
+      peers.penalize(peer);
+    }
+    return isGenuine;
+  }
+}

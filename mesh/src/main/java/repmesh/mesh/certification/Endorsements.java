@@ -1,0 +1,98 @@
+package repmesh.mesh.certification;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import repmesh.mesh.host.Timing;
+
+/**
+ * What this seat endorses of the open claims. An endorsement is only a yes, and is never taken
+ * back.
+ */
+final class Endorsements {
+  /** Each finding can cost a tally, so a claim that is full of false ones is read only slowly. */
+  private static final int REFUSALS_PER_TICK = 16;
+
+  private static final class Open {
+    final Claim claim;
+    final List<Finding> findings;
+    final BitSet endorsed = new BitSet();
+    final BitSet undecided = new BitSet();
+    int cursor;
+
+    Open(Claim claim) {
+      this.claim = claim;
+      this.findings = claim.findings();
+      undecided.set(0, findings.size());
+    }
+  }
+
+  private final CertifiedHistory history;
+  private final OwnFindings own;
+  private final NavigableMap<ClaimId, Open> open = new TreeMap<>();
+
+  Endorsements(CertifiedHistory history, OwnFindings own) {
+    this.history = history;
+    this.own = own;
+  }
+
+  void consider(Claim claim) {
+    open.putIfAbsent(claim.id(), new Open(claim));
+  }
+
+  void tick(long nowMillis, boolean isWhole) {
+    open.keySet().removeIf(id -> nowMillis - id.turnMillis() > Timing.PROMISE_MILLIS);
+    for (Open each : open.values()) {
+      // A turn that has yet to come is left alone, since its certificate would move the time.
+      if (isWhole
+          && !each.undecided.isEmpty()
+          && each.claim.turnMillis() <= nowMillis
+          && history.holdsAll(each.claim.parents())
+          && hasRightFloor(each.claim)) {
+        read(each);
+      }
+    }
+  }
+
+  /** What has no certificate here yet, newest first. */
+  List<ClaimRef> outstanding() {
+    return open.descendingMap().values().stream()
+        .filter(each -> !each.endorsed.isEmpty())
+        .map(each -> new ClaimRef(each.claim.id(), (BitSet) each.endorsed.clone()))
+        .filter(ref -> !history.holds(ref))
+        .toList();
+  }
+
+  /** The parents that these vouch for are no longer held. */
+  void clear() {
+    open.clear();
+  }
+
+  /** A higher floor would drop blocks, and a parent below the real one is kept by nobody. */
+  private boolean hasRightFloor(Claim claim) {
+    return claim.floorMillis() <= history.dueFloorMillis()
+        && claim.floorMillis() >= history.floorMillis();
+  }
+
+  private void read(Open each) {
+    long turnMillis = each.claim.turnMillis();
+    int refusals = 0;
+    for (int left = each.undecided.cardinality();
+        left > 0 && refusals < REFUSALS_PER_TICK;
+        left--) {
+      int next = each.undecided.nextSetBit(each.cursor);
+      int index = next < 0 ? each.undecided.nextSetBit(0) : next;
+      each.cursor = index + 1;
+      Finding finding = each.findings.get(index);
+      if (!own.isNew(finding, turnMillis)) {
+        each.undecided.clear(index);
+      } else if (own.bearsOut(finding, turnMillis)) {
+        each.undecided.clear(index);
+        each.endorsed.set(index);
+      } else {
+        refusals++;
+      }
+    }
+  }
+}

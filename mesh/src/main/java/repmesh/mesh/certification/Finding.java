@@ -1,0 +1,55 @@
+package repmesh.mesh.certification;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.log.Prefix;
+import repmesh.mesh.evidence.Stance;
+
+/** Something that a seat's own evidence shows. Two findings on one subject merge by maximum. */
+public sealed interface Finding {
+  /** The prefix has had a quorum of this time. */
+  record Quorum(Stance stance, Prefix prefix, long millis) implements Finding {}
+
+  record Debt(int account, int level) implements Finding {}
+
+  /** W seats have counted all that was in their reach by this time, so older evidence may go. */
+  record Progress(long millis) implements Finding {}
+
+  /** Of a later version. This one neither endorses nor applies it. */
+  record Unknown() implements Finding {}
+
+  /** A kind and then its fields as bytes, so that unknown kinds and fields can be skipped. */
+  static Finding read(ByteReader from) {
+    int kind = from.u8();
+    ByteReader in = from.section();
+    return switch (kind) {
+      case 0 -> new Quorum(Stance.ATTACK, Prefix.read(in), in.number());
+      case 1 -> new Quorum(Stance.CLEAR, Prefix.read(in), in.number());
+      case 2 -> new Debt(in.integer(), in.integer());
+      case 3 -> new Progress(in.number());
+      default -> new Unknown();
+    };
+  }
+
+  default void write(ByteWriter to) {
+    var out = new ByteWriter();
+    switch (this) {
+      case Quorum(Stance stance, Prefix prefix, long millis) -> {
+        to.u8(stance.ordinal());
+        prefix.write(out);
+        out.number(millis);
+      }
+      case Debt(int account, int level) -> {
+        to.u8(2);
+        out.number(account);
+        out.number(level);
+      }
+      case Progress(long millis) -> {
+        to.u8(3);
+        out.number(millis);
+      }
+      case Unknown() -> to.u8(255);
+    }
+    to.bytes(out.toBytes());
+  }
+}

@@ -1,0 +1,127 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.function.IntToLongFunction;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.membership.Quorums;
+import repmesh.mesh.time.MeshClock;
+
+/** Tells from the seats' heartbeats whether this node is in touch, whole and fresh. */
+public final class Freshness {
+  /** An answer takes a moment to reach its client. */
+  private static final long FRESH_MILLIS = Timing.PROMISE_MILLIS - 500;
+
+  private final SeatVotes votes;
+  private final Gossip gossip;
+  private final Membership membership;
+  private final MeshClock clock;
+
+  /** The last moment at which this node was out of touch. */
+  private long joinedMillis = Long.MAX_VALUE;
+
+  private long touchMillis = NEVER;
+  private long sweptMillis = NEVER;
+  private long heardMillis = NEVER;
+  private long watermarkMillis = NEVER;
+  private long meshWatermarkMillis = NEVER;
+
+  Freshness(SeatVotes votes, Gossip gossip, Membership membership, MeshClock clock) {
+    this.votes = votes;
+    this.gossip = gossip;
+    this.membership = membership;
+    this.clock = clock;
+  }
+
+  /** It goes by the time of the call, so the first answer after a pause is right. */
+  public boolean isFresh() {
+    return clock.isKnown() && clock.nowMillis() - meshWatermarkMillis < FRESH_MILLIS;
+  }
+
+  /** Since it came in touch with W seats it has swept once, so it has the evidence in its reach. */
+  public boolean isWhole() {
+    return sweptMillis > joinedMillis && isRecent(touchMillis);
+  }
+
+  /** Whether its own watermark helps to keep the others fresh. */
+  public boolean hasWatermark() {
+    return clock.nowMillis() - watermarkMillis < FRESH_MILLIS;
+  }
+
+  /** W seats have certified all that was in their reach by this time, and this node holds it. */
+  public long meshWatermarkMillis() {
+    return meshWatermarkMillis;
+  }
+
+  /**
+   * Whether this node holds the history, and so can carry it into that roster. Where retirements
+   * have left the present roster no wide majority, the next one's seats have to show it.
+   */
+  public boolean isReadyFor(Roster next) {
+    Roster present = membership.inForce();
+    long left =
+        present.seats().stream()
+            .filter(seat -> !membership.directory().get(seat.number()).retired())
+            .count();
+    return isFresh()
+        || (left < present.seatCount()
+            && isRecent(Quorums.reachedBy(Quorums.wide(next), next, votes::metMillis)));
+  }
+
+  long watermarkMillis() {
+    return watermarkMillis;
+  }
+
+  long joinedMillis() {
+    return joinedMillis;
+  }
+
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  /** How old the heartbeats of a wide majority are. */
+  long lagMillis() {
+    return Math.clamp(clock.nowMillis() - heardMillis, 0, Timing.PROMISE_MILLIS);
+  }
+
+  void review(long claimsSweptMillis) {
+    if (!isRecent(touchMillis)) {
+      joinedMillis = clock.nowMillis();
+    }
+    touchMillis =
+        reachedByWide(seat -> Math.min(votes.metMillis(seat), gossip.heardUntilMillis(seat)));
+    heardMillis = reachedByWide(votes::stampMillis);
+    sweptMillis = Math.max(sweptMillis, Math.min(gossip.sweptMillis(), claimsSweptMillis));
+    meshWatermarkMillis = Math.max(meshWatermarkMillis, reachedByWide(votes::watermarkMillis));
+  }
+
+  /**
+   * Every block that was in reach by that time is certified. It says nothing if it is from an
+   * island.
+   */
+  void advanceWatermark(long certifiedUntilMillis) {
+    if (isWhole() && certifiedUntilMillis > joinedMillis) {
+      watermarkMillis = Math.max(watermarkMillis, Math.min(certifiedUntilMillis, touchMillis));
+    }
+  }
+
+  /** The history has been emptied. */
+  void startOver() {
+    touchMillis = NEVER;
+    watermarkMillis = NEVER;
+    meshWatermarkMillis = NEVER;
+  }
+
+  private boolean isRecent(long millis) {
+    return clock.nowMillis() - millis <= Timing.PROMISE_MILLIS;
+  }
+
+  private long reachedByWide(IntToLongFunction figure) {
+    Roster roster = membership.inForce();
+    return Math.min(clock.nowMillis(), Quorums.reachedBy(Quorums.wide(roster), roster, figure));
+  }
+}

@@ -1,0 +1,130 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.List;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.time.MeshClock;
+
+/** This node's copy of the certified history: counted from votes, fetched, served and saved. */
+final class HistoryReplica {
+  private final Membership membership;
+  private final MeshClock clock;
+  private final CertifiedHistory history;
+  private final SeatVotes votes;
+  private final ClaimLog log;
+  private final Ballots ballots;
+  private final ClaimFetcher fetcher;
+
+  /** The seats whose certificates the history was last known to rest on. */
+  private Roster countedBy;
+
+  private List<ClaimRef> savedTips = List.of();
+  private long savedFloorMillis = NEVER;
+  private long saveDueUptimeMillis;
+
+  HistoryReplica(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      CertifiedHistory history,
+      SeatVotes votes) {
+    this.membership = membership;
+    this.clock = clock;
+    this.history = history;
+    this.votes = votes;
+    log = new ClaimLog(machine.claims(), machine.disk());
+    ballots = new Ballots(history, votes, log, membership, clock);
+    fetcher =
+        new ClaimFetcher(
+            peers, signatures, membership, clock, machine.random(), history, votes, ballots);
+    ClaimServer.serve(peers, history, ballots);
+    countedBy = membership.inForce();
+  }
+
+  /** The disk is trusted no more than a peer: its certificates are counted again. */
+  void load(Signatures signatures) {
+    log.replay(claim -> ballots.stage(claim, true));
+    for (ClaimMessage.Certificate saved : log.loadCertificates()) {
+      ballots.take(
+          saved, heartbeat -> heartbeat.signed().isGenuine(membership.directory(), signatures));
+      ballots.settle();
+    }
+    savedTips = history.tips();
+  }
+
+  void countVotesOn(Claim claim) {
+    ballots.open(claim);
+  }
+
+  void heard(Heartbeat heartbeat) {
+    Vote vote =
+        Reporter.isGuest(heartbeat.reporter())
+            ? null
+            : heartbeat.sections().get(Sections.Tag.CERTIFICATION, Vote::read);
+    if (vote != null) {
+      var signed = new SeatVotes.Signed(heartbeat, vote);
+      votes.heard(signed);
+      ballots.count(signed);
+    }
+  }
+
+  /**
+   * Once an outgoing roster certifies no longer, only what the present seats vouch for may stay.
+   * Tells whether the history had to be emptied for that.
+   */
+  boolean recountIfNeeded() {
+    if (membership.outgoing() != null || countedBy.hasTheSeatsOf(membership.inForce())) {
+      return false;
+    }
+    countedBy = membership.inForce();
+    boolean isNeeded = !ballots.certifyEveryTip();
+    if (isNeeded) {
+      ballots.emptyHistory();
+      votes.startOver();
+    }
+    ballots.countAgain();
+    return isNeeded;
+  }
+
+  /** Returns the time by which every neighbour that was ahead has had its chance to prove it. */
+  long tick(boolean isFresh) {
+    ballots.settle();
+    votes.review(clock.nowMillis());
+    fetcher.tick();
+    if (isFresh) {
+      ballots.dropStaged();
+    }
+    if (clock.uptimeMillis() >= saveDueUptimeMillis) {
+      save();
+    }
+    return fetcher.sweptMillis();
+  }
+
+  void save() {
+    List<ClaimRef> tips = history.tips();
+    if (tips.isEmpty() || tips.equals(savedTips)) {
+      return;
+    }
+    // A certificate grows with the mesh, and so do the odds that another node has just saved it.
+    saveDueUptimeMillis = clock.uptimeMillis() + membership.inForce().seatCount();
+    savedTips = tips;
+    log.saveCertificates(
+        tips.stream().map(tip -> ballots.certificateOf(tip.id())).toList(),
+        history.newestTurnMillis());
+    if (history.floorMillis() > savedFloorMillis) {
+      // One floor behind, since the certificates that are surely on the disk still need that much.
+      log.dropBefore(savedFloorMillis);
+      savedFloorMillis = history.floorMillis();
+    }
+  }
+}

@@ -1,0 +1,95 @@
+package repmesh.mesh.certification;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import repmesh.core.log.Prefix;
+import repmesh.mesh.credibility.Credibility;
+import repmesh.mesh.evidence.Stance;
+
+/** What this node would claim, and which of another's findings its own evidence bears out. */
+final class OwnFindings {
+  /** With more old tips than this, a claim is made only to join them. */
+  private static final int MOST_LOOSE_TIPS = 4;
+
+  private final FoundAttacks attacks;
+  private final FoundLifts lifts;
+  private final Credibility credibility;
+  private final CertifiedFindings certified;
+  private final CertifiedHistory history;
+  private final Freshness freshness;
+
+  OwnFindings(
+      FoundAttacks attacks,
+      FoundLifts lifts,
+      Credibility credibility,
+      CertifiedFindings certified,
+      CertifiedHistory history,
+      Freshness freshness) {
+    this.attacks = attacks;
+    this.lifts = lifts;
+    this.credibility = credibility;
+    this.certified = certified;
+    this.history = history;
+    this.freshness = freshness;
+  }
+
+  /** The few kinds come first, so that a burst of blocks cannot crowd them out. */
+  List<Finding> toClaim(long turnMillis) {
+    Stream<Finding> progress =
+        isProgressDue(turnMillis)
+            ? Stream.of(new Finding.Progress(progressMillis()))
+            : Stream.empty();
+    Stream<Finding> debts =
+        credibility.estimates().int2IntEntrySet().stream()
+            .map(debt -> new Finding.Debt(debt.getIntKey(), debt.getIntValue()));
+    Predicate<Finding> isNew = finding -> certified.isNew(finding, turnMillis);
+    Stream<Finding> few =
+        Stream.of(progress, lifts.toClaim(), debts)
+            .flatMap(kind -> kind.filter(isNew).limit(Claim.MAX_FINDINGS / 4));
+    return Stream.concat(few, attacks.toClaim()).limit(Claim.MAX_FINDINGS).toList();
+  }
+
+  boolean isNew(Finding finding, long turnMillis) {
+    return certified.isNew(finding, turnMillis);
+  }
+
+  boolean bearsOut(Finding finding, long turnMillis) {
+    return switch (finding) {
+      case Finding.Quorum(Stance stance, Prefix prefix, long millis) ->
+          stance == Stance.ATTACK
+              ? attacks.bearsOut(prefix, millis)
+              : lifts.bearsOut(prefix, millis);
+      case Finding.Debt(int account, int level) -> level <= credibility.estimates().get(account);
+      case Finding.Progress(long millis) -> millis <= progressMillis() && isProgressDue(turnMillis);
+      case Finding.Unknown() -> false;
+    };
+  }
+
+  /** Since when a block or a lift has waited for its certificate, or {@link Long#MAX_VALUE}. */
+  long waitingSinceMillis() {
+    FoundAttacks.Found oldest = attacks.oldestDue();
+    long foundMillis =
+        Math.min(
+            oldest == null ? Long.MAX_VALUE : oldest.foundMillis(), lifts.oldestProvenMillis());
+    return Math.max(foundMillis, freshness.joinedMillis());
+  }
+
+  /** Of all that has raised an alert, what was in reach by this time is certified. */
+  long certifiedUntilMillis() {
+    FoundAttacks.Found oldest = attacks.oldestDue();
+    return Math.min(
+        oldest == null ? Long.MAX_VALUE : oldest.sinceMillis(), lifts.settledUntilMillis());
+  }
+
+  private long progressMillis() {
+    return Math.min(freshness.meshWatermarkMillis(), credibility.scoredUntilMillis());
+  }
+
+  private boolean isProgressDue(long turnMillis) {
+    long looseMillis = turnMillis - 2 * freshness.lagMillis();
+    return !certified.hasProgressInMinuteOf(turnMillis)
+        || history.tips().stream().filter(tip -> tip.id().turnMillis() < looseMillis).count()
+            > MOST_LOOSE_TIPS;
+  }
+}

@@ -1,0 +1,112 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+
+/** Each seat's newest vote, and up to when this node holds all that the seat has named. */
+final class SeatVotes {
+  /** A vote, with the heartbeat that proves it. */
+  record Signed(Heartbeat heartbeat, Vote vote) {}
+
+  private static final class Seat {
+    Signed newest;
+
+    /**
+     * An earlier vote that names something missing. A node that is always a step behind meets it.
+     */
+    @Nullable Signed unmet;
+
+    long aheadSinceMillis = NEVER;
+    long metMillis = NEVER;
+    long watermarkMillis = NEVER;
+
+    Seat(Signed newest) {
+      this.newest = newest;
+    }
+  }
+
+  private final CertifiedHistory history;
+  private final Predicate<Heartbeat> holdsRosterOf;
+  private final Map<Integer, Seat> seats = new LinkedHashMap<>();
+
+  SeatVotes(CertifiedHistory history, Predicate<Heartbeat> holdsRosterOf) {
+    this.history = history;
+    this.holdsRosterOf = holdsRosterOf;
+  }
+
+  void heard(Signed signed) {
+    seats.computeIfAbsent(signed.heartbeat.reporter(), _ -> new Seat(signed)).newest = signed;
+  }
+
+  /** Holds the votes against the history as it is now. */
+  void review(long nowMillis) {
+    for (Seat seat : seats.values()) {
+      if (seat.unmet != null && meet(seat, seat.unmet)) {
+        seat.unmet = null;
+        seat.aheadSinceMillis = NEVER;
+      }
+      if (meet(seat, seat.newest)) {
+        seat.unmet = null;
+        seat.aheadSinceMillis = NEVER;
+      } else if (seat.unmet == null) {
+        seat.unmet = seat.newest;
+        seat.aheadSinceMillis = nowMillis;
+      } else if (nowMillis - seat.unmet.heartbeat.stampMillis() > Timing.PROMISE_MILLIS) {
+        seat.unmet = seat.newest;
+      }
+    }
+  }
+
+  void forEachNewest(Consumer<Signed> visitor) {
+    seats.values().forEach(seat -> visitor.accept(seat.newest));
+  }
+
+  long stampMillis(int reporter) {
+    return figure(reporter, seat -> seat.newest.heartbeat.stampMillis());
+  }
+
+  /** The stamp of the seat's newest heartbeat that names nothing which this node lacks. */
+  long metMillis(int reporter) {
+    return figure(reporter, seat -> seat.metMillis);
+  }
+
+  /** The highest watermark in such a heartbeat. */
+  long watermarkMillis(int reporter) {
+    return figure(reporter, seat -> seat.watermarkMillis);
+  }
+
+  /** Since when this node has lacked something that the seat names, or NEVER. */
+  long aheadSinceMillis(int reporter) {
+    return figure(reporter, seat -> seat.aheadSinceMillis);
+  }
+
+  /** The history has been emptied, so nothing is met any longer. */
+  void startOver() {
+    seats.replaceAll((_, seat) -> new Seat(seat.newest));
+  }
+
+  private boolean meet(Seat seat, Signed signed) {
+    long stampMillis = signed.heartbeat.stampMillis();
+    if (stampMillis > seat.metMillis
+        && holdsRosterOf.test(signed.heartbeat)
+        && history.holdsAll(signed.vote.named())) {
+      seat.metMillis = stampMillis;
+      seat.watermarkMillis =
+          Math.max(seat.watermarkMillis, Math.min(stampMillis, signed.vote.watermarkMillis()));
+    }
+    return stampMillis <= seat.metMillis;
+  }
+
+  private long figure(int reporter, ToLongFunction<Seat> figure) {
+    Seat seat = seats.get(reporter);
+    return seat == null ? NEVER : figure.applyAsLong(seat);
+  }
+}

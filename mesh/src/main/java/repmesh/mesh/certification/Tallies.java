@@ -1,0 +1,101 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import repmesh.core.log.Prefix;
+import repmesh.core.quorum.Rules;
+import repmesh.mesh.evidence.EvidenceStore;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.evidence.Weights;
+import repmesh.mesh.host.Timing;
+
+/** The evidence, as the weights in force add it up, and how far that has come. */
+final class Tallies {
+  private static final int SEATS_REVIEWED_PER_TICK = 100_000;
+  private static final int LEAST_REVIEWS_PER_TICK = 64;
+
+  private final Rules rules;
+  private final EvidenceStore evidence;
+  private final WeightSchedule schedule;
+  private final Freshness freshness;
+  private long talliedMillis = NEVER;
+
+  Tallies(Rules rules, EvidenceStore evidence, WeightSchedule schedule, Freshness freshness) {
+    this.rules = rules;
+    this.evidence = evidence;
+    this.schedule = schedule;
+    this.freshness = freshness;
+  }
+
+  /** Does a few milliseconds of tallying, and tells whether there is more. */
+  boolean step(long nowMillis, EvidenceStore.Listener alerts) {
+    boolean hasMore = evidence.step(nowMillis, alerts);
+    if (!hasMore) {
+      talliedMillis = freshness.sweptMillis();
+    }
+    return hasMore;
+  }
+
+  /** Every quorum that was in this node's reach by this time has raised its alert. */
+  long talliedMillis() {
+    return talliedMillis;
+  }
+
+  Weights weights() {
+    return schedule.inForce();
+  }
+
+  boolean areWeightsChanging() {
+    return schedule.isChanging();
+  }
+
+  long quorumMillis(Prefix prefix, Stance stance) {
+    return evidence.quorumMillis(prefix, stance, weights(), weights().findBar());
+  }
+
+  long comingQuorumMillis(Prefix prefix) {
+    Weights coming = schedule.coming();
+    return evidence.quorumMillis(prefix, Stance.ATTACK, coming, coming.findBar());
+  }
+
+  long borneOutMillis(Prefix prefix) {
+    return evidence.quorumMillis(prefix, Stance.ATTACK, weights(), weights().bearOutBar());
+  }
+
+  long clearWithoutLiarsMillis(Prefix prefix) {
+    return evidence.quorumMillis(prefix, Stance.CLEAR, weights(), weights().withoutLiarsBar());
+  }
+
+  /** The highest confidence of each reporter that has accused the prefix since then. */
+  Int2IntMap accusersSince(Prefix prefix, long sinceMillis) {
+    var accusers = new Int2IntOpenHashMap();
+    evidence.forEachVerdict(
+        prefix,
+        (reporter, stance, confidence, stampMillis) -> {
+          if (stance == Stance.ATTACK && stampMillis >= sinceMillis) {
+            accusers.mergeInt(reporter, confidence, Math::max);
+          }
+        });
+    return accusers;
+  }
+
+  /** Whether the mesh ran on past the quorum's life before it came into this node's reach. */
+  boolean isTooLate(long quorumMillis) {
+    return quorumMillis + rules.lifeMillis() + Timing.PROMISE_MILLIS
+        < freshness.meshWatermarkMillis();
+  }
+
+  void alertAfter(Prefix prefix, Stance stance, long quorumMillis) {
+    evidence.alertAfter(prefix, stance, quorumMillis);
+  }
+
+  /** How many waiting prefixes may be tallied again in a tick. A tally costs by the seat. */
+  int reviewsPerTick() {
+    return Math.clamp(
+        SEATS_REVIEWED_PER_TICK / weights().roster().seatCount(),
+        LEAST_REVIEWS_PER_TICK,
+        16 * LEAST_REVIEWS_PER_TICK);
+  }
+}

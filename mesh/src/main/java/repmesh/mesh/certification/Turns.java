@@ -1,0 +1,141 @@
+package repmesh.mesh.certification;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
+
+/** Says who may claim when, makes this node's claims, and takes and relays the others'. */
+public final class Turns {
+  public static final long TURN_MILLIS = 500;
+
+  private static final int MOST_SLOTS = 64;
+
+  /** How many seats besides the first are to claim in a turn with more slots. */
+  private static final int VOLUNTEERS = 2;
+
+  private record Slot(long turnMillis, int maker) {}
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final RandomGenerator random;
+  private final CertifiedHistory history;
+  private final Freshness freshness;
+  private final OwnFindings findings;
+  private final Consumer<Claim> taken;
+  private final Set<Slot> filled = new HashSet<>();
+  private long lastTurnMillis = NEVER;
+
+  Turns(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      RandomGenerator random,
+      CertifiedHistory history,
+      Freshness freshness,
+      OwnFindings findings,
+      Consumer<Claim> taken) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.random = random;
+    this.history = history;
+    this.freshness = freshness;
+    this.findings = findings;
+    this.taken = taken;
+    peers.on(MessageType.CLAIM, ClaimMessage.SignedClaim::read, this::onClaim);
+  }
+
+  void tick() {
+    long turnMillis = clock.nowMillis() - clock.nowMillis() % TURN_MILLIS;
+    if (turnMillis == lastTurnMillis) {
+      return;
+    }
+    lastTurnMillis = turnMillis;
+    filled.removeIf(slot -> !isOpen(slot.turnMillis));
+    if (!freshness.isWhole() || !isOwnTurn(turnMillis)) {
+      return;
+    }
+    List<Finding> found = findings.toClaim(turnMillis);
+    if (!found.isEmpty()) {
+      List<ClaimRef> parents =
+          history.tips().stream()
+              .filter(tip -> tip.id().turnMillis() < turnMillis)
+              .limit(Claim.MAX_PARENTS)
+              .toList();
+      Claim claim = Claim.of(peers.self(), turnMillis, history.dueFloorMillis(), parents, found);
+      take(peers.self(), ClaimMessage.SignedClaim.sign(claim, signatures));
+    }
+  }
+
+  /** The lot is private, so liars cannot know whom to silence. */
+  private boolean isOwnTurn(long turnMillis) {
+    IntList slots = slots(turnMillis);
+    int rank = slots.indexOf(peers.self());
+    return turnMillis % paceMillis() == 0
+        && (rank == 0 || (rank > 0 && random.nextInt(slots.size()) < VOLUNTEERS));
+  }
+
+  /** One slot, and four times as many for each turn by which something here is overdue. */
+  private IntList slots(long turnMillis) {
+    long waitedMillis = turnMillis - Math.min(turnMillis, findings.waitingSinceMillis());
+    int turnsOverdue = Math.clamp((waitedMillis - 2 * freshness.lagMillis()) / paceMillis(), 0, 8);
+    return TurnOrder.first(
+        Math.min(MOST_SLOTS, 1 << (2 * turnsOverdue)), membership.inForce(), turnMillis);
+  }
+
+  /** A slow mesh claims less often, or it would claim the same findings many times over. */
+  private long paceMillis() {
+    return TURN_MILLIS * Math.max(1, freshness.lagMillis() / Timing.HEARTBEAT_MILLIS);
+  }
+
+  private boolean isOpen(long turnMillis) {
+    long ageMillis = clock.nowMillis() - turnMillis;
+    return turnMillis % TURN_MILLIS == 0
+        && ageMillis >= -Timing.SPREAD_MILLIS
+        && ageMillis <= Timing.PROMISE_MILLIS;
+  }
+
+  private void onClaim(int peer, ClaimMessage.SignedClaim signed) {
+    Claim claim = signed.claim();
+    if (!clock.isKnown()
+        || !isOpen(claim.turnMillis())
+        || filled.contains(new Slot(claim.turnMillis(), claim.maker()))
+        || !slots(claim.turnMillis()).contains(claim.maker())) {
+      return;
+    }
+    peers.chargeSignatures(peer, 1);
+    if (signed.isSignedBy(membership.directory().get(claim.maker()).key(), signatures)) {
+      peers.refund(peer, claim.bytes().length);
+      take(peer, signed);
+    } else {
+      peers.penalize(peer);
+    }
+  }
+
+  private void take(int peer, ClaimMessage.SignedClaim signed) {
+    Claim claim = signed.claim();
+    filled.add(new Slot(claim.turnMillis(), claim.maker()));
+    peers.send(gossip.nextHops(claim.maker(), peer), signed);
+    taken.accept(claim);
+  }
+}

@@ -1,0 +1,36 @@
+package repmesh.mesh.certification;
+
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+
+/**
+ * A seat's section of its heartbeat.
+ *
+ * @param watermarkMillis every block in its reach by this time is certified, in what it names
+ * @param named its newest certified claims
+ * @param endorsed findings that its own evidence bears out, and that have no certificate yet
+ */
+public record Vote(long watermarkMillis, List<ClaimRef> named, List<ClaimRef> endorsed) {
+  /** In each list. */
+  public static final int MAX_REFS = 64;
+
+  /** To name a finding is to vouch for it too. */
+  List<ClaimRef> vouchedFor() {
+    var all = new ArrayList<>(named);
+    all.addAll(endorsed);
+    return all;
+  }
+
+  public static Vote read(ByteReader in) {
+    return new Vote(
+        in.number(), in.list(MAX_REFS, ClaimRef::read), in.list(MAX_REFS, ClaimRef::read));
+  }
+
+  public void write(ByteWriter out) {
+    out.number(watermarkMillis);
+    out.list(named, ClaimRef::write);
+    out.list(endorsed, ClaimRef::write);
+  }
+}
