@@ -26,7 +26,7 @@ public record PageHeader(
     long firstSeq,
     int entryCount,
     Hash previous,
-    Hash ancestry,
+    SkipLink ancestry,
     Hash entriesHash,
     Hash requestsHash,
     byte[] extension) {
@@ -48,7 +48,7 @@ public record PageHeader(
         1,
         0,
         Hash.NONE,
-        Hash.NONE,
+        SkipLink.NONE,
         Hash.NONE,
         Hash.NONE,
         new byte[0]);
@@ -101,7 +101,7 @@ public record PageHeader(
         firstSeq,
         entryCount,
         Hash.read(in),
-        Hash.read(in),
+        SkipLink.read(in, number),
         entriesHash,
         Hash.read(in),
         in.raw(in.upTo(MAX_EXTENSION_BYTES)));
@@ -116,7 +116,7 @@ public record PageHeader(
     out.number(firstSeq);
     out.number(entryCount);
     previous.write(out);
-    ancestry.write(out);
+    ancestry.write(out, number);
     requestsHash.write(out);
     out.bytes(extension);
   }
