@@ -267,6 +267,11 @@ public final class MeshCore {
     return reason != null ? reason : replication.obstacle();
   }
 
+  /** Takes an operator's word that the disk is current, and tells whether it waited for that. */
+  public boolean attestDisk() {
+    return replication.attestDisk();
+  }
+
   public Status status() {
     return new Status(
         directory().get(peers.self()),
@@ -274,10 +279,10 @@ public final class MeshCore {
         new SyncStatus(!certification.freshness().isWhole(), pool.lagMillis(), 0),
         replication.obstacle() == null,
         clock.nowMillis(),
-        0,
+        replication.logAheadMillis(),
         clock.errorMillis(),
         membership.forkers(),
-        null,
+        replication.diskFailure(),
         storedLogs.repairStatus(),
         diagnostics.counts());
   }

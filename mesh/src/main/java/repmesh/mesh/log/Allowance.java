@@ -22,6 +22,9 @@ public record Allowance(
   private static final double MESH_QUOTA_PER_SECOND = 1_000_000;
   private static final double MOST_RATE_PER_SECOND = 10_000;
 
+  /** A seat's rate would buy so many pages in the usual gap between two. */
+  private static final double PAGES_PER_GAP = 8;
+
   /** Five times a sensor's mean rate, however large the mesh. */
   private static final double LEAST_QUOTA_PER_SECOND = 750;
 
@@ -62,14 +65,23 @@ public record Allowance(
             + (long) Math.ceil(entries * quotaEntryMillis));
   }
 
+  /** How much later a page with so many entries would be admitted. At most 0 if it is now. */
+  public long waitMillis(Usage before, long stampMillis, int entries) {
+    return overdraftMillis(after(before, stampMillis, entries), stampMillis);
+  }
+
+  /** The gap that an author leaves between pages. It keeps half of a guest's rate for entries. */
+  public long pageGapMillis() {
+    return Math.round(pageMillis * Math.max(2, PAGES_PER_GAP / divisor));
+  }
+
   /** With {@link Usage#NONE}, checks as much as can be without the page before. */
   public boolean admits(Usage before, PageHeader page) {
     Usage due = after(before, page.stampMillis(), page.entryCount());
     Usage stated = page.usage();
     return stated.rateUntilMillis >= due.rateUntilMillis
         && stated.quotaUntilMillis >= due.quotaUntilMillis
-        && stated.rateUntilMillis - page.stampMillis() <= divisor * RATE_BURST_MILLIS
-        && stated.quotaUntilMillis - page.stampMillis() <= divisor * QUOTA_BURST_MILLIS;
+        && overdraftMillis(stated, page.stampMillis()) <= 0;
   }
 
   /** The most entries that the reporter can have stamped within so long a time. */
@@ -80,13 +92,20 @@ public record Allowance(
             (millis + divisor * QUOTA_BURST_MILLIS) / quotaEntryMillis);
   }
 
+  private long overdraftMillis(Usage usage, long stampMillis) {
+    return Math.max(
+            usage.rateUntilMillis - divisor * RATE_BURST_MILLIS,
+            usage.quotaUntilMillis - divisor * QUOTA_BURST_MILLIS)
+        - stampMillis;
+  }
+
   private static Allowance shareOf(int seats, int reporter) {
     int divisor = Reporter.isGuest(reporter) ? GUEST_DIVISOR : 1;
     double rate =
         Math.clamp(MESH_RATE_PER_SECOND / seats, 2 * LEAST_QUOTA_PER_SECOND, MOST_RATE_PER_SECOND);
     double quota = Math.max(MESH_QUOTA_PER_SECOND / seats, LEAST_QUOTA_PER_SECOND);
     return new Allowance(
-        divisor * Timing.pageMillis(seats) / 8.0,
+        divisor * Timing.pageMillis(seats) / PAGES_PER_GAP,
         divisor * 1_000 / rate,
         divisor * 1_000 / quota,
         divisor);

@@ -12,6 +12,12 @@ public record PageStore(Shelf shelf) {
     shelf.put(stored.page().reporter(), stored.page().number(), ByteWriter.encode(stored::write));
   }
 
+  /** Whether an operator has moved the page off this disk. */
+  public boolean isArchived(int reporter, long number) {
+    return shelf.firstMissing(reporter, number) > number
+        && shelf.ceiling(reporter, number) != number;
+  }
+
   public @Nullable StoredPage get(int reporter, long number) {
     byte[] bytes = shelf.get(reporter, number);
     return bytes == null ? null : StoredPage.read(new ByteReader(bytes));

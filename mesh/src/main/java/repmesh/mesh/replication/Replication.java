@@ -1,14 +1,23 @@
 package repmesh.mesh.replication;
 
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.Outcome;
+import repmesh.core.host.SideRecord;
 import repmesh.core.log.Entry;
+import repmesh.core.log.RequestKey;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Diagnostics;
+import repmesh.mesh.host.KeyFolder;
 import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
@@ -20,8 +29,28 @@ import repmesh.mesh.replication.finality.Finality;
 import repmesh.mesh.time.MeshClock;
 
 /** Writes this node's log, and stores the pages that other authors send it. */
-@SuppressWarnings("UnusedVariable") // Outline only.
 public final class Replication {
+  private final Machine machine;
+  private final int self;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final PageStore pages;
+  private final TailFile file;
+  private final KeptPages kept;
+  private final Holder holder;
+  private final Placement placement;
+  private final Rounds rounds;
+  private final Recovery recovery;
+  private final Acknowledgements acknowledgements;
+  private final Author author;
+
+  /**
+   * The last page of an earlier run. Until it is stored again, nothing shows that a new one can be.
+   */
+  private final long startPage;
+
+  private boolean hasStarted;
+
   /**
    * @param sections what the heartbeat that goes with a page is to say
    */
@@ -36,27 +65,189 @@ public final class Replication {
       Finality finality,
       Diagnostics diagnostics,
       Supplier<Sections> sections,
-      BooleanSupplier isFresh) {}
+      BooleanSupplier isFresh) {
+    this.machine = machine;
+    this.self = peers.self();
+    this.membership = membership;
+    this.clock = clock;
+    this.pages = pages;
+    Directory directory = membership.directory();
+    file = new TailFile(machine, directory.get(self), it -> it.isGenuine(directory, signatures));
+    startPage = file.synced().number();
+    kept = new KeptPages(machine.keyFolder().keptPages(), finality::resume);
+    holder =
+        new Holder(
+            machine, peers, signatures, membership, pages, gossip, finality, kept, diagnostics);
+    placement = new Placement(peers, signatures, membership);
+    rounds = new Rounds(peers, machine.clock(), gossip, placement, holder, diagnostics);
+    recovery =
+        new Recovery(
+            machine.clock(),
+            peers,
+            signatures,
+            membership,
+            pages,
+            gossip,
+            finality,
+            kept,
+            file,
+            rounds,
+            diagnostics);
+    acknowledgements = new Acknowledgements(self, pages, file, rounds, isFresh);
+    var queue = new PostQueue(Salt.draw(machine.random()));
+    author =
+        new Author(
+            self,
+            signatures,
+            membership,
+            clock,
+            file,
+            rounds,
+            acknowledgements,
+            queue,
+            sections,
+            isFresh);
+  }
 
   /** Logs the entries, whole or not at all. Answers once, within 5 s. */
-  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {}
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    String barred = barredKey();
+    if (barred == null) {
+      author.post(Post.of(entries, idempotencyKey, clock.uptimeMillis(), done), knowsLog());
+    } else {
+      done.accept(new Outcome.NotDurable(barred));
+    }
+  }
+
+  /** Whether a request with that key has been signed, so that another would be a retry. */
+  public boolean hasLogged(@Nullable String idempotencyKey) {
+    return idempotencyKey != null && file.requests().pageOf(RequestKey.of(idempotencyKey)) > 0;
+  }
 
   /** What a heartbeat may name: the last page that is synced in the tail. */
   public Head head() {
-    return Head.NONE;
+    return file.synced();
+  }
+
+  /** This node's own pages up to this one are stored, and can have been acknowledged. */
+  public long storedThrough() {
+    return rounds.storedThrough();
+  }
+
+  /**
+   * The pages for which this node has given receipts, by log and number. A wipe spares the list.
+   */
+  public List<KeptPages.Stretch> kept() {
+    return kept.stretches();
+  }
+
+  /** Who holds this node's pages besides its witnesses. No other node may learn this. */
+  public IntList keepers() {
+    return placement.keepers();
   }
 
   /** Why this node cannot write now, and for whom it waits, in words for an operator. Or null. */
   public @Nullable String obstacle() {
-    return null;
+    return Stream.<Supplier<@Nullable String>>of(
+            this::barredKey, this::diskFailure, recovery::obstacle, this::delay, this::unstoredPage)
+        .map(Supplier::get)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
-  public void linkUp(int peer) {}
+  /** What is wrong with the data folder or the one beside the key, or null. */
+  public @Nullable String diskFailure() {
+    KeyFolder folder = machine.keyFolder();
+    String failure = machine.disk().failure();
+    for (SideRecord side :
+        List.of(
+            folder.tail(),
+            folder.bootMarker(),
+            folder.keptPages(),
+            folder.marks(),
+            folder.requestKeys())) {
+      failure = failure == null ? side.failure() : failure;
+    }
+    return failure;
+  }
 
-  public void tick() {}
+  /** For how long it cannot write because its last page is stamped in the future. */
+  public long logAheadMillis() {
+    return author.aheadMillis();
+  }
+
+  /**
+   * Takes an operator's word that this machine has not been put back, and tells whether it was
+   * waiting for that. Throws {@code RefusedException} if it knows better.
+   */
+  public boolean attestDisk() {
+    return recovery.attest();
+  }
+
+  public void linkUp(int peer) {
+    rounds.linkUp(peer);
+  }
+
+  public void tick() {
+    // Gossip drops a page that seems to be from the future, so the tail waits for the time.
+    if (!hasStarted && clock.isKnown()) {
+      hasStarted = true;
+      rounds.resume(file.tail());
+    }
+    recovery.tick();
+    rounds.tick();
+    file.requests().rebuild(pages, self, file.synced().number());
+    Supplier<String> reason =
+        () -> Objects.requireNonNullElse(obstacle(), "the disks or the links are too slow");
+    author.expire(reason);
+    acknowledgements.expire(clock.uptimeMillis(), reason);
+  }
 
   /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    return Long.MAX_VALUE;
+    if (recovery.isSettled()) {
+      acknowledgements.poll();
+    }
+    boolean maySign = recovery.isSettled() && barredKey() == null && delay() == null;
+    return Math.min(maySign ? author.poll() : Long.MAX_VALUE, holder.poll());
+  }
+
+  private boolean knowsLog() {
+    return recovery.isSettled() && knowsKeys();
+  }
+
+  private boolean knowsKeys() {
+    return file.requests().indexedThrough() == file.tail().head().number();
+  }
+
+  private @Nullable String barredKey() {
+    Reporter known = membership.directory().find(self);
+    if (known == null || known.retired()) {
+      return "its key has been retired";
+    }
+    return membership.hasForked(self)
+        ? "its key has signed two lines of its log; give this seat a new key"
+        : null;
+  }
+
+  private @Nullable String delay() {
+    if (!hasStarted || !clock.isKnown()) {
+      return "it does not know the mesh's time yet";
+    }
+    if (author.aheadMillis() > 0) {
+      return "its last page is stamped " + Math.ceilDiv(author.aheadMillis(), 1_000) + " s ahead";
+    }
+    return knowsKeys() ? null : "it is reading its idempotency keys back from its log";
+  }
+
+  private @Nullable String unstoredPage() {
+    IntList awaited =
+        rounds.awaited(rounds.storedThrough() < startPage ? 0 : Post.TIMEOUT_MILLIS * 2 / 3);
+    return awaited.isEmpty()
+        ? null
+        : "too few seats have stored its last page; it waits for "
+            + RecoveryQuorum.names(
+                awaited.intStream().mapToObj(membership.directory()::get).toList());
   }
 }

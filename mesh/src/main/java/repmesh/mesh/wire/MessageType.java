@@ -18,6 +18,8 @@ public enum MessageType {
   // Writing a log: 40 to 49.
   STORE(40, Urgency.PROMPT),
   RECEIPT(41, Urgency.PROMPT),
+  ASK_END(42, Urgency.PROMPT),
+  LOG_END(43, Urgency.PROMPT),
 
   // Final heads, reads and repair: 50 to 69.
   CHECKPOINT(50, Urgency.PROMPT),

@@ -30,6 +30,9 @@ public final class Finality {
     return Head.NONE;
   }
 
+  /** At a start: the mark that was synced with this node's last receipt. */
+  public void resume(int reporter, Head mark) {}
+
   public Head finalHead(int reporter) {
     return Head.NONE;
   }

@@ -1,0 +1,146 @@
+package repmesh.mesh.replication;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import repmesh.core.custody.Outcome;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
+
+/** The requests whose entries are signed. Each gets its numbers once its page is stored. */
+final class Acknowledgements {
+  private static final int MAX_RETRIED_ENTRIES = Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
+
+  private record Signed(Post post, long page, long firstSeq) {}
+
+  private record Retry(Post post, long page) {}
+
+  private final int self;
+  private final PageStore pages;
+  private final TailFile file;
+  private final Rounds rounds;
+  private final BooleanSupplier isFresh;
+  private final Deque<Signed> signed = new ArrayDeque<>();
+
+  /** These wait for their page to be on this node's disk, which a wipe may have taken. */
+  private final Deque<Retry> retries = new ArrayDeque<>();
+
+  private long roundsSeen;
+  private int entries;
+
+  Acknowledgements(
+      int self, PageStore pages, TailFile file, Rounds rounds, BooleanSupplier isFresh) {
+    this.self = self;
+    this.pages = pages;
+    this.file = file;
+    this.rounds = rounds;
+    this.isFresh = isFresh;
+  }
+
+  void await(Post post, long page, long firstSeq) {
+    entries += post.entries().size();
+    signed.add(new Signed(post, page, firstSeq));
+  }
+
+  /** An earlier try is in that page. Disks may have been lost since, so it is stored again. */
+  void awaitRetry(Post post, long page) {
+    entries += post.entries().size();
+    var retry = new Retry(post, page);
+    if (isBarred(post)) {
+      answer(post, new Outcome.NotFresh(true));
+    } else if (entries > 2 * MAX_RETRIED_ENTRIES) {
+      answer(post, new Outcome.NotDurable("too many retries are waiting"));
+    } else if (!find(retry)) {
+      retries.add(retry);
+    }
+  }
+
+  /** Answers those whose pages have been stored since the last call. */
+  void poll() {
+    if (roundsSeen == rounds.completed()) {
+      return;
+    }
+    roundsSeen = rounds.completed();
+    sweep(retries, this::find);
+    sweep(
+        signed,
+        it -> {
+          boolean isStored = rounds.isStored(it.page);
+          if (isStored) {
+            long lastSeq = it.firstSeq + it.post.entries().size() - 1;
+            answer(
+                it.post,
+                isBarred(it.post)
+                    ? new Outcome.NotFresh(true)
+                    : new Outcome.Acknowledged(it.firstSeq, lastSeq));
+          }
+          return isStored;
+        });
+  }
+
+  void expire(long uptimeMillis, Supplier<String> reason) {
+    sweep(signed, it -> expires(it.post, uptimeMillis, reason));
+    sweep(
+        retries,
+        it ->
+            find(it)
+                || expires(
+                    it.post,
+                    uptimeMillis,
+                    () -> "an earlier try is in page " + it.page + ", which is not on this disk"));
+  }
+
+  /** False while the page is not at hand. */
+  private boolean find(Retry retry) {
+    StoredPage stored = retry.page > file.synced().number() ? null : pages.get(self, retry.page);
+    if (stored == null || !rounds.hasRoomFor(retry.page)) {
+      return false;
+    }
+    Post post = retry.post;
+    for (StoredPage.Request request : stored.requests()) {
+      int offset = request.offset();
+      if (request.key().equals(post.key())
+          && stored
+              .page()
+              .entries()
+              .subList(offset, offset + request.count())
+              .equals(post.entries())) {
+        signed.add(new Signed(post, retry.page, stored.page().header().firstSeq() + offset));
+        rounds.begin(stored, null);
+        return true;
+      }
+    }
+    answer(post, new Outcome.KeyReused());
+    return true;
+  }
+
+  private boolean expires(Post post, long uptimeMillis, Supplier<String> reason) {
+    boolean isLate = post.hasTimedOut(uptimeMillis);
+    if (isLate) {
+      answer(post, new Outcome.NotDurable(reason.get()));
+    }
+    return isLate;
+  }
+
+  private boolean isBarred(Post post) {
+    return post.confirms() && !isFresh.getAsBoolean();
+  }
+
+  private void answer(Post post, Outcome outcome) {
+    entries -= post.entries().size();
+    post.answer(outcome);
+  }
+
+  /** Like {@code removeIf}, but a client that is answered may post again at once. */
+  private static <T> void sweep(Deque<T> waiting, Predicate<T> isDone) {
+    for (int left = waiting.size(); left > 0; left--) {
+      T next = waiting.remove();
+      if (!isDone.test(next)) {
+        waiting.add(next);
+      }
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package repmesh.mesh.replication;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
+
+/** An author that may have been put back asks what its log has after that page. */
+record AskEnd(long afterPage) implements Message {
+  static AskEnd read(ByteReader in) {
+    long afterPage = in.number();
+    ByteReader.require(afterPage < PageHeader.LIMIT / 2, "no log is that long");
+    return new AskEnd(afterPage);
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.ASK_END;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.number(afterPage);
+  }
+}

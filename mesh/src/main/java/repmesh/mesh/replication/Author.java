@@ -1,0 +1,197 @@
+package repmesh.mesh.replication;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import repmesh.core.bytes.Hash;
+import repmesh.core.custody.Outcome;
+import repmesh.core.log.Entry;
+import repmesh.core.log.RequestKey;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.time.MeshClock;
+
+/**
+ * Turns requests into pages. A request is queued, then signed, then answered. Until it is signed it
+ * can be refused. After that it will appear, so the only answers are its numbers and "unknown".
+ */
+final class Author {
+  /** A stamp may run so far ahead of the mesh's time, which is well within what readers take. */
+  private static final long AHEAD_MILLIS = Timing.SPREAD_MILLIS / 2;
+
+  private final int self;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final TailFile file;
+  private final Rounds rounds;
+  private final Acknowledgements acknowledgements;
+  private final Supplier<Sections> sections;
+  private final BooleanSupplier isFresh;
+  private final PostQueue queue;
+  private long pageDueMillis;
+
+  Author(
+      int self,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      TailFile file,
+      Rounds rounds,
+      Acknowledgements acknowledgements,
+      PostQueue queue,
+      Supplier<Sections> sections,
+      BooleanSupplier isFresh) {
+    this.self = self;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.file = file;
+    this.rounds = rounds;
+    this.acknowledgements = acknowledgements;
+    this.queue = queue;
+    this.sections = sections;
+    this.isFresh = isFresh;
+  }
+
+  /** {@code knowsLog} is false while the log may have pages, and so keys, that this node lacks. */
+  void post(Post post, boolean knowsLog) {
+    if (joinsEarlierTry(post)) {
+      return;
+    }
+    boolean mayAppear = post.key() != null && (!knowsLog || queue.hasTryOf(post));
+    long waitMillis =
+        allowanceWaitMillis(nextStampMillis(), queue.entries() + post.entries().size());
+    if (post.confirms() && !isFresh.getAsBoolean()) {
+      post.answer(new Outcome.NotFresh(mayAppear));
+    } else if (waitMillis <= 0 && queue.hasRoomFor(post)) {
+      queue.add(post);
+    } else if (mayAppear) {
+      post.answer(new Outcome.NotDurable("too many entries are waiting for a page"));
+    } else if (waitMillis > 0) {
+      post.answer(new Outcome.OverAllowance(waitMillis));
+    } else {
+      post.answer(new Outcome.Overloaded(PostQueue.BACKLOG_MILLIS));
+    }
+  }
+
+  /** For how long the last page's stamp keeps this node from signing another. */
+  long aheadMillis() {
+    return Math.max(0, file.tail().last().stampMillis() - clock.nowMillis() - AHEAD_MILLIS);
+  }
+
+  void expire(Supplier<String> reason) {
+    long uptimeMillis = clock.uptimeMillis();
+    queue
+        .remove(post -> post.hasTimedOut(uptimeMillis))
+        .forEach(post -> post.answer(new Outcome.NotDurable(reason.get())));
+  }
+
+  /** Signs a page if one is due, and returns the uptime at which one may be. */
+  long poll() {
+    if (queue.entries() == 0
+        || file.isSaving()
+        || file.tail().head().number() - rounds.storedThrough() >= Tail.MAX_UNSTORED) {
+      return Long.MAX_VALUE;
+    }
+    if (clock.uptimeMillis() >= pageDueMillis) {
+      pageDueMillis = clock.uptimeMillis() + allowance().pageGapMillis();
+      if (!isFresh.getAsBoolean()) {
+        queue.remove(Post::confirms).stream()
+            .filter(post -> !joinsEarlierTry(post))
+            .forEach(post -> post.answer(new Outcome.NotFresh(false)));
+      }
+      makePage();
+    }
+    return pageDueMillis;
+  }
+
+  private void makePage() {
+    PageHeader last = file.tail().last();
+    long stampMillis = nextStampMillis();
+    var entries = new ArrayList<Entry>();
+    var requests = new TreeMap<Long, StoredPage.Request>();
+    var repeats = new ArrayList<Post>();
+    for (Post post = queue.peek(); post != null; post = queue.peek()) {
+      int size = entries.size() + post.entries().size();
+      if (size > PageHeader.MAX_ENTRIES || allowanceWaitMillis(stampMillis, size) > 0) {
+        break;
+      }
+      queue.removeFirst();
+      RequestKey key = post.key();
+      if (key != null && (requests.containsKey(key.high()) || file.requests().pageOf(key) > 0)) {
+        repeats.add(post);
+        continue;
+      }
+      if (key != null) {
+        requests.put(
+            key.high(), new StoredPage.Request(key, entries.size(), post.entries().size()));
+      }
+      acknowledgements.await(post, last.number() + 1, last.nextSeq() + entries.size());
+      entries.addAll(post.entries());
+    }
+    if (!entries.isEmpty()) {
+      sign(
+          stampMillis,
+          entries,
+          requests.values().stream()
+              .sorted(Comparator.comparingInt(StoredPage.Request::offset))
+              .toList());
+    }
+    repeats.forEach(this::joinsEarlierTry);
+  }
+
+  private void sign(long stampMillis, List<Entry> entries, List<StoredPage.Request> requests) {
+    Tail tail = file.tail();
+    byte[] content = Page.encode(entries);
+    var header =
+        new PageHeader(
+            self,
+            tail.head().number() + 1,
+            tail.last().stampMillis(),
+            stampMillis,
+            allowance().after(tail.last().usage(), stampMillis, entries.size()),
+            tail.last().nextSeq(),
+            entries.size(),
+            tail.head().hash(),
+            tail.ancestry().next(),
+            Hash.of(content),
+            StoredPage.hashOf(requests),
+            new byte[0]);
+    var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
+    var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
+    file.append(stored, rounds.storedThrough(), RosterAge.of(membership.inForce()));
+    file.save(() -> rounds.begin(stored, heartbeat.sections()));
+  }
+
+  private boolean joinsEarlierTry(Post post) {
+    RequestKey key = post.key();
+    long page = key == null ? 0 : file.requests().pageOf(key);
+    if (page > 0) {
+      acknowledgements.awaitRetry(post, page);
+    }
+    return page > 0;
+  }
+
+  private long nextStampMillis() {
+    return Math.max(clock.nowMillis(), file.tail().last().stampMillis() + 1);
+  }
+
+  private long allowanceWaitMillis(long stampMillis, int entries) {
+    return allowance().waitMillis(file.tail().last().usage(), stampMillis, entries);
+  }
+
+  private Allowance allowance() {
+    return Allowance.toWrite(membership.directory().roster(), self);
+  }
+}

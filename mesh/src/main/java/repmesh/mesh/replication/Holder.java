@@ -1,0 +1,187 @@
+package repmesh.mesh.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
+import repmesh.core.roster.Directory;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Diagnostics;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.ForkProof;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.finality.Finality;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Stores the pages that their authors send, this node's own too. A receipt says that the page is
+ * synced, and that the list beside the key has it, with the mark of its log.
+ */
+final class Holder {
+  /** By how much pages that were held up together may overdraw their author's allowance. */
+  private static final long SLACK_MILLIS = 30_000;
+
+  /** Receipts that may wait for the disk, for each log. Its author asks again for any others. */
+  private static final int MAX_WAITING = 128;
+
+  private final Disk disk;
+  private final Clock clock;
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final PageStore pages;
+  private final Gossip gossip;
+  private final Finality finality;
+  private final KeptPages kept;
+  private final Diagnostics diagnostics;
+
+  /** By this machine's uptime, since a liar chooses its stamps and can skip numbers. */
+  private final Int2ObjectMap<Allowance.Usage> usage = new Int2ObjectOpenHashMap<>();
+
+  private Map<Integer, List<Head>> unsynced = new TreeMap<>();
+  private int syncsRunning;
+  private long syncDueMillis;
+
+  Holder(
+      Machine machine,
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      PageStore pages,
+      Gossip gossip,
+      Finality finality,
+      KeptPages kept,
+      Diagnostics diagnostics) {
+    this.disk = machine.disk();
+    this.clock = machine.clock();
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.pages = pages;
+    this.gossip = gossip;
+    this.finality = finality;
+    this.kept = kept;
+    this.diagnostics = diagnostics;
+    peers.on(MessageType.STORE, Store::read, this::onStore);
+  }
+
+  /** Takes a page whose signature has been checked. */
+  void hold(Store message) {
+    Page page = message.stored().page();
+    int log = page.reporter();
+    gossip.fromAuthor(page, message.sections());
+    if (conflictsWithDisk(page) || finality.isRival(page) || membership.hasForked(log)) {
+      diagnostics.count("pages_refused_as_rivals");
+      return;
+    }
+    List<Head> waiting = unsynced.getOrDefault(log, List.of());
+    if (waiting.size() >= MAX_WAITING || waiting.contains(page.head()) || disk.failure() != null) {
+      return;
+    }
+    if (pages.get(log, page.number()) == null && !pages.isArchived(log, page.number())) {
+      if (!spend(page)) {
+        diagnostics.count("pages_over_allowance");
+        return;
+      }
+      pages.put(message.stored());
+      peers.refund(log, page.content().length);
+    }
+    unsynced.computeIfAbsent(log, _ -> new ArrayList<>()).add(page.head());
+  }
+
+  /** Begins one sync for all that waits, and returns the uptime at which to call again. */
+  long poll() {
+    if (unsynced.isEmpty() || syncsRunning > 0) {
+      return Long.MAX_VALUE;
+    }
+    if (clock.uptimeMillis() < syncDueMillis) {
+      return syncDueMillis;
+    }
+    syncDueMillis = clock.uptimeMillis() + Timing.pageMillis(membership.inForce().seatCount()) / 4;
+    Map<Integer, List<Head>> batch = unsynced;
+    unsynced = new TreeMap<>();
+    batch.forEach((log, heads) -> heads.forEach(head -> kept.add(log, head.number())));
+    Runnable synced =
+        () -> {
+          if (--syncsRunning == 0) {
+            batch.forEach((log, heads) -> heads.forEach(it -> peers.send(log, new Receipt(it))));
+          }
+        };
+    syncsRunning = 2;
+    disk.sync(synced);
+    kept.save(this::markBeyondFinal, synced);
+    return Long.MAX_VALUE;
+  }
+
+  private Head markBeyondFinal(int log) {
+    Head mark = finality.mark(log);
+    return kept.lastPage(log) > finality.finalHead(log).number() ? mark : Head.NONE;
+  }
+
+  private void onStore(int peer, Store message) {
+    Page page = message.stored().page();
+    Sections sections = message.sections();
+    Directory directory = membership.directory();
+    peers.chargeSignatures(peer, 1);
+    ByteReader.require(
+        page.reporter() == peer && page.signed().isGenuine(directory, signatures),
+        "only its author asks for a page to be stored");
+    ByteReader.require(
+        sections == null || sections.hash().equals(page.signed().sectionsHash()),
+        "the sections are not those that were signed");
+    ByteReader.require(!page.entries().isEmpty(), "a page has entries");
+    if (Allowance.toRead(directory.roster(), page.header())
+        .admits(Allowance.Usage.NONE, page.header())) {
+      hold(message);
+    }
+  }
+
+  /** A page on this disk may have been acknowledged, so no rival ever takes its place. */
+  private boolean conflictsWithDisk(Page page) {
+    long last = Math.min(page.number() + 1, PageHeader.LIMIT - 1);
+    for (long number = Math.max(1, page.number() - 1); number <= last; number++) {
+      StoredPage stored = pages.get(page.reporter(), number);
+      if (stored == null) {
+        continue;
+      }
+      Page first = number <= page.number() ? stored.page() : page;
+      Page second = number <= page.number() ? page : stored.page();
+      boolean isNext = first.number() < second.number();
+      if (isNext
+          ? !second.header().follows(first.header(), first.head().hash())
+          : !second.head().equals(first.head())) {
+        membership.prove(
+            new ForkProof(first.signed(), second.signed(), isNext ? second.header() : null));
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean spend(Page page) {
+    long uptimeMillis = clock.uptimeMillis();
+    int entries = page.header().entryCount();
+    Allowance allowance = Allowance.toWrite(membership.directory().roster(), page.reporter());
+    Allowance.Usage used = usage.getOrDefault(page.reporter(), Allowance.Usage.NONE);
+    if (allowance.waitMillis(used, uptimeMillis, entries) > allowance.divisor() * SLACK_MILLIS) {
+      return false;
+    }
+    usage.put(page.reporter(), allowance.after(used, uptimeMillis, entries));
+    return true;
+  }
+}

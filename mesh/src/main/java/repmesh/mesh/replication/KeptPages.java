@@ -1,0 +1,99 @@
+package repmesh.mesh.replication;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.SideRecord;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.log.Head;
+
+/**
+ * The pages for which this node has given receipts. No roster says whose keeper or stand-in it has
+ * been, and their authors may be gone, so the list is beside the key, where a wipe spares it.
+ */
+public final class KeptPages {
+  /** A shorter gap is filled, which costs some pages and keeps the list short. */
+  private static final long LEAST_GAP = 128;
+
+  /** Past this, the shortest gap of a log is filled too. */
+  private static final int MAX_STRETCHES = 4;
+
+  /** The pages of a log from {@code first} to {@code last}. */
+  public record Stretch(int log, long first, long last) {}
+
+  private final SideRecord file;
+  private final Map<Integer, List<Stretch>> byLog = new TreeMap<>();
+
+  /** Gives {@code marked} each mark that was saved. */
+  KeptPages(SideRecord file, BiConsumer<Integer, Head> marked) {
+    this.file = file;
+    var in = new ByteReader(Objects.requireNonNullElse(file.load(), new byte[0]));
+    while (in.remaining() > 0) {
+      int log = Reporter.readNumber(in);
+      Head mark = Head.read(in);
+      if (mark.number() > 0) {
+        marked.accept(log, mark);
+      }
+      byLog.put(
+          log,
+          new ArrayList<>(
+              in.list(MAX_STRETCHES, it -> new Stretch(log, it.number(), it.number()))));
+    }
+  }
+
+  List<Stretch> stretches() {
+    return byLog.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Exactly the highest page with a receipt, or 0. */
+  long lastPage(int log) {
+    List<Stretch> stretches = byLog.get(log);
+    return stretches == null ? 0 : stretches.getLast().last;
+  }
+
+  void add(int log, long page) {
+    List<Stretch> stretches = byLog.computeIfAbsent(log, _ -> new ArrayList<>());
+    if (stretches.stream().anyMatch(it -> it.first <= page && page <= it.last)) {
+      return;
+    }
+    stretches.add(new Stretch(log, page, page));
+    stretches.sort(Comparator.comparingLong(Stretch::first));
+    ToLongFunction<Integer> gapBefore = i -> stretches.get(i).first - stretches.get(i - 1).last;
+    while (stretches.size() > 1) {
+      int nearest =
+          IntStream.range(1, stretches.size())
+              .boxed()
+              .min(Comparator.comparingLong(gapBefore))
+              .orElseThrow();
+      if (gapBefore.applyAsLong(nearest) >= LEAST_GAP && stretches.size() <= MAX_STRETCHES) {
+        return;
+      }
+      long last = stretches.remove(nearest).last;
+      stretches.set(nearest - 1, new Stretch(log, stretches.get(nearest - 1).first, last));
+    }
+  }
+
+  void save(IntFunction<Head> markOf, Runnable whenDurable) {
+    var out = new ByteWriter();
+    byLog.forEach((log, stretches) -> {
+      out.number(log);
+      markOf.apply(log).write(out);
+      out.list(
+          stretches,
+          (stretch, to) -> {
+            to.number(stretch.first);
+            to.number(stretch.last);
+          });
+    });
+    file.save(out.toBytes(), whenDurable);
+  }
+}

@@ -1,0 +1,196 @@
+package repmesh.mesh.replication;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.host.Clock;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Diagnostics;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.wire.MessageType;
+
+/** Sends this node's synced pages to their holders, again and again, until they are stored. */
+final class Rounds {
+  private static final long PATIENCE_MILLIS = 400;
+  private static final long MAX_LATENCY_MILLIS = 1_000;
+  private static final int MAX_DOUBLINGS = 2;
+
+  /** Those of the tail, and old pages whose requests are retried. */
+  private static final int MAX_ROUNDS = 64;
+
+  /** One page on its way. */
+  private static final class Round {
+    final Store message;
+    final IntSet receipts = new IntOpenHashSet();
+    final Int2LongMap askedMillis = new Int2LongOpenHashMap();
+    final long beganMillis;
+    int keepersAsked;
+    int timeouts;
+    long dueMillis;
+
+    Round(Store message, long beganMillis) {
+      this.message = message;
+      this.beganMillis = beganMillis;
+    }
+  }
+
+  private final Peers peers;
+  private final Clock clock;
+  private final Gossip gossip;
+  private final Placement placement;
+  private final Holder holder;
+  private final Diagnostics diagnostics;
+  private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+  private long storedThrough;
+  private long lastPage;
+  private long completed;
+
+  /** What a receipt usually takes. Patience grows with it, so slowness brings no more work. */
+  private double latencyMillis;
+
+  Rounds(
+      Peers peers,
+      Clock clock,
+      Gossip gossip,
+      Placement placement,
+      Holder holder,
+      Diagnostics diagnostics) {
+    this.peers = peers;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.placement = placement;
+    this.holder = holder;
+    this.diagnostics = diagnostics;
+    peers.on(MessageType.RECEIPT, Receipt::read, this::onReceipt);
+  }
+
+  /** Sends the pages of a tail that an earlier run has signed. */
+  void resume(Tail tail) {
+    lastPage = tail.head().number();
+    storedThrough = lastPage - tail.unstored().size();
+    tail.unstored().forEach(stored -> begin(stored, null));
+  }
+
+  /** The log's next page, or any earlier one. Nothing happens if it is on its way already. */
+  void begin(StoredPage stored, @Nullable Sections sections) {
+    long number = stored.page().number();
+    lastPage = Math.max(lastPage, number);
+    var round = new Round(new Store(stored, sections), clock.uptimeMillis());
+    if (rounds.putIfAbsent(number, round) == null) {
+      send(round);
+    }
+  }
+
+  boolean hasRoomFor(long page) {
+    return rounds.size() < MAX_ROUNDS || rounds.containsKey(page);
+  }
+
+  /** This page and all before it are stored. */
+  long storedThrough() {
+    return storedThrough;
+  }
+
+  boolean isStored(long page) {
+    return page <= storedThrough && !rounds.containsKey(page);
+  }
+
+  /** Grows whenever a page has been stored. */
+  long completed() {
+    return completed;
+  }
+
+  /** Who was asked for the oldest page that is not stored, at least so long ago, in vain. */
+  IntList awaited(long forMillis) {
+    Round oldest = rounds.get(storedThrough + 1);
+    return oldest == null || clock.uptimeMillis() - oldest.beganMillis < forMillis
+        ? IntList.of()
+        : IntArrayList.toList(silent(oldest).sorted());
+  }
+
+  /** What was sent before the link came up may have been dropped. */
+  void linkUp(int peer) {
+    for (Round round : rounds.values()) {
+      if (round.timeouts > 0
+          && round.askedMillis.containsKey(peer)
+          && !round.receipts.contains(peer)) {
+        round.askedMillis.put(peer, clock.uptimeMillis());
+        peers.send(peer, new Store(round.message.stored(), null));
+      }
+    }
+  }
+
+  void tick() {
+    for (Round round : rounds.values()) {
+      if (clock.uptimeMillis() >= round.dueMillis) {
+        round.timeouts++;
+        silent(round).forEach(placement::passOver);
+        placement.resizeKeepers(round.receipts, round.keepersAsked);
+        diagnostics.count("pages_resent");
+        send(round);
+      }
+    }
+  }
+
+  private void onReceipt(int peer, Receipt receipt) {
+    long number = receipt.page().number();
+    Round round = rounds.get(number);
+    if (round == null) {
+      // A late receipt shows that the seat is back, unless it still lets an older page wait.
+      if (rounds.values().stream().allMatch(it -> it.timeouts == 0)) {
+        placement.answered(peer);
+      }
+      return;
+    }
+    if (!round.message.stored().page().head().equals(receipt.page())
+        || !round.askedMillis.containsKey(peer)
+        || !round.receipts.add(peer)) {
+      return;
+    }
+    placement.answered(peer);
+    long tookMillis = clock.uptimeMillis() - round.askedMillis.get(peer);
+    latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
+    if (placement.provesStored(round.receipts, round.keepersAsked)) {
+      placement.resizeKeepers(round.receipts, round.keepersAsked);
+      rounds.remove(number);
+      completed++;
+      while (storedThrough < lastPage && !rounds.containsKey(storedThrough + 1)) {
+        storedThrough++;
+        diagnostics.count("pages_stored");
+      }
+    }
+  }
+
+  private void send(Round round) {
+    long patienceMillis = PATIENCE_MILLIS << Math.clamp(round.timeouts - 2L, 0, MAX_DOUBLINGS);
+    round.dueMillis = clock.uptimeMillis() + patienceMillis + Math.round(2 * latencyMillis);
+    var sent = new IntOpenHashSet(round.receipts);
+    if (!ask(round, IntList.of(peers.self()), sent).isEmpty()) {
+      holder.hold(round.message);
+    }
+    var relays = new IntArrayList(gossip.witnesses());
+    relays.addAll(placement.witnesses());
+    peers.send(ask(round, relays, sent), round.message);
+    IntList keepers = placement.keepers();
+    round.keepersAsked = Math.max(round.keepersAsked, keepers.size());
+    peers.send(ask(round, keepers, sent), new Store(round.message.stored(), null));
+  }
+
+  private IntList ask(Round round, IntList seats, IntSet sent) {
+    IntList asked = IntArrayList.toList(seats.intStream().filter(sent::add));
+    asked.forEach((int seat) -> round.askedMillis.putIfAbsent(seat, clock.uptimeMillis()));
+    return asked;
+  }
+
+  private static IntStream silent(Round round) {
+    return round.askedMillis.keySet().intStream().filter(seat -> !round.receipts.contains(seat));
+  }
+}

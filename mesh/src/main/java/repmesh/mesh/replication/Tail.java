@@ -1,0 +1,62 @@
+package repmesh.mesh.replication;
+
+import java.util.List;
+import java.util.stream.Stream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.log.Ancestry;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.StoredPage;
+
+/**
+ * The end of this node's log: all that it takes to sign the next page, and the last pages whole.
+ *
+ * @param head apart from {@code last}, so that a log can go on from a page of another format
+ * @param unstored the last pages, oldest first. Every page before them is stored
+ * @param roster under which the last page was signed
+ */
+record Tail(
+    Head head, PageHeader last, Ancestry ancestry, List<StoredPage> unstored, RosterAge roster) {
+  /** More than one, so that a slow receipt does not hold up the next verdicts. */
+  static final int MAX_UNSTORED = 4;
+
+  static Tail empty(Reporter author) {
+    return new Tail(
+        Head.NONE,
+        PageHeader.origin(author.number()),
+        Ancestry.NONE,
+        List.of(),
+        RosterAge.before(author));
+  }
+
+  /** {@code storedThrough} is a page that is known to be stored, with all before it. */
+  Tail with(StoredPage next, long storedThrough, RosterAge signedUnder) {
+    Page page = next.page();
+    long stored = Math.max(storedThrough, page.number() - MAX_UNSTORED);
+    List<StoredPage> kept =
+        Stream.concat(unstored.stream().filter(it -> it.page().number() > stored), Stream.of(next))
+            .toList();
+    return new Tail(page.head(), page.header(), ancestry.after(page.head()), kept, signedUnder);
+  }
+
+  static Tail read(ByteReader in) {
+    return new Tail(
+        Head.read(in),
+        PageHeader.read(in),
+        Ancestry.read(in),
+        in.list(MAX_UNSTORED, StoredPage::read),
+        new RosterAge(in.number(), in.integer()));
+  }
+
+  void write(ByteWriter out) {
+    head.write(out);
+    last.write(out);
+    ancestry.write(out);
+    out.list(unstored, StoredPage::write);
+    out.number(roster.newestSeatMillis());
+    out.number(roster.retiredKeys());
+  }
+}

@@ -1,0 +1,113 @@
+package repmesh.mesh.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.replication.Writes.answer;
+import static repmesh.mesh.replication.Writes.awaitWritable;
+import static repmesh.mesh.replication.Writes.holders;
+import static repmesh.mesh.replication.Writes.numbers;
+import static repmesh.mesh.replication.Writes.post;
+import static repmesh.mesh.replication.Writes.verdict;
+import static repmesh.mesh.replication.Writes.verdicts;
+import static repmesh.mesh.replication.Writes.write;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.custody.Outcome;
+import repmesh.mesh.testing.MemoryFolder;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+class RetryTest {
+  private final TestMesh mesh = TestMesh.ready(5, 1);
+  private final TestNode author = mesh.node(0);
+
+  @Test
+  void triesThatWaitTogetherAreLoggedOnce() {
+    List<Outcome> first = author.post("key", verdicts(1, 3));
+    List<Outcome> second = author.post("key", verdicts(1, 3));
+    List<Outcome> other = author.post("key", verdicts(2, 3));
+
+    assertThat(answer(mesh, first)).isEqualTo(numbers(1, 3));
+    assertThat(answer(mesh, second)).isEqualTo(numbers(1, 3));
+    assertThat(answer(mesh, other)).isEqualTo(new Outcome.KeyReused());
+    write(mesh, 0, 4);
+  }
+
+  @Test
+  void aRetryIsNeverToldThatNothingWasLoggedWhileAnEarlierTryWaits() {
+    for (int i = 0; i < 8; i++) {
+      author.post("key-" + i, verdicts(0, 5_000));
+    }
+
+    assertThat(post(mesh, 0, "key-7", verdicts(0, 5_000))).isInstanceOf(Outcome.NotDurable.class);
+    assertThat(post(mesh, 0, "key-8", verdicts(0, 5_000))).isInstanceOf(Outcome.Overloaded.class);
+  }
+
+  @Test
+  void keysOutliveAPowerCut() {
+    writeUpTo(150);
+    author.cutPower();
+
+    startAndRetry(150);
+  }
+
+  @Test
+  void aLostFileOfKeysIsReadBackFromTheLog() {
+    writeUpTo(150);
+    author.kill();
+    MemoryFolder.Content folder = author.besideKey().backup();
+    assertThat(folder.values().remove("keys")).isNotNull();
+    author.besideKey().restore(folder);
+
+    startAndRetry(150);
+  }
+
+  @Test
+  void aMachineThatIsPutBackLearnsItsLaterKeys() {
+    Writes.Snapshot snapshot = Writes.Snapshot.of(author);
+    writeUpTo(150);
+    snapshot.putBack();
+
+    startAndRetry(150);
+  }
+
+  @Test
+  void aNewKeyNeedsNoOldPage() {
+    writeUpTo(100);
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.nodes().forEach(node -> node.data().wipe());
+    mesh.nodes().forEach(TestNode::start);
+    awaitWritable(mesh, 0);
+
+    write(mesh, 0, 101);
+    assertThat(post(mesh, 0, "key-7", verdict(7))).isInstanceOf(Outcome.NotDurable.class);
+  }
+
+  @Test
+  void aRetryIsAcknowledgedOnThreeCopiesToo() {
+    writeUpTo(10);
+    for (TestNode holder : mesh.nodes().subList(1, 5)) {
+      holder.kill();
+      holder.data().wipe();
+      holder.start();
+    }
+
+    write(mesh, 0, 2);
+    assertThat(holders(mesh, 0, 2)).hasSizeGreaterThanOrEqualTo(3);
+  }
+
+  private void writeUpTo(int last) {
+    IntStream.rangeClosed(1, last).forEach(seq -> write(mesh, 0, seq));
+  }
+
+  private void startAndRetry(int last) {
+    author.start();
+    awaitWritable(mesh, 0);
+    IntStream.of(last, last - 10, 1, last / 2, last + 1).forEach(seq -> write(mesh, 0, seq));
+    author.kill();
+    author.start();
+    awaitWritable(mesh, 0);
+    IntStream.of(2, last + 1, last + 2).forEach(seq -> write(mesh, 0, seq));
+  }
+}

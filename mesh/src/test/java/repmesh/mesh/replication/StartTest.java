@@ -1,0 +1,180 @@
+package repmesh.mesh.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static repmesh.mesh.replication.Writes.awaitWritable;
+import static repmesh.mesh.replication.Writes.confirmation;
+import static repmesh.mesh.replication.Writes.entriesAt;
+import static repmesh.mesh.replication.Writes.is;
+import static repmesh.mesh.replication.Writes.refusal;
+import static repmesh.mesh.replication.Writes.verdict;
+import static repmesh.mesh.replication.Writes.write;
+
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.sync.Condition;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
+
+class StartTest {
+  @Test
+  void fiveOfSevenWriteAfterAllHaveCrashed() {
+    TestMesh mesh = written(7);
+    mesh.nodes().forEach(TestNode::kill);
+
+    startAndWrite(mesh, 5, 5);
+  }
+
+  @Test
+  void aRollingRestartWithTwoOfSevenDownStopsNoPost() {
+    TestMesh mesh = written(7);
+    mesh.nodes().subList(5, 7).forEach(TestNode::kill);
+
+    for (TestNode node : mesh.running()) {
+      node.kill();
+      node.start();
+      mesh.await(20_000, () -> node.core().unreadyReason() == null);
+      write(mesh, node.number(), 2);
+    }
+  }
+
+  @Test
+  void afterARebootFiveOfSevenSayForWhomTheyWaitAndGoOnWithASixthOrAnOperatorsWord() {
+    TestMesh mesh = written(7);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.nodes().subList(0, 5).forEach(TestNode::start);
+    mesh.run(20_000);
+
+    assertThat(mesh.node(0).core().unreadyReason()).contains("waits for sensor-5, sensor-6");
+    assertThat(mesh.node(0).core().attestDisk()).isTrue();
+    write(mesh, 0, 2);
+    assertThat(mesh.node(0).core().attestDisk()).isFalse();
+
+    mesh.node(1).kill();
+    mesh.node(1).start();
+    assertThat(refusal(mesh, 1)).contains("waits for sensor-5, sensor-6");
+    mesh.node(5).start();
+    write(mesh, 1, 2);
+  }
+
+  @Test
+  void oneDeadSeatAndOneThatHasLostBothFoldersStopNoOther() {
+    TestMesh mesh = written(5);
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.node(3).data().wipe();
+    mesh.node(3).besideKey().wipe();
+
+    startAndWrite(mesh, 4, 3);
+    assertThat(refusal(mesh, 3)).contains("last-seal", "new key");
+  }
+
+  @Test
+  void oneDeadSeatAndThreeWipedOfEightStopNobody() {
+    TestMesh mesh = written(8);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.nodes().subList(4, 7).forEach(node -> node.data().wipe());
+
+    startAndWrite(mesh, 7, 7);
+  }
+
+  @Test
+  void aConfirmationInTheTailHoldsUpNoVerdictAtAStaleNode() {
+    TestMesh mesh = TestMesh.ready(7, 1);
+    mesh.filter((_, _, frame) -> !is(MessageType.RECEIPT, frame));
+    mesh.node(0).post(null, confirmation(1));
+    mesh.run(200);
+    mesh.nodes().forEach(TestNode::kill);
+    mesh.filter((_, _, _) -> true);
+
+    startAndWrite(mesh, 4, 1);
+    assertThat(mesh.node(0).core().condition()).isNotEqualTo(Condition.FRESH);
+    assertThat(entriesAt(mesh.node(1), 0)).containsExactly(confirmation(1), verdict(2));
+  }
+
+  @Test
+  void anOldTailWithinOneBootIsFoundOutThoughNobodyKnowsMore() {
+    TestMesh mesh = written(5);
+    Writes.Snapshot snapshot = Writes.Snapshot.of(mesh.node(0));
+    mesh.cut(seat -> seat < 3);
+    write(mesh, 0, 2);
+    mesh.node(0).kill();
+    mesh.node(0).data().restore(snapshot.data());
+    mesh.node(0).besideKey().restore(snapshot.besideKey());
+    mesh.cut(seat -> seat == 1 || seat == 2);
+    mesh.node(0).start();
+
+    assertThat(refusal(mesh, 0)).contains("goes on to page 2");
+    assertThatThrownBy(mesh.node(0).core()::attestDisk).hasMessageContaining("old copy");
+    mesh.heal();
+    write(mesh, 0, 3);
+  }
+
+  @Test
+  void aWipedHolderStillKnowsThatTheLogOfASnapshotGoesOn() {
+    TestMesh mesh = putBackBehindACut(holder -> holder.node().data().wipe());
+
+    assertThat(refusal(mesh, 0)).contains("waits for sensor-1, sensor-2");
+    mesh.heal();
+    write(mesh, 0, 3);
+  }
+
+  @Test
+  void aHolderThatHasLostBothFoldersDoesNotCount() {
+    TestMesh mesh =
+        putBackBehindACut(holder -> {
+          holder.node().data().wipe();
+          holder.node().besideKey().wipe();
+        });
+
+    assertThat(refusal(mesh, 0)).contains("waits for sensor-1, sensor-2");
+    mesh.heal();
+    write(mesh, 0, 3);
+  }
+
+  @Test
+  void aKeyWithoutItsTailWritesOnlyOnAnOperatorsWordAndTheUsualAnswers() {
+    TestMesh mesh = written(7);
+    mesh.nodes().subList(5, 7).forEach(TestNode::kill);
+    mesh.node(0).cutPower();
+    mesh.node(0).besideKey().wipe();
+    mesh.node(0).start();
+    assertThat(refusal(mesh, 0)).contains("last-seal");
+
+    assertThat(mesh.node(0).core().attestDisk()).isTrue();
+    assertThat(refusal(mesh, 0)).contains("waits for sensor-5, sensor-6");
+    mesh.node(5).start();
+    write(mesh, 0, 2);
+  }
+
+  /** Seats 0 to 2 store entry 2. Then 0 is put back, 1 suffers too, and 2 is cut off. */
+  private static TestMesh putBackBehindACut(Consumer<Writes.Snapshot> harmToHolder) {
+    TestMesh mesh = written(5);
+    Writes.Snapshot author = Writes.Snapshot.of(mesh.node(0));
+    Writes.Snapshot holder = Writes.Snapshot.of(mesh.node(1));
+    mesh.cut(seat -> seat < 3);
+    write(mesh, 0, 2);
+    author.putBack();
+    holder.node().cutPower();
+    harmToHolder.accept(holder);
+    mesh.cut(seat -> seat == 2);
+    mesh.nodes().subList(0, 2).forEach(TestNode::start);
+    return mesh;
+  }
+
+  private static TestMesh written(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, seats);
+    IntStream.range(0, seats).forEach(seat -> write(mesh, seat, 1));
+    mesh.run(100);
+    return mesh;
+  }
+
+  private static void startAndWrite(TestMesh mesh, int started, int writers) {
+    mesh.nodes().subList(0, started).forEach(TestNode::start);
+    for (int seat = 0; seat < writers; seat++) {
+      awaitWritable(mesh, seat);
+      write(mesh, seat, 2);
+    }
+  }
+}
