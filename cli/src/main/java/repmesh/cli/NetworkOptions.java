@@ -1,9 +1,5 @@
 package repmesh.cli;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +12,7 @@ import picocli.CommandLine.Spec;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
+import repmesh.node.config.NetworkList;
 import repmesh.sensor.detect.Networks;
 
 /** What a sensor is told of addresses. */
@@ -61,7 +58,7 @@ final class NetworkOptions {
       description = "Of an accused IPv6 prefix. Default: 48.")
   private int v6Length = Networks.USUAL_V6_LENGTH;
 
-  Networks read() throws IOException {
+  Networks read() {
     if (v4Length < 16 || v4Length > 32 || v6Length < 32 || v6Length > 128) {
       throw misuse("--v4-length is 16 to 32, and --v6-length is 32 to 128.");
     }
@@ -72,25 +69,11 @@ final class NetworkOptions {
     }
     return new Networks(
         new Allowlist(neverAccused),
-        new Allowlist(partners == null ? List.of() : listedIn(partners)),
+        new Allowlist(
+            partners == null ? List.of() : NetworkList.read("list of partners", partners)),
         new Allowlist(honeypots.stream().map(text -> network(text, "--honeypot")).toList()),
         v4Length,
         v6Length);
-  }
-
-  private List<Prefix> listedIn(Path file) throws IOException {
-    if (!Files.isReadable(file) || Files.isDirectory(file)) {
-      throw new IOException("cannot read the list of partners, " + file);
-    }
-    List<String> lines = Files.readAllLines(file, ISO_8859_1);
-    var networks = new ArrayList<Prefix>();
-    for (int i = 0; i < lines.size(); i++) {
-      String text = lines.get(i).split("#", 2)[0];
-      if (!text.isBlank()) {
-        networks.add(network(text, "Line %d of %s".formatted(i + 1, file)));
-      }
-    }
-    return networks;
   }
 
   private Prefix network(String given, String where) {

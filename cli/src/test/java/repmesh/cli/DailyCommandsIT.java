@@ -137,6 +137,18 @@ class DailyCommandsIT {
   }
 
   @Test
+  void aPublishedListIsSentWithoutItsPrivateNetworks() throws IOException {
+    Path list =
+        Files.writeString(
+            folder.resolve("drop"), "\uFEFF; A list\r\n198.50.0.0/15 ; REF1\r\n127.0.0.1\r\n");
+    String report = "report --file %s --confidence 0.1";
+    assertThat(at(3, report, list).succeeds().err()).contains("left out", "127.0.0.1/32");
+    assertThat(json(3, report, list).get("count").asInt()).isEqualTo(2);
+    assertThat(json(3, report + " --keep-private", list).get("count").asInt()).isEqualTo(3);
+    assertThat(json(3, report + " --stance clear", list).get("count").asInt()).isEqualTo(3);
+  }
+
+  @Test
   void statusSaysHowTheNodeIs() {
     assertThat(json(2, "status").get("id").asString()).isEqualTo(MESH.node(2).id());
     assertThat(run("status --config %s", MESH.cluster().folder().config("sensor-2")).out())

@@ -17,9 +17,6 @@ import tools.jackson.dataformat.csv.CsvReadFeature;
 final class SeatsFile {
   static final String HEADER = "name,site,address,key";
 
-  /** Spreadsheets start a file with it. */
-  private static final String BYTE_ORDER_MARK = "^\uFEFF";
-
   private SeatsFile() {}
 
   static List<Applicant> read(Path file) {
@@ -27,7 +24,7 @@ final class SeatsFile {
   }
 
   private static List<Applicant> parse(String csv) {
-    List<String[]> rows = rows(csv.replaceFirst(BYTE_ORDER_MARK, ""));
+    List<String[]> rows = rows(csv);
     ByteReader.require(
         !rows.isEmpty() && String.join(",", rows.getFirst()).equals(HEADER),
         "the first line must be " + HEADER);

@@ -35,7 +35,9 @@ public final class ConfirmCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     posting.post(
-        "/v1/confirmations", JsonNodeFactory.instance.objectNode().put("outcome", outcome));
+        "/v1/confirmations",
+        JsonNodeFactory.instance.objectNode().put("outcome", outcome),
+        outcome.equals("attack"));
     return 0;
   }
 }

@@ -1,7 +1,5 @@
 package repmesh.cli.operate;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,10 +20,9 @@ import repmesh.cli.client.NodeClient;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Progress;
 import repmesh.cli.print.Result;
-import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.ConfigException;
-import repmesh.node.config.TextFile;
+import repmesh.node.config.NetworkList;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
@@ -50,7 +47,7 @@ final class Posting {
   @Option(
       names = "--file",
       paramLabel = "FILE",
-      description = "More of them, one a line; - is stdin. # begins a comment.")
+      description = "More of them, one a line; - is stdin. # or ; begins a comment.")
   private @Nullable Path file;
 
   @Option(
@@ -59,12 +56,18 @@ final class Posting {
       description = "A second run with the same key and prefixes logs nothing twice.")
   private String key = UUID.randomUUID().toString();
 
+  @Option(
+      names = "--keep-private",
+      description = "Accuse the private addresses in a file that has public ones too.")
+  private boolean keepsPrivate;
+
   @Mixin private RunningNode node;
   @Mixin private Result result;
 
   /** Logs an entry with these fields for each prefix. Nothing is sent unless all can be read. */
-  void post(String path, ObjectNode fields) throws IOException, InterruptedException {
-    List<Prefix> prefixes = prefixes();
+  void post(String path, ObjectNode fields, boolean accuses)
+      throws IOException, InterruptedException {
+    List<Prefix> prefixes = prefixes(accuses);
     var receipts = new ArrayList<JsonNode>();
     try (var progress = new Progress("entries", command.commandLine().getErr())) {
       for (int done = 0; done < prefixes.size(); done += BATCH) {
@@ -122,7 +125,7 @@ final class Posting {
         cause);
   }
 
-  private List<Prefix> prefixes() throws IOException {
+  private List<Prefix> prefixes(boolean accuses) throws IOException {
     if (!key.matches("[!-~]{1,200}")) {
       throw new ParameterException(
           command.commandLine(), "--idempotency-key is 1 to 200 characters with no spaces.");
@@ -134,10 +137,7 @@ final class Posting {
       throw new ParameterException(command.commandLine(), "Invalid PREFIX " + e.getMessage());
     }
     if (file != null) {
-      prefixes.addAll(
-          file.toString().equals("-")
-              ? parse(new String(System.in.readAllBytes(), UTF_8))
-              : TextFile.read("prefixes", file, Posting::parse));
+      prefixes.addAll(listedIn(file, accuses && !keepsPrivate));
     }
     if (prefixes.isEmpty()) {
       throw new ParameterException(command.commandLine(), "Give a prefix, or a --file of them.");
@@ -145,19 +145,20 @@ final class Posting {
     return prefixes;
   }
 
-  private static List<Prefix> parse(String text) {
-    var prefixes = new ArrayList<Prefix>();
-    List<String> lines = text.lines().toList();
-    for (int i = 0; i < lines.size(); i++) {
-      String word = lines.get(i).replaceFirst("#.*", "").strip();
-      try {
-        if (!word.isEmpty()) {
-          prefixes.add(Prefix.parseOrAddress(word));
-        }
-      } catch (MalformedException e) {
-        throw new ConfigException("line %d: %s; nothing was sent".formatted(i + 1, e.getMessage()));
-      }
+  private List<Prefix> listedIn(Path list, boolean sparesPrivate) throws IOException {
+    try {
+      List<Prefix> networks =
+          list.toString().equals("-")
+              ? NetworkList.networks(System.in.readAllBytes())
+              : NetworkList.read("prefixes", list);
+      return ListedPrefixes.split(
+          sparesPrivate ? ListedPrefixes.toAccuse(networks, this::warn) : networks);
+    } catch (ConfigException e) {
+      throw new ConfigException(e.getMessage() + "; nothing was sent");
     }
-    return prefixes;
+  }
+
+  private void warn(String text) {
+    command.commandLine().getErr().println("Warning: " + text);
   }
 }

@@ -62,7 +62,8 @@ public final class ReportCommand implements Callable<Integer> {
             .objectNode()
             .put("stance", stance)
             .put("category", category)
-            .put("confidence", confidence));
+            .put("confidence", confidence),
+        stance.equals("attack"));
     return 0;
   }
 }

@@ -20,12 +20,15 @@ import repmesh.core.roster.RefusedException;
 
 /** Reads and writes whole files. Every failure is a {@link ConfigException} that names the file. */
 public final class TextFile {
+  /** Windows and spreadsheets start a file with it. */
+  private static final String BYTE_ORDER_MARK = "^\uFEFF";
+
   private TextFile() {}
 
   /** Reads a file that holds {@code what}, such as "roster". */
   public static <T> T read(String what, Path file, Function<String, T> parse) {
     try {
-      return parse.apply(Files.readString(file));
+      return parse.apply(Files.readString(file).replaceFirst(BYTE_ORDER_MARK, ""));
     } catch (IOException e) {
       throw failure("read the " + what, file, e);
     } catch (ConfigException | MalformedException | RefusedException e) {

@@ -11,32 +11,36 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Prefix;
 import repmesh.node.config.ConfigException;
+import repmesh.node.config.NetworkList;
+import repmesh.node.config.NetworkList.Line;
 import repmesh.node.config.TextFile;
 
 /**
- * A network to a line, with {@code #} before a note. People edit it too, so a change leaves their
- * other lines alone. A missing file is an empty list. Every failure is a {@link ConfigException}.
+ * A {@link NetworkList}. People edit it too, so a change leaves their other lines alone. A missing
+ * file is an empty list. Every failure is a {@link ConfigException}.
  */
 record AllowlistFile(Path path) {
   static final int MOST_LINES = 100_000;
 
-  private record Line(String text, @Nullable Allowed entry) {}
-
   List<Allowed> read() {
-    return lines().stream().map(Line::entry).filter(Objects::nonNull).toList();
+    var entries = new ArrayList<Allowed>();
+    for (Line line : lines()) {
+      if (line.network() != null) {
+        entries.add(new Allowed(line.network(), line.note(), false));
+      }
+    }
+    return List.copyOf(entries);
   }
 
   /** Drops the lines that name exactly this network, and with a note adds a new one. */
   void replace(Prefix network, @Nullable String note) {
     var kept = new ArrayList<String>();
     for (Line line : lines()) {
-      if (line.entry == null || !line.entry.network().equals(network)) {
-        kept.add(line.text);
+      if (!network.equals(line.network())) {
+        kept.add(line.text());
       }
     }
     if (note != null) {
@@ -67,21 +71,7 @@ record AllowlistFile(Path path) {
   }
 
   private List<Line> parse(String content) {
-    var lines = new ArrayList<Line>();
-    for (String text : content.lines().toList()) {
-      String[] parts = (text + "#").split("#", 2);
-      String network = parts[0].strip();
-      String note = parts[1].isEmpty() ? "" : text.substring(parts[0].length() + 1).strip();
-      try {
-        var entry =
-            network.isEmpty()
-                ? null
-                : new Allowed(Prefix.parseAnyLengthOrAddress(network), note, false);
-        lines.add(new Line(text, entry));
-      } catch (MalformedException e) {
-        throw new ConfigException("line %d: %s".formatted(lines.size() + 1, e.getMessage()));
-      }
-    }
+    List<Line> lines = NetworkList.lines(content);
     if (lines.size() > MOST_LINES) {
       throw new ConfigException("an allowlist has at most %,d lines".formatted(MOST_LINES));
     }
