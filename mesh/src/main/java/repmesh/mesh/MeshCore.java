@@ -295,7 +295,16 @@ public final class MeshCore {
     return membership.newest();
   }
 
-  /** Why that roster is not in force yet, in words for an operator, or null if it is. */
+  public Roster rosterInForce() {
+    return membership.inForce();
+  }
+
+  /** Why this node cannot write now, in words for an operator, or null if it can. */
+  public @Nullable String writeObstacle() {
+    return replication.obstacle();
+  }
+
+  /** Why the newest roster is not in force yet, in words for an operator, or null if it is. */
   public @Nullable String rosterWaitsFor() {
     return membership.waitsFor();
   }

@@ -5,6 +5,7 @@ import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.SignedRoster;
 import repmesh.core.sync.Condition;
+import repmesh.mesh.MeshCore;
 import repmesh.node.api.Events;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.logbook.Logbook;
@@ -14,7 +15,7 @@ import repmesh.node.logbook.Logbook;
  * know to the log.
  */
 record Announcer(Events events, Enforcement enforcement, RosterCopy rosterCopy)
-    implements MeshNode.Listener {
+    implements MeshCore.Listener, MeshNode.Listener {
   private static final Logbook LOG = Logbook.of(Announcer.class);
 
   @Override

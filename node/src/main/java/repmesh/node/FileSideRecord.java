@@ -12,15 +12,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.SideRecord;
-import repmesh.node.config.SideFile;
+import repmesh.node.config.SideStorage;
 import repmesh.node.logbook.Logbook;
 
-/** Writes a {@link SideFile} on a thread of its own. A write that fails is tried until it works. */
+/**
+ * Writes a {@link SideStorage} on a thread of its own. A write that fails is tried until it works.
+ */
 final class FileSideRecord implements SideRecord, AutoCloseable {
   private static final Logbook LOG = Logbook.of(FileSideRecord.class);
   private static final long HUNG_SECONDS = 10;
 
-  private final SideFile file;
+  private final SideStorage file;
   private final Executor coreThread;
   private final CountDownLatch closed = new CountDownLatch(1);
   private final ExecutorService writer =
@@ -31,7 +33,7 @@ final class FileSideRecord implements SideRecord, AutoCloseable {
   private volatile @Nullable String error;
   private volatile @Nullable Long writingSinceNanos;
 
-  FileSideRecord(SideFile file, Executor coreThread) {
+  FileSideRecord(SideStorage file, Executor coreThread) {
     this.file = file;
     this.coreThread = coreThread;
     this.value = file.read();

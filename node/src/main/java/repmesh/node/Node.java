@@ -4,7 +4,6 @@ import io.netty.util.NetUtil;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -17,10 +16,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import repmesh.core.MeshNode;
-import repmesh.core.host.BesideKey;
 import repmesh.core.host.Clock;
-import repmesh.core.host.Host;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
@@ -28,12 +24,13 @@ import repmesh.core.roster.Verifier;
 import repmesh.node.api.Api;
 import repmesh.node.api.Events;
 import repmesh.node.config.Config;
-import repmesh.node.config.SideFile;
+import repmesh.node.config.SideStorage;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.enforce.Enforcement;
 import repmesh.node.net.CoreThread;
 import repmesh.node.net.Network;
 import repmesh.node.net.Unhurried;
+import repmesh.node.seam.Core;
 import repmesh.node.store.FileDisk;
 
 /** A running node. Several may share a process. */
@@ -57,36 +54,39 @@ public final class Node implements AutoCloseable {
     try {
       Verifier verifier = Ed25519.verifier();
       var own = Credentials.read(config, verifier);
-      FileDisk disk = FileDisk.open(config.dataDir(), this::atNextBeat);
+      var kind = CoreKind.of(config);
+      // Before a store is made, which the key's own core would then refuse.
+      kind.tailCheck().accept(config.keyFile(), own.key().key());
+      FileDisk disk = FileDisk.open(config.dataDir(), kind.format(), this::atNextBeat);
       stops.push(disk::close);
-      var besideKey =
-          new BesideKey(
-              open(SideFile.ofLastSeal(config.keyFile(), own.key().key())),
-              open(SideFile.ofKeptPages(config.keyFile(), own.key().key())),
-              open(SideFile.ofRequestKeys(config.keyFile(), own.key().key())),
-              open(SideFile.ofFirstLogs(config.keyFile(), own.key().key())),
-              open(SideFile.ofReceipts(config.keyFile(), own.key().key())));
       var rosterCopy = new RosterCopy(config, own.roster());
       stops.push(rosterCopy::close);
       // Again, since the core must have stopped before its disk closes.
       stops.push(thread::close);
       network =
-          new Network(thread, own.key(), new Directory(own.roster().roster()), config.peerListen());
-      stops.push(() -> runOnCore(network::close));
-      var host =
-          new Host(
-              new MachineClock(thread),
-              network,
-              disk,
-              besideKey,
+          new Network(
+              thread,
+              kind.framing(),
               own.key(),
-              verifier,
-              new SecureRandom());
+              new Directory(own.roster().roster()),
+              config.peerListen());
+      stops.push(() -> runOnCore(network::close));
       var events = new Events();
       var enforcement = new Enforcement(config, thread);
       stops.push(enforcement::close);
       var announcer = new Announcer(events, enforcement, rosterCopy);
-      MeshNode core = onCore(() -> newCore(config, own, tap.host(host, thread), announcer));
+      var parts =
+          new CoreParts(
+              config,
+              own,
+              thread,
+              new MachineClock(thread),
+              network,
+              disk,
+              this::open,
+              verifier,
+              announcer);
+      Core core = onCore(() -> newCore(kind, parts, tap));
       var whereabouts = Whereabouts.of(config.peerListen());
       runOnCore(() -> checkPlace(whereabouts, core));
       rosterCopy.keep(onCore(core::roster));
@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
           own.key().key(),
           NetUtil.toSocketAddressString(peerAddress()),
           NetUtil.toSocketAddressString(apiAddress()));
-      runOnCore(() -> network.start(tap.inbox(core), core::poll));
+      runOnCore(core::start);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
@@ -153,15 +153,15 @@ public final class Node implements AutoCloseable {
     ended.complete(null);
   }
 
-  private static MeshNode newCore(Config config, Credentials own, Host host, Announcer announcer) {
+  private static Core newCore(CoreKind kind, CoreParts parts, Tap tap) {
     try {
-      return new MeshNode(host, config.rules(), own.roster(), own.invitation(), announcer);
+      return kind.maker().apply(parts, tap);
     } catch (RefusedException e) {
       throw Credentials.explain(e);
     }
   }
 
-  private FileSideRecord open(SideFile file) {
+  private FileSideRecord open(SideStorage file) {
     var record = new FileSideRecord(file, thread);
     stops.push(record::close);
     return record;
@@ -178,13 +178,13 @@ public final class Node implements AutoCloseable {
     return gauges;
   }
 
-  private static void checkPlace(Whereabouts whereabouts, MeshNode core) {
+  private static void checkPlace(Whereabouts whereabouts, Core core) {
     Reporter self = core.status().self();
     whereabouts.checkKey(self, core.directory().roster().listed());
     whereabouts.doubt(self).ifPresent(doubt -> LOG.warn("{}", doubt));
   }
 
-  private void save(MeshNode core, FileDisk disk) {
+  private void save(Core core, FileDisk disk) {
     var synced = new CompletableFuture<Boolean>();
     thread.execute(() -> {
       core.checkpoint();

@@ -6,9 +6,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import repmesh.core.gossip.Registry;
 import repmesh.core.roster.Directory;
-import repmesh.core.roster.Profile;
 import repmesh.core.roster.RefusedException;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Verifier;
@@ -34,12 +32,10 @@ public final class StartCheck {
     var lastSeal = SideFile.ofLastSeal(config.keyFile(), own.key().key());
     lastSeal.requireWritable();
     SideFile.ofKeptPages(config.keyFile(), own.key().key()).requireWritable();
-    var _ = lastSeal.read();
-    byte[] saved = DataFolder.readValue(config.dataDir(), Registry.NAME);
+    var kind = CoreKind.of(config);
+    kind.tailCheck().accept(config.keyFile(), own.key().key());
     try {
-      var papers = Registry.atStart(saved, verifier, own.roster(), own.invitation());
-      Directory directory =
-          Registry.directoryOf(papers, Profile.STANDARD, System.currentTimeMillis());
+      Directory directory = kind.members().atStart(config, own, verifier);
       Reporter self = directory.placeOf(own.key().key());
       Whereabouts.of(config.peerListen()).checkKey(self, directory.roster().listed());
     } catch (RefusedException e) {

@@ -267,16 +267,15 @@ public final class RosterCommand {
     }
     node.post("/v1/roster", RosterFile.format(signed));
     long version = signed.roster().version();
+    JsonNode after = node.getJson("/v1/status");
+    boolean waits = after.has("roster_waits");
     List<String> warnings =
-        node.getJson("/v1/status")
-            .required("warnings")
-            .valueStream()
-            .map(JsonNode::asString)
-            .toList();
+        after.required("warnings").valueStream().map(JsonNode::asString).toList();
     target.result.print(
-        "Version %d is in force at that node, and spreading.".formatted(version)
+        "Version %d is %s at that node, and spreading."
+                .formatted(version, waits ? "waiting" : "in force")
             + warnings.stream().map("%nWARNING: %s"::formatted).collect(Collectors.joining()),
-        Map.of("version", version, "warnings", warnings));
+        Map.of("version", version, "waits", waits, "warnings", warnings));
   }
 
   @Command(description = "Write the roster that is in force at a running node.")

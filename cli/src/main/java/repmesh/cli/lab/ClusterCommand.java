@@ -16,6 +16,7 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 import repmesh.lab.cluster.Cluster;
+import repmesh.lab.cluster.Faults;
 import repmesh.lab.cluster.Growth;
 import repmesh.lab.cluster.Hosts;
 import repmesh.lab.cluster.Layout;
@@ -128,6 +129,23 @@ public final class ClusterCommand {
   void down(@Mixin Target target) {
     Cluster.open(target.dir).down();
     System.out.println(target.json ? "{\"running\":0}" : "No node is left running.");
+  }
+
+  @Command(description = "Kill nodes, and start them again as if their machines had booted.")
+  void reboot(
+      @Mixin Target target,
+      @Parameters(
+              index = "1..*",
+              arity = "1..*",
+              paramLabel = "NAME",
+              description = "The nodes to reboot.")
+          List<String> names) {
+    Cluster cluster = Cluster.open(target.dir);
+    try (var faults = new Faults(cluster)) {
+      faults.reboot(names);
+    }
+    cluster.start(names);
+    show(target, cluster, cluster.members(names));
   }
 
   @Command(description = "List the nodes: fresh, syncing, stale, paused, silent or dead.")

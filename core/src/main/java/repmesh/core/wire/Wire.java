@@ -479,7 +479,7 @@ public final class Wire {
     return message instanceof Probe || message instanceof AskChanges;
   }
 
-  private static boolean isAmong(List<Class<?>> types, byte[] frame) {
+  public static boolean isAmong(List<Class<?>> types, byte[] frame) {
     return frame.length > 0
         && (frame[0] & 0xff) < TYPES.size()
         && types.contains(TYPES.get(frame[0] & 0xff));

@@ -206,6 +206,7 @@ public final class Cluster implements AutoCloseable {
   public Member rekey(String name) {
     return update(manifest -> {
       Processes.stop(processes.of(manifest.members(List.of(name))));
+      manifest.member(name).loseBootMarker();
       return newcomers.rekey(manifest, name);
     });
   }
@@ -217,6 +218,7 @@ public final class Cluster implements AutoCloseable {
         new Firewall(manifest.subnet()).healAll();
       }
       Processes.stop(processes.all());
+      manifest.members().forEach(Member::loseBootMarker);
       return manifest;
     });
   }

@@ -39,6 +39,12 @@ public final class Faults implements AutoCloseable {
     Processes.kill(cluster.processes().of(cluster.members(names)));
   }
 
+  /** Kills the nodes, and takes from them what their machines would lose in a reboot. */
+  public void reboot(Collection<String> names) {
+    kill(names);
+    cluster.members(names).forEach(Member::loseBootMarker);
+  }
+
   public synchronized void pause(Collection<String> names) {
     checkOpen();
     List<Member> members = cluster.members(names);

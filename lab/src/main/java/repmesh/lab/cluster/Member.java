@@ -1,7 +1,10 @@
 package repmesh.lab.cluster;
 
+import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
+import repmesh.core.roster.Key;
+import repmesh.node.BootMarker;
 
 /**
  * A row of {@code cluster.json}.
@@ -30,5 +33,14 @@ public record Member(
 
   Member withId(String next) {
     return new Member(name, site, next, pid, api, token, address, data);
+  }
+
+  /** Its next start cannot tell that its files were not put back from a copy. */
+  void loseBootMarker() {
+    try {
+      BootMarker.remove(Key.parse(id));
+    } catch (IOException e) {
+      throw new ClusterException("remove the boot marker of " + name, e);
+    }
   }
 }

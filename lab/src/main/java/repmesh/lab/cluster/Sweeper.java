@@ -47,6 +47,7 @@ final class Sweeper {
     Processes.kill(processes.all());
     if (Files.exists(folder.manifest())) {
       Manifest manifest = Manifest.read(folder);
+      manifest.members().forEach(Member::loseBootMarker);
       if (manifest.isOnOneMachine()) {
         new Firewall(manifest.subnet()).healAll();
       }

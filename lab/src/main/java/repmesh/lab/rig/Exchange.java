@@ -23,6 +23,7 @@ import repmesh.core.roster.Key;
 import repmesh.core.wire.Message;
 import repmesh.core.wire.Wire;
 import repmesh.node.config.Address;
+import repmesh.node.net.MessageLinks;
 import repmesh.node.net.Tls;
 
 /**
@@ -72,7 +73,11 @@ final class Exchange {
         IntStream.range(0, cast.seats())
             .mapToObj(seat ->
                 new Station(
-                    new Tls(cast.key(seat), cast.meshId(), nodeKey::equals),
+                    new Tls(
+                        cast.key(seat),
+                        MessageLinks.FRAMING.protocol(),
+                        cast.meshId(),
+                        nodeKey::equals),
                     Address.parse(cast.directory.get(seat).address()).resolve()))
             .toList();
   }

@@ -31,6 +31,7 @@ import repmesh.core.trust.Weights;
 import repmesh.core.wire.Message;
 import repmesh.lab.pace.OwnSample;
 import repmesh.node.store.FileDisk;
+import repmesh.node.store.StoreFormat;
 
 /**
  * What every simulated seat makes of the news: one real pool with its credibility, which hears each
@@ -109,7 +110,7 @@ final class View implements AutoCloseable {
                 Thread.ofPlatform().name("rig-clerk").factory()),
             pulse.viewLate,
             pulse);
-    disk = FileDisk.open(folder, task -> strand.after(0, task));
+    disk = FileDisk.open(folder, StoreFormat.V8, task -> strand.after(0, task));
     self = cast.self(seat, new NoLinks(), disk, new SplittableRandom());
     judgement = new Judgement(self, Rules.DEFAULT, () -> 0, (prefix, _, _) -> changed.add(prefix));
     pool = judgement.decisions();

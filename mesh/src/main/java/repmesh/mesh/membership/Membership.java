@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
@@ -15,6 +17,7 @@ import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
 import repmesh.mesh.log.ForkProof;
 import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Sections;
 
 /** Who exists and who counts. Rosters, invitations and fork proofs spread from here. */
 @SuppressWarnings("UnusedVariable") // Outline only.
@@ -65,9 +68,10 @@ public final class Membership {
     return null;
   }
 
-  /** Whether this node has a roster as new as the signer's. */
+  /** Whether this node has a roster as new as that of the heartbeat's signer. */
   public boolean holdsRosterOf(Heartbeat heartbeat) {
-    return true;
+    Long version = heartbeat.sections().get(Sections.Tag.MEMBERSHIP, ByteReader::number);
+    return version == null || version <= newest().roster().version();
   }
 
   public boolean hasForked(int reporter) {
@@ -90,7 +94,7 @@ public final class Membership {
   public void heard(Heartbeat heartbeat) {}
 
   public byte[] section() {
-    return new byte[0];
+    return ByteWriter.encode(out -> out.number(newest().roster().version()));
   }
 
   public void linkUp(int peer) {}

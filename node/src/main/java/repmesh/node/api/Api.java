@@ -13,7 +13,6 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import repmesh.core.MeshNode;
 import repmesh.node.config.ApiTls;
 import repmesh.node.config.Config;
 import repmesh.node.config.Tokens;
@@ -24,6 +23,7 @@ import repmesh.node.http.Limits;
 import repmesh.node.http.Route;
 import repmesh.node.http.Router;
 import repmesh.node.http.Server;
+import repmesh.node.seam.Core;
 import repmesh.node.store.Archive;
 
 /** A node's HTTP API, listening. */
@@ -65,7 +65,7 @@ public final class Api implements AutoCloseable {
    */
   public record Backing(
       Executor coreThread,
-      MeshNode node,
+      Core node,
       Events events,
       Supplier<Map<String, Long>> gauges,
       Archiver archiver,
@@ -129,7 +129,8 @@ public final class Api implements AutoCloseable {
         new HealthRoutes(
                 () -> events.census().condition(),
                 surveyor::coreSilenceMillis,
-                surveyor::hasDiskFailed)
+                surveyor::hasDiskFailed,
+                surveyor::unreadyReason)
             .routes());
     routes.add(
         new MetricsRoute(core, events, surveyor, metrics)

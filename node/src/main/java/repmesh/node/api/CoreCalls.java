@@ -7,46 +7,46 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import repmesh.core.MeshNode;
 import repmesh.core.roster.RefusedException;
 import repmesh.node.http.Problem;
 import repmesh.node.net.Unhurried;
+import repmesh.node.seam.Core;
 
 /** Carries a call to the core's thread, and its result back to the API's. */
 final class CoreCalls {
   private static final int DISK_SECONDS = 5;
 
-  private final MeshNode node;
+  private final Core node;
   private final Executor coreThread;
   private final Executor apiThread;
 
-  CoreCalls(MeshNode node, Executor coreThread, Executor apiThread) {
+  CoreCalls(Core node, Executor coreThread, Executor apiThread) {
     this.node = node;
     this.coreThread = coreThread;
     this.apiThread = apiThread;
   }
 
   /** The result crosses threads, so it must be immutable or a copy. */
-  <T> CompletableFuture<T> ask(Function<MeshNode, T> question) {
+  <T> CompletableFuture<T> ask(Function<Core, T> question) {
     return await((mesh, done) -> done.accept(question.apply(mesh)));
   }
 
   /** For a call that the node answers later. */
-  <T> CompletableFuture<T> await(BiConsumer<MeshNode, Consumer<T>> call) {
+  <T> CompletableFuture<T> await(BiConsumer<Core, Consumer<T>> call) {
     var result = new CompletableFuture<T>();
     hand(() -> callNode(call, result));
     return result;
   }
 
   /** The same, for calls that come too often to wake the node for each. */
-  <T> CompletableFuture<T> awaitUnhurried(BiConsumer<MeshNode, Consumer<T>> call) {
+  <T> CompletableFuture<T> awaitUnhurried(BiConsumer<Core, Consumer<T>> call) {
     var result = new CompletableFuture<T>();
     hand((Unhurried) () -> callNode(call, result));
     return result;
   }
 
   /** For a call that the node answers after a sync, which a failed disk never completes. */
-  <T> CompletableFuture<T> awaitDisk(BiConsumer<MeshNode, Consumer<T>> call) {
+  <T> CompletableFuture<T> awaitDisk(BiConsumer<Core, Consumer<T>> call) {
     CompletableFuture<T> result = await(call);
     CompletableFuture.delayedExecutor(DISK_SECONDS, TimeUnit.SECONDS, apiThread)
         .execute(() ->
@@ -64,7 +64,7 @@ final class CoreCalls {
     }
   }
 
-  private <T> void callNode(BiConsumer<MeshNode, Consumer<T>> call, CompletableFuture<T> result) {
+  private <T> void callNode(BiConsumer<Core, Consumer<T>> call, CompletableFuture<T> result) {
     try {
       call.accept(node, value -> apiThread.execute(() -> result.complete(value)));
     } catch (RefusedException e) {

@@ -1,17 +1,17 @@
 package repmesh.node.api;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.MeshNode;
 import repmesh.core.decision.Block;
+import repmesh.core.decision.BlockList;
 import repmesh.core.decision.Decision;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
@@ -25,6 +25,7 @@ import repmesh.node.http.Listing;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.seam.Core;
 import tools.jackson.core.JsonGenerator;
 
 /** What the node has decided. None of it is shown while syncing, and all says if it is stale. */
@@ -45,9 +46,19 @@ final class DecisionRoutes {
   private final EventStreams streams;
   private final Budget answers;
 
+  private record Step(List<BlockRow> blocks, @Nullable Prefix resumeAfter) {}
+
   private record Marked<T>(T value, boolean stale) {}
 
-  private record Tallied(Decision decision, boolean partial) {}
+  private record Tallied(Decision decision, boolean partial, Optional<Boolean> certified) {
+    static Tallied of(Prefix prefix, Core node) {
+      Decision decision = node.decide(prefix);
+      return new Tallied(
+          decision,
+          node.isPartial(),
+          decision.state() == State.BLOCK ? node.isCertified(prefix) : Optional.empty());
+    }
+  }
 
   DecisionRoutes(CoreCalls core, Events events, EventStreams streams, Budget answers) {
     this.core = core;
@@ -66,7 +77,7 @@ final class DecisionRoutes {
 
   private CompletableFuture<Answer> prefix(Request request) {
     Prefix prefix = Fields.parse("prefix", request.subject(), Prefix::parse);
-    return decided(node -> new Tallied(node.decide(prefix), node.isPartial()))
+    return decided(node -> Tallied.of(prefix, node))
         .thenApply(tallied -> Answer.object(out -> write(tallied.value, tallied.stale, out)));
   }
 
@@ -75,12 +86,16 @@ final class DecisionRoutes {
     // firewall (journal/bugs-found-from-outside.md), and for allowed to see what the allowlist
     // hides (journal/bug-o7-why-forgot-retired-accusers.md). The gains were not measured.
     boolean withLocal = request.flag("local");
-    Function<MeshNode, List<Block>> pooled =
-        request.flag("allowed") ? MeshNode::blocksAllowedOrNot : MeshNode::blocks;
+    Function<Core, List<Block>> pooled =
+        request.flag("allowed") ? Core::blocksAllowedOrNot : Core::blocks;
     return wholePool
         .pass(
             1,
-            () -> decided(node -> lists(pooled.apply(node), withLocal ? node.localBlocks() : null)))
+            () ->
+                decided(node ->
+                    lists(
+                        BlockRow.pooled(pooled.apply(node), node),
+                        withLocal ? BlockRow.local(node) : null)))
         .thenApply(lists ->
             Listing.answer(
                 answers, out -> out.writeBooleanProperty("stale", lists.stale), lists.value));
@@ -111,20 +126,25 @@ final class DecisionRoutes {
   private CompletableFuture<Void> addLocal(@Nullable NewestBlocks newest) {
     return newest == null
         ? CompletableFuture.completedFuture(null)
-        : decided(MeshNode::localBlocks).thenAccept(all -> newest.add(all.value, all.stale));
+        : decided(BlockRow::local).thenAccept(all -> newest.add(all.value, all.stale));
   }
 
   /** Local blocks are kept apart, since clients compare the pooled ones between nodes. */
-  private static List<Listing.Part<Block>> lists(List<Block> pooled, @Nullable List<Block> local) {
-    var first = new Listing.Part<Block>("blocks", pooled, DecisionRoutes::write);
+  private static List<Listing.Part<BlockRow>> lists(
+      List<BlockRow> pooled, @Nullable List<BlockRow> local) {
+    var first = new Listing.Part<BlockRow>("blocks", pooled, BlockRow::write);
     return local == null
         ? List.of(first)
-        : List.of(first, new Listing.Part<>("local", local, DecisionRoutes::write));
+        : List.of(first, new Listing.Part<>("local", local, BlockRow::write));
   }
 
   /** The core sees to its peers between the steps. */
   private CompletableFuture<Void> walk(@Nullable Prefix after, NewestBlocks newest) {
-    return decided(node -> node.blocksAfter(after, DECISIONS_PER_STEP))
+    return decided(
+            node -> {
+              BlockList list = node.blocksAfter(after, DECISIONS_PER_STEP);
+              return new Step(BlockRow.pooled(list.blocks(), node), list.resumeAfter());
+            })
         .thenCompose(step -> {
           newest.add(step.value.blocks(), step.stale);
           Prefix next = step.value.resumeAfter();
@@ -144,7 +164,7 @@ final class DecisionRoutes {
   }
 
   /** On the core's thread, so that the state and the position are of one moment. */
-  private EventStreams.Start start(MeshNode node, Set<State> states, @Nullable String lastId) {
+  private EventStreams.Start start(Core node, Set<State> states, @Nullable String lastId) {
     OptionalLong position =
         lastId == null || lastId.isEmpty()
             ? OptionalLong.of(events.end())
@@ -159,7 +179,7 @@ final class DecisionRoutes {
     return new EventStreams.Start(events.end(), current);
   }
 
-  private <T> CompletableFuture<Marked<T>> decided(Function<MeshNode, T> question) {
+  private <T> CompletableFuture<Marked<T>> decided(Function<Core, T> question) {
     return core.ask(node -> {
       refuseWhileSyncing(node);
       T answer = question.apply(node);
@@ -167,7 +187,7 @@ final class DecisionRoutes {
     });
   }
 
-  static void refuseWhileSyncing(MeshNode node) {
+  static void refuseWhileSyncing(Core node) {
     if (node.condition() == Condition.SYNCING) {
       throw Problem.unavailable("The node is syncing, and decides nothing until it is done.");
     }
@@ -193,11 +213,6 @@ final class DecisionRoutes {
     out.writeNumberProperty("sites", decision.sites());
     out.writeBooleanProperty("partial", tallied.partial);
     out.writeBooleanProperty("stale", stale);
-  }
-
-  private static void write(Block block, JsonGenerator out) {
-    out.writeStringProperty("prefix", block.prefix().toString());
-    out.writeStringProperty("since", Instant.ofEpochMilli(block.sinceMillis()).toString());
-    out.writeStringProperty("until", Instant.ofEpochMilli(block.untilMillis()).toString());
+    tallied.certified.ifPresent(certified -> out.writeBooleanProperty("certified", certified));
   }
 }

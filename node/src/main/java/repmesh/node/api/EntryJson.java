@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import repmesh.core.MeshNode;
 import repmesh.core.log.Category;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Kind;
@@ -16,6 +15,7 @@ import repmesh.core.log.Prefix;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Json;
 import repmesh.node.http.Problem;
+import repmesh.node.seam.Core;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.JsonParser;
@@ -70,9 +70,9 @@ public final class EntryJson {
     var entries = new ArrayList<Entry>();
     try {
       while (in.nextToken() != JsonToken.END_ARRAY) {
-        if (entries.size() == MeshNode.MAX_REQUEST) {
+        if (entries.size() == Core.MAX_REQUEST) {
           throw new Problem(
-              413, "A request holds at most %d entries. Split it.".formatted(MeshNode.MAX_REQUEST));
+              413, "A request holds at most %d entries. Split it.".formatted(Core.MAX_REQUEST));
         }
         entries.add(toEntry.apply(Fields.read(in, names)));
       }

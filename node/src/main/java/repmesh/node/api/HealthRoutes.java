@@ -1,6 +1,7 @@
 package repmesh.node.api;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -22,11 +23,14 @@ final class HealthRoutes {
   private final Supplier<Condition> condition;
   private final LongSupplier coreSilenceMillis;
   private final BooleanSupplier hasDiskFailed;
+  private final Supplier<Optional<String>> unreadyReason;
 
   HealthRoutes(
       Supplier<Condition> condition,
       LongSupplier coreSilenceMillis,
-      BooleanSupplier hasDiskFailed) {
+      BooleanSupplier hasDiskFailed,
+      Supplier<Optional<String>> unreadyReason) {
+    this.unreadyReason = unreadyReason;
     this.hasDiskFailed = hasDiskFailed;
     this.condition = condition;
     this.coreSilenceMillis = coreSilenceMillis;
@@ -49,6 +53,11 @@ final class HealthRoutes {
     Condition now = condition.get();
     if (now != Condition.FRESH) {
       throw Problem.unavailable("The node is " + Json.word(now) + ". Ask another node.");
+    }
+    Optional<String> reason = unreadyReason.get();
+    if (reason.isPresent()) {
+      throw Problem.unavailable(
+          "The node is not ready: %s. Ask another node.".formatted(reason.get()));
     }
     return ok();
   }

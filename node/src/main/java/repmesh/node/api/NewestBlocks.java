@@ -4,16 +4,15 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.decision.Block;
 import repmesh.core.log.Prefix;
 
 /** Keeps the newest few of the blocks that touch a network, and counts them all. */
 final class NewestBlocks {
-  private static final Comparator<Block> OLDEST_FIRST =
-      Comparator.comparingLong(Block::sinceMillis)
-          .thenComparing(Block::prefix, Comparator.reverseOrder());
+  private static final Comparator<BlockRow> OLDEST_FIRST =
+      Comparator.comparingLong(BlockRow::sinceMillis)
+          .thenComparing(BlockRow::prefix, Comparator.reverseOrder());
 
-  private final PriorityQueue<Block> kept = new PriorityQueue<>(OLDEST_FIRST);
+  private final PriorityQueue<BlockRow> kept = new PriorityQueue<>(OLDEST_FIRST);
   private final int limit;
   private final @Nullable Prefix network;
   private long total;
@@ -24,9 +23,9 @@ final class NewestBlocks {
     this.network = network;
   }
 
-  void add(List<Block> blocks, boolean fromStaleNode) {
+  void add(List<BlockRow> blocks, boolean fromStaleNode) {
     stale |= fromStaleNode;
-    for (Block block : blocks) {
+    for (BlockRow block : blocks) {
       if (network == null || network.overlaps(block.prefix())) {
         total++;
         keep(block);
@@ -34,7 +33,7 @@ final class NewestBlocks {
     }
   }
 
-  List<Block> newestFirst() {
+  List<BlockRow> newestFirst() {
     return kept.stream().sorted(OLDEST_FIRST.reversed()).toList();
   }
 
@@ -46,7 +45,7 @@ final class NewestBlocks {
     return stale;
   }
 
-  private void keep(Block block) {
+  private void keep(BlockRow block) {
     if (kept.size() < limit) {
       kept.add(block);
     } else if (OLDEST_FIRST.compare(block, kept.element()) > 0) {

@@ -1,16 +1,14 @@
 package repmesh.node.api;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import repmesh.core.MeshNode;
-import repmesh.core.custody.Recovery;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.RefusedException;
 import repmesh.node.http.Answer;
 import repmesh.node.http.Fields;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.seam.Core;
 
 /** The operator's way out for a node that too few seats have answered since its start. */
 final class RecoveryRoute {
@@ -32,10 +30,8 @@ final class RecoveryRoute {
         .thenApply(waited -> Answer.object(out -> out.writeBooleanProperty("was_waiting", waited)));
   }
 
-  private static boolean attest(MeshNode node, Key id) {
+  private static boolean attest(Core node, Key id) {
     RefusedException.unless(node.status().self().key().equals(id), "that is another node's id");
-    Optional<Recovery> waiting = node.recovery();
-    waiting.ifPresent(Recovery::attestDisk);
-    return waiting.isPresent();
+    return node.attestDisk();
   }
 }

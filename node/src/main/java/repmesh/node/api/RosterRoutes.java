@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import repmesh.core.MeshNode;
 import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Key;
 import repmesh.core.roster.SignedRoster;
@@ -17,6 +16,7 @@ import repmesh.node.http.Fields;
 import repmesh.node.http.Problem;
 import repmesh.node.http.Request;
 import repmesh.node.http.Route;
+import repmesh.node.seam.Core;
 
 /** Who exists: the roster and this seat's guests, in the same form as their files. */
 final class RosterRoutes {
@@ -28,7 +28,7 @@ final class RosterRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/v1/roster", _ -> core.ask(MeshNode::roster).thenApply(RosterRoutes::answer)),
+        Route.get("/v1/roster", _ -> core.ask(Core::roster).thenApply(RosterRoutes::answer)),
         Route.post("/v1/roster", this::enrol),
         Route.post("/v1/guests", this::invite));
   }

@@ -2,15 +2,13 @@ package repmesh.node.api;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.MeshNode;
 import repmesh.core.Status;
-import repmesh.core.custody.Recovery;
 import repmesh.core.custody.RepairStatus;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
@@ -25,6 +23,7 @@ import repmesh.node.http.Listing;
 import repmesh.node.http.Route;
 import repmesh.node.monitor.BlockOutlook;
 import repmesh.node.monitor.Roll;
+import repmesh.node.seam.Core;
 import tools.jackson.core.JsonGenerator;
 
 /** How the node is, and what it thinks of each reporter. These answer in every condition. */
@@ -43,18 +42,18 @@ final class StatusRoutes {
       Status status,
       Directory directory,
       List<Roll.Seat> listed,
-      Optional<String> waitsFor,
-      boolean hasAnotherLog,
-      boolean lacksLastSeal,
+      Roster inForce,
+      @Nullable String rosterWaitsFor,
+      List<String> writeObstacles,
       double sharedErrors) {
-    Glance(MeshNode node) {
+    Glance(Core node) {
       this(
           node.status(),
           node.directory(),
           Roll.listed(node),
-          node.recovery().map(Recovery::waitsFor),
-          node.hasAnotherLog(),
-          node.recovery().filter(Recovery::lacksItsRecord).isPresent(),
+          node.rosterInForce(),
+          node.rosterWaitsFor(),
+          node.writeObstacles(),
           node.sharedErrors());
     }
   }
@@ -75,8 +74,7 @@ final class StatusRoutes {
         Route.get(
             "/v1/status",
             _ -> core.ask(Glance::new).thenApply(at -> Answer.object(out -> write(at, out)))),
-        Route.get(
-            "/v1/reporters", _ -> core.ask(MeshNode::isStarved).thenCompose(this::reporters)));
+        Route.get("/v1/reporters", _ -> core.ask(Core::isStarved).thenCompose(this::reporters)));
   }
 
   private void write(Glance at, JsonGenerator out) {
@@ -87,10 +85,12 @@ final class StatusRoutes {
     out.writeStringProperty("state", Json.word(status.condition()));
     out.writeBooleanProperty("partial", status.sync().partial());
     out.writeNumberProperty("lag_ms", status.sync().lagMillis());
-    out.writeNumberProperty("seats", directory.roster().seatCount());
-    out.writeNumberProperty(
-        "waiting_seats", directory.roster().listed().size() - directory.roster().seatCount());
+    out.writeNumberProperty("seats", at.inForce.seatCount());
+    out.writeNumberProperty("waiting_seats", waitingSeats(at));
     out.writeNumberProperty("roster_version", directory.roster().version());
+    if (at.rosterWaitsFor != null) {
+      out.writeStringProperty("roster_waits", at.rosterWaitsFor);
+    }
     out.writeBooleanProperty("writable", status.writable());
     out.writeBooleanProperty("repaired", status.repair().repaired());
     out.writeNumberProperty("logs_to_repair", status.repair().logsLeft());
@@ -109,20 +109,11 @@ final class StatusRoutes {
     enforcers.writeStatus(out);
     out.writeArrayPropertyStart("warnings");
     enforcers.warnings().forEach(out::writeString);
-    warnings(status, directory.roster()).forEach(out::writeString);
-    if (at.hasAnotherLog) {
-      out.writeString(
-          "This node takes no verdicts, since its key already has a log as a guest. Give it a new"
-              + " key: for a seat, with `repmesh roster rotate`.");
-    } else if (at.lacksLastSeal) {
-      out.writeString(
-          "This node takes no verdicts, since the record of its last seal (the folder last-seal beside its key) is missing or an old copy. Give the seat a new key, or see `repmesh recover --help`.");
+    warnings(status, at.inForce).forEach(out::writeString);
+    at.writeObstacles.forEach(out::writeString);
+    if (at.rosterWaitsFor != null) {
+      out.writeString(at.rosterWaitsFor);
     }
-    at.waitsFor
-        .map(
-            "This node takes no verdicts, since %s. Start those, or see `repmesh recover --help`."
-                ::formatted)
-        .ifPresent(out::writeString);
     if (status.condition() == Condition.FRESH && status.sync().partial()) {
       // Seats seem silent to a node that is behind with their logs, so it has no outlook.
       out.writeString(
@@ -138,6 +129,14 @@ final class StatusRoutes {
     }
     repairWarnings(status.repair(), directory).forEach(out::writeString);
     out.writeEndArray();
+  }
+
+  private static long waitingSeats(Glance at) {
+    var counting = new BitSet();
+    at.inForce.seats().forEach(seat -> counting.set(seat.number()));
+    return at.directory.roster().listed().stream()
+        .filter(seat -> !counting.get(seat.number()))
+        .count();
   }
 
   private static List<String> repairWarnings(RepairStatus repair, Directory directory) {
@@ -214,7 +213,7 @@ final class StatusRoutes {
     });
   }
 
-  private static List<Row> standings(MeshNode node) {
+  private static List<Row> standings(Core node) {
     Set<Integer> forked = Set.copyOf(node.status().forked());
     return node.standings().stream()
         .map(each ->

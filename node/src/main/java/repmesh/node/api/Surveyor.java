@@ -1,7 +1,9 @@
 package repmesh.node.api;
 
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.State;
 import repmesh.core.sync.Condition;
 import repmesh.node.logbook.Logbook;
@@ -24,10 +26,12 @@ final class Surveyor {
   private CompletableFuture<Survey> latest = new CompletableFuture<>();
   private boolean waiting;
   private boolean hasDiskFailed;
+  private Optional<String> unreadyReason = Optional.of("it has only just started");
   private long askedNanos = System.nanoTime();
   private long answeredNanos = askedNanos;
 
-  private record Glance(Roll roll, boolean hasDiskFailed, boolean hasWholeEvidence) {}
+  private record Glance(
+      Roll roll, boolean hasDiskFailed, boolean hasWholeEvidence, @Nullable String unreadyReason) {}
 
   Surveyor(CoreCalls core, Events events) {
     this.core = core;
@@ -44,7 +48,8 @@ final class Surveyor {
                   new Glance(
                       Roll.call(node),
                       node.status().diskFailure() != null,
-                      node.hasWholeEvidence()))
+                      node.hasWholeEvidence(),
+                      node.unreadyReason()))
               .thenAccept(this::take)
               .whenComplete((_, failure) -> {
                 waiting = false;
@@ -80,7 +85,13 @@ final class Surveyor {
     return hasDiskFailed;
   }
 
+  /** As of the last survey. */
+  Optional<String> unreadyReason() {
+    return unreadyReason;
+  }
+
   private void take(Glance glance) {
+    unreadyReason = Optional.ofNullable(glance.unreadyReason);
     hasDiskFailed = glance.hasDiskFailed;
     answeredNanos = System.nanoTime();
     Events.Census census = events.census();

@@ -21,7 +21,7 @@ import repmesh.core.roster.Key;
  * sector. A power loss could tear a longer value, so that goes into a new file. Neither holds an
  * earlier value to fall back on, since damage must read as no record at all.
  */
-public final class SideFile {
+public final class SideFile implements SideStorage {
   private static final int SECTOR_BYTES = 512;
   private static final int LENGTH_AT = Integer.BYTES;
   private static final int VALUE_AT = 2 * Integer.BYTES;
@@ -31,7 +31,7 @@ public final class SideFile {
   private final boolean isOneSector;
 
   /** In a folder of its own, so that the node need not be able to replace its key or its config. */
-  private SideFile(Path keyFile, String name, boolean isOneSector) {
+  SideFile(Path keyFile, String name, boolean isOneSector) {
     this.isOneSector = isOneSector;
     this.folder = keyFile.toAbsolutePath().resolveSibling("last-seal");
     this.file = folder.resolve(name);
@@ -62,7 +62,7 @@ public final class SideFile {
     return new SideFile(keyFile, id + ".held", true);
   }
 
-  /** Null if it is missing or damaged. */
+  @Override
   public byte @Nullable [] read() {
     if (Files.notExists(file)) {
       return null;
@@ -92,11 +92,15 @@ public final class SideFile {
   }
 
   /** Syncs what is there first. Whoever made the key may own the file, and it is then replaced. */
+  @Override
   public FileChannel open() {
     requireWritable();
     try {
       if (!Files.isWritable(file)) {
-        replace(read());
+        replaceWith(
+            Files.exists(file)
+                ? ByteBuffer.wrap(Files.readAllBytes(file))
+                : ByteBuffer.allocate(0));
       }
       FileChannel channel = FileChannel.open(file, WRITE);
       channel.force(true);
@@ -106,11 +110,7 @@ public final class SideFile {
     }
   }
 
-  /**
-   * Returns once the value would outlive a power loss.
-   *
-   * @param channel from {@link #open}, or from the last call
-   */
+  @Override
   public FileChannel save(FileChannel channel, byte[] value) throws IOException {
     if (isOneSector && sizeFor(value.length) == SECTOR_BYTES && channel.isOpen()) {
       write(channel, value);
@@ -118,24 +118,39 @@ public final class SideFile {
     }
     // It would go on writing to the file that is replaced.
     channel.close();
-    replace(value);
+    replaceWith(framed(value));
     return FileChannel.open(file, WRITE);
   }
 
   private static void write(FileChannel channel, byte[] value) throws IOException {
+    writeUnsynced(channel, value);
+    channel.force(false);
+  }
+
+  static void writeUnsynced(FileChannel channel, byte[] value) throws IOException {
+    writeAll(channel, framed(value));
+  }
+
+  Path path() {
+    return file;
+  }
+
+  private static ByteBuffer framed(byte[] value) {
     ByteBuffer bytes = ByteBuffer.allocate(sizeFor(value.length)).putInt(LENGTH_AT, value.length);
-    bytes.put(VALUE_AT, value).putInt(0, checksum(bytes, bytes.limit()));
+    return bytes.put(VALUE_AT, value).putInt(0, checksum(bytes, bytes.limit()));
+  }
+
+  private static void writeAll(FileChannel channel, ByteBuffer bytes) throws IOException {
     while (bytes.hasRemaining()) {
       channel.write(bytes, bytes.position());
     }
-    channel.force(false);
   }
 
   /** Records that the key has sealed nothing, which only its maker can know. */
   void createForNewKey() {
     try {
       if (Files.notExists(file)) {
-        replace(new byte[0]);
+        replaceWith(framed(new byte[0]));
       }
     } catch (IOException e) {
       throw TextFile.failure("write", file, e);
@@ -147,14 +162,13 @@ public final class SideFile {
     return file.toString();
   }
 
-  private void replace(byte @Nullable [] value) throws IOException {
+  private void replaceWith(ByteBuffer bytes) throws IOException {
     Files.createDirectories(folder);
     Path next = file.resolveSibling(file.getFileName() + ".new");
     Files.deleteIfExists(next);
     try (var channel = FileChannel.open(next, CREATE_NEW, WRITE)) {
-      if (value != null) {
-        write(channel, value);
-      }
+      writeAll(channel, bytes);
+      channel.force(false);
     }
     // It is no secret, and the node may run as another user than the key's maker.
     Files.setPosixFilePermissions(next, PosixFilePermissions.fromString("rw-r--r--"));

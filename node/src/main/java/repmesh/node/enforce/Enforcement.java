@@ -9,7 +9,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.MeshNode;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.decision.State;
 import repmesh.core.log.Prefix;
@@ -21,6 +20,7 @@ import repmesh.node.enforce.device.Bouncers;
 import repmesh.node.enforce.device.CidrList;
 import repmesh.node.enforce.device.Device;
 import repmesh.node.enforce.device.Nftables;
+import repmesh.node.seam.Core;
 
 /** A node's enforcers and its allowlist. It must hear the core from the core's start. */
 public final class Enforcement implements AutoCloseable {
@@ -28,7 +28,7 @@ public final class Enforcement implements AutoCloseable {
   private final LiveAllowlist allowlist;
   private final List<Enforcer> enforcers = new ArrayList<>();
   private @Nullable Bouncers bouncers;
-  private @Nullable MeshNode core;
+  private @Nullable Core core;
   private @Nullable List<Prefix> allowed;
 
   /** Reads the allowlist and what the last run enforced. Touches no device yet. */
@@ -47,7 +47,7 @@ public final class Enforcement implements AutoCloseable {
   }
 
   /** Call off the core's thread. Returns once the core has the allowlist. */
-  public void start(MeshNode core) {
+  public void start(Core core) {
     this.core = core;
     allowlist.follow(this::allow);
     enforcers.forEach(Enforcer::start);
@@ -110,7 +110,7 @@ public final class Enforcement implements AutoCloseable {
     }
   }
 
-  private MeshNode core() {
+  private Core core() {
     return Objects.requireNonNull(core);
   }
 

@@ -1,8 +1,8 @@
 package repmesh.node.monitor;
 
 import java.util.List;
-import repmesh.core.MeshNode;
 import repmesh.core.trust.Standing;
+import repmesh.node.seam.Core;
 
 /** The seats as a node sees them at one moment. Summing them up is left to another thread. */
 public record Roll(String mesh, List<Seat> seats, long newsItems) {
@@ -28,7 +28,7 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
   }
 
   /** The seats that count and those that wait. On the core's thread. */
-  public static List<Seat> listed(MeshNode node) {
+  public static List<Seat> listed(Core node) {
     return node.recentStandings().stream()
         .filter(standing -> !standing.reporter().isGuest())
         .map(standing -> {
@@ -39,7 +39,7 @@ public record Roll(String mesh, List<Seat> seats, long newsItems) {
   }
 
   /** On the core's thread. */
-  public static Roll call(MeshNode node) {
+  public static Roll call(Core node) {
     return new Roll(
         node.directory().roster().charter().name(),
         listed(node).stream().filter(seat -> seat.standing.reporter().isSeated()).toList(),

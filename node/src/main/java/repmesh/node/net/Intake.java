@@ -5,7 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.wire.MessageType;
 
 /**
  * Cuts one link's stream into frames, and holds them until it is their turn. Memory is spent only
@@ -15,6 +15,7 @@ import repmesh.core.wire.Wire;
 final class Intake {
   private static final byte[] NOTHING = {};
 
+  private final Framing framing;
   private final Traffic traffic;
   private final ArrayDeque<byte[]> urgent = new ArrayDeque<>(2);
   private final ArrayDeque<byte[]> prompt = new ArrayDeque<>(2);
@@ -30,7 +31,8 @@ final class Intake {
   private byte[] content = NOTHING;
   private int filled;
 
-  Intake(Traffic traffic) {
+  Intake(Framing framing, Traffic traffic) {
+    this.framing = framing;
     this.traffic = traffic;
   }
 
@@ -41,12 +43,12 @@ final class Intake {
       if (headerBytes < Outbox.HEADER_BYTES) {
         length = length << 8 | in.readUnsignedByte();
         headerBytes++;
-        ByteReader.require(length <= Wire.MAX_FRAME_BYTES, "it sent an oversized frame");
+        ByteReader.require(length <= MessageType.MAX_FRAME_BYTES, "it sent an oversized frame");
       } else {
         fill(in);
       }
       if (headerBytes == Outbox.HEADER_BYTES && filled == length) {
-        framesOf(Priority.of(content)).add(content);
+        framesOf(framing.priorityOf(content)).add(content);
         count(Outbox.OVERHEAD_BYTES);
         startFrame();
         ended++;

@@ -132,13 +132,19 @@ final class Link {
   private int unusedTicks;
   private int holdingTicks;
 
-  Link(SocketChannel channel, long serial, boolean dialled, Owner owner, Traffic traffic) {
+  Link(
+      SocketChannel channel,
+      long serial,
+      boolean dialled,
+      Owner owner,
+      Framing framing,
+      Traffic traffic) {
     this.channel = channel;
     this.serial = serial;
     this.dialled = dialled;
     this.owner = owner;
     this.traffic = traffic;
-    this.intake = new Intake(traffic);
+    this.intake = new Intake(framing, traffic);
     channel
         .config()
         .setTcpNoDelay(true)

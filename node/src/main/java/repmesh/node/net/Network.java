@@ -16,20 +16,17 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.bytes.MalformedException;
-import repmesh.core.host.Inbox;
-import repmesh.core.host.Links;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
-import repmesh.core.wire.Message;
-import repmesh.core.wire.Wire;
+import repmesh.mesh.host.PeerLinks;
+import repmesh.mesh.wire.MessageType;
 import repmesh.node.crypto.Ed25519;
 
 /**
  * The core's links, on real sockets. Each turn hands the core a fair slice of what has come, polls
  * it, and then writes once to each link what the core had to say.
  */
-public final class Network implements Links, AutoCloseable {
+public final class Network implements PeerLinks, AutoCloseable {
   // A frame is taken while the queue is under its limit, so any frame fits an empty queue.
   static final int CONGESTED_BYTES = 512 << 10;
   static final int MAX_QUEUED_BYTES = 4 << 20;
@@ -72,6 +69,7 @@ public final class Network implements Links, AutoCloseable {
   private static final ThreadMXBean CPU = ManagementFactory.getThreadMXBean();
 
   private final CoreThread thread;
+  private final Framing framing;
   private final Traffic traffic = new Traffic();
   private final Switchboard switchboard;
   private final PausedLinks paused = new PausedLinks();
@@ -83,24 +81,43 @@ public final class Network implements Links, AutoCloseable {
   private long turnedNanos = System.nanoTime();
   private long turnDueMillis = Long.MAX_VALUE;
   private int lateTurnsInARow;
-  private @Nullable Inbox inbox;
+  private @Nullable Receiver inbox;
   private @Nullable Future<?> ticks;
 
-  /** The core often sends one message to many peers in a row. */
-  private @Nullable Message lastSent;
+  /** Takes what comes from peers, on the core's thread. If a method throws, that link is closed. */
+  public interface Receiver {
+    /** Whether a late turn is to read urgent frames at the cost of all others. */
+    default boolean favoursTheLane() {
+      return false;
+    }
 
-  private byte[] lastFrame = Link.KEEP_ALIVE;
+    void linkUp(int peer);
+
+    void linkDown(int peer);
+
+    /** Charges the peer for a frame before it is read. If this says false, the frame is dropped. */
+    boolean admit(int peer, int frameBytes);
+
+    void receive(int peer, byte[] frame);
+  }
 
   /** Takes the port, and answers nobody before {@link #start}. Not for the core's thread. */
-  public Network(CoreThread thread, Ed25519 key, Directory directory, InetSocketAddress listen)
+  public Network(
+      CoreThread thread,
+      Framing framing,
+      Ed25519 key,
+      Directory directory,
+      InetSocketAddress listen)
       throws IOException {
     this.thread = thread;
-    this.switchboard = new Switchboard(thread, key, directory, listen, new LinkEvents(), traffic);
+    this.framing = framing;
+    this.switchboard =
+        new Switchboard(thread, framing, key, directory, listen, new LinkEvents(), traffic);
     this.address = switchboard.bind();
   }
 
   /** {@code poll} is called in each turn, and returns the uptime at which the next is due. */
-  public void start(Inbox inbox, LongSupplier poll) {
+  public void start(Receiver inbox, LongSupplier poll) {
     this.inbox = inbox;
     switchboard.setAccepting(true);
     ticks =
@@ -119,34 +136,37 @@ public final class Network implements Links, AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // Comparing contents would cost as much as encoding.
-  public void send(int number, Message message) {
+  public void send(int number, byte[] frame) {
     Peer peer = switchboard.peer(number);
-    if (peer == null || !hasRoom(peer)) {
+    if (peer == null || !hasRoom(peer) || frame.length > MessageType.MAX_FRAME_BYTES) {
       traffic.messagesDropped++;
       return;
     }
-    if (message != lastSent) {
-      lastFrame = Wire.encode(message);
-      lastSent = message;
-    }
-    if (lastFrame.length > Wire.MAX_FRAME_BYTES) {
-      traffic.messagesDropped++;
-      return;
-    }
-    traffic.messagesOutByKind.computeIfAbsent(Wire.kindOf(lastFrame), _ -> new long[1])[0]++;
-    peer.outbox.add(lastFrame);
+    traffic.messagesOutByKind.computeIfAbsent(framing.kindOf(frame), _ -> new long[1])[0]++;
+    peer.outbox.add(frame);
     if (peer.link != null) {
       peer.link.used();
-      if (Wire.hasAnUrgentAnswer(message)) {
+      if (framing.hasAnUrgentAnswer(frame)) {
         paused.asked(peer.link);
       }
       flushSoon(peer);
     } else {
-      // A starting node asks every seat for its tail and its inventory, and can spare many of the
-      // answers.
-      switchboard.want(
-          peer, !(message instanceof Message.AskTail || message instanceof Message.AskInventory));
+      switchboard.want(peer, framing.dialsFirst(frame));
+    }
+  }
+
+  /** Counts a dropped message if not, so that the caller need not encode it. */
+  boolean takesFrameFor(int number) {
+    Peer peer = switchboard.peer(number);
+    boolean takes = peer != null && hasRoom(peer);
+    traffic.messagesDropped += takes ? 0 : 1;
+    return takes;
+  }
+
+  void dismiss(int number, String reason) {
+    Peer peer = switchboard.peer(number);
+    if (peer != null && peer.link != null) {
+      switchboard.dismiss(peer.link, reason);
     }
   }
 
@@ -284,7 +304,7 @@ public final class Network implements Links, AutoCloseable {
   }
 
   private void deliver(Peer peer, Link link, byte[] frame) {
-    Inbox core = inbox;
+    Receiver core = inbox;
     if (frame.length == 0 || core == null) {
       peer.debtBytes += DROPPED_FRAME_BYTES;
       return;
@@ -295,20 +315,13 @@ public final class Network implements Links, AutoCloseable {
       peer.debtBytes += DROPPED_FRAME_BYTES + frame.length;
       return;
     }
-    Message message;
-    try {
-      message = Wire.decode(frame);
-    } catch (MalformedException e) {
-      switchboard.dismiss(link, "it sent a malformed frame: " + e.getMessage());
-      return;
-    }
-    link.takesUrgentAnswers |= Wire.hasAnUrgentAnswer(message);
-    tell(peer, _ -> core.receive(peer.number, message));
+    link.takesUrgentAnswers |= framing.hasAnUrgentAnswer(frame);
+    tell(peer, _ -> core.receive(peer.number, frame));
   }
 
   /** A peer without a ration is not read, or it could keep TLS busy with what is only dropped. */
   private void collectDebt(Peer peer, Link link) {
-    Inbox core = inbox;
+    Receiver core = inbox;
     int bytes = Math.clamp(peer.debtBytes, 0, Integer.MAX_VALUE / 2);
     if (peer.mustPay() && core != null && core.admit(peer.number, bytes)) {
       peer.debtBytes -= bytes;
@@ -316,8 +329,8 @@ public final class Network implements Links, AutoCloseable {
     link.setInDebt(peer.mustPay());
   }
 
-  private void tell(Peer peer, Consumer<Inbox> news) {
-    Inbox core = inbox;
+  private void tell(Peer peer, Consumer<Receiver> news) {
+    Receiver core = inbox;
     if (core != null
         && !thread.survives("handling a peer", () -> news.accept(core))
         && peer.link != null) {
@@ -341,7 +354,6 @@ public final class Network implements Links, AutoCloseable {
         peer.link.write(peer.outbox);
       }
     }
-    lastSent = null;
     while (traffic.heldOutBytes > MAX_HELD_BYTES && dismissSlowestReader()) {
       thread.wake();
     }

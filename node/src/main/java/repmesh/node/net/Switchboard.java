@@ -50,6 +50,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   private final CoreThread thread;
   private final Key self;
   private final Listener listener;
+  private final Framing framing;
   private final Traffic traffic;
   private final Tls tls;
   private final Sockets sockets;
@@ -65,17 +66,24 @@ final class Switchboard implements Link.Owner, AutoCloseable {
 
   Switchboard(
       CoreThread thread,
+      Framing framing,
       Ed25519 key,
       Directory directory,
       InetSocketAddress listen,
       Listener listener,
       Traffic traffic) {
     this.thread = thread;
+    this.framing = framing;
     this.self = key.key();
     this.directory = directory;
     this.listener = listener;
     this.traffic = traffic;
-    this.tls = new Tls(key, directory.roster().meshId(), other -> admitted(find(other)) != null);
+    this.tls =
+        new Tls(
+            key,
+            framing.protocol(),
+            directory.roster().meshId(),
+            other -> admitted(find(other)) != null);
     this.sockets = new Sockets(thread.loop(), tls, listen);
   }
 
@@ -252,7 +260,7 @@ final class Switchboard implements Link.Owner, AutoCloseable {
   }
 
   private Link newLink(SocketChannel channel, boolean dialled) {
-    var link = new Link(channel, ++lastSerial, dialled, this, traffic);
+    var link = new Link(channel, ++lastSerial, dialled, this, framing, traffic);
     links.add(link);
     return link;
   }

@@ -14,7 +14,6 @@ import javax.net.ssl.SSLParameters;
 import javax.net.ssl.TrustManager;
 import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Key;
-import repmesh.core.wire.Wire;
 import repmesh.node.crypto.Ed25519;
 
 /**
@@ -32,8 +31,8 @@ public final class Tls {
   private final String protocol;
 
   /** {@code admitted} is called on the threads that do handshakes. */
-  public Tls(Ed25519 key, Hash mesh, Predicate<Key> admitted) {
-    protocol = Wire.PROTOCOL + "/" + mesh;
+  public Tls(Ed25519 key, String version, Hash mesh, Predicate<Key> admitted) {
+    protocol = version + "/" + mesh;
     try {
       context = SSLContext.getInstance("TLSv1.3");
       context.init(

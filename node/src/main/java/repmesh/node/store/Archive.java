@@ -8,7 +8,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
-import repmesh.core.log.Page;
 import repmesh.node.store.Volumes.Volume;
 
 /** Reads an operator's folder of old pages. Any number of nodes may have archived into it. */
@@ -25,9 +24,11 @@ public final class Archive {
   }
 
   private final List<Volumes> sources = new ArrayList<>();
+  private final StoreFormat format;
 
   Archive(Path folder, int volumePages) throws IOException {
-    for (Store store : Store.allIn(folder, new Drive())) {
+    format = Store.formatIn(folder).orElse(StoreFormat.V9);
+    for (Store store : Store.allIn(folder, format, new Drive())) {
       sources.add(new Volumes(store, volumePages));
     }
     if (sources.isEmpty()) {
@@ -61,12 +62,14 @@ public final class Archive {
     return found;
   }
 
-  /** Whoever has the key can seal one page twice. */
-  private static boolean isSamePage(byte[] one, byte[] other) {
-    return Arrays.equals(one, other)
-        || ByteReader.decode(one, Page::read)
-            .header()
-            .equals(ByteReader.decode(other, Page::read).header());
+  /** The same, decoded. */
+  @Nullable PageView page(int reporter, long number) {
+    byte[] bytes = get(reporter, number);
+    return bytes == null ? null : format.read(bytes);
+  }
+
+  private boolean isSamePage(byte[] one, byte[] other) {
+    return Arrays.equals(one, other) || format.read(one).isSameAs(format.read(other));
   }
 
   /**

@@ -7,9 +7,6 @@ import java.util.function.ObjLongConsumer;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.Entry;
-import repmesh.core.log.ForkProof;
-import repmesh.core.log.Header;
-import repmesh.core.log.Page;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Verifier;
 
@@ -23,33 +20,31 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
       throws IOException {
     long seq = fromSeq;
     long left = limit;
-    Header before = null;
+    PageView before = null;
     for (long number = 0; left > 0 && (number = archive.ceiling(reporter, number + 1)) != 0; ) {
       try {
-        byte[] bytes = archive.get(reporter, number);
-        if (bytes == null) {
+        PageView page = archive.page(reporter, number);
+        if (page == null) {
           continue;
         }
-        Page page = ByteReader.decode(bytes, Page::read);
         ByteReader.require(
-            page.header().number() == number
-                && (before == null || !ForkProof.conflict(before, page.header())),
+            page.number() == number && (before == null || !before.contradicts(page)),
             "it does not follow the pages before it");
-        before = page.header();
-        if (page.header().entryCount() == 0 || page.header().nextSeq() <= seq) {
+        before = page;
+        if (page.firstSeq() == page.nextSeq() || page.nextSeq() <= seq) {
           continue;
         }
         ByteReader.require(
-            page.header().reporter() == reporter && page.sealed().isGenuine(directory, verifier),
+            page.reporter() == reporter && page.isGenuine(directory, verifier),
             "that reporter of this roster did not seal it");
-        requireNamedByNext(page.header());
-        long first = page.header().firstSeq();
+        requireNamedByNext(page);
+        long first = page.firstSeq();
         if (first > seq) {
           gaps.accept("entries %d to %d are not in this archive".formatted(seq, first - 1));
           seq = first;
         }
-        List<Entry> all = page.openBody().entries();
-        for (; seq < page.header().nextSeq() && left > 0; seq++, left--) {
+        List<Entry> all = page.entries();
+        for (; seq < page.nextSeq() && left > 0; seq++, left--) {
           entries.accept(all.get((int) (seq - first)), seq);
         }
       } catch (MalformedException e) {
@@ -61,10 +56,9 @@ public record ArchivedLog(Archive archive, int reporter, Directory directory, Ve
   }
 
   /** Before any of its entries is given out. */
-  private void requireNamedByNext(Header page) {
-    byte[] next = archive.get(reporter, archive.ceiling(reporter, page.number() + 1));
+  private void requireNamedByNext(PageView page) {
+    PageView next = archive.page(reporter, archive.ceiling(reporter, page.number() + 1));
     ByteReader.require(
-        next == null || !ForkProof.conflict(page, ByteReader.decode(next, Page::read).header()),
-        "the page after it does not follow it");
+        next == null || !page.contradicts(next), "the page after it does not follow it");
   }
 }

@@ -26,8 +26,9 @@ public final class DataFolder {
   }
 
   /** The value last saved under a name. Throws if the folder is of another format. */
-  public static byte @Nullable [] readValue(Path dataDir, String name) throws IOException {
-    List<Store> stores = Store.allIn(dataDir, new Drive());
+  public static byte @Nullable [] readValue(Path dataDir, StoreFormat format, String name)
+      throws IOException {
+    List<Store> stores = Store.allIn(dataDir, format, new Drive());
     if (stores.isEmpty()) {
       return null;
     }

@@ -18,6 +18,7 @@ import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Disk;
 import repmesh.core.host.Shelf;
+import repmesh.mesh.host.SegmentLog;
 import repmesh.node.logbook.Logbook;
 import repmesh.node.store.WatchedReads.HungException;
 
@@ -46,6 +47,8 @@ public final class FileDisk implements Disk, AutoCloseable {
   private final Volumes volumes;
   private final Vault vault;
   private final Upkeep upkeep;
+  private final StoreFormat format;
+  private final FileSegmentLog segments;
   private final Queue<Waiter> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean callbackQueued = new AtomicBoolean();
   private int waiterCount;
@@ -55,24 +58,31 @@ public final class FileDisk implements Disk, AutoCloseable {
       Executors.newScheduledThreadPool(3, Thread.ofPlatform().name("disk-", 0).daemon().factory());
 
   /** Locks the folder, making it if need be, and reads what earlier runs left there. */
-  public static FileDisk open(Path dataDir, Executor coreThread) throws IOException {
-    FileDisk disk = openWithoutChores(dataDir, coreThread, Sizes.REAL, new Drive());
+  public static FileDisk open(Path dataDir, StoreFormat format, Executor coreThread)
+      throws IOException {
+    FileDisk disk = openWithoutChores(dataDir, format, coreThread, Sizes.REAL, new Drive());
     disk.startChores();
     return disk;
   }
 
-  static FileDisk openWithoutChores(Path dataDir, Executor coreThread, Sizes sizes, Drive drive)
+  static FileDisk openWithoutChores(
+      Path dataDir, StoreFormat format, Executor coreThread, Sizes sizes, Drive drive)
       throws IOException {
     var reads = new WatchedReads(Sizes.READ_OVERDUE_MILLIS, coreThread);
-    return openWithoutChores(dataDir, coreThread, sizes, drive, reads);
+    return openWithoutChores(dataDir, format, coreThread, sizes, drive, reads);
   }
 
   static FileDisk openWithoutChores(
-      Path dataDir, Executor coreThread, Sizes sizes, Drive drive, WatchedReads reads)
+      Path dataDir,
+      StoreFormat format,
+      Executor coreThread,
+      Sizes sizes,
+      Drive drive,
+      WatchedReads reads)
       throws IOException {
     FileChannel lock = FolderLock.take(dataDir);
     try {
-      Store store = Store.in(dataDir, drive);
+      Store store = Store.in(dataDir, format, drive);
       var disk = new FileDisk(dataDir, lock, store, sizes, coreThread, reads);
       disk.threads.execute(() -> disk.journal.commitUntilStopped(disk::callBackIfDue));
       return disk;
@@ -101,6 +111,13 @@ public final class FileDisk implements Disk, AutoCloseable {
     volumes = new Volumes(store, sizes.volumePages(), reads, cache);
     vault = new Vault(journal, volumes);
     upkeep = new Upkeep(store, files, vault, volumes);
+    format = store.format();
+    segments = new FileSegmentLog(store);
+  }
+
+  /** It makes no file and no thread until it is used. */
+  public SegmentLog segments() {
+    return segments;
   }
 
   @Override
@@ -151,7 +168,7 @@ public final class FileDisk implements Disk, AutoCloseable {
    * call it on any thread but the core's.
    */
   public Archive.Moved archive(Path folder, Duration age) throws IOException {
-    return archive(folder, age, KeyVolumes::first);
+    return archive(folder, age, (from, reporter) -> KeyVolumes.first(format, from, reporter));
   }
 
   Archive.Moved archive(Path folder, Duration age, ToLongBiFunction<Volumes, Integer> firstKept)
@@ -177,6 +194,7 @@ public final class FileDisk implements Disk, AutoCloseable {
   @Override
   public void close() {
     journal.stop();
+    segments.close();
     threads.shutdown();
     try {
       while (!threads.awaitTermination(50, MILLISECONDS)) {

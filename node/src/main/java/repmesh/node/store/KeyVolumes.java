@@ -1,10 +1,8 @@
 package repmesh.node.store;
 
 import java.util.ArrayList;
-import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
 import repmesh.core.log.KeyWindow;
-import repmesh.core.log.Page;
 import repmesh.node.store.Volumes.Volume;
 
 /**
@@ -15,7 +13,7 @@ final class KeyVolumes {
   private KeyVolumes() {}
 
   /** The number of the first of them, or 0 if all the log's volumes do not fill the window. */
-  static long first(Volumes volumes, int reporter) {
+  static long first(StoreFormat format, Volumes volumes, int reporter) {
     var present = new ArrayList<Volume>();
     for (Volume next = volumes.after(new Volume(reporter, 0));
         next != null && next.reporter() == reporter;
@@ -25,7 +23,7 @@ final class KeyVolumes {
     long millis = 0;
     for (Volume volume : present.reversed()) {
       for (long page = volumes.lastPageOf(volume); page >= volumes.firstPageOf(volume); page--) {
-        millis += millisOf(volumes, reporter, page);
+        millis += millisOf(format, volumes, reporter, page);
         if (millis >= KeyWindow.MILLIS) {
           return volume.number();
         }
@@ -34,10 +32,12 @@ final class KeyVolumes {
     return 0;
   }
 
-  private static long millisOf(Volumes volumes, int reporter, long number) {
+  private static long millisOf(StoreFormat format, Volumes volumes, int reporter, long number) {
     byte[] page = volumes.get(reporter, number);
     try {
-      return page == null ? 0 : KeyWindow.millisOf(ByteReader.decode(page, Page::read).header());
+      return page == null
+          ? 0
+          : Math.min(KeyWindow.LONGEST_PAUSE_MILLIS, format.read(page).pauseMillis());
     } catch (MalformedException _) {
       return 0;
     }

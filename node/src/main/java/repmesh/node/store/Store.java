@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,53 +20,56 @@ import java.util.regex.Pattern;
  * The folder that holds the files. Its name gives the format's version and the mark that starts
  * every record, so no damage to the content of one file can make another unreadable.
  */
-record Store(Path root, long mark, Drive drive) {
-  private static final String VERSION = "8";
-
-  /** This version reads all that those wrote, but not the other way round. */
-  private static final List<String> EARLIER_VERSIONS = List.of("6", "7");
+record Store(Path root, StoreFormat format, long mark, Drive drive) {
 
   private static final Pattern NAME = Pattern.compile("store-v([0-9]+)-([0-9a-f]{16})");
   private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,17}");
 
   /** The store in a data folder, made if there is none. Of several, each is just an old disk. */
-  static Store in(Path parent, Drive drive) throws IOException {
-    List<Store> stores = allIn(parent, drive);
+  static Store in(Path parent, StoreFormat format, Drive drive) throws IOException {
+    List<Store> stores = allIn(parent, format, drive);
     // Never 0, which is what unwritten space holds.
     long mark = stores.isEmpty() ? new SecureRandom().nextLong() | 1 : stores.getLast().mark;
-    if (!stores.isEmpty() && !Files.exists(rootOf(parent, mark))) {
+    if (!stores.isEmpty() && !Files.exists(rootOf(parent, format, mark))) {
       // From here on the earlier version refuses it.
-      Files.move(stores.getLast().root, rootOf(parent, mark), StandardCopyOption.ATOMIC_MOVE);
+      Files.move(
+          stores.getLast().root, rootOf(parent, format, mark), StandardCopyOption.ATOMIC_MOVE);
     }
-    return make(parent, mark, drive);
+    return make(parent, format, mark, drive);
   }
 
-  private static Path rootOf(Path parent, long mark) {
-    return parent.resolve("store-v" + VERSION + "-" + HexFormat.of().toHexDigits(mark));
+  private static Path rootOf(Path parent, StoreFormat format, long mark) {
+    return parent.resolve("store-v" + format.version + "-" + HexFormat.of().toHexDigits(mark));
   }
 
-  static Store make(Path parent, long mark, Drive drive) throws IOException {
-    Path root = rootOf(parent, mark);
-    var store = new Store(root, mark, drive);
+  static Store make(Path parent, StoreFormat format, long mark, Drive drive) throws IOException {
+    Path root = rootOf(parent, format, mark);
+    var store = new Store(root, format, mark, drive);
     store.makeFolder(root);
     return store;
   }
 
-  /** Oldest first. */
-  static List<Store> allIn(Path parent, Drive drive) throws IOException {
+  /** The format of any store in the folder that this repmesh can read. */
+  static Optional<StoreFormat> formatIn(Path parent) throws IOException {
+    return names(parent).stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .flatMap(parts -> StoreFormat.reading(parts.group(1)).stream())
+        .findFirst();
+  }
+
+  /** Oldest first. Throws if any is of another format. */
+  static List<Store> allIn(Path parent, StoreFormat format, Drive drive) throws IOException {
     var stores = new ArrayList<Store>();
     for (String name : names(parent)) {
       Matcher parts = NAME.matcher(name);
       if (!parts.matches()) {
         continue;
       }
-      if (!VERSION.equals(parts.group(1)) && !EARLIER_VERSIONS.contains(parts.group(1))) {
-        throw new IOException(
-            "%s is in disk format %s, and this repmesh reads format %s. Run the version that wrote it."
-                .formatted(parent.resolve(name), parts.group(1), VERSION));
-      }
+      format.requireReads(parts.group(1), parent.resolve(name));
       stores.add(
-          new Store(parent.resolve(name), HexFormat.fromHexDigitsToLong(parts.group(2)), drive));
+          new Store(
+              parent.resolve(name), format, HexFormat.fromHexDigitsToLong(parts.group(2)), drive));
     }
     stores.sort(Comparator.comparingLong(store -> store.root.toFile().lastModified()));
     return stores;

@@ -72,7 +72,10 @@ final class Upkeep {
   Moved archive(
       Path folder, Instant before, int volumePages, ToLongBiFunction<Volumes, Integer> firstKept)
       throws IOException {
-    var archive = new Volumes(Store.make(folder, store.mark(), store.drive()), volumePages);
+    // An archive of two formats could not be read.
+    var _ = Store.allIn(folder, store.format(), store.drive());
+    var archive =
+        new Volumes(Store.make(folder, store.format(), store.mark(), store.drive()), volumePages);
     var moved = Moved.NOTHING;
     var keptFrom = new TreeMap<Integer, Long>();
     for (Volume volume = START; (volume = volumes.after(volume)) != null; ) {

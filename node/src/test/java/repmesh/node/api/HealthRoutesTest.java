@@ -3,6 +3,7 @@ package repmesh.node.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.util.Optional;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import repmesh.core.sync.Condition;
@@ -21,7 +22,9 @@ final class HealthRoutesTest {
   })
   void aNodeIsAliveUntilItsCoreHangsAndReadyOnlyWhileFreshAndAnswering(
       Condition condition, long silenceMillis, int health, int readiness) throws IOException {
-    var routes = new HealthRoutes(() -> condition, () -> silenceMillis, () -> false).routes();
+    var routes =
+        new HealthRoutes(() -> condition, () -> silenceMillis, () -> false, Optional::empty)
+            .routes();
     try (var served = new Served(new Server(Limits.DEFAULT), routes)) {
       assertThat(status(served, "/healthz")).isEqualTo(health);
       assertThat(status(served, "/readyz")).isEqualTo(readiness);

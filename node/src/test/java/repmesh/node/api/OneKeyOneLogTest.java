@@ -34,6 +34,7 @@ import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient.Reply;
 import repmesh.node.store.FileDisk;
+import repmesh.node.store.StoreFormat;
 
 /** A guest has one acknowledged entry. No roster hides it, or has its number given out again. */
 final class OneKeyOneLogTest {
@@ -116,7 +117,7 @@ final class OneKeyOneLogTest {
     mesh.stop(GUEST);
     mesh.stop(1);
     RosterFile.write(folder.resolve("roster"), withASeatForTheGuest());
-    try (var disk = FileDisk.open(folder.resolve("data-1"), Runnable::run)) {
+    try (var disk = FileDisk.open(folder.resolve("data-1"), StoreFormat.V8, Runnable::run)) {
       new Vault(disk).put(firstPageOfTheSeat());
       var synced = new CompletableFuture<Boolean>();
       disk.sync(() -> synced.complete(true));

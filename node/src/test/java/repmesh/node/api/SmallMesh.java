@@ -62,6 +62,11 @@ final class SmallMesh implements AutoCloseable {
 
   /** The dead seats are in up to 40 sites, and their nodes never run. */
   SmallMesh(Path folder, int seats, int deadSeats, Enforcing enforcing) throws IOException {
+    this(folder, seats, deadSeats, enforcing, 2);
+  }
+
+  SmallMesh(Path folder, int seats, int deadSeats, Enforcing enforcing, int core)
+      throws IOException {
     var founders = new ArrayList<Roster.Applicant>();
     for (int i = 0; i < seats; i++) {
       Ed25519 key = Ed25519.generate();
@@ -82,7 +87,8 @@ final class SmallMesh implements AutoCloseable {
               Rules.DEFAULT,
               List.of(),
               folder.resolve("allowlist-" + i),
-              enforcing));
+              enforcing,
+              core));
     }
     for (int i = seats; i < seats + deadSeats; i++) {
       String address = "127.9.%d.%d:1".formatted(i / 200, 1 + i % 200);
@@ -132,7 +138,8 @@ final class SmallMesh implements AutoCloseable {
             like.rules(),
             List.of(),
             folder.resolve("allowlist-" + index),
-            like.enforcing());
+            like.enforcing(),
+            like.core());
     running.put(index, Node.start(config, new ClockAndDiskTap(index)));
   }
 

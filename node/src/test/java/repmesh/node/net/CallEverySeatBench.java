@@ -49,7 +49,8 @@ class CallEverySeatBench {
       long startNanos = System.nanoTime();
       Duration cpuBefore = cpu();
       var ask = new AskTail(new Claim(1, new byte[64]));
-      node.run(links -> IntStream.range(1, SEATS - 1).forEach(seat -> links.send(seat, ask)));
+      node.run(links ->
+          IntStream.range(1, SEATS - 1).forEach(seat -> new MessageLinks(links).send(seat, ask)));
       node.send(SEATS - 1, new Probe(1));
 
       eventually(() -> node.isUp(SEATS - 1));

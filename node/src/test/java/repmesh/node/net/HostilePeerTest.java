@@ -194,11 +194,13 @@ class HostilePeerTest {
     }
     var bulk = new NodeSummary(1, new byte[256 << 10]);
 
-    victim.run(links -> IntStream.range(0, 100).forEach(_ -> links.send(2, bulk)));
+    victim.run(
+        links -> IntStream.range(0, 100).forEach(_ -> new MessageLinks(links).send(2, bulk)));
     assertThat(victim.count("link_held_out_bytes"))
         .isLessThan(Network.MAX_QUEUED_BYTES + (300 << 10));
     for (int round = 0; round < 60; round++) {
-      victim.run(links -> IntStream.range(2, 16).forEach(seat -> links.send(seat, bulk)));
+      victim.run(links ->
+          IntStream.range(2, 16).forEach(seat -> new MessageLinks(links).send(seat, bulk)));
       assertThat(victim.count("link_held_out_bytes")).isLessThan(2 * Network.MAX_HELD_BYTES);
     }
 
@@ -212,7 +214,7 @@ class HostilePeerTest {
     RawPeer peer = mesh.linkAs(2, victim);
     boolean congested =
         victim.ask(links -> {
-          links.send(2, new NodeSummary(1, new byte[Network.CONGESTED_BYTES]));
+          new MessageLinks(links).send(2, new NodeSummary(1, new byte[Network.CONGESTED_BYTES]));
           return links.isCongested(2);
         });
 

@@ -20,7 +20,7 @@ class IntakeTest {
   void aStreamInPiecesOfAnySizeGivesItsFramesInOrder(
       @ForAll @Size(max = 20) List<byte[]> frames, @ForAll @IntRange(min = 1, max = 300) int size) {
     var traffic = new Traffic();
-    var intake = new Intake(traffic);
+    var intake = new Intake(MessageLinks.FRAMING, traffic);
     ByteBuf stream = Unpooled.buffer();
     frames.forEach(frame -> stream.writeBytes(RawPeer.frame(frame)));
 
@@ -28,7 +28,8 @@ class IntakeTest {
       intake.add(stream.readSlice(Math.min(size, stream.readableBytes())));
     }
 
-    frames.forEach(frame -> assertThat(intake.takeFrame(Priority.of(frame))).isEqualTo(frame));
+    frames.forEach(frame ->
+        assertThat(intake.takeFrame(MessageLinks.FRAMING.priorityOf(frame))).isEqualTo(frame));
     assertThat(intake.hasFrame()).isFalse();
     assertThat(traffic.heldInBytes).isZero();
   }
@@ -36,7 +37,7 @@ class IntakeTest {
   @Example
   void aProbeOvertakesPullsAndOnlyTheyAreDroppedWhenStale() {
     var traffic = new Traffic();
-    var intake = new Intake(traffic);
+    var intake = new Intake(MessageLinks.FRAMING, traffic);
     byte[] probe = Wire.encode(new Message.Probe(1));
     List<byte[]> pulls =
         LongStream.range(0, 3).mapToObj(n -> Wire.encode(new Message.Pull(List.of(), n))).toList();
@@ -55,7 +56,7 @@ class IntakeTest {
 
   @Example
   void answersOfTheDecisionLaneAndEchoesDoNotWaitBehindRelays() {
-    var intake = new Intake(new Traffic());
+    var intake = new Intake(MessageLinks.FRAMING, new Traffic());
     byte[] relay = Wire.encode(new Message.Relay(List.of()));
     byte[] echo = Wire.encode(new Message.Echo(1, 2, 3));
     byte[] changes = Wire.encode(new Message.Changes(1, Message.Cursor.START, new byte[0], 0, 0));
@@ -69,7 +70,7 @@ class IntakeTest {
 
   @Example
   void anAnnouncedLengthCostsNoMemory() {
-    var intake = new Intake(new Traffic());
+    var intake = new Intake(MessageLinks.FRAMING, new Traffic());
 
     intake.add(Unpooled.buffer().writeInt(Wire.MAX_FRAME_BYTES).writeZero(100));
 

@@ -61,7 +61,7 @@ class LinkTest implements Link.Owner {
   @ParameterizedTest
   @CsvSource({"false, false, 4250", "true, false, 4250", "true, true, 4250", "false, true, 16250"})
   void onlyAPeerThatAsksAndIsNotAskedMayBeSilentForLong(boolean isAsked, boolean asks, int millis) {
-    var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
+    var link = new Link(Transport.newSocket(), 1, true, this, MessageLinks.FRAMING, new Traffic());
     link.stage = Link.Stage.UP;
     link.bringsUrgentAnswers = isAsked;
     link.takesUrgentAnswers = asks;
@@ -78,7 +78,9 @@ class LinkTest implements Link.Owner {
     try (var thread = new CoreThread(_ -> {})) {
       return CompletableFuture.supplyAsync(
               () -> {
-                var link = new Link(Transport.newSocket(), 1, true, this, new Traffic());
+                var link =
+                    new Link(
+                        Transport.newSocket(), 1, true, this, MessageLinks.FRAMING, new Traffic());
                 var _ = thread.loop().register(link.channel());
                 link.stage = stage;
                 int millis = 0;

@@ -47,7 +47,7 @@ class NetworkTest {
     Station b = mesh.start(1);
     List<Message> probes = LongStream.range(0, 1000).<Message>mapToObj(Probe::new).toList();
 
-    a.run(links -> probes.forEach(probe -> links.send(1, probe)));
+    a.run(links -> probes.forEach(probe -> new MessageLinks(links).send(1, probe)));
     eventually(() -> b.from(0).equals(probes));
     b.send(0, HELLO);
     eventually(() -> a.from(1).equals(List.of(HELLO)));
@@ -83,7 +83,8 @@ class NetworkTest {
       Thread.ofPlatform()
           .start(() -> {
             assertDoesNotThrow(() -> together.await());
-            station.run(links -> IntStream.range(0, 8).forEach(n -> links.send(n, HELLO)));
+            station.run(links ->
+                IntStream.range(0, 8).forEach(n -> new MessageLinks(links).send(n, HELLO)));
           });
     }
 
@@ -192,7 +193,8 @@ class NetworkTest {
         };
 
     a.run(links ->
-        IntStream.range(0, 20).forEach(n -> links.send(1, new Message.Seal(n, new byte[64]))));
+        IntStream.range(0, 20)
+            .forEach(n -> new MessageLinks(links).send(1, new Message.Seal(n, new byte[64]))));
 
     eventually(() -> turns.size() == 20);
     assertThat(turns.stream().distinct().count()).isLessThan(15);
@@ -258,7 +260,8 @@ class NetworkTest {
   void aPortInUseIsNamed() throws Exception {
     InetSocketAddress taken = mesh.start(0).address();
     try (var thread = new CoreThread(_ -> {})) {
-      assertThatThrownBy(() -> new Network(thread, mesh.key(1), mesh.directory(), taken))
+      assertThatThrownBy(
+              () -> new Network(thread, MessageLinks.FRAMING, mesh.key(1), mesh.directory(), taken))
           .hasMessageContaining("127.0.0.1:" + taken.getPort())
           .hasMessageContaining("peers.listen");
     }

@@ -86,7 +86,13 @@ class PausedLinksTest {
           () -> {
             List<Link> links =
                 Stream.generate(() ->
-                        new Link(Transport.newSocket(), 1, true, new LinkTest(), new Traffic()))
+                        new Link(
+                            Transport.newSocket(),
+                            1,
+                            true,
+                            new LinkTest(),
+                            MessageLinks.FRAMING,
+                            new Traffic()))
                     .limit(2 * PausedLinks.RESUMED_PER_TURN)
                     .toList();
             links.forEach(link -> {

@@ -40,8 +40,8 @@ final class Station implements Inbox, AutoCloseable {
   private final Network network;
 
   Station(Ed25519 key, Directory directory, InetSocketAddress listen) throws IOException {
-    network = new Network(thread, key, directory, listen);
-    run(links -> links.start(this, this::poll));
+    network = new Network(thread, MessageLinks.FRAMING, key, directory, listen);
+    run(links -> new MessageLinks(links).start(this, this::poll));
   }
 
   static void eventually(Callable<Boolean> condition) {
@@ -66,7 +66,7 @@ final class Station implements Inbox, AutoCloseable {
   }
 
   void send(int peer, Message message) {
-    run(links -> links.send(peer, message));
+    run(links -> new MessageLinks(links).send(peer, message));
   }
 
   boolean isUp(int peer) {

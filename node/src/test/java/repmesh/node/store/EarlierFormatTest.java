@@ -29,12 +29,12 @@ class EarlierFormatTest {
       small.sync();
       small.settle();
     }
-    Path root = Store.allIn(folder, new Drive()).getFirst().root();
+    Path root = Store.allIn(folder, StoreFormat.V8, new Drive()).getFirst().root();
     String earlierName =
         root.getFileName().toString().replaceFirst("-v[0-9]+-", "-v" + version + "-");
     Path earlier = Files.move(root, folder.resolve(earlierName));
 
-    assertThat(DataFolder.readValue(folder, "a")).containsExactly(2);
+    assertThat(DataFolder.readValue(folder, StoreFormat.V8, "a")).containsExactly(2);
     assertThat(new Archive(folder, SmallDisk.SIZES.volumePages()).get(1, 1)).containsExactly(1);
     assertThat(earlier).exists();
 

@@ -94,12 +94,13 @@ class HungDiskTest {
       assertThat(disk.failure()).contains("restart the node");
     }
 
-    assertThat(DataFolder.readValue(folder, "a")).containsExactly(8);
+    assertThat(DataFolder.readValue(folder, StoreFormat.V8, "a")).containsExactly(8);
   }
 
   @Test
   void aRenameThatHangsIsAFailureUntilItEndsAndCostsNoPage() throws Exception {
-    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
+    try (FileDisk disk =
+        FileDisk.openWithoutChores(folder, StoreFormat.V8, Runnable::run, PATIENT, new Drive())) {
       for (int page = 1; page <= PATIENT.volumePages(); page++) {
         disk.vault().put(1, page, new byte[] {7});
       }
@@ -114,7 +115,8 @@ class HungDiskTest {
             super.rename(from, to);
           }
         };
-    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, hanging)) {
+    try (FileDisk disk =
+        FileDisk.openWithoutChores(folder, StoreFormat.V8, Runnable::run, PATIENT, hanging)) {
       var chores =
           new FutureTask<>(() -> {
             disk.doChores(0);
@@ -136,12 +138,14 @@ class HungDiskTest {
   }
 
   private void leaveAPageAndAValue(boolean isInAVolume) throws IOException {
-    try (FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
+    try (FileDisk disk =
+        FileDisk.openWithoutChores(folder, StoreFormat.V8, Runnable::run, PATIENT, new Drive())) {
       disk.vault().put(1, 1, new byte[] {7});
       disk.save("a", new byte[] {8});
     }
     if (isInAVolume) {
-      try (var disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, new Drive())) {
+      try (var disk =
+          FileDisk.openWithoutChores(folder, StoreFormat.V8, Runnable::run, PATIENT, new Drive())) {
         disk.doChores(0);
       }
     }
@@ -159,7 +163,8 @@ class HungDiskTest {
             return super.read(file, bytes, offset);
           }
         };
-    FileDisk disk = FileDisk.openWithoutChores(folder, Runnable::run, PATIENT, hanging);
+    FileDisk disk =
+        FileDisk.openWithoutChores(folder, StoreFormat.V8, Runnable::run, PATIENT, hanging);
     isOpen.set(true);
     return disk;
   }
@@ -172,6 +177,6 @@ class HungDiskTest {
             answer.join();
           }
         };
-    return FileDisk.openWithoutChores(folder, Runnable::run, SIZES, hanging);
+    return FileDisk.openWithoutChores(folder, StoreFormat.V8, Runnable::run, SIZES, hanging);
   }
 }

@@ -1,0 +1,291 @@
+package repmesh.node;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.Status;
+import repmesh.core.bytes.Hash;
+import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
+import repmesh.core.decision.Block;
+import repmesh.core.decision.BlockList;
+import repmesh.core.decision.Decision;
+import repmesh.core.decision.State;
+import repmesh.core.inquiry.Explanation;
+import repmesh.core.inquiry.Inquiries.Question;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Invitation;
+import repmesh.core.roster.Key;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Verifier;
+import repmesh.core.sync.Condition;
+import repmesh.core.trust.Conduct;
+import repmesh.core.trust.Standing;
+import repmesh.mesh.MeshCore;
+import repmesh.mesh.host.KeyFolder;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.membership.SavedMembership;
+import repmesh.node.config.Config;
+import repmesh.node.config.ShadowFile;
+import repmesh.node.http.Problem;
+import repmesh.node.net.Network;
+import repmesh.node.seam.Core;
+import repmesh.node.store.DataFolder;
+import repmesh.node.store.StoreFormat;
+
+/** Runs the module {@code mesh}. */
+final class ThirdCore implements Core, Network.Receiver {
+  private final MeshCore core;
+  private final Network network;
+
+  ThirdCore(CoreParts parts, Tap tap) {
+    network = parts.network();
+    Credentials own = parts.own();
+    Path keyFile = parts.config().keyFile();
+    Key id = own.key().key();
+    var keyFolder =
+        new KeyFolder(
+            parts.opener().apply(ShadowFile.ofTail(keyFile, id)),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "marks")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "kept-pages")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "request-keys")),
+            new BootMarker(BootMarker.folder(), id, parts.thread()));
+    var machine =
+        new Machine(
+            parts.clock(),
+            network,
+            parts.disk(),
+            parts.disk().segments(),
+            keyFolder,
+            own.key(),
+            parts.verifier(),
+            new SecureRandom());
+    core =
+        new MeshCore(
+            tap.machine(machine, parts.thread()),
+            parts.config().rules(),
+            own.roster(),
+            own.invitation(),
+            parts.announcer());
+  }
+
+  /** Throws if the key's log is the second core's. Changes nothing. */
+  static void checkTail(Path keyFile, Key id) {
+    var _ = ShadowFile.ofTail(keyFile, id).read();
+  }
+
+  /** The members with which a start would begin. Changes nothing. */
+  static Directory directoryAtStart(Config config, Credentials own, Verifier verifier)
+      throws IOException {
+    byte[] saved = DataFolder.readValue(config.dataDir(), StoreFormat.V9, SavedMembership.NAME);
+    return SavedMembership.of(saved, verifier, own.roster(), own.invitation()).directory();
+  }
+
+  @Override
+  public void linkUp(int peer) {
+    core.linkUp(peer);
+  }
+
+  @Override
+  public void linkDown(int peer) {
+    core.linkDown(peer);
+  }
+
+  @Override
+  public boolean admit(int peer, int frameBytes) {
+    return core.admit(peer, frameBytes);
+  }
+
+  @Override
+  public void receive(int peer, byte[] frame) {
+    core.receive(peer, frame);
+  }
+
+  @Override
+  public void start() {
+    network.start(this, core::poll);
+  }
+
+  @Override
+  public void checkpoint() {
+    core.checkpoint();
+  }
+
+  @Override
+  public void post(List<Entry> entries, @Nullable String idempotencyKey, Consumer<Outcome> done) {
+    core.post(entries, idempotencyKey, done);
+  }
+
+  @Override
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    core.read(reporter, fromSeq, limit, local, done);
+  }
+
+  @Override
+  public void firstLog(int reporter, boolean local, Consumer<OptionalInt> done) {
+    // Each number has a log of its own, and none counts for less because it began later.
+    done.accept(OptionalInt.of(reporter));
+  }
+
+  @Override
+  public long lastSeq(int reporter) {
+    return core.lastPage(reporter).nextSeq() - 1;
+  }
+
+  @Override
+  public long lastPage(int reporter) {
+    return core.lastPage(reporter).number();
+  }
+
+  @Override
+  public List<String> writeObstacles() {
+    return Stream.ofNullable(core.writeObstacle())
+        .map("This node takes no verdicts: %s."::formatted)
+        .toList();
+  }
+
+  @Override
+  public boolean attestDisk() {
+    return core.attestDisk();
+  }
+
+  @Override
+  public Decision decide(Prefix prefix) {
+    return core.decisions().decide(prefix);
+  }
+
+  @Override
+  public BlockList blocksAfter(@Nullable Prefix after, int decisions) {
+    return core.decisions().blocksAfter(after, decisions);
+  }
+
+  @Override
+  public List<Block> blocksAllowedOrNot() {
+    return core.decisions().blocksAllowedOrNot();
+  }
+
+  @Override
+  public List<Block> localBlocks() {
+    return core.decisions().localBlocks();
+  }
+
+  @Override
+  public Optional<Boolean> isCertified(Prefix blocked) {
+    return Optional.of(core.decisions().isCertified(blocked));
+  }
+
+  @Override
+  public double support(Prefix prefix) {
+    return core.decisions().support(prefix);
+  }
+
+  @Override
+  public void forEachDecided(Set<State> wanted, BiConsumer<Prefix, State> visitor) {
+    core.decisions().forEachIn(wanted, visitor);
+  }
+
+  @Override
+  public void allow(List<Prefix> allowlist) {
+    core.decisions().allow(allowlist);
+  }
+
+  @Override
+  public void explain(Question question, Consumer<Explanation> done) {
+    throw new Problem(
+        501,
+        "This node runs the third core (core = 3), which cannot explain its decisions yet. See /v1/prefixes for the support.");
+  }
+
+  @Override
+  public byte[] attest(Hash proof) {
+    return core.attest(proof);
+  }
+
+  @Override
+  public List<Standing> standings() {
+    return core.credibility().standings();
+  }
+
+  @Override
+  public Conduct conduct(Reporter reporter) {
+    return core.credibility().conduct(reporter);
+  }
+
+  @Override
+  public double sharedErrors() {
+    return core.credibility().sharedErrors();
+  }
+
+  @Override
+  public Condition condition() {
+    return core.condition();
+  }
+
+  @Override
+  public Status status() {
+    return core.status();
+  }
+
+  @Override
+  public @Nullable String unreadyReason() {
+    return core.unreadyReason();
+  }
+
+  @Override
+  public boolean hasWholeEvidence() {
+    return core.hasWholeEvidence();
+  }
+
+  @Override
+  public long silenceMillis(int reporter) {
+    return core.silenceMillis(reporter);
+  }
+
+  @Override
+  public boolean isPresent(int seat) {
+    return core.silenceMillis(seat) <= Timing.PROMISE_MILLIS;
+  }
+
+  @Override
+  public Directory directory() {
+    return core.directory();
+  }
+
+  @Override
+  public SignedRoster roster() {
+    return core.roster();
+  }
+
+  @Override
+  public Roster rosterInForce() {
+    return core.rosterInForce();
+  }
+
+  @Override
+  public @Nullable String rosterWaitsFor() {
+    return core.rosterWaitsFor();
+  }
+
+  @Override
+  public void enrol(SignedRoster next, Consumer<SignedRoster> done) {
+    core.enrol(next, done);
+  }
+
+  @Override
+  public void invite(Key guest, String name, Consumer<Invitation> done) {
+    core.invite(guest, name, done);
+  }
+}

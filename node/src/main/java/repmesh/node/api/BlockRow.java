@@ -1,0 +1,33 @@
+package repmesh.node.api;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import repmesh.core.decision.Block;
+import repmesh.core.log.Prefix;
+import repmesh.node.seam.Core;
+import tools.jackson.core.JsonGenerator;
+
+/** A block as it is listed. Only a pooled one can have a certificate. */
+record BlockRow(Prefix prefix, long sinceMillis, long untilMillis, Optional<Boolean> certified) {
+  private BlockRow(Block block, Optional<Boolean> certified) {
+    this(block.prefix(), block.sinceMillis(), block.untilMillis(), certified);
+  }
+
+  static List<BlockRow> pooled(List<Block> blocks, Core node) {
+    return blocks.stream()
+        .map(block -> new BlockRow(block, node.isCertified(block.prefix())))
+        .toList();
+  }
+
+  static List<BlockRow> local(Core node) {
+    return node.localBlocks().stream().map(block -> new BlockRow(block, Optional.empty())).toList();
+  }
+
+  void write(JsonGenerator out) {
+    out.writeStringProperty("prefix", prefix.toString());
+    out.writeStringProperty("since", Instant.ofEpochMilli(sinceMillis).toString());
+    out.writeStringProperty("until", Instant.ofEpochMilli(untilMillis).toString());
+    certified.ifPresent(is -> out.writeBooleanProperty("certified", is));
+  }
+}

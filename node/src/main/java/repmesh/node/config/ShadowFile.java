@@ -1,0 +1,153 @@
+package repmesh.node.config;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.roster.Key;
+
+/**
+ * A value of any length beside a key, replaced with one sync by shadow paging. The first sector is
+ * a {@link SideFile} that says where the value is, and a new value goes where the old one is not.
+ *
+ * <p>Until the sync has ended the header names both, so a torn write leaves the old value. Then it
+ * names only the new one, so damage reads as no value, and never as an earlier one. That last
+ * header is not synced: only a reboot loses it, and after a reboot no value is taken for current.
+ */
+public final class ShadowFile implements SideStorage {
+  private static final byte[] MAGIC = "repmesh-store-v9".getBytes(StandardCharsets.US_ASCII);
+  private static final int BLOCK_BYTES = 4_096;
+
+  private record Extent(int offset, int length, long checksum) {
+    static final Extent EMPTY = new Extent(0, 0, 0);
+
+    static Extent read(ByteReader in) {
+      return new Extent(in.upTo(1 << 29), in.upTo(1 << 29), in.number());
+    }
+
+    void write(ByteWriter out) {
+      out.number(offset);
+      out.number(length);
+      out.number(checksum);
+    }
+
+    int end() {
+      return offset + length;
+    }
+  }
+
+  private final SideFile header;
+  private @Nullable Extent current;
+
+  private ShadowFile(SideFile header) {
+    this.header = header;
+  }
+
+  /** The file that is made with the key, empty. */
+  public static ShadowFile ofTail(Path keyFile, Key id) {
+    return new ShadowFile(SideFile.ofLastSeal(keyFile, id));
+  }
+
+  public static ShadowFile of(Path keyFile, Key id, String suffix) {
+    return new ShadowFile(new SideFile(keyFile, id + "." + suffix, true));
+  }
+
+  /** Whether that value of a {@link SideFile} is the start of a file of this kind. */
+  public static boolean isHeader(byte @Nullable [] value) {
+    return value != null && Arrays.equals(Arrays.copyOf(value, MAGIC.length), MAGIC);
+  }
+
+  /** Throws if the second core wrote it. */
+  @Override
+  public byte @Nullable [] read() {
+    current = null;
+    List<Extent> extents = extents();
+    try {
+      byte[] bytes = extents.isEmpty() ? new byte[0] : Files.readAllBytes(header.path());
+      for (Extent extent : extents) {
+        if (extent.end() <= bytes.length) {
+          byte[] value = Arrays.copyOfRange(bytes, extent.offset, extent.end());
+          if (checksum(value) == extent.checksum) {
+            current = extent;
+            return value;
+          }
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw TextFile.failure("read", header.path(), e);
+    }
+  }
+
+  @Override
+  public FileChannel open() {
+    var _ = read();
+    return header.open();
+  }
+
+  @Override
+  public FileChannel save(FileChannel channel, byte[] value) throws IOException {
+    Extent old = current;
+    int offset =
+        old == null || old.length == 0 || BLOCK_BYTES + value.length <= old.offset
+            ? BLOCK_BYTES
+            : Math.ceilDiv(old.end(), BLOCK_BYTES) * BLOCK_BYTES;
+    Extent next =
+        value.length == 0 ? Extent.EMPTY : new Extent(offset, value.length, checksum(value));
+    for (ByteBuffer bytes = ByteBuffer.wrap(value); bytes.hasRemaining(); ) {
+      channel.write(bytes, (long) offset + bytes.position());
+    }
+    writeHeader(channel, old == null ? List.of(next) : List.of(next, old));
+    channel.force(false);
+    current = next;
+    writeHeader(channel, List.of(next));
+    return channel;
+  }
+
+  @Override
+  public String toString() {
+    return header.toString();
+  }
+
+  /** Newest first. */
+  private List<Extent> extents() {
+    byte[] value = header.read();
+    if (value == null) {
+      return List.of();
+    }
+    if (value.length == 0) {
+      return List.of(Extent.EMPTY);
+    }
+    if (!isHeader(value)) {
+      throw new ConfigException(
+          "%s was written by the second core, and the third cannot go on with that log; remove core = 3, or give the seat a new key"
+              .formatted(header));
+    }
+    var in = new ByteReader(value);
+    in.skip(MAGIC.length);
+    return in.list(2, Extent::read);
+  }
+
+  private static void writeHeader(FileChannel channel, List<Extent> extents) throws IOException {
+    SideFile.writeUnsynced(
+        channel,
+        ByteWriter.encode(out -> {
+          out.raw(MAGIC);
+          out.list(extents, Extent::write);
+        }));
+  }
+
+  private static long checksum(byte[] value) {
+    var crc = new CRC32C();
+    crc.update(value);
+    return crc.getValue();
+  }
+}
