@@ -2,6 +2,7 @@ package repmesh.mesh.credibility;
 
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -9,7 +10,7 @@ import java.util.TreeMap;
  * The debts that the mesh has certified. Each is stated again in every minute, and an earlier
  * statement fades only over minutes that have a certificate, so an outage is no amnesty.
  *
- * <p>An account and a level are whatever {@link Credibility} makes them.
+ * <p>An account is numbered by {@link Account}, and a level is in whole errors.
  */
 public final class CertifiedDebts {
   public static final long MINUTE_MILLIS = 60_000;
@@ -19,6 +20,8 @@ public final class CertifiedDebts {
 
   private final NavigableMap<Long, Int2IntMap> byMinute = new TreeMap<>();
   private long version;
+  private Int2IntMap newest = new Int2IntOpenHashMap();
+  private long newestVersion;
 
   /** A claim of that time is certified, with or without debts. */
   public void noteClaim(long turnMillis) {
@@ -39,18 +42,56 @@ public final class CertifiedDebts {
   /** The faded level of each account that has one, as of the end of that time's minute. */
   public Int2IntMap levelsAt(long millis) {
     var levels = new Int2IntOpenHashMap();
+    var reliefs = new Int2IntOpenHashMap();
     int newer = 0;
     for (Int2IntMap stated :
         byMinute.headMap(millis / MINUTE_MILLIS, true).descendingMap().values()) {
       // The newest minute is not over, so its statements may be yet to come.
       int faded = Math.max(0, newer++ - 1) * FADE_PER_MINUTE;
+      if (faded >= Account.MAX_LEVEL) {
+        break;
+      }
       for (Int2IntMap.Entry debt : stated.int2IntEntrySet()) {
-        if (debt.getIntValue() > faded) {
-          levels.mergeInt(debt.getIntKey(), debt.getIntValue() - faded, Math::max);
+        int account = debt.getIntKey();
+        int level = debt.getIntValue() - faded;
+        if (Account.OUTCOMES.has(account)) {
+          level = Math.min(level, Account.MAX_LEVEL - reliefs.get(Account.seatOf(account)));
+        }
+        if (level > 0 && !Account.RELIEF.has(account)) {
+          levels.mergeInt(account, level, Math::max);
+        }
+      }
+      // Nothing orders the statements of one minute, so there a debt wins over its relief.
+      for (Int2IntMap.Entry relief : stated.int2IntEntrySet()) {
+        if (Account.RELIEF.has(relief.getIntKey())) {
+          reliefs.mergeInt(Account.seatOf(relief.getIntKey()), relief.getIntValue(), Math::max);
         }
       }
     }
     return levels;
+  }
+
+  /** The levels as of the newest minute. Not to be changed. */
+  public Int2IntMap levels() {
+    if (newestVersion != version) {
+      newestVersion = version;
+      newest = levelsAt(Long.MAX_VALUE);
+    }
+    return newest;
+  }
+
+  /** The last minute up to that time that has a certificate, as a later one has too. Or 0. */
+  long finishedMinuteBy(long millis) {
+    Long minute =
+        byMinute.isEmpty()
+            ? null
+            : byMinute.floorKey(Math.min(millis / MINUTE_MILLIS, byMinute.lastKey() - 1));
+    return minute == null ? 0 : minute;
+  }
+
+  /** The minutes from that one on that have a certificate, in order. */
+  List<Integer> minutesFrom(long minute) {
+    return byMinute.tailMap(minute).keySet().stream().map(Long::intValue).toList();
   }
 
   /** Changes whenever the levels may have. */

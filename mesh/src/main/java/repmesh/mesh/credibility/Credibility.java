@@ -1,23 +1,47 @@
 package repmesh.mesh.credibility;
 
+import static repmesh.mesh.host.Timing.NEVER;
+
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2IntMaps;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
 import repmesh.core.log.Prefix;
 import repmesh.core.roster.Directory;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.core.trust.Conduct;
 import repmesh.core.trust.Standing;
+import repmesh.mesh.credibility.ConfirmationQueue.Confirmation;
+import repmesh.mesh.credibility.ConfirmationTable.Filing;
 import repmesh.mesh.evidence.EvidenceStore;
+import repmesh.mesh.evidence.Stance;
 import repmesh.mesh.evidence.Weights;
 
 /** This node's own estimate of each debt. It is never saved or sent, and moves no weight itself. */
-@SuppressWarnings("UnusedVariable") // Outline only.
 public final class Credibility {
+  private final EvidenceStore evidence;
+  private final CertifiedDebts certified;
+  private final Supplier<Directory> directory;
+  private final Supplier<Weights> weights;
+  private final IntPredicate hasForked;
+  private final Salt salt;
+  private final ConfirmationTable table = new ConfirmationTable();
+  private final OldVerdicts oldVerdicts;
+
+  /** What the says follow from. */
+  private record Basis(Roster newest, Weights weights, long debtsVersion) {}
+
+  private @Nullable Basis basis;
+
+  /** Null while the evidence is not whole. */
+  private @Nullable Estimator estimator;
+
   /**
    * @param weights those in force
    */
@@ -27,45 +51,127 @@ public final class Credibility {
       Supplier<Directory> directory,
       Supplier<Weights> weights,
       IntPredicate hasForked,
-      Salt salt) {}
+      Salt salt) {
+    this.evidence = evidence;
+    this.certified = certified;
+    this.directory = directory;
+    this.weights = weights;
+    this.hasForked = hasForked;
+    this.salt = salt;
+    oldVerdicts = new OldVerdicts(evidence, salt);
+  }
 
   /**
    * Takes the confirmations of one page, after its verdicts were filed. Pages come in any order.
    */
-  public void heard(int reporter, long stampMillis, List<Entry> entries, long nowMillis) {}
+  public void heard(int reporter, long stampMillis, List<Entry> entries, long nowMillis) {
+    Roster roster = directory.get().roster();
+    if (reporter >= roster.rows().size() || stampMillis < evidence.horizonMillis()) {
+      return;
+    }
+    int seat = roster.rows().get(reporter).seat();
+    for (Entry entry : entries) {
+      if (!entry.kind().isVerdict()) {
+        Stance stance = entry.kind() == Kind.CONFIRM_ATTACK ? Stance.ATTACK : Stance.CLEAR;
+        Filing filing = table.add(entry.prefix(), seat, stance, stampMillis, roster.seatCount());
+        if (estimator != null && filing != Filing.NO_ROOM) {
+          estimator.confirmed(
+              new Confirmation(seat, entry.prefix(), stance, stampMillis),
+              filing == Filing.REPEAT,
+              nowMillis);
+        }
+      }
+    }
+  }
 
   /** The prefix has just been blocked or lifted, so its verdicts must answer for that. */
-  public void tipped(Prefix prefix) {}
+  public void tipped(Prefix prefix) {
+    oldVerdicts.tipped(prefix);
+  }
 
   /**
    * Does a few milliseconds of scoring, and tells whether there is more. Nothing is scored while
    * the evidence is not whole, and then it starts again from the certified debts.
    */
   public boolean step(long nowMillis, boolean isWhole) {
-    return false;
+    boolean isExpiring = table.expire(evidence.horizonMillis());
+    if (!isWhole) {
+      estimator = null;
+      return isExpiring;
+    }
+    var present = new Basis(directory.get().roster(), weights.get(), certified.version());
+    if (estimator == null) {
+      estimator = new Estimator(table, evidence, oldVerdicts, certified, seats(), salt, nowMillis);
+    } else if (!present.equals(basis)) {
+      estimator.weigh(seats());
+    }
+    basis = present;
+    return estimator.step(nowMillis) || isExpiring;
   }
 
   /** Every confirmation heard by this time has been scored, or NEVER. Evidence waits for it. */
   public long scoredUntilMillis() {
-    return Long.MAX_VALUE;
+    return estimator == null ? NEVER : estimator.scoredUntilMillis();
   }
 
   /** The level of each account whose debt is worth certifying. Not to be changed. */
   public Int2IntMap estimates() {
-    return new Int2IntOpenHashMap();
+    return estimator == null ? Int2IntMaps.EMPTY_MAP : estimator.estimates();
   }
 
   /** Every seat and guest that is not retired. A seat's credibility is its weight in force. */
   public List<Standing> standings() {
-    return List.of();
+    Weights inForce = weights.get();
+    double total =
+        Math.max(
+            1,
+            inForce.roster().seats().stream().mapToLong(seat -> inForce.of(seat.number())).sum());
+    return directory.get().reporters().stream()
+        .filter(reporter -> !reporter.retired())
+        .map(reporter ->
+            new Standing(
+                reporter,
+                (double) credibility(reporter, inForce) / Weights.FULL,
+                inForce.of(reporter.number()) / total))
+        .toList();
   }
 
+  /** By this node's estimate, or while it has none by the certified debts. */
   public Conduct conduct(Reporter reporter) {
-    return new Conduct(0, 0, 0, 0, 0, null);
+    if (estimator != null && estimator.isLive()) {
+      return estimator.conduct(reporter.seat());
+    }
+    Int2IntMap levels = certified.levels();
+    return reporter.isGuest()
+        ? new Conduct(0, 0, (double) Debt.GUEST_DUES / Debt.ERROR, 0, 0, null)
+        : new Conduct(
+            levels.get(Account.OUTCOMES.of(reporter.seat())),
+            levels.get(Account.OPINIONS.of(reporter.seat())),
+            0,
+            0,
+            0,
+            null);
   }
 
   /** How many errors each seat has lately been excused, since more seats made them than can lie. */
   public double sharedErrors() {
-    return 0;
+    return estimator == null ? 0 : estimator.sharedErrors();
+  }
+
+  private Seats seats() {
+    return new Seats(directory.get().roster(), weights.get(), certified.levels(), hasForked);
+  }
+
+  /** For one on probation, what its record would be worth. */
+  private int credibility(Reporter reporter, Weights inForce) {
+    if (inForce.of(reporter.number()) > 0 || hasForked.test(reporter.number())) {
+      return inForce.of(reporter.number());
+    }
+    if (!reporter.isGuest()) {
+      return Debt.credibility(Account.ofVerdicts(reporter.seat(), certified.levels()) * Debt.ERROR);
+    }
+    Ledger.GuestDebt debt =
+        estimator == null ? Ledger.GuestDebt.NEW : estimator.guestDebt(reporter.seat());
+    return Debt.credibility(debt.errors() + debt.dues());
   }
 }

@@ -1,26 +1,37 @@
 package repmesh.mesh.credibility;
 
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.evidence.Weights;
 
 /** The weights that follow from the certified debts. Every node that holds them gets the same. */
-@SuppressWarnings("UnusedVariable") // Outline only.
 public final class DebtWeights {
   private DebtWeights() {}
 
-  /** A key that has forked or is retired weighs nothing, though the roster in force counts it. */
+  /**
+   * A key that has forked or is retired weighs nothing, though the roster in force counts it. The
+   * {@link SharedDebt} comes off last, so whatever is certified, debts and forks together keep at
+   * most f seats under full weight, unless more have forked.
+   */
   public static Weights of(
       CertifiedDebts debts,
       Roster inForce,
       Rules rules,
       IntPredicate hasForked,
       IntPredicate isRetired) {
+    Int2IntMap levels = debts.levels();
+    IntUnaryOperator debtOfSeat =
+        seat -> Math.min(Debt.MOST, Account.ofVerdicts(seat, levels) * Debt.ERROR);
+    int shared = new SharedDebt(inForce, hasForked).in(debtOfSeat);
     int[] byKey = new int[inForce.rows().size()];
-    for (Reporter seat : inForce.seats()) {
-      byKey[seat.number()] = hasForked.or(isRetired).test(seat.number()) ? 0 : Weights.FULL;
+    for (Reporter key : inForce.seats()) {
+      if (!hasForked.test(key.number()) && !isRetired.test(key.number())) {
+        byKey[key.number()] = Debt.credibility(debtOfSeat.applyAsInt(key.seat()) - shared);
+      }
     }
     return new Weights(inForce, rules.threshold(), byKey);
   }

@@ -132,6 +132,10 @@ public final class EvidenceStore {
     }
   }
 
+  public long horizonMillis() {
+    return horizonMillis;
+  }
+
   /** Verdicts stamped before this count no longer. It never takes back an earlier call. */
   public void expire(long horizonMillis) {
     if (horizonMillis > this.horizonMillis) {

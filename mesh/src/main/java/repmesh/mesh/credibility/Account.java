@@ -1,0 +1,40 @@
+package repmesh.mesh.credibility;
+
+import java.util.function.IntUnaryOperator;
+import repmesh.core.roster.Reporter;
+
+/** The kinds of level that are certified of a seat. New ones go last, and old nodes skip them. */
+public enum Account {
+  /** Verdicts that a quorum of confirmers contradicted. */
+  OUTCOMES,
+  /** Verdicts that many confirmers contradicted, each by itself. */
+  OPINIONS,
+  /** Confirmations that a quorum contradicted. They cost say, and no weight. */
+  CONFIRMATIONS,
+  /**
+   * {@link #OUTCOMES} is at most {@link #MAX_LEVEL} less this level, whatever earlier minutes
+   * stated. So a debt that is repaid or excused ends by a finding that merges by maximum like any
+   * other.
+   */
+  RELIEF;
+
+  static final int MAX_LEVEL = 255;
+
+  /** The number of a seat's account of this kind. */
+  public int of(int seat) {
+    return ordinal() * Reporter.FIRST_GUEST + seat;
+  }
+
+  boolean has(int account) {
+    return account / Reporter.FIRST_GUEST == ordinal();
+  }
+
+  static int seatOf(int account) {
+    return account % Reporter.FIRST_GUEST;
+  }
+
+  /** The same errors may be known in two ways, so the larger count stands, and not the sum. */
+  static int ofVerdicts(int seat, IntUnaryOperator levels) {
+    return Math.max(levels.applyAsInt(OUTCOMES.of(seat)), levels.applyAsInt(OPINIONS.of(seat)));
+  }
+}

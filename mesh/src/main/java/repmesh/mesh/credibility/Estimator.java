@@ -1,0 +1,248 @@
+package repmesh.mesh.credibility;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntMap;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Reporter;
+import repmesh.core.table.Salt;
+import repmesh.core.trust.Conduct;
+import repmesh.mesh.credibility.ConfirmationQueue.Confirmation;
+import repmesh.mesh.evidence.EvidenceStore;
+
+/**
+ * All that a node has scored since its evidence last became whole.
+ *
+ * <pre>
+ * QUEUEING --every confirmation of the refill is queued--> REPLAYING --and scored--> LIVE
+ * </pre>
+ *
+ * It estimates nothing before it is live. To restate the certified debts meanwhile would let
+ * restarts keep them up.
+ */
+final class Estimator {
+  private enum Phase {
+    QUEUEING,
+    REPLAYING,
+    LIVE
+  }
+
+  /** Debts are totalled so often, and in a large mesh at the cost of as many seats a second. */
+  private static final long TOTAL_EVERY_MILLIS = 250;
+
+  private static final int ROWS_TOTALLED_PER_MILLI = 6;
+
+  private final ConfirmationTable table;
+  private final EvidenceStore evidence;
+  private final OldVerdicts oldVerdicts;
+  private final CertifiedDebts certified;
+  private final Reconciliation ofVerdicts;
+  private final Reconciliation ofConfirmations;
+  private final Ledger verdicts;
+  private final Ledger confirmations;
+  private final Outcomes outcomes;
+  private final Opinions opinions;
+  private final long beganMillis;
+
+  /** The most that opinions have held against each seat, less an error for each minute since. */
+  private int[] charges;
+
+  private Phase phase = Phase.QUEUEING;
+  private @Nullable Prefix nextToQueue;
+  private Seats seats;
+  private int minute;
+  private long totalledMillis;
+  private long totalledVersion = -1;
+  private long scoredUntilMillis = NEVER;
+  private Int2IntMap estimates = new Int2IntOpenHashMap();
+
+  Estimator(
+      ConfirmationTable table,
+      EvidenceStore evidence,
+      OldVerdicts oldVerdicts,
+      CertifiedDebts certified,
+      Seats seats,
+      Salt salt,
+      long nowMillis) {
+    this.table = table;
+    this.evidence = evidence;
+    this.oldVerdicts = oldVerdicts;
+    this.certified = certified;
+    this.seats = seats;
+    beganMillis = nowMillis;
+    long horizonMillis = evidence.horizonMillis();
+    ofVerdicts = new Reconciliation(Account.OUTCOMES, certified, horizonMillis, seats.rows());
+    ofConfirmations =
+        new Reconciliation(Account.CONFIRMATIONS, certified, horizonMillis, seats.rows());
+    verdicts = ofVerdicts.ledger();
+    confirmations = ofConfirmations.ledger();
+    outcomes = new Outcomes(table, evidence, oldVerdicts, this::scorer, salt);
+    opinions = new Opinions(table, evidence, seats, salt);
+    charges = new int[seats.rows()];
+    nextToQueue = table.first();
+    for (int ran : certified.minutesFrom(Minutes.firstOpen(horizonMillis))) {
+      meshRanIn(Math.min(ran, Minutes.of(nowMillis)));
+    }
+  }
+
+  void weigh(Seats next) {
+    seats = next;
+    charges = Arrays.copyOf(charges, next.rows());
+    opinions.weigh(next);
+  }
+
+  /** Takes a confirmation that is in the table now. */
+  void confirmed(Confirmation confirmation, boolean isRepeat, long nowMillis) {
+    if (nextToQueue == null || confirmation.prefix().compareTo(nextToQueue) < 0) {
+      outcomes.confirmed(confirmation.prefix(), seats, nowMillis);
+      if (!isRepeat) {
+        opinions.confirmed(confirmation, nowMillis);
+      }
+    }
+  }
+
+  /** Does a few milliseconds of scoring, and tells whether there is more to do now. */
+  boolean step(long nowMillis) {
+    meshRanIn(Minutes.of(nowMillis));
+    if (phase == Phase.QUEUEING) {
+      queueRefill();
+      return true;
+    }
+    verdicts.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
+    confirmations.closeBefore(Minutes.firstOpen(evidence.horizonMillis()), seats);
+    boolean hasMore =
+        oldVerdicts.step(nowMillis, prefix -> outcomes.confirmed(prefix, seats, nowMillis));
+    hasMore |= outcomes.step(seats, nowMillis);
+    hasMore |= opinions.step(nowMillis);
+    long waitingSinceMillis =
+        Math.min(outcomes.waitingSinceMillis(), opinions.waitingSinceMillis());
+    if (phase == Phase.REPLAYING && waitingSinceMillis > beganMillis) {
+      goLive(nowMillis);
+    }
+    // Halfway through a batch a debt can be higher than before or after, so busy steps total less.
+    long periodMillis = Math.max(TOTAL_EVERY_MILLIS, seats.rows() / ROWS_TOTALLED_PER_MILLI);
+    if (phase == Phase.LIVE
+        && nowMillis / periodMillis - totalledMillis / periodMillis > (hasMore ? 2 : 0)) {
+      total(nowMillis);
+      scoredUntilMillis = Math.max(scoredUntilMillis, Math.min(nowMillis, waitingSinceMillis) - 1);
+    }
+    return hasMore;
+  }
+
+  long scoredUntilMillis() {
+    return scoredUntilMillis;
+  }
+
+  Int2IntMap estimates() {
+    return estimates;
+  }
+
+  boolean isLive() {
+    return phase == Phase.LIVE;
+  }
+
+  /** What is shared has come off, as it does before a debt costs weight. */
+  Conduct conduct(int seat) {
+    Ledger.GuestDebt guest = Reporter.isGuest(seat) ? guestDebt(seat) : null;
+    int shared = sharedDebt();
+    return new Conduct(
+        errors(guest != null ? guest.errors() : verdicts.debt(seat) - shared),
+        errors(seat < charges.length ? charges[seat] - shared : 0),
+        errors(guest != null ? guest.dues() : 0),
+        verdicts.lately(seat, true),
+        verdicts.lately(seat, false),
+        outcomes.lastMistake(seat));
+  }
+
+  Ledger.GuestDebt guestDebt(int guest) {
+    return verdicts.guestDebt(guest);
+  }
+
+  double sharedErrors() {
+    return errors(
+        Math.max(
+            verdicts.writtenOff() + sharedDebt(), opinions.debt(OpinionMatrix.FLEET) - Debt.FREE));
+  }
+
+  private int sharedDebt() {
+    return seats.shared().in(seat -> Math.max(verdicts.debt(seat), charges[seat]));
+  }
+
+  private ScoredClaims.Scorer scorer(Account account, long confirmedMillis) {
+    Reconciliation of = account == Account.OUTCOMES ? ofVerdicts : ofConfirmations;
+    return phase == Phase.LIVE ? of.ledger()::add : of.scorer(confirmedMillis);
+  }
+
+  private void meshRanIn(int next) {
+    if (next > minute) {
+      minute = next;
+      verdicts.meshRanIn(next);
+      confirmations.meshRanIn(next);
+      opinions.meshRanIn(next);
+      Arrays.setAll(charges, seat -> Math.max(0, charges[seat] - Debt.ERROR));
+    }
+  }
+
+  private void queueRefill() {
+    for (int queued = 0; nextToQueue != null && queued < WorkBudget.PER_STEP / 10; queued++) {
+      Prefix prefix = nextToQueue;
+      Confirmers confirmers = table.of(prefix);
+      outcomes.confirmed(prefix, seats, beganMillis);
+      confirmers.forEach((seat, stance, stampMillis) ->
+          opinions.refilled(new Confirmation(seat, prefix, stance, stampMillis), beganMillis));
+      queued += confirmers.count();
+      nextToQueue = table.after(prefix);
+    }
+    if (nextToQueue == null) {
+      phase = Phase.REPLAYING;
+    }
+  }
+
+  private void goLive(long nowMillis) {
+    ofVerdicts.finish(certified, seats, nowMillis);
+    ofConfirmations.finish(certified, seats, nowMillis);
+    Int2IntMap levels = certified.levels();
+    Arrays.setAll(charges, seat -> Debt.under(levels.get(Account.OPINIONS.of(seat))));
+    phase = Phase.LIVE;
+  }
+
+  private void total(long nowMillis) {
+    totalledMillis = nowMillis;
+    if (!opinions.takeChange()
+        && !verdicts.hasChanged()
+        && !confirmations.hasChanged()
+        && totalledVersion == certified.version()) {
+      return;
+    }
+    totalledVersion = certified.version();
+    verdicts.total(seats);
+    confirmations.total(seats);
+    estimates = new Int2IntOpenHashMap();
+    Int2IntMap levels = certified.levels();
+    for (Reporter key : seats.listed()) {
+      int seat = key.seat();
+      charges[seat] = Math.clamp(opinions.debt(seat), charges[seat], Debt.MOST);
+      estimate(Account.OUTCOMES.of(seat), verdicts.debt(seat));
+      estimate(Account.OPINIONS.of(seat), charges[seat]);
+      estimate(Account.CONFIRMATIONS.of(seat), confirmations.debt(seat));
+      int account = Account.OUTCOMES.of(seat);
+      int own = estimates.get(account);
+      if (levels.get(account) > Math.max(own, certified.statedAt(nowMillis, account))) {
+        estimates.put(Account.RELIEF.of(seat), Account.MAX_LEVEL - own);
+      }
+    }
+  }
+
+  private void estimate(int account, int debt) {
+    if (Debt.level(debt) > 0) {
+      estimates.put(account, Debt.level(debt));
+    }
+  }
+
+  private static double errors(long debt) {
+    return (double) Math.max(0, debt) / Debt.ERROR;
+  }
+}

@@ -1,0 +1,272 @@
+package repmesh.mesh.credibility;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import repmesh.core.log.Prefix;
+import repmesh.core.table.Salt;
+import repmesh.core.table.SaltedMap;
+import repmesh.mesh.credibility.ConfirmationQueue.Confirmation;
+import repmesh.mesh.evidence.EvidenceStore;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.host.Timing;
+
+/**
+ * Learns from confirmations too sparse to make a quorum on any one prefix. Each goes into its own
+ * confirmer's opinion of the reporters, and a reporter owes what is left when the harshest
+ * opinions, as many as there can be liars, are thrown away.
+ *
+ * <p>Opinions depend a little on the order of hearing, so they cannot be written off alike at every
+ * node. Instead, a mistake that more seats share than can be liars is held against none of them. It
+ * goes into an opinion of the fleet, which only raises the alert.
+ */
+final class Opinions {
+  private static final int WORK_PER_MILLI = 6_400;
+  private static final int WORK_PER_CONFIRMATION = 50;
+  private static final int MOST_READINGS = 256;
+  private static final int SEAT_BITS = 16;
+
+  /** One stance on a prefix: its verdicts, each a stamp and a seat, and when a quorum agreed. */
+  private record Side(LongArrayList verdicts, long borneOutMillis) {
+    BitSet seatsBetween(long afterMillis, long upToMillis, int rows) {
+      long[] words = new long[Math.ceilDiv(rows, Long.SIZE)];
+      long[] all = verdicts.elements();
+      for (int i = verdicts.size() - 1; i >= 0; i--) {
+        long stampMillis = all[i] >>> SEAT_BITS;
+        if (stampMillis > afterMillis && stampMillis <= upToMillis) {
+          words[(char) all[i] / Long.SIZE] |= 1L << all[i];
+        }
+      }
+      return BitSet.valueOf(words);
+    }
+  }
+
+  private record Sides(Side attack, Side clear) {
+    Side of(Stance stance) {
+      return stance == Stance.ATTACK ? attack : clear;
+    }
+  }
+
+  /** How many confirmers have found each subject's error on a prefix, and when the last did. */
+  private record Finds(Int2IntOpenHashMap bySubject, int minute) {}
+
+  private final ConfirmationTable table;
+  private final EvidenceStore evidence;
+  private final ConfirmationQueue queue = new ConfirmationQueue();
+  private final Deque<Confirmation> batch = new ArrayDeque<>();
+  private final WorkBudget budget = new WorkBudget(WORK_PER_MILLI);
+
+  /** In a large mesh hundreds confirm one prefix together, so a batch shares its readings. */
+  private final SaltedMap<Prefix, Sides> readings;
+
+  /** A confirmer makes only a few finds against each seat, which bounds this. */
+  private final SaltedMap<Prefix, Finds> finds;
+
+  /** The last minutes in which the mesh ran, newest first. Opinions age by those alone. */
+  private final IntArrayList lastMinutes = new IntArrayList();
+
+  private OpinionMatrix matrix = new OpinionMatrix();
+  private Seats seats;
+  private Stakes stakes;
+  private int minutesRun;
+  private int unswept;
+  private long batchTick;
+  private long waitingSinceMillis = Long.MAX_VALUE;
+  private long work;
+  private boolean hasChanged;
+
+  Opinions(ConfirmationTable table, EvidenceStore evidence, Seats seats, Salt salt) {
+    this.table = table;
+    this.evidence = evidence;
+    this.seats = seats;
+    stakes = Stakes.of(seats.liarsAtMost());
+    readings = new SaltedMap<>(salt);
+    finds = new SaltedMap<>(salt);
+    matrix.weigh(seats);
+  }
+
+  void weigh(Seats next) {
+    Stakes nextStakes = Stakes.of(next.liarsAtMost());
+    if (nextStakes.findsPerError() != stakes.findsPerError()) {
+      // Finds are pieces of errors, and would be counted at the wrong size. Their debts stay.
+      matrix = new OpinionMatrix();
+      finds.clear();
+    }
+    seats = next;
+    stakes = nextStakes;
+    matrix.weigh(next);
+    hasChanged = true;
+  }
+
+  /** Takes a confirmation that is no repeat. */
+  void confirmed(Confirmation confirmation, long nowMillis) {
+    queue.add(confirmation, nowMillis);
+    waitingSinceMillis = Math.min(waitingSinceMillis, nowMillis);
+  }
+
+  /** Takes one from the refill. */
+  void refilled(Confirmation confirmation, long heardMillis) {
+    queue.addDue(confirmation, heardMillis);
+    waitingSinceMillis = Math.min(waitingSinceMillis, heardMillis);
+  }
+
+  /** When the oldest confirmation that may still wait was heard, or {@link Long#MAX_VALUE}. */
+  long waitingSinceMillis() {
+    return waitingSinceMillis;
+  }
+
+  /** Minutes come in order. */
+  void meshRanIn(int minute) {
+    minutesRun++;
+    lastMinutes.add(0, minute);
+    lastMinutes.size(Math.min(lastMinutes.size(), Minutes.JUDGED));
+    unswept = seats.rows();
+    while (!finds.isEmpty() && minutesRun - finds.firstEntry().getValue().minute > Minutes.JUDGED) {
+      finds.removeFirst();
+    }
+  }
+
+  /** Tells whether there is more to do now. */
+  boolean step(long nowMillis) {
+    for (work = 0; unswept > 0 && work < WorkBudget.PER_STEP; ) {
+      work += matrix.sweep(--unswept, minutesRun) / WorkBudget.GLANCES_PER_WORK;
+      hasChanged = true;
+    }
+    if (batch.isEmpty() && batchTick != nowMillis / Timing.TICK_MILLIS) {
+      batch.addAll(queue.takeBatch(nowMillis));
+      if (batch.size() < ConfirmationQueue.MOST_PER_BATCH) {
+        batchTick = nowMillis / Timing.TICK_MILLIS;
+      }
+    }
+    for (long allowed = budget.forStep(nowMillis); work < allowed && !batch.isEmpty(); ) {
+      hear(batch.remove());
+      if (batch.isEmpty()) {
+        readings.clear();
+        waitingSinceMillis = queue.waitingSinceMillis();
+      }
+    }
+    budget.spend(work);
+    return work > 0;
+  }
+
+  /** Whether {@link #debt} may have changed since the last call. */
+  boolean takeChange() {
+    boolean result = hasChanged;
+    hasChanged = false;
+    return result;
+  }
+
+  /** What the opinions now hold against a seat, or against {@link OpinionMatrix#FLEET}. */
+  long debt(int subject) {
+    return matrix.trimmedFinds(subject, seats.liarsAtMost()) / stakes.findsPerError();
+  }
+
+  /** Holds one confirmation against the verdicts that came before it, each claim once. */
+  private void hear(Confirmation by) {
+    work += WORK_PER_CONFIRMATION;
+    int age = 0;
+    while (age < lastMinutes.size() && lastMinutes.getInt(age) > Minutes.of(by.stampMillis())) {
+      age++;
+    }
+    // A confirmer that does not count would use up the finds of those that do.
+    if (!seats.counts(by.seat()) || age >= Minutes.JUDGED) {
+      return;
+    }
+    hasChanged = true;
+    Sides sides = read(by.prefix());
+    for (Stance stance : Stance.values()) {
+      Side side = sides.of(stance);
+      work += side.verdicts.size() / WorkBudget.GLANCES_PER_WORK;
+      if (side.verdicts.isEmpty()) {
+        continue;
+      }
+      if (stance == by.stance()) {
+        credit(by, side, minutesRun - age);
+      } else {
+        blame(by, side, minutesRun - age);
+      }
+    }
+  }
+
+  private void credit(Confirmation by, Side agreeing, int minute) {
+    BitSet right =
+        agreeing.seatsBetween(
+            by.stampMillis() - Minutes.JUDGED_MILLIS, by.stampMillis(), seats.rows());
+    if (seats.areTooManyToBeLiars(right)) {
+      improve(by.seat(), OpinionMatrix.FLEET, minute);
+    }
+    right.clear(by.seat());
+    char best = Opinion.best(stakes.mostFinds(), minute);
+    for (int seat = right.nextSetBit(0); seat >= 0; seat = right.nextSetBit(seat + 1)) {
+      if (matrix.get(by.seat(), seat) != best) {
+        improve(by.seat(), seat, minute);
+      }
+    }
+  }
+
+  private void improve(int confirmer, int subject, int minute) {
+    work++;
+    matrix.set(
+        confirmer,
+        subject,
+        Opinion.afterRight(matrix.get(confirmer, subject), stakes.mostFinds(), minute));
+  }
+
+  /** Verdicts that a quorum bore out were not wrong: the prefix has changed since. */
+  private void blame(Confirmation by, Side opposed, int minute) {
+    long afterMillis = Math.max(opposed.borneOutMillis, by.stampMillis() - Minutes.JUDGED_MILLIS);
+    BitSet wrong =
+        opposed.seatsBetween(afterMillis, by.stampMillis() + Outcomes.SLACK_MILLIS, seats.rows());
+    int[] subjects =
+        seats.areTooManyToBeLiars(wrong)
+            ? new int[] {OpinionMatrix.FLEET}
+            : wrong.stream().filter(seat -> seat != by.seat()).toArray();
+    Finds earlier = finds.get(by.prefix());
+    Int2IntOpenHashMap found = earlier == null ? new Int2IntOpenHashMap(0) : earlier.bySubject;
+    boolean hasFound = false;
+    for (int subject : subjects) {
+      char before = matrix.get(by.seat(), subject);
+      boolean isFind =
+          Opinion.finds(before) < stakes.mostFinds() && found.get(subject) < stakes.findsPerError();
+      if (isFind) {
+        found.addTo(subject, 1);
+        hasFound = true;
+      }
+      matrix.set(
+          by.seat(), subject, Opinion.afterWrong(before, isFind, stakes.mostFinds(), minute));
+    }
+    work += subjects.length;
+    if (hasFound) {
+      finds.putAndMoveToLast(by.prefix(), new Finds(found, minutesRun));
+    }
+  }
+
+  private Sides read(Prefix prefix) {
+    Sides known = readings.get(prefix);
+    if (known != null) {
+      return known;
+    }
+    Confirmers confirmers = table.of(prefix);
+    var sides =
+        new Sides(
+            new Side(new LongArrayList(), confirmers.quorumMillis(Stance.ATTACK, seats)),
+            new Side(new LongArrayList(), confirmers.quorumMillis(Stance.CLEAR, seats)));
+    work += confirmers.count();
+    evidence.forEachVerdict(
+        prefix,
+        (reporter, stance, _, stampMillis) -> {
+          work++;
+          if (reporter < seats.rows()) {
+            sides.of(stance).verdicts.add(stampMillis << SEAT_BITS | seats.seatOf(reporter));
+          }
+        });
+    if (readings.size() == MOST_READINGS) {
+      readings.removeFirst();
+    }
+    readings.put(prefix, sides);
+    return sides;
+  }
+}
