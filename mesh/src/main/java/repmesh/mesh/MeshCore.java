@@ -346,6 +346,7 @@ public final class MeshCore {
   private Sections sections() {
     return Sections.NONE
         .with(Sections.Tag.MEMBERSHIP, membership.section())
+        .with(Sections.Tag.GOSSIP, gossip.section())
         .with(Sections.Tag.CERTIFICATION, certification.section())
         .with(Sections.Tag.FINALITY, finality.section());
   }

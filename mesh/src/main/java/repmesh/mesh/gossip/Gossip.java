@@ -1,23 +1,24 @@
 package repmesh.mesh.gossip;
 
-import static repmesh.mesh.host.Timing.NEVER;
-
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Shelf;
 import repmesh.core.log.Entry;
 import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Reporter;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
-import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
@@ -28,13 +29,13 @@ import repmesh.mesh.time.MeshClock;
 import repmesh.mesh.wire.MessageType;
 
 /** Relay through the cells' witnesses, and anti-entropy for whatever that misses. */
-@SuppressWarnings("UnusedVariable") // Outline only.
 public final class Gossip {
   /** Hears what has been checked, this node's own too. Nothing is stamped over 2 s ahead. */
   public interface Listener {
     /**
-     * Once for each page since the horizon, within its allowance. The logs' new pages come in
-     * order, but a refill brings older ones later, and a forker's rivals come too.
+     * Once for each page since the horizon, within its allowance. New pages mostly come in order,
+     * but any may come past a gap, a refill brings older ones later, and a forker's rivals come
+     * too. A page whose content is nonsense has no entries.
      */
     void page(Page page, List<Entry> entries);
 
@@ -49,10 +50,20 @@ public final class Gossip {
   private final Signatures signatures;
   private final Membership membership;
   private final MeshClock clock;
-  private final Listener listener;
+  private final LongSupplier horizonMillis;
+  private final HeardLogs logs;
+  private final Holdings holdings;
+  private final ItemIntake intake;
   private final Routes routes;
-  private final Map<Integer, Heartbeat> newest = new TreeMap<>();
-  private final Map<Integer, PageHeader> last = new TreeMap<>();
+  private final Relayer relayer;
+  private final Patience patience = new Patience();
+  private final Partners partners;
+  private final Refill refill;
+  private final Sweeps sweeps;
+  private final GossipServer server;
+
+  /** The logs whose last page on this node's disk has been heard. */
+  private final IntSet loaded = new IntOpenHashSet();
 
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
@@ -76,36 +87,18 @@ public final class Gossip {
     this.signatures = signatures;
     this.membership = membership;
     this.clock = clock;
-    this.listener = listener;
-    routes = new Routes(peers, membership::directory, this::isHeard, random);
-    peers.on(MessageType.RELAY, Relay::read, this::receive);
-  }
-
-  private boolean isHeard(int seat) {
-    return clock.nowMillis() - heardUntilMillis(seat) < Timing.SPREAD_MILLIS;
-  }
-
-  private void receive(int peer, Relay relay) {
-    for (Item item : relay.items()) {
-      peers.chargeSignatures(peer, 1);
-      if (item.signed().isGenuine(membership.directory(), signatures)) {
-        hear(item);
-        peers.send(nextHops(item.reporter(), peer), new Relay(List.of(item)));
-      }
-    }
-  }
-
-  private void hear(Item item) {
-    Page page = item.page();
-    if (page != null && page.number() > last(page.reporter()).number()) {
-      last.put(page.reporter(), page.header());
-      listener.page(page, page.entries());
-    }
-    Heartbeat heartbeat = item.heartbeat();
-    if (heartbeat != null && heartbeat.stampMillis() > heardUntilMillis(item.reporter())) {
-      newest.put(item.reporter(), heartbeat);
-      listener.heartbeat(heartbeat);
-    }
+    this.horizonMillis = horizonMillis;
+    logs = new HeardLogs(membership, clock, rules, hasWeight);
+    holdings = new Holdings(logs, new PageCache(), new Rivals(), new ArrivalFeed(random), pages);
+    intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
+    routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
+    relayer = new Relayer(peers, membership, routes, holdings, intake);
+    partners = new Partners(peers, membership, clock, logs, patience, random);
+    var holders = new LikelyHolders(peers, membership, routes, logs, random);
+    refill = new Refill(peers, membership, holdings, intake, holders, patience, random);
+    sweeps = new Sweeps(peers, clock, holdings, intake, refill, partners, patience, random);
+    server = new GossipServer(peers, clock, holdings);
+    peers.on(MessageType.SWEEP, GossipMessage.Sweep::read, this::onSweep);
   }
 
   /** Whom this node's own pages and heartbeats go to now: one live seat in each cell. */
@@ -123,9 +116,7 @@ public final class Gossip {
 
   /** Hears and spreads a heartbeat of this node's own that goes with no page. */
   public void publish(Heartbeat heartbeat) {
-    Item item = Item.of(heartbeat);
-    hear(item);
-    peers.send(nextHops(peers.self(), peers.self()), new Relay(List.of(item)));
+    relayer.publish(Item.of(heartbeat));
   }
 
   /**
@@ -133,16 +124,28 @@ public final class Gossip {
    * its signature. With the sections of its heartbeat, it is relayed to this node's cell too.
    */
   public void fromAuthor(Page page, @Nullable Sections sections) {
-    var item = new Item(page.signed(), page, sections);
-    hear(item);
-    peers.send(routes.cell(), new Relay(List.of(item)));
+    if (sections == null) {
+      intake.take(page.reporter(), Item.of(page, null), ItemIntake.Source.CHECKED);
+    } else {
+      relayer.hear(page.reporter(), Item.of(page, sections), ItemIntake.Source.CHECKED);
+    }
   }
 
   /** Gives every node the recent pages in which proven forkers accused the prefix to this node. */
-  public void spreadRivals(Predicate<Prefix> accused) {}
+  public void spreadRivals(Predicate<Prefix> accused) {
+    for (int forker : membership.forkers()) {
+      for (Page page : holdings.cache().recent(forker)) {
+        if (!holdings.rivals().has(page)
+            && intake.entriesOf(page).stream().map(Entry::prefix).anyMatch(accused)) {
+          relayer.publish(
+              Item.rival(page, Item.Voucher.sign(signatures, peers.self(), page.head())));
+        }
+      }
+    }
+  }
 
   public @Nullable Heartbeat newest(int reporter) {
-    return newest.get(reporter);
+    return logs.of(reporter).newest();
   }
 
   /**
@@ -150,39 +153,105 @@ public final class Gossip {
    * since the horizon that the reporter can still serve, or NEVER.
    */
   public long heardUntilMillis(int reporter) {
-    Heartbeat heartbeat = newest(reporter);
-    return heartbeat == null ? NEVER : heartbeat.stampMillis();
+    HeardLog log = logs.of(reporter);
+    return logs.followsPages(reporter)
+        ? log.heardUntilMillis(logs.sinceMillis(reporter))
+        : log.newestMillis();
   }
 
   /** The same, for every page stamped {@code sinceMillis} or later, whoever can serve it. */
   public long completeUntilMillis(int reporter, long sinceMillis) {
-    return heardUntilMillis(reporter);
+    return logs.of(reporter).runs().completeUntilMillis(sinceMillis, 0);
   }
 
   /** This node has heard all the pages that the peers in its reach had at this time, or NEVER. */
   public long sweptMillis() {
-    return clock.nowMillis() - Timing.HEARTBEAT_MILLIS;
+    return refill.sweptMillis();
   }
 
   /** The header of the last page of a log that this node has heard. */
   public PageHeader last(int reporter) {
-    return last.getOrDefault(reporter, PageHeader.origin(reporter));
+    return logs.of(reporter).runs().last();
+  }
+
+  /**
+   * What this node's heartbeat says: the last of its own pages that it cannot serve, if any. Nobody
+   * then waits for it to serve those.
+   */
+  public byte[] section() {
+    Shelf shelf = holdings.disk().shelf();
+    int self = peers.self();
+    long lost = 0;
+    long next = 1;
+    for (long held = shelf.ceiling(self, next); held != 0; held = shelf.ceiling(self, next)) {
+      lost = held - 1;
+      next = shelf.firstMissing(self, held);
+    }
+    long last = logs.of(self).highest();
+    while (last >= next && holdings.cache().get(self, last) != null) {
+      last--;
+    }
+    long lastLost = last >= next ? last : lost;
+    return lastLost == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(lastLost));
   }
 
   public void linkUp(int peer) {
     routes.linkUp(peer);
+    partners.linkUp(peer);
   }
 
   public void linkDown(int peer) {
     routes.linkDown(peer);
+    partners.linkDown(peer);
   }
 
   public void tick() {
     routes.tick(clock.uptimeMillis());
+    if (!clock.isKnown()) {
+      return;
+    }
+    logs.moveHorizon(horizonMillis.getAsLong());
+    loadLastPages();
+    holdings.feed().advance(clock.uptimeMillis());
+    holdings.cache().expire(clock.uptimeMillis(), logs.horizonMillis(), this::isUnstored);
+    patience.tick(partners.roundTrips());
+    sweeps.tick();
+    refill.tick(sweeps.sweptMillis(), clock.nowMillis());
   }
 
   /** Sends what has gathered, and returns the uptime at which to call again at the latest. */
   public long poll() {
-    return Long.MAX_VALUE;
+    return relayer.poll(clock.uptimeMillis());
+  }
+
+  /** A node that has not looked at its disk yet would say that it has nothing. */
+  private void onSweep(int peer, GossipMessage.Sweep sweep) {
+    if (!loaded.isEmpty()) {
+      server.offer(peer, sweep);
+      if (sweep.wantsReturn()) {
+        partners.chosenBy(peer);
+      }
+    }
+  }
+
+  /** After an outage of all, only the disks know where the logs of the dead end. */
+  private void loadLastPages() {
+    Collection<Reporter> reporters = membership.directory().reporters();
+    if (loaded.size() == reporters.size()) {
+      return;
+    }
+    for (Reporter reporter : reporters) {
+      int log = reporter.number();
+      Page page =
+          loaded.add(log) ? holdings.highestIn(new PageGap(log, 1, PageHeader.LIMIT - 1)) : null;
+      if (page != null) {
+        intake.take(peers.self(), Item.of(page, null), ItemIntake.Source.CHECKED);
+        logs.of(log).named(page.head());
+      }
+    }
+  }
+
+  private boolean isUnstored(Page page) {
+    return routes.actsFor(page.reporter()) && !holdings.isOnDisk(page.reporter(), page.number());
   }
 }

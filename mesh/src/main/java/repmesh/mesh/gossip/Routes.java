@@ -79,6 +79,22 @@ final class Routes {
     return witnessIn(directory.get().cells(), ownCell()) == peers.self();
   }
 
+  /** Whether this node is a log's author, or its witness among the cell's seats that it reaches. */
+  boolean actsFor(int log) {
+    return log == peers.self() || nextInLine(log, _ -> true) == peers.self();
+  }
+
+  /** The first such live seat in the line of this node's cell for a log, or -1. */
+  int nextInLine(int log, IntPredicate such) {
+    return directory
+        .get()
+        .cells()
+        .firstInLine(
+            ownCell(),
+            log,
+            such.and(seat -> seat == peers.self() || (peers.isUp(seat) && isHeard.test(seat))));
+  }
+
   IntList nextHops(int author, int peer) {
     if (author != peers.self()) {
       return author == peer ? cell() : IntList.of();
@@ -128,7 +144,7 @@ final class Routes {
         .intStream()
         .distinct()
         .filter(seat -> !peers.isUp(seat))
-        .forEach(seat -> peers.send(seat, Relay.EMPTY));
+        .forEach(seat -> peers.send(seat, GossipMessage.Relay.EMPTY));
   }
 
   private int witnessIn(Cells cells, int index) {

@@ -14,6 +14,9 @@ import repmesh.mesh.wire.MessageType;
 
 /** Sends messages, hands each that comes to its handler, and charges peers for what they cause. */
 public final class Peers {
+  /** What checking one signature is worth. */
+  public static final int SIGNATURE_BYTES = 1_000;
+
   /** What any frame costs its sender, besides its size. */
   private static final int FRAME_BYTES = 200;
 
@@ -79,7 +82,7 @@ public final class Peers {
   }
 
   public void chargeSignatures(int peer, int count) {
-    limiter.charge(peer, (long) count * PeerRateLimiter.SIGNATURE_BYTES);
+    limiter.charge(peer, (long) count * SIGNATURE_BYTES);
   }
 
   /** The peer has sent what no honest node sends, and is not heard for some seconds. */

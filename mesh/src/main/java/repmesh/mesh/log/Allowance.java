@@ -31,17 +31,29 @@ public record Allowance(
   /** All the guests of a seat together get half as much as the seat. */
   private static final int GUEST_DIVISOR = 2 * Reporter.GUESTS_PER_SEAT;
 
-  /** Until when each bucket is spent. Neither is before the stamp of its page. */
-  public record Usage(long rateUntilMillis, long quotaUntilMillis) {
-    public static final Usage NONE = new Usage(0, 0);
+  /**
+   * The stretch of each bucket that a page spends. None begins before the page's stamp, and no two
+   * pages of one line overlap, so a page can be judged without the one before.
+   */
+  public record Usage(
+      long rateFromMillis, long rateUntilMillis, long quotaFromMillis, long quotaUntilMillis) {
+    public static final Usage NONE = new Usage(0, 0, 0, 0);
+
+    public boolean isBefore(Usage later) {
+      return rateUntilMillis <= later.rateFromMillis && quotaUntilMillis <= later.quotaFromMillis;
+    }
 
     static Usage read(ByteReader in, long stampMillis) {
-      return new Usage(stampMillis + in.integer(), stampMillis + in.integer());
+      long rateFrom = stampMillis + in.integer();
+      long quotaFrom = stampMillis + in.integer();
+      return new Usage(rateFrom, rateFrom + in.integer(), quotaFrom, quotaFrom + in.integer());
     }
 
     void write(ByteWriter out, long stampMillis) {
-      out.number(rateUntilMillis - stampMillis);
-      out.number(quotaUntilMillis - stampMillis);
+      out.number(rateFromMillis - stampMillis);
+      out.number(quotaFromMillis - stampMillis);
+      out.number(rateUntilMillis - rateFromMillis);
+      out.number(quotaUntilMillis - quotaFromMillis);
     }
   }
 
@@ -58,11 +70,9 @@ public record Allowance(
 
   /** The state after a page with so many entries. */
   public Usage after(Usage before, long stampMillis, int entries) {
-    return new Usage(
-        Math.max(before.rateUntilMillis, stampMillis)
-            + (long) Math.ceil(pageMillis + entries * rateEntryMillis),
-        Math.max(before.quotaUntilMillis, stampMillis)
-            + (long) Math.ceil(entries * quotaEntryMillis));
+    long rateFrom = Math.max(before.rateUntilMillis, stampMillis);
+    long quotaFrom = Math.max(before.quotaUntilMillis, stampMillis);
+    return spend(rateFrom, quotaFrom, entries);
   }
 
   /** How much later a page with so many entries would be admitted. At most 0 if it is now. */
@@ -75,11 +85,12 @@ public record Allowance(
     return Math.round(pageMillis * Math.max(2, PAGES_PER_GAP / divisor));
   }
 
-  /** With {@link Usage#NONE}, checks as much as can be without the page before. */
+  /** With {@link Usage#NONE}, checks the page by itself. */
   public boolean admits(Usage before, PageHeader page) {
-    Usage due = after(before, page.stampMillis(), page.entryCount());
     Usage stated = page.usage();
-    return stated.rateUntilMillis >= due.rateUntilMillis
+    Usage due = spend(stated.rateFromMillis, stated.quotaFromMillis, page.entryCount());
+    return before.isBefore(stated)
+        && stated.rateUntilMillis >= due.rateUntilMillis
         && stated.quotaUntilMillis >= due.quotaUntilMillis
         && overdraftMillis(stated, page.stampMillis()) <= 0;
   }
@@ -97,6 +108,14 @@ public record Allowance(
             usage.rateUntilMillis - divisor * RATE_BURST_MILLIS,
             usage.quotaUntilMillis - divisor * QUOTA_BURST_MILLIS)
         - stampMillis;
+  }
+
+  private Usage spend(long rateFromMillis, long quotaFromMillis, int entries) {
+    return new Usage(
+        rateFromMillis,
+        rateFromMillis + (long) Math.ceil(pageMillis + entries * rateEntryMillis),
+        quotaFromMillis,
+        quotaFromMillis + (long) Math.ceil(entries * quotaEntryMillis));
   }
 
   private static Allowance shareOf(int seats, int reporter) {

@@ -7,10 +7,19 @@ import repmesh.core.roster.Directory;
 import repmesh.mesh.host.Signatures;
 
 /**
- * Shows that a key has signed two lines of one log. Either two heads differ at one number, or the
- * second is that of {@code next}, which comes right after the first and names another parent.
+ * Shows that a key has signed two lines of one log. Two heads differ at one number; or the second
+ * comes right after the first and names another parent; or it comes anywhere after the first, and
+ * spends time or allowance that the first had spent.
+ *
+ * @param next the header of the second head
+ * @param earlier the header of the first head
  */
-public record ForkProof(SignedHead first, SignedHead second, @Nullable PageHeader next) {
+public record ForkProof(
+    SignedHead first, SignedHead second, @Nullable PageHeader next, @Nullable PageHeader earlier) {
+  public ForkProof(SignedHead first, SignedHead second, @Nullable PageHeader next) {
+    this(first, second, next, null);
+  }
+
   public int reporter() {
     return first.reporter();
   }
@@ -23,21 +32,40 @@ public record ForkProof(SignedHead first, SignedHead second, @Nullable PageHeade
         && second.isGenuine(directory, signatures);
   }
 
-  private boolean conflicts() {
-    if (next != null && !next.head().equals(second.head())) {
+  /** Whether it would hold, given that both signatures are genuine. */
+  public boolean conflicts() {
+    if (!(namesRival() || spendsTwice())) {
       return false;
     }
+    return (next == null || next.head().equals(second.head()))
+        && (earlier == null || earlier.head().equals(first.head()));
+  }
+
+  private boolean spendsTwice() {
+    return earlier != null
+        && next != null
+        && earlier.number() < next.number()
+        && (earlier.stampMillis() > next.previousStampMillis()
+            || !earlier.usage().isBefore(next.usage()));
+  }
+
+  private boolean namesRival() {
     Head rival = next == null ? second.head() : new Head(next.number() - 1, next.previous());
     return rival.number() == first.head().number() && !rival.equals(first.head());
   }
 
   public static ForkProof read(ByteReader in) {
-    return new ForkProof(SignedHead.read(in), SignedHead.read(in), in.optional(PageHeader::read));
+    return new ForkProof(
+        SignedHead.read(in),
+        SignedHead.read(in),
+        in.optional(PageHeader::read),
+        in.optional(PageHeader::read));
   }
 
   public void write(ByteWriter out) {
     first.write(out);
     second.write(out);
     out.optional(next, PageHeader::write);
+    out.optional(earlier, PageHeader::write);
   }
 }

@@ -14,6 +14,12 @@ public enum MessageType {
 
   // Gossip: 20 to 39.
   RELAY(20, Urgency.PROMPT),
+  SWEEP(21, Urgency.PROMPT),
+  OFFER(22, Urgency.PROMPT),
+  PULL(23, Urgency.PROMPT),
+  PULLED(24, Urgency.PROMPT),
+  ASK_REFILL(25, Urgency.PROMPT),
+  REFILL(26, Urgency.BULK),
 
   // Writing a log: 40 to 49.
   STORE(40, Urgency.PROMPT),

@@ -1,0 +1,106 @@
+package repmesh.mesh.gossip;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import repmesh.core.table.Salt;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
+
+/** Answers peers' sweeps, pulls and refills, at their expense. */
+final class GossipServer {
+  private static final int PULLED_BYTES = 1 << 20;
+  private static final int REF_BYTES = 10;
+
+  /** What looking for a gap on the disk is worth. */
+  private static final int SEEK_BYTES = 500;
+
+  private final Peers peers;
+  private final MeshClock clock;
+  private final Holdings holdings;
+
+  GossipServer(Peers peers, MeshClock clock, Holdings holdings) {
+    this.peers = peers;
+    this.clock = clock;
+    this.holdings = holdings;
+    peers.on(MessageType.PULL, GossipMessage.Pull::read, this::onPull);
+    peers.on(MessageType.ASK_REFILL, GossipMessage.AskRefill::read, this::onAskRefill);
+  }
+
+  void offer(int peer, GossipMessage.Sweep sweep) {
+    if (!peers.mayServe(peer)) {
+      return;
+    }
+    var salt = new Salt(sweep.nonce());
+    ArrivalFeed feed = holdings.feed();
+    feed.advance(clock.uptimeMillis());
+    List<ItemRef> refs = feed.knows(sweep.cursor()) ? new ArrayList<>() : listLogs(salt);
+    feed.since(sweep.cursor(), clock.uptimeMillis())
+        .forEach(arrival -> refs.add(ItemRef.of(arrival.sort(), arrival.signed(), 0, salt)));
+    peers.charge(peer, (long) REF_BYTES * refs.size());
+    int count = Math.min(refs.size(), GossipMessage.Offer.MAX_REFS);
+    peers.send(peer, new GossipMessage.Offer(sweep.nonce(), feed.cursor(), refs.subList(0, count)));
+  }
+
+  private List<ItemRef> listLogs(Salt salt) {
+    var refs = new ArrayList<ItemRef>();
+    for (HeardLog log : holdings.logs().all()) {
+      PageRuns runs = log.runs();
+      if (log.newest() != null) {
+        refs.add(ItemRef.heartbeat(log.reporter(), log.newestMillis()));
+      }
+      if (runs.last().number() > 0) {
+        refs.add(
+            ItemRef.of(ItemRef.Sort.LAST_HEAD, runs.lastSigned(), runs.pagesInLastRun(), salt));
+      }
+    }
+    return refs;
+  }
+
+  private void onPull(int peer, GossipMessage.Pull pull) {
+    if (!peers.mayServe(peer)) {
+      return;
+    }
+    var items = new ArrayList<Item>();
+    int answered = 0;
+    long bytes = 0;
+    while (answered < pull.refs().size()
+        && bytes < PULLED_BYTES
+        && items.size() < GossipMessage.MAX_ITEMS) {
+      for (Item item : holdings.find(pull.refs().get(answered++))) {
+        items.add(item);
+        bytes += item.wireBytes();
+      }
+    }
+    if (!items.isEmpty()) {
+      peers.charge(peer, bytes);
+      peers.send(peer, new GossipMessage.Pulled(answered, items));
+    }
+  }
+
+  /** One page of each gap in turn, so that the newest of all logs come first. */
+  private void onAskRefill(int peer, GossipMessage.AskRefill ask) {
+    if (!peers.mayServe(peer)) {
+      return;
+    }
+    var open = new ArrayDeque<>(ask.gaps());
+    var pages = new ArrayList<Page>();
+    long bytes = 0;
+    while (!open.isEmpty() && bytes < GossipMessage.Refilled.FULL_BYTES) {
+      PageGap gap = open.remove();
+      Page page = holdings.highestIn(gap);
+      if (page != null) {
+        pages.add(page);
+        bytes += Item.wireBytes(page);
+        if (page.number() > gap.first()
+            && page.header().previousStampMillis() >= ask.sinceMillis()) {
+          open.add(new PageGap(gap.reporter(), gap.first(), page.number() - 1));
+        }
+      }
+    }
+    peers.charge(peer, bytes + (long) SEEK_BYTES * ask.gaps().size());
+    peers.send(peer, new GossipMessage.Refilled(ask.nonce(), pages));
+  }
+}

@@ -1,0 +1,113 @@
+package repmesh.mesh.gossip;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import repmesh.core.quorum.Rules;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.time.MeshClock;
+
+/** Every reporter's {@link HeardLog}, and how much of each log is wanted. */
+final class HeardLogs {
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Rules rules;
+  private final IntPredicate hasWeight;
+  private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
+
+  /** Logs that have brought as many old pages as any true horizon could need. */
+  private final IntSet sated = new IntOpenHashSet();
+
+  private long horizonMillis = NEVER;
+
+  HeardLogs(Membership membership, MeshClock clock, Rules rules, IntPredicate hasWeight) {
+    this.membership = membership;
+    this.clock = clock;
+    this.rules = rules;
+    this.hasWeight = hasWeight;
+  }
+
+  /** That of a number which is not in the directory is empty, and is not kept. */
+  HeardLog of(int reporter) {
+    HeardLog log = logs.get(reporter);
+    if (log == null) {
+      log = new HeardLog(reporter);
+      if (membership.directory().find(reporter) != null) {
+        logs.put(reporter, log);
+      }
+    }
+    return log;
+  }
+
+  List<HeardLog> all() {
+    return List.copyOf(logs.values());
+  }
+
+  /** A forker's seat still votes. */
+  boolean followsHeartbeats(int reporter) {
+    Reporter known = membership.directory().find(reporter);
+    return known != null && (!known.retired() || hasWeight.test(reporter));
+  }
+
+  boolean followsPages(int reporter) {
+    return followsHeartbeats(reporter)
+        && (!membership.hasForked(reporter) || hasWeight.test(reporter));
+  }
+
+  boolean isSilent(int reporter) {
+    return clock.nowMillis() - of(reporter).newestMillis()
+        > Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+  }
+
+  long horizonMillis() {
+    return horizonMillis;
+  }
+
+  /** The log's pages that are stamped before this are not wanted. */
+  long sinceMillis(int reporter) {
+    return sated.contains(reporter) ? Math.max(horizonMillis, oldMillis()) : horizonMillis;
+  }
+
+  List<PageGap> gaps(HeardLog log, long first, long last, int most) {
+    return followsPages(log.reporter())
+        ? log.runs().gaps(first, Math.min(last, log.highest()), sinceMillis(log.reporter()), most)
+        : List.of();
+  }
+
+  boolean lacksAny(HeardLog log, long first, long last) {
+    return !gaps(log, first, last, 1).isEmpty();
+  }
+
+  /** The horizon may be far too low, so the allowance since then is no bound. */
+  void count(Page page, Allowance allowance) {
+    if (page.stampMillis() < oldMillis()) {
+      HeardLog log = of(page.reporter());
+      long leastEntries = Math.round(allowance.pageMillis() / allowance.quotaEntryMillis());
+      log.countOld(Math.max(leastEntries, page.header().entryCount()));
+      if (log.oldEntries() > allowance.mostEntriesIn(2 * rules.memoryMillis())) {
+        sated.add(page.reporter());
+      }
+    }
+  }
+
+  void moveHorizon(long millis) {
+    if (millis > horizonMillis) {
+      horizonMillis = millis;
+      sated.clear();
+      logs.values().forEach(log -> log.horizonMoved(millis));
+    }
+  }
+
+  private long oldMillis() {
+    return clock.nowMillis() - rules.memoryMillis();
+  }
+}

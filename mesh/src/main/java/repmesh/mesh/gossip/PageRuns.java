@@ -1,0 +1,161 @@
+package repmesh.mesh.gossip;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.mesh.log.ForkProof;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.SignedHead;
+
+/**
+ * Which pages of one log have been heard, as runs without a gap. Only the pages at the ends of a
+ * run are remembered: they are enough to place any other page, or to prove that it is a rival. Each
+ * run has spent some of the allowance since the horizon, which bounds their number.
+ */
+final class PageRuns {
+  private record End(PageHeader header, SignedHead signed) {
+    long number() {
+      return header.number();
+    }
+
+    @Nullable ForkProof conflictWith(End later) {
+      var proof = new ForkProof(signed, later.signed, later.header, header);
+      return number() > 0 && proof.conflicts() ? proof : null;
+    }
+  }
+
+  /**
+   * @param untilMillis the latest time at which the author said that its log ends within the run
+   */
+  private record Run(End first, End last, long untilMillis) {
+    boolean reachesBackTo(long sinceMillis) {
+      return first.number() == 0 || first.header.previousStampMillis() < sinceMillis;
+    }
+  }
+
+  private final int reporter;
+
+  /** By the number of the first page. The log's origin counts as page 0, and is always there. */
+  private final NavigableMap<Long, Run> runs = new TreeMap<>();
+
+  PageRuns(int reporter) {
+    this.reporter = reporter;
+    var unsigned = new SignedHead(reporter, NEVER, Head.NONE, Hash.NONE, new byte[0]);
+    var origin = new End(PageHeader.origin(reporter), unsigned);
+    runs.put(0L, new Run(origin, origin, NEVER));
+  }
+
+  boolean has(long number) {
+    return atOrBelow(number).last.number() >= number;
+  }
+
+  PageHeader last() {
+    return top().last.header;
+  }
+
+  SignedHead lastSigned() {
+    return top().last.signed;
+  }
+
+  long pagesInLastRun() {
+    return top().last.number() - Math.max(1, top().first.number()) + 1;
+  }
+
+  /** The signed head of a page at either end of a run. */
+  @Nullable SignedHead signedAt(long number) {
+    Run run = atOrBelow(number);
+    End end = run.first.number() == number ? run.first : run.last;
+    return number > 0 && end.number() == number ? end.signed : null;
+  }
+
+  /** Shows that a page of an unheard number cannot be on one line with those around it. */
+  @Nullable ForkProof conflictWith(Page page) {
+    var end = new End(page.header(), page.signed());
+    ForkProof below = atOrBelow(page.number()).last.conflictWith(end);
+    Map.Entry<Long, Run> above = runs.higherEntry(page.number());
+    return below != null || above == null ? below : end.conflictWith(above.getValue().first);
+  }
+
+  void add(Page page) {
+    var end = new End(page.header(), page.signed());
+    Run below = atOrBelow(page.number());
+    Run run =
+        below.last.number() == page.number() - 1
+            ? new Run(below.first, end, Math.max(below.untilMillis, page.stampMillis()))
+            : new Run(end, end, page.stampMillis());
+    Run above = runs.remove(page.number() + 1);
+    put(above == null ? run : new Run(run.first, above.last, above.untilMillis));
+  }
+
+  /** Takes the author's word that its log ended at that page at that time. */
+  void endedAt(long number, long stampMillis) {
+    Run run = atOrBelow(number);
+    if (run.last.number() >= number && stampMillis > run.untilMillis) {
+      put(new Run(run.first, run.last, stampMillis));
+    }
+  }
+
+  /**
+   * Until when every page is here that is stamped {@code sinceMillis} or later and comes after page
+   * {@code after}, or NEVER.
+   */
+  long completeUntilMillis(long sinceMillis, long after) {
+    for (Run run : runs.descendingMap().values()) {
+      if (run.reachesBackTo(sinceMillis) || run.first.number() <= after + 1) {
+        return run.untilMillis;
+      }
+    }
+    return NEVER;
+  }
+
+  /** The newest gaps within {@code first} to {@code last} that may hold pages since that time. */
+  List<PageGap> gaps(long first, long last, long sinceMillis, int most) {
+    var gaps = new ArrayList<PageGap>();
+    long end = last;
+    for (Run run : runs.descendingMap().values()) {
+      long start = Math.max(first, run.last.number() + 1);
+      if (start <= end) {
+        gaps.add(new PageGap(reporter, start, end));
+      }
+      end = Math.min(end, run.first.number() - 1);
+      if (end < first || gaps.size() == most || run.reachesBackTo(sinceMillis)) {
+        break;
+      }
+    }
+    return gaps;
+  }
+
+  /**
+   * Keeps the newest of the runs that ended before that time: it shows where the later ones begin.
+   */
+  void forgetBefore(long millis) {
+    for (Long oldest = runs.higherKey(0L); oldest != null; oldest = runs.higherKey(0L)) {
+      Map.Entry<Long, Run> next = runs.higherEntry(oldest);
+      if (next == null || next.getValue().last.header.stampMillis() >= millis) {
+        return;
+      }
+      runs.remove(oldest);
+    }
+  }
+
+  private void put(Run run) {
+    runs.put(run.first.number(), run);
+  }
+
+  private Run top() {
+    return atOrBelow(Long.MAX_VALUE);
+  }
+
+  private Run atOrBelow(long number) {
+    return Objects.requireNonNull(runs.floorEntry(number)).getValue();
+  }
+}

@@ -1,0 +1,45 @@
+package repmesh.mesh.gossip;
+
+import java.util.Arrays;
+import repmesh.mesh.host.Timing;
+
+/**
+ * How long gossip waits for a peer. Its time runs only while the node ticks, so a node that was
+ * paused or is short of CPU reads what has come before it gives anyone up.
+ */
+final class Patience {
+  private static final long LEAST_MILLIS = 3 * Timing.TICK_MILLIS;
+  private static final long MOST_ROUND_TRIP_MILLIS = Timing.PROMISE_MILLIS / 4;
+
+  private long nowMillis;
+  private long roundTripMillis;
+
+  /**
+   * @param roundTrips of the partners that this node drew. A minority of them cannot stretch it
+   */
+  void tick(long[] roundTrips) {
+    nowMillis += Timing.TICK_MILLIS;
+    if (roundTrips.length > 0) {
+      Arrays.sort(roundTrips);
+      roundTripMillis = Math.min(roundTrips[(roundTrips.length - 1) / 2], MOST_ROUND_TRIP_MILLIS);
+    }
+  }
+
+  long nowMillis() {
+    return nowMillis;
+  }
+
+  /** Whether one answer to a question of that time is overdue, so that others are asked too. */
+  boolean isLate(long askedMillis) {
+    return nowMillis - askedMillis > Timing.TICK_MILLIS + roundTripMillis;
+  }
+
+  /** Enough for a question, its answer, and a second of each. */
+  long timeoutMillis() {
+    return LEAST_MILLIS + 2 * roundTripMillis;
+  }
+
+  boolean hasTimedOut(long askedMillis) {
+    return nowMillis - askedMillis >= timeoutMillis();
+  }
+}

@@ -1,0 +1,249 @@
+package repmesh.mesh.gossip;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import repmesh.core.roster.Directory;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Fetches from their holders the pages that sweeps no longer bring: those from before a start, and
+ * from during a cut or a pause. It asks this node's own disk like any other.
+ *
+ * <p>A liar can leave holes in its own log at will, and fill them as slowly as it likes. So missing
+ * pages hold up {@link #sweptMillis} without limit only while more seats' logs lack some than can
+ * be liars'. The last few get half as long again as that took.
+ */
+final class Refill {
+  private static final int MAX_QUESTIONS = 8;
+  private static final int MAX_GAPS_OF_LOG = 64;
+  private static final int MAX_GAPS = 256;
+
+  /** A holder that is busy says nothing, so it is given up only after so many timeouts in a row. */
+  private static final int MAX_TIMEOUTS = 3;
+
+  /** What came of asking a holder. */
+  enum Answer {
+    MORE,
+    /** It may have more, but others are tried first. */
+    SLOW,
+    SILENT,
+    NO_MORE
+  }
+
+  private record Question(
+      long nonce, long askedMillis, List<PageSearch> searches, List<PageGap> gaps) {}
+
+  private final Peers peers;
+  private final Membership membership;
+  private final Holdings holdings;
+  private final HeardLogs logs;
+  private final ItemIntake intake;
+  private final LikelyHolders holders;
+  private final Patience patience;
+  private final RandomGenerator random;
+
+  /** By log. The one that was asked for longest ago is first. */
+  private final LinkedHashMap<Integer, PageSearch> searches = new LinkedHashMap<>();
+
+  private final Map<Integer, Question> questions = new TreeMap<>();
+  private final Int2IntOpenHashMap timeouts = new Int2IntOpenHashMap();
+
+  /** For each log, the page up to which its gaps have been noticed. */
+  private final Int2LongMap noticed = new Int2LongOpenHashMap();
+
+  private long offersSweptMillis = NEVER;
+  private long sweptMillis = NEVER;
+  private long lagMillis;
+
+  Refill(
+      Peers peers,
+      Membership membership,
+      Holdings holdings,
+      ItemIntake intake,
+      LikelyHolders holders,
+      Patience patience,
+      RandomGenerator random) {
+    this.peers = peers;
+    this.membership = membership;
+    this.holdings = holdings;
+    this.logs = holdings.logs();
+    this.intake = intake;
+    this.holders = holders;
+    this.patience = patience;
+    this.random = random;
+    peers.on(MessageType.REFILL, GossipMessage.Refilled::read, this::onRefilled);
+  }
+
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  /** Takes a partner's word for the run of pages that it has heard, if the offer names one. */
+  void heardBy(int peer, ItemRef ref) {
+    long first = ref.number() - ref.runPages() + 1;
+    if (ref.runPages() > 0 && logs.lacksAny(logs.of(ref.reporter()), first, ref.number())) {
+      HeardLog log = logs.of(ref.reporter());
+      // Half, so that liars cannot make each wait the ground for a longer one.
+      long patienceMillis =
+          Math.max(patience.timeoutMillis(), Math.min(lagMillis, Timing.PROMISE_MILLIS) / 2);
+      searchOf(log)
+          .heardBy(peer, shortfall(first, Math.min(ref.number(), log.highest()), patienceMillis));
+    }
+  }
+
+  /**
+   * @param offersMillis up to when all that partners offered has come, or is known to be missing
+   */
+  void tick(long offersMillis, long meshMillis) {
+    logs.all().forEach(this::notice);
+    offersSweptMillis = offersMillis;
+    for (int holder : List.copyOf(questions.keySet())) {
+      if (patience.hasTimedOut(Objects.requireNonNull(questions.get(holder)).askedMillis)) {
+        close(holder, timeouts.addTo(holder, 1) + 1 < MAX_TIMEOUTS ? Answer.SLOW : Answer.SILENT);
+      }
+    }
+    searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
+    ask();
+    sweptMillis = Math.max(sweptMillis, Math.min(offersMillis, owedSinceMillis()));
+    lagMillis = meshMillis - sweptMillis;
+  }
+
+  private void notice(HeardLog log) {
+    PageSearch search = searches.get(log.reporter());
+    PageSearch.Shortfall shortfall = search == null ? null : search.shortfall();
+    if (search != null && shortfall != null) {
+      if (logs.lacksAny(log, shortfall.first(), shortfall.last())) {
+        return;
+      }
+      search.settle();
+    }
+    long first = noticed.put(log.reporter(), log.highest()) + 1;
+    if (first <= log.highest() && logs.lacksAny(log, first, log.highest())) {
+      // Most such pages are on their way, or about to be offered.
+      searchOf(log)
+          .begin(
+              shortfall(first, log.highest(), 0),
+              patience.nowMillis() + 2 * ArrivalFeed.FLIGHT_MILLIS);
+    }
+  }
+
+  private long owedSinceMillis() {
+    long nowMillis = patience.nowMillis();
+    Directory directory = membership.directory();
+    long honestAgeMillis =
+        searches.values().stream()
+            .filter(search -> directory.get(search.log().reporter()).isSeated())
+            .flatMap(search -> Stream.ofNullable(search.shortfall()))
+            .map(shortfall -> nowMillis - shortfall.sinceMillis() + 1)
+            .sorted(Comparator.reverseOrder())
+            .skip(directory.roster().liarsAtMost())
+            .findFirst()
+            .orElse(0L);
+    long owedMillis = Long.MAX_VALUE;
+    for (PageSearch search : searches.values()) {
+      search.waitAtLeast(3 * honestAgeMillis / 2);
+      PageSearch.Shortfall shortfall = search.shortfall();
+      if (shortfall != null && nowMillis - shortfall.sinceMillis() < shortfall.patienceMillis()) {
+        owedMillis = Math.min(owedMillis, shortfall.sweptMillis());
+      }
+    }
+    return owedMillis;
+  }
+
+  private void ask() {
+    var fresh = new TreeMap<Integer, Question>();
+    int room = holdings.cache().isBusy() ? 0 : MAX_QUESTIONS - questions.size();
+    for (PageSearch search : room == 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
+      int reporter = search.log().reporter();
+      int holder = search.next(patience.nowMillis(), () -> holders.of(reporter));
+      if (holder < 0
+          || questions.containsKey(holder)
+          || (fresh.size() == room && !fresh.containsKey(holder))) {
+        continue;
+      }
+      List<PageGap> gaps = logs.gaps(search.log(), 1, Long.MAX_VALUE, MAX_GAPS_OF_LOG);
+      if (gaps.isEmpty()
+          || !(fresh.containsKey(holder) || holders.mayAsk(holder, patience.nowMillis()))) {
+        search.asked();
+        search.answered(holder, Answer.SILENT);
+        continue;
+      }
+      Question question =
+          fresh.computeIfAbsent(
+              holder,
+              _ ->
+                  new Question(
+                      random.nextLong(),
+                      patience.nowMillis(),
+                      new ArrayList<>(),
+                      new ArrayList<>()));
+      if (question.gaps.size() < MAX_GAPS) {
+        search.asked();
+        question.searches.add(search);
+        question.gaps.addAll(gaps);
+        searches.putLast(reporter, search);
+      }
+    }
+    questions.putAll(fresh);
+    fresh.forEach((holder, question) ->
+        peers.send(
+            holder,
+            new GossipMessage.AskRefill(question.nonce, logs.horizonMillis(), question.gaps)));
+  }
+
+  /** Only pages that were asked for, and now are heard, show that the holder may have more. */
+  private void onRefilled(int peer, GossipMessage.Refilled refilled) {
+    refilled
+        .pages()
+        .forEach(page -> intake.take(peer, Item.of(page, null), ItemIntake.Source.FETCHED));
+    timeouts.remove(peer);
+    Question question = questions.get(peer);
+    if (question == null || question.nonce != refilled.nonce()) {
+      return;
+    }
+    var useful =
+        new TreeSet<>(Comparator.comparingInt(Page::reporter).thenComparingLong(Page::number));
+    refilled.pages().stream()
+        .filter(page -> question.gaps.stream().anyMatch(gap -> gap.contains(page)))
+        .filter(page -> logs.of(page.reporter()).runs().has(page.number()))
+        .forEach(useful::add);
+    if (useful.stream().mapToLong(Item::wireBytes).sum() < GossipMessage.Refilled.FULL_BYTES) {
+      close(peer, Answer.NO_MORE);
+    } else {
+      close(peer, patience.isLate(question.askedMillis) ? Answer.SLOW : Answer.MORE);
+    }
+    ask();
+  }
+
+  private void close(int holder, Answer answer) {
+    Objects.requireNonNull(questions.remove(holder))
+        .searches
+        .forEach(search -> search.answered(holder, answer));
+  }
+
+  private PageSearch searchOf(HeardLog log) {
+    return searches.computeIfAbsent(log.reporter(), _ -> new PageSearch(log));
+  }
+
+  private PageSearch.Shortfall shortfall(long first, long last, long patienceMillis) {
+    return new PageSearch.Shortfall(
+        first, last, offersSweptMillis, patience.nowMillis(), patienceMillis);
+  }
+}

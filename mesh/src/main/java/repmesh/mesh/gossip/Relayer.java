@@ -1,0 +1,121 @@
+package repmesh.mesh.gossip;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.SignedHead;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.wire.MessageType;
+
+/** A witness's half of the relay: passes on to its cell what came straight from an author. */
+final class Relayer {
+  private static final int BUNDLES_PER_PAGE_GAP = 6;
+  private static final int BUNDLE_BYTES = 256 << 10;
+
+  private final Peers peers;
+  private final Membership membership;
+  private final Routes routes;
+  private final Holdings holdings;
+  private final ItemIntake intake;
+  private final Int2LongMap relayedPage = new Int2LongOpenHashMap();
+  private final Int2LongMap relayedMillis = new Int2LongOpenHashMap();
+  private final List<Item> bundle = new ArrayList<>();
+  private int bundleBytes;
+  private long dueMillis;
+
+  Relayer(Peers peers, Membership membership, Routes routes, Holdings holdings, ItemIntake intake) {
+    this.peers = peers;
+    this.membership = membership;
+    this.routes = routes;
+    this.holdings = holdings;
+    this.intake = intake;
+    peers.on(
+        MessageType.RELAY,
+        GossipMessage.Relay::read,
+        (peer, relay) ->
+            relay.items().forEach(item -> hear(peer, item, ItemIntake.Source.RELAYED)));
+  }
+
+  /** Hears an item of this node's own, and sends it on its first hop. */
+  void publish(Item item) {
+    if (intake.take(peers.self(), item, ItemIntake.Source.CHECKED)) {
+      peers.send(
+          routes.nextHops(peers.self(), peers.self()), new GossipMessage.Relay(List.of(item)));
+    }
+  }
+
+  void hear(int peer, Item item, ItemIntake.Source source) {
+    boolean isNew = intake.take(peer, item, source);
+    if (peer != item.origin() || (peer == peers.self() && !routes.isOwnWitness())) {
+      return;
+    }
+    if ((item.voucher() == null && isFirstRelay(item)) || isNew) {
+      enqueue(peer, item);
+    }
+  }
+
+  /** The first item after a lull goes at once. Returns when to call again. */
+  long poll(long uptimeMillis) {
+    if (!bundle.isEmpty() && uptimeMillis >= dueMillis) {
+      flush();
+      dueMillis =
+          uptimeMillis
+              + Timing.pageMillis(membership.directory().roster().seatCount())
+                  / BUNDLES_PER_PAGE_GAP;
+    }
+    return bundle.isEmpty() ? Long.MAX_VALUE : dueMillis;
+  }
+
+  /**
+   * Or a liar could silence an honest witness by handing it each item just before the author does.
+   */
+  private boolean isFirstRelay(Item item) {
+    SignedHead signed = item.signed();
+    boolean isPage = item.page() != null;
+    Heartbeat newest = holdings.logs().of(item.reporter()).newest();
+    SignedHead beat = newest == null ? null : newest.signed();
+    SignedHead held = isPage ? holdings.signedAt(item.reporter(), signed.head().number()) : beat;
+    Int2LongMap relayed = isPage ? relayedPage : relayedMillis;
+    long position = isPage ? signed.head().number() : signed.stampMillis();
+    if (held == null
+        || position <= relayed.get(item.reporter())
+        || signed.stampMillis() < holdings.logs().sinceMillis(item.reporter())
+        || !Arrays.equals(ByteWriter.encode(held::write), ByteWriter.encode(signed::write))) {
+      return false;
+    }
+    relayed.put(item.reporter(), position);
+    return true;
+  }
+
+  /** Anyone may use this node as a stand-in, but then pays for every copy. */
+  private void enqueue(int origin, Item item) {
+    if (item.voucher() != null || !routes.actsFor(origin)) {
+      if (!peers.mayServe(origin)) {
+        return;
+      }
+      peers.charge(origin, (long) item.wireBytes() * routes.cell().size());
+    }
+    Page page = item.page();
+    boolean isOutdated =
+        item.signed().stampMillis() != holdings.logs().of(item.reporter()).newestMillis();
+    Item sent = page != null && item.sections() != null && isOutdated ? Item.of(page, null) : item;
+    bundle.add(sent);
+    bundleBytes += sent.wireBytes();
+    if (bundle.size() == GossipMessage.MAX_ITEMS || bundleBytes >= BUNDLE_BYTES) {
+      flush();
+    }
+  }
+
+  private void flush() {
+    peers.send(routes.cell(), new GossipMessage.Relay(bundle));
+    bundle.clear();
+    bundleBytes = 0;
+  }
+}

@@ -1,0 +1,152 @@
+package repmesh.mesh.gossip;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import repmesh.core.host.Every;
+import repmesh.core.table.Salt;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Anti-entropy. A sweep asks each partner what it has got since the last, and pulls what this node
+ * lacks. It is over once nothing is lacking, or after a timeout: a partner that offers what it
+ * never serves is not in reach. Time alone ends none, so a node that cannot send sweeps nothing.
+ */
+final class Sweeps {
+  private static final long PERIOD_MILLIS = 2 * Timing.TICK_MILLIS;
+
+  /** Shared by the partners that this node did not draw, of whom there may be any number. */
+  private static final int MAX_WANTED = 1 << 17;
+
+  private static final int MAX_WANTED_OF_ONE = MAX_WANTED / 8;
+
+  private record Round(long meshMillis, long startMillis) {}
+
+  private final Peers peers;
+  private final MeshClock clock;
+  private final Holdings holdings;
+  private final ItemIntake intake;
+  private final Refill refill;
+  private final Partners partners;
+  private final Patience patience;
+  private final RandomGenerator random;
+  private final Salt salt;
+  private final Every period = new Every(PERIOD_MILLIS);
+  private final Deque<Round> rounds = new ArrayDeque<>();
+
+  /** When each item was first pulled from anyone, by its salted key, the oldest first. */
+  private final LinkedHashMap<Long, Long> pulledMillis = new LinkedHashMap<>();
+
+  private long sweptMillis = NEVER;
+
+  Sweeps(
+      Peers peers,
+      MeshClock clock,
+      Holdings holdings,
+      ItemIntake intake,
+      Refill refill,
+      Partners partners,
+      Patience patience,
+      RandomGenerator random) {
+    this.peers = peers;
+    this.clock = clock;
+    this.holdings = holdings;
+    this.intake = intake;
+    this.refill = refill;
+    this.partners = partners;
+    this.patience = patience;
+    this.random = random;
+    salt = Salt.draw(random);
+    peers.on(MessageType.OFFER, GossipMessage.Offer::read, this::onOffer);
+    peers.on(MessageType.PULLED, GossipMessage.Pulled::read, this::onPulled);
+  }
+
+  /** This node has what its partners had by then, or knows of it and has left it to the refill. */
+  long sweptMillis() {
+    return sweptMillis;
+  }
+
+  void tick() {
+    while (!pulledMillis.isEmpty()
+        && pulledMillis.sequencedValues().getFirst() + 2 * patience.timeoutMillis()
+            < patience.nowMillis()) {
+      pulledMillis.pollFirstEntry();
+    }
+    partners.all().forEach(this::pull);
+    while (!rounds.isEmpty() && isOver(rounds.element())) {
+      sweptMillis = rounds.remove().meshMillis - ArrivalFeed.FLIGHT_MILLIS;
+    }
+    rounds.removeIf(round -> round.startMillis + Timing.PROMISE_MILLIS < patience.nowMillis());
+    if (period.isDue(patience.nowMillis())) {
+      partners.review();
+      rounds.add(new Round(clock.nowMillis(), patience.nowMillis()));
+      for (Partner partner : partners.all()) {
+        GossipMessage.Sweep sweep = partner.ask(clock, patience, random);
+        if (sweep != null) {
+          peers.send(partner.peer(), sweep);
+        }
+      }
+    }
+  }
+
+  private boolean isOver(Round round) {
+    return partners.all().stream().anyMatch(partner -> partner.offeredMillis() >= round.meshMillis)
+        && (patience.hasTimedOut(round.startMillis)
+            || partners.all().stream()
+                .allMatch(partner -> partner.sweptMillis() >= round.meshMillis));
+  }
+
+  private void onOffer(int peer, GossipMessage.Offer offer) {
+    Partner partner = partners.find(peer);
+    if (partner != null) {
+      int most =
+          partner.role() == Partner.Role.DRAWN
+              ? MAX_WANTED_OF_ONE
+              : Math.clamp(
+                  MAX_WANTED / partners.all().size(),
+                  GossipMessage.MAX_ITEMS / 4,
+                  MAX_WANTED_OF_ONE);
+      partner.take(offer, holdings, most, clock.uptimeMillis(), patience.nowMillis());
+      pull(partner);
+    }
+  }
+
+  private void onPulled(int peer, GossipMessage.Pulled pulled) {
+    for (Item item : pulled.items()) {
+      boolean wasSilent = holdings.logs().isSilent(item.reporter());
+      if (intake.take(peer, item, ItemIntake.Source.FETCHED) && item.sections() != null) {
+        partners.fetched(peer, item.reporter(), wasSilent);
+      }
+    }
+    Partner partner = partners.find(peer);
+    if (partner != null) {
+      partner.wanted().answered(pulled.answered());
+      pull(partner);
+    }
+  }
+
+  private void pull(Partner partner) {
+    if (partner.wanted().size() == 0) {
+      return;
+    }
+    peers.charge(partner.peer(), partner.wanted().size());
+    partner.wanted().prune(holdings, patience, ref -> refill.heardBy(partner.peer(), ref));
+    List<ItemRef> refs = partner.wanted().next(patience, this::mayPull);
+    if (!refs.isEmpty()) {
+      peers.send(partner.peer(), new GossipMessage.Pull(refs));
+    }
+  }
+
+  /** From one partner first. If that is late, from all, so any number of liars cost one wait. */
+  private boolean mayPull(ItemRef ref) {
+    Long firstMillis = pulledMillis.putIfAbsent(ref.key(salt), patience.nowMillis());
+    return firstMillis == null || patience.isLate(firstMillis);
+  }
+}
