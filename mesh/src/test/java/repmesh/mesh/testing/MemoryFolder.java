@@ -45,7 +45,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private Content durable = Content.empty();
   private long writes;
 
-  MemoryFolder(Consumer<Runnable> afterSync) {
+  public MemoryFolder(Consumer<Runnable> afterSync) {
     this.afterSync = afterSync;
   }
 
