@@ -2,112 +2,111 @@ package repmesh.mesh.host;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import repmesh.core.host.Clock;
 import repmesh.core.roster.Reporter;
 
 /**
- * Bounds the work that one peer can cause, and all together, counted in bytes. A peer that has used
- * half its ration gets no large answers, and one that has used it all is not heard.
+ * Bounds the work that one peer can cause, and all together, counted in bytes. Each peer has a
+ * token bucket. One that has used half of it gets no large answers, and one that has used it all is
+ * not heard.
  *
- * <p>Rations refill from one budget. A modest peer gets back all that it has used, and the greedy
- * ones share the rest.
+ * <p>The buckets refill from one budget, by max-min fairness: a modest peer gets back all that it
+ * has used, and the greedy ones share the rest.
  *
- * <p>The guests of a seat share a ration, but each is sure of its own part of it, and only a guest
- * that forges is cut off for that.
+ * <p>The guests of a seat share a bucket, so that a liar gains little by having many. But each is
+ * sure of its own part of it.
  */
 final class PeerRateLimiter {
-  /** What checking one signature is worth. */
-  public static final int SIGNATURE_BYTES = 1_000;
-
-  /** What decoding one item of news is worth. */
-  public static final int ITEM_BYTES = 4;
-
-  /** So many bytes of pages, read from the disk and hashed, are worth one. */
-  public static final int READ_BYTES_PER_BYTE = 16;
-
   private static final long TOTAL_BYTES_PER_MILLI = 16_000;
   private static final long MOST_BYTES_PER_MILLI = 8_000;
 
   /** What an author needs of its witness in the largest mesh, however many others are greedy. */
   private static final long LEAST_BYTES_PER_MILLI = 64;
 
-  private static final long TOTAL_RATION_BYTES = 256 << 20;
-  private static final long MOST_RATION_BYTES = 32 << 20;
-  private static final long LEAST_RATION_BYTES = 4 << 20;
+  private static final long TOTAL_BURST_BYTES = 256 << 20;
+  private static final long MOST_BURST_BYTES = 32 << 20;
+  private static final long LEAST_BURST_BYTES = 4 << 20;
   private static final long REFILL_MILLIS = 50;
-  private static final long FORFEIT_MILLIS = 4_000;
+  private static final long PENALTY_MILLIS = 4_000;
+
+  private static final class Bucket {
+    long usedBytes;
+
+    /** What was used when a large answer was last allowed. The burst may have shrunk since. */
+    long allowedAtBytes;
+
+    /** Returns whether nothing is used any more. */
+    boolean giveBack(long bytes) {
+      usedBytes = Math.max(0, usedBytes - bytes);
+      allowedAtBytes = Math.min(allowedAtBytes, usedBytes);
+      return usedBytes == 0;
+    }
+  }
 
   private final Clock clock;
-  private final Int2LongOpenHashMap usedBytes = new Int2LongOpenHashMap();
 
-  /** What each had used when it was last offered more. The ration may have shrunk since. */
-  private final Int2LongOpenHashMap offeredAtBytes = new Int2LongOpenHashMap();
+  /** By seat, or by the first number of a seat's guests. */
+  private final Int2ObjectMap<Bucket> buckets = new Int2ObjectOpenHashMap<>();
 
   /** What each guest has used by itself, counted as if all of its sponsor's guests did the same. */
-  private final Int2LongOpenHashMap guestsBytes = new Int2LongOpenHashMap();
+  private final Int2ObjectMap<Bucket> guests = new Int2ObjectOpenHashMap<>();
 
-  private final Int2LongMap forfeitUntilMillis = new Int2LongOpenHashMap();
-  private long rationBytes = MOST_RATION_BYTES;
+  private final Int2LongMap penalizedUntilMillis = new Int2LongOpenHashMap();
+  private long burstBytes = MOST_BURST_BYTES;
   private long refilledMillis;
 
   PeerRateLimiter(Clock clock) {
     this.clock = clock;
   }
 
-  public void charge(int peer, long bytes) {
+  void charge(int peer, long bytes) {
     refill();
-    usedBytes.addTo(payer(peer), bytes);
+    bucketOf(peer).usedBytes += bytes;
     if (Reporter.isGuest(peer)) {
-      guestsBytes.addTo(peer, bytes * Reporter.GUESTS_PER_SEAT);
+      ownBucketOf(peer).usedBytes += bytes * Reporter.GUESTS_PER_SEAT;
     }
   }
 
-  /**
-   * Gives back the price of bytes that turned out to be wanted: new pages, which their authors'
-   * allowances bound, and answers, which this node's own questions do.
-   */
-  public void refund(int peer, long bytes) {
-    if (usedBytes.addTo(payer(peer), -bytes) <= bytes) {
-      usedBytes.remove(payer(peer));
-    }
-    long ownBytes = bytes * Reporter.GUESTS_PER_SEAT;
-    if (Reporter.isGuest(peer) && guestsBytes.addTo(peer, -ownBytes) <= ownBytes) {
-      guestsBytes.remove(peer);
+  void refund(int peer, long bytes) {
+    bucketOf(peer).giveBack(bytes);
+    if (Reporter.isGuest(peer)) {
+      ownBucketOf(peer).giveBack(bytes * Reporter.GUESTS_PER_SEAT);
     }
   }
 
-  public boolean hasAny(int peer) {
-    long used = used(peer);
-    return used < rationBytes
-        || used - offeredAtBytes.get(payer(peer)) < rationBytes / 2
-        || isModestGuest(peer, rationBytes);
+  boolean mayBeHeard(int peer) {
+    refill();
+    Bucket bucket = bucketOf(peer);
+    return !isPenalized(peer)
+        && (bucket.usedBytes < Math.max(burstBytes, bucket.allowedAtBytes + burstBytes / 2)
+            || isModestGuest(peer, burstBytes));
   }
 
-  boolean hasPlenty(int peer) {
-    long used = used(peer);
-    if (used >= rationBytes / 2) {
-      return isModestGuest(peer, rationBytes / 2);
+  boolean mayBeServed(int peer) {
+    refill();
+    if (isPenalized(peer)) {
+      return false;
     }
-    offeredAtBytes.put(payer(peer), used);
+    Bucket bucket = bucketOf(peer);
+    if (bucket.usedBytes >= burstBytes / 2) {
+      return isModestGuest(peer, burstBytes / 2);
+    }
+    bucket.allowedAtBytes = bucket.usedBytes;
     return true;
   }
 
-  void forfeit(int peer) {
-    forfeitUntilMillis.put(peer, clock.uptimeMillis() + FORFEIT_MILLIS);
+  void penalize(int peer) {
+    penalizedUntilMillis.put(peer, clock.uptimeMillis() + PENALTY_MILLIS);
   }
 
-  private long used(int peer) {
-    refill();
-    return hasForfeited(peer) ? Long.MAX_VALUE : usedBytes.get(payer(peer));
-  }
-
-  private boolean hasForfeited(int peer) {
-    return refilledMillis < forfeitUntilMillis.get(peer);
+  private boolean isPenalized(int peer) {
+    return refilledMillis < penalizedUntilMillis.get(peer);
   }
 
   private boolean isModestGuest(int peer, long limitBytes) {
-    return Reporter.isGuest(peer) && !hasForfeited(peer) && guestsBytes.get(peer) < limitBytes;
+    return Reporter.isGuest(peer) && ownBucketOf(peer).usedBytes < limitBytes;
   }
 
   private void refill() {
@@ -121,25 +120,17 @@ final class PeerRateLimiter {
             fairShare(TOTAL_BYTES_PER_MILLI * millis),
             LEAST_BYTES_PER_MILLI * millis,
             MOST_BYTES_PER_MILLI * millis);
-    usedBytes.int2LongEntrySet().forEach(used -> used.setValue(used.getLongValue() - share));
-    usedBytes.values().removeIf((long used) -> used <= 0);
-    guestsBytes.int2LongEntrySet().forEach(used -> used.setValue(used.getLongValue() - share));
-    guestsBytes.values().removeIf((long used) -> used <= 0);
-    offeredAtBytes
-        .int2LongEntrySet()
-        .forEach(at -> at.setValue(Math.min(at.getLongValue(), usedBytes.get(at.getIntKey()))));
-    offeredAtBytes.values().removeIf((long used) -> used == 0);
-    rationBytes =
+    buckets.values().removeIf(bucket -> bucket.giveBack(share));
+    guests.values().removeIf(bucket -> bucket.giveBack(share));
+    burstBytes =
         Math.clamp(
-            TOTAL_RATION_BYTES / Math.max(1, usedBytes.size()),
-            LEAST_RATION_BYTES,
-            MOST_RATION_BYTES);
+            TOTAL_BURST_BYTES / Math.max(1, buckets.size()), LEAST_BURST_BYTES, MOST_BURST_BYTES);
   }
 
   /** The most that any one peer may get back, if all together get no more than the budget. */
   private long fairShare(long budgetBytes) {
-    long[] used = usedBytes.values().toLongArray();
-    Arrays.sort(used);
+    long[] used =
+        buckets.values().stream().mapToLong(bucket -> bucket.usedBytes).sorted().toArray();
     long left = budgetBytes;
     for (int i = 0; i < used.length; i++) {
       long share = left / (used.length - i);
@@ -151,10 +142,15 @@ final class PeerRateLimiter {
     return budgetBytes;
   }
 
-  /** The guests of a seat share one ration, so that a liar gains little by having many. */
-  private static int payer(int peer) {
-    return Reporter.isGuest(peer)
-        ? peer - (peer - Reporter.FIRST_GUEST) % Reporter.GUESTS_PER_SEAT
-        : peer;
+  private Bucket bucketOf(int peer) {
+    int payer =
+        Reporter.isGuest(peer)
+            ? peer - (peer - Reporter.FIRST_GUEST) % Reporter.GUESTS_PER_SEAT
+            : peer;
+    return buckets.computeIfAbsent(payer, _ -> new Bucket());
+  }
+
+  private Bucket ownBucketOf(int guest) {
+    return guests.computeIfAbsent(guest, _ -> new Bucket());
   }
 }

@@ -69,7 +69,7 @@ public final class Peers {
 
   /** Whether the peer may be sent a large answer now. Charge it for the answer. */
   public boolean mayServe(int peer) {
-    return peer == self || (limiter.hasPlenty(peer) && !links.isCongested(peer));
+    return peer == self || (limiter.mayBeServed(peer) && !links.isCongested(peer));
   }
 
   public void charge(int peer, long bytes) {
@@ -88,12 +88,12 @@ public final class Peers {
   /** The peer has sent what no honest node sends, and is not heard for some seconds. */
   public void penalize(int peer) {
     diagnostics.count("peers_penalized");
-    limiter.forfeit(peer);
+    limiter.penalize(peer);
   }
 
   /** Charges for a frame before it is decoded. If this says false, the frame is dropped. */
   public boolean admit(int peer, int frameBytes) {
-    if (!limiter.hasAny(peer)) {
+    if (!limiter.mayBeHeard(peer)) {
       diagnostics.count("messages_ignored");
       return false;
     }

@@ -2,6 +2,7 @@ package repmesh.mesh.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.host.Timing.NEVER;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -58,7 +59,9 @@ final class GossipMesh {
     this.sites = sites;
     random = new SplittableRandom(seed);
     var charter = new Charter("gossip-" + seed, List.of(FakeSigner.numbered(-1).key()), 1);
-    roster = TestMesh.sign(Roster.found(charter, IntStream.range(0, seats).mapToObj(this::applicant).toList()));
+    roster =
+        TestMesh.sign(
+            Roster.found(charter, IntStream.range(0, seats).mapToObj(this::applicant).toList()));
     IntStream.range(0, seats).forEach(seat -> add(seat, null));
   }
 
@@ -145,7 +148,8 @@ final class GossipMesh {
   List<Page> write(long millis, IntPredicate authors, int entries) {
     var pages = new ArrayList<Page>();
     for (long left = millis; left > 0; left -= 500) {
-      running(authors).forEach(node -> schedule(random.nextLong(500), () -> pages.add(node.write(entries))));
+      running(authors)
+          .forEach(node -> schedule(random.nextLong(500), () -> pages.add(node.write(entries))));
       run(500);
     }
     return pages;
@@ -190,7 +194,11 @@ final class GossipMesh {
   }
 
   private Roster.Applicant applicant(int number) {
-    return new Roster.Applicant(FakeSigner.numbered(number).key(), "sensor-" + number, "site-" + number % sites, "host-" + number + ":7300");
+    return new Roster.Applicant(
+        FakeSigner.numbered(number).key(),
+        "sensor-" + number,
+        "site-" + number % sites,
+        "host-" + number + ":7300");
   }
 
   private static boolean passesOn(int from, byte[] frame) {

@@ -1,6 +1,7 @@
 package repmesh.mesh.gossip;
 
 import static repmesh.mesh.host.Timing.NEVER;
+
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collections;
@@ -39,7 +40,12 @@ import repmesh.mesh.wire.MessageType;
 
 /** One machine of a {@link GossipMesh}. It stores its own pages and those that authors send it. */
 final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
-  private record Run(Peers peers, Membership membership, MeshClock clock, Gossip gossip, Diagnostics diagnostics) {}
+  private record Run(
+      Peers peers,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      Diagnostics diagnostics) {}
 
   private record Store(Page page) implements Message {
     @Override
@@ -81,15 +87,42 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
   void start() {
     var key = FakeSigner.numbered(number);
     SideRecord unused = disk.sideRecord("unused");
-    var machine = new Machine(this, this, disk, disk, new KeyFolder(unused, unused, unused, unused, unused), key, FakeSigner.VERIFIER, mesh.random.split());
+    var machine =
+        new Machine(
+            this,
+            this,
+            disk,
+            disk,
+            new KeyFolder(unused, unused, unused, unused, unused),
+            key,
+            FakeSigner.VERIFIER,
+            mesh.random.split());
     var diagnostics = new Diagnostics(_ -> {});
     var peers = new Peers(number, this, this, diagnostics);
     var signatures = new Signatures(mesh.roster.roster().meshId(), key, FakeSigner.VERIFIER);
-    var membership = new Membership(SavedMembership.load(machine, mesh.roster, invitation), machine, peers, signatures, diagnostics, _ -> true, () -> {});
+    var membership =
+        new Membership(
+            SavedMembership.load(machine, mesh.roster, invitation),
+            machine,
+            peers,
+            signatures,
+            diagnostics,
+            _ -> true,
+            () -> {});
     var clock = new MeshClock(machine, peers, membership, diagnostics);
     var gossip =
-        new Gossip(peers, signatures, membership, clock, pages, machine.random(), diagnostics, mesh.rules,
-            () -> mesh.horizonMillis, reporter -> mesh.forkersHaveWeight || !membership.hasForked(reporter), this);
+        new Gossip(
+            peers,
+            signatures,
+            membership,
+            clock,
+            pages,
+            machine.random(),
+            diagnostics,
+            mesh.rules,
+            () -> mesh.horizonMillis,
+            reporter -> mesh.forkersHaveWeight || !membership.hasForked(reporter),
+            this);
     peers.on(MessageType.STORE, Page::read, (_, page) -> hold(page));
     run = new Run(peers, membership, clock, gossip, diagnostics);
     heardMillis.clear();
@@ -162,11 +195,13 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
 
   void link(int peer) {
     links.add(peer);
-    later(0, () -> {
-      membership().linkUp(peer);
-      run().clock.linkUp(peer);
-      gossip().linkUp(peer);
-    });
+    later(
+        0,
+        () -> {
+          membership().linkUp(peer);
+          run().clock.linkUp(peer);
+          gossip().linkUp(peer);
+        });
   }
 
   void unlink(int peer) {
@@ -176,11 +211,13 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
 
   void receive(long delayMillis, int peer, byte[] frame) {
     bytesIn.merge(Objects.requireNonNull(MessageType.of(frame)), (long) frame.length, Long::sum);
-    later(delayMillis, () -> {
-      if (run().peers.admit(peer, frame.length)) {
-        run().peers.receive(peer, frame);
-      }
-    });
+    later(
+        delayMillis,
+        () -> {
+          if (run().peers.admit(peer, frame.length)) {
+            run().peers.receive(peer, frame);
+          }
+        });
   }
 
   @Override
@@ -233,9 +270,13 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
     clock.tick();
     membership().tick(clock.nowMillis(), clock.isKnown());
     gossip().tick();
-    if (clock.isKnown() && clock.nowMillis() - beatMillis > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
+    if (clock.isKnown()
+        && clock.nowMillis() - beatMillis > Timing.HEARTBEAT_MILLIS - Timing.TICK_MILLIS / 2) {
       beatMillis = clock.nowMillis();
-      gossip().publish(signer.heartbeat(beatMillis, Sections.NONE.with(Sections.Tag.GOSSIP, gossip().section())));
+      gossip()
+          .publish(
+              signer.heartbeat(
+                  beatMillis, Sections.NONE.with(Sections.Tag.GOSSIP, gossip().section())));
     }
     later(Timing.TICK_MILLIS, this::tick);
   }
@@ -243,17 +284,19 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
   @SuppressWarnings("ReferenceEquality")
   private void later(long delayMillis, Runnable task) {
     Run during = run;
-    mesh.schedule(delayMillis, () -> {
-      if (during == null || during != run) {
-        return;
-      }
-      if (mesh.nowMillis() < pausedUntilMillis) {
-        later(pausedUntilMillis - mesh.nowMillis(), task);
-      } else {
-        task.run();
-        poll();
-      }
-    });
+    mesh.schedule(
+        delayMillis,
+        () -> {
+          if (during == null || during != run) {
+            return;
+          }
+          if (mesh.nowMillis() < pausedUntilMillis) {
+            later(pausedUntilMillis - mesh.nowMillis(), task);
+          } else {
+            task.run();
+            poll();
+          }
+        });
   }
 
   private void poll() {

@@ -2,6 +2,7 @@ package repmesh.mesh.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.host.Timing.NEVER;
+
 import org.junit.jupiter.api.Test;
 import repmesh.core.roster.Roster;
 import repmesh.mesh.host.Timing;

@@ -40,7 +40,8 @@ final class PageSigner {
   }
 
   static Entry accusation(int network) {
-    return new Entry(Kind.ATTACK, Prefix.v4(0x2d000000 | network << 8, 24), Category.SCAN, Entry.CERTAIN);
+    return new Entry(
+        Kind.ATTACK, Prefix.v4(0x2d000000 | network << 8, 24), Category.SCAN, Entry.CERTAIN);
   }
 
   PageSigner fork() {
@@ -67,7 +68,11 @@ final class PageSigner {
 
   /** As if no page before it had spent any of the allowance. */
   Page nextOverdrawn(long stampMillis, List<Entry> entries) {
-    return next(stampMillis, entries.size(), Page.encode(entries), allowance.after(Allowance.Usage.NONE, stampMillis, entries.size()));
+    return next(
+        stampMillis,
+        entries.size(),
+        Page.encode(entries),
+        allowance.after(Allowance.Usage.NONE, stampMillis, entries.size()));
   }
 
   Heartbeat heartbeat(long stampMillis, Sections sections) {
@@ -76,9 +81,23 @@ final class PageSigner {
 
   private Page next(long stampMillis, int entries, byte[] content, Allowance.Usage usage) {
     last =
-        new PageHeader(last.reporter(), last.number() + 1, last.stampMillis(), stampMillis, usage, last.nextSeq(), entries,
-            head().hash(), ancestry.next(), Hash.of(content), StoredPage.hashOf(List.of()), new byte[0]);
+        new PageHeader(
+            last.reporter(),
+            last.number() + 1,
+            last.stampMillis(),
+            stampMillis,
+            usage,
+            last.nextSeq(),
+            entries,
+            head().hash(),
+            ancestry.next(),
+            Hash.of(content),
+            StoredPage.hashOf(List.of()),
+            new byte[0]);
     ancestry = ancestry.after(head());
-    return new Page(last, content, SignedHead.sign(signatures, last.reporter(), stampMillis, head(), Sections.NONE.hash()));
+    return new Page(
+        last,
+        content,
+        SignedHead.sign(signatures, last.reporter(), stampMillis, head(), Sections.NONE.hash()));
   }
 }

@@ -2,6 +2,7 @@ package repmesh.mesh.gossip;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.host.Timing.NEVER;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -16,6 +17,7 @@ import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.wire.MessageType;
 
 /** A node says that it has swept only once it has what was written while it was away. */
+@SuppressWarnings("UnnecessaryLambda")
 class RefillTest {
   private static final IntPredicate ALL = _ -> true;
   private static final IntPredicate LIARS = seat -> seat < 3;
@@ -33,7 +35,8 @@ class RefillTest {
     mesh.run(FORGOTTEN_MILLIS);
     mesh.node(5).restartWiped();
     assertSweptOnlyWith(mesh, seat -> seat == 5, pages);
-    assertThat(mesh.node(5).gossip().completeUntilMillis(7, mesh.horizonMillis)).isGreaterThan(pages.getFirst().stampMillis());
+    assertThat(mesh.node(5).gossip().completeUntilMillis(7, mesh.horizonMillis))
+        .isGreaterThan(pages.getFirst().stampMillis());
   }
 
   @ParameterizedTest
@@ -45,8 +48,20 @@ class RefillTest {
     mesh.run(FORGOTTEN_MILLIS);
     mesh.heal();
     long healedMillis = mesh.nowMillis();
-    mesh.await(5_000, () -> mesh.running().allMatch(node -> Objects.requireNonNull(node.gossip().newest(1 - node.number % 2)).stampMillis() > healedMillis));
-    mesh.await(5_000, () -> mesh.running().allMatch(node -> IntStream.range(0, seats).allMatch(seat -> node.gossip().heardUntilMillis(seat) > healedMillis)));
+    mesh.await(
+        5_000,
+        () ->
+            mesh.running()
+                .allMatch(node ->
+                    Objects.requireNonNull(node.gossip().newest(1 - node.number % 2)).stampMillis()
+                        > healedMillis));
+    mesh.await(
+        5_000,
+        () ->
+            mesh.running()
+                .allMatch(node ->
+                    IntStream.range(0, seats)
+                        .allMatch(seat -> node.gossip().heardUntilMillis(seat) > healedMillis)));
     assertThat(mesh.running()).allMatch(node -> node.hasHeard(pages));
   }
 
@@ -105,7 +120,9 @@ class RefillTest {
     var mesh = GossipMesh.running(16, 7);
     List<Page> pages = mesh.write(20_000, seat -> seat > 9, 1_000);
     mesh.run(FORGOTTEN_MILLIS);
-    mesh.tamperer = (_, _, frame) -> MessageType.of(frame) == MessageType.REFILL && mesh.random.nextBoolean() ? null : frame;
+    mesh.tamperer =
+        (_, _, frame) ->
+            MessageType.of(frame) == MessageType.REFILL && mesh.random.nextBoolean() ? null : frame;
     mesh.node(5).restartWiped();
     mesh.awaitHeard(10_000, ALL, pages);
   }
@@ -122,7 +139,8 @@ class RefillTest {
       }
       mesh.slip(0, 5, unsent.removeFirst());
       mesh.write(500, HONEST, 1);
-      assertThat(mesh.running(HONEST)).allSatisfy(node -> assertThat(node.sweepLagMillis()).isLessThan(2_500));
+      assertThat(mesh.running(HONEST))
+          .allSatisfy(node -> assertThat(node.sweepLagMillis()).isLessThan(2_500));
     }
   }
 
@@ -135,7 +153,8 @@ class RefillTest {
     mesh.run(FORGOTTEN_MILLIS);
     mesh.inject(0, 5, List.of(Item.of(Objects.requireNonNull(mesh.node(4).gossip().newest(4)))));
     mesh.run(FORGOTTEN_MILLIS);
-    assertThat(mesh.node(5).gossip().heardUntilMillis(4)).isBetween(NEVER + 1, page.stampMillis() - 1);
+    assertThat(mesh.node(5).gossip().heardUntilMillis(4))
+        .isBetween(NEVER + 1, page.stampMillis() - 1);
   }
 
   @Test
@@ -149,8 +168,10 @@ class RefillTest {
     mesh.await(10_000, () -> other.heardUntilMillis(4) > lost.stampMillis());
     Page next = mesh.node(4).write(1);
     mesh.await(2_000, () -> other.heardUntilMillis(4) > next.stampMillis());
-    assertThat(other.completeUntilMillis(4, lost.stampMillis())).isLessThanOrEqualTo(lost.stampMillis());
-    assertThat(other.completeUntilMillis(4, lost.stampMillis() + 1)).isGreaterThan(next.stampMillis());
+    assertThat(other.completeUntilMillis(4, lost.stampMillis()))
+        .isLessThanOrEqualTo(lost.stampMillis());
+    assertThat(other.completeUntilMillis(4, lost.stampMillis() + 1))
+        .isGreaterThan(next.stampMillis());
   }
 
   @Test
@@ -158,7 +179,8 @@ class RefillTest {
     var mesh = GossipMesh.running(3, 11);
     List<Page> pages = storePast(mesh, 1_000, 1_000, 100);
     mesh.node(1).restartWiped();
-    List<Page> wanted = pages.stream().filter(page -> page.stampMillis() >= mesh.horizonMillis).toList();
+    List<Page> wanted =
+        pages.stream().filter(page -> page.stampMillis() >= mesh.horizonMillis).toList();
     mesh.awaitHeard(10_000, ALL, wanted);
     mesh.run(3_000);
     assertThat(pages).filteredOn(page -> mesh.node(1).heardMillis(page) != NEVER).isEqualTo(wanted);
@@ -171,7 +193,8 @@ class RefillTest {
     mesh.horizonMillis = NEVER;
     List<Page> pages = storePast(mesh, 3_000, 10_000, PageHeader.MAX_ENTRIES);
     mesh.run(20_000);
-    long mostEntries = Allowance.toWrite(mesh.roster.roster(), 0).mostEntriesIn(3 * mesh.rules.memoryMillis());
+    long mostEntries =
+        Allowance.toWrite(mesh.roster.roster(), 0).mostEntriesIn(3 * mesh.rules.memoryMillis());
     assertThat(pages.stream().filter(page -> mesh.node(1).heardMillis(page) != NEVER).count())
         .isBetween(mostEntries / 2 / PageHeader.MAX_ENTRIES, mostEntries / PageHeader.MAX_ENTRIES);
   }
@@ -180,7 +203,10 @@ class RefillTest {
   private static List<Page> storePast(GossipMesh mesh, int count, long gapMillis, int entries) {
     List<Page> pages =
         IntStream.range(0, count)
-            .mapToObj(i -> mesh.node(0).signer.next(mesh.nowMillis() - (count - i) * gapMillis, entries, new byte[100]))
+            .mapToObj(i ->
+                mesh.node(0)
+                    .signer
+                    .next(mesh.nowMillis() - (count - i) * gapMillis, entries, new byte[100]))
             .toList();
     pages.forEach(mesh.node(0)::store);
     return pages;
@@ -190,7 +216,9 @@ class RefillTest {
     long writtenMillis = mesh.nowMillis() + GossipMesh.FAR_MILLIS;
     for (GossipNode node : mesh.running(at)) {
       mesh.await(10_000, () -> node.gossip().sweptMillis() > writtenMillis);
-      assertThat(pages.stream().filter(page -> node.heardMillis(page) == NEVER).count()).as("pages missing").isZero();
+      assertThat(pages.stream().filter(page -> node.heardMillis(page) == NEVER).count())
+          .as("pages missing")
+          .isZero();
     }
   }
 }
