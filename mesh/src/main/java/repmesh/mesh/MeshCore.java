@@ -157,7 +157,8 @@ public final class MeshCore {
             gossip,
             finality,
             replication,
-            diagnostics);
+            diagnostics,
+            () -> condition() == Condition.FRESH);
 
     pool = new Pool(machine, rules, peers, signatures, membership, clock, gossip, listener);
     certification = pool.certification();
@@ -360,12 +361,13 @@ public final class MeshCore {
   }
 
   private boolean isReadyFor(Roster next) {
-    return certification.freshness().isReadyFor(next);
+    return certification.freshness().isReadyFor(next) && finality.isReady();
   }
 
   private void membershipChanged() {
     links.admit(membership.directory());
     certification.membershipChanged();
+    storedLogs.membershipChanged();
     if (roster().roster().version() > announcedVersion) {
       announcedVersion = roster().roster().version();
       listener.enrolled(roster());
@@ -377,6 +379,7 @@ public final class MeshCore {
     public void page(Page page, List<Entry> entries) {
       pool.heard(page, entries);
       finality.heard(page);
+      storedLogs.heard(page);
     }
 
     @Override

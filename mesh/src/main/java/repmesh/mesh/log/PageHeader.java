@@ -72,6 +72,11 @@ public record PageHeader(
         && firstSeq == before.nextSeq();
   }
 
+  /** Whether it {@link #follows} that page, and also links into the same past. */
+  public boolean continues(PageHeader before, Hash beforeHash) {
+    return follows(before, beforeHash) && SkipLink.follows(before, this);
+  }
+
   public static PageHeader read(ByteReader in) {
     return readWith(in, Hash.read(in));
   }

@@ -18,8 +18,13 @@ public record PageStore(Shelf shelf) {
         && shelf.ceiling(reporter, number) != number;
   }
 
+  public boolean holds(Page page) {
+    StoredPage stored = get(page.reporter(), page.number());
+    return stored != null && stored.page().head().equals(page.head());
+  }
+
   public @Nullable StoredPage get(int reporter, long number) {
     byte[] bytes = shelf.get(reporter, number);
-    return bytes == null ? null : StoredPage.read(new ByteReader(bytes));
+    return bytes == null ? null : StoredPage.readHeld(new ByteReader(bytes));
   }
 }

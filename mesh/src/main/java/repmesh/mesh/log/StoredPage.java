@@ -33,13 +33,24 @@ public record StoredPage(Page page, List<Request> requests) {
     return Hash.of(ByteWriter.encode(out -> out.list(requests, Request::write)));
   }
 
+  /** False if the page has requests, but its holder only heard it and so lacks them. */
+  public boolean isWhole() {
+    return hashOf(requests).equals(page.header().requestsHash());
+  }
+
   public static StoredPage read(ByteReader in) {
+    StoredPage stored = readHeld(in);
+    ByteReader.require(stored.isWhole(), "the page lacks its requests");
+    return stored;
+  }
+
+  /** Reads a page that need not be {@linkplain #isWhole whole}. */
+  public static StoredPage readHeld(ByteReader in) {
     Page page = Page.read(in);
-    List<Request> requests = in.list(page.header().entryCount(), Request::read);
+    var stored = new StoredPage(page, in.list(page.header().entryCount(), Request::read));
     ByteReader.require(
-        hashOf(requests).equals(page.header().requestsHash()),
-        "the requests do not match the header");
-    return new StoredPage(page, requests);
+        stored.requests.isEmpty() || stored.isWhole(), "the requests do not match the header");
+    return stored;
   }
 
   public void write(ByteWriter out) {

@@ -93,7 +93,8 @@ final class Holder {
     if (waiting.size() >= MAX_WAITING || waiting.contains(page.head()) || disk.failure() != null) {
       return;
     }
-    if (pages.get(log, page.number()) == null && !pages.isArchived(log, page.number())) {
+    StoredPage held = pages.get(log, page.number());
+    if (held == null ? !pages.isArchived(log, page.number()) : !held.isWhole()) {
       if (!spend(page)) {
         diagnostics.count("pages_over_allowance");
         return;
@@ -101,6 +102,7 @@ final class Holder {
       pages.put(message.stored());
       peers.refund(log, page.content().length);
     }
+    finality.heard(page);
     unsynced.computeIfAbsent(log, _ -> new ArrayList<>()).add(page.head());
   }
 

@@ -141,6 +141,11 @@ public final class Replication {
     return kept.stretches();
   }
 
+  /** The highest page of a log that this node has given a receipt for, or 0. */
+  public long lastReceipt(int log) {
+    return kept.lastPage(log);
+  }
+
   /** Who holds this node's pages besides its witnesses. No other node may learn this. */
   public IntList keepers() {
     return placement.keepers();

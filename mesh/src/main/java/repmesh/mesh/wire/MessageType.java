@@ -29,6 +29,11 @@ public enum MessageType {
 
   // Final heads, reads and repair: 50 to 69.
   CHECKPOINT(50, Urgency.PROMPT),
+  ASK_CHECKPOINT(51, Urgency.PROMPT),
+  ASK_PROOF(52, Urgency.PROMPT),
+  PROOF(53, Urgency.BULK),
+  ASK_MARK(54, Urgency.PROMPT),
+  MARK(55, Urgency.PROMPT),
 
   // Explanations: 70 to 79.
 

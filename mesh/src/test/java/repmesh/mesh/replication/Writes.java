@@ -70,7 +70,7 @@ final class Writes {
   /** The page that would outlive a power cut at the node. */
   static @Nullable StoredPage synced(TestNode node, int log, long page) {
     byte[] bytes = node.data().backup().pages().get(new MemoryFolder.Place(log, page));
-    return bytes == null ? null : StoredPage.read(new ByteReader(bytes));
+    return bytes == null ? null : StoredPage.readHeld(new ByteReader(bytes));
   }
 
   static List<Integer> holders(TestMesh mesh, int log, long page) {

@@ -43,6 +43,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
   private final Deque<Consumer<Content>> unsynced = new ArrayDeque<>();
   private Content visible = Content.empty();
   private Content durable = Content.empty();
+  private final Map<Integer, Long> archivedThrough = new TreeMap<>();
   private long writes;
 
   public MemoryFolder(Consumer<Runnable> afterSync) {
@@ -60,7 +61,16 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
     visible = backup.copy();
   }
 
+  /** Moves a log's first pages off this disk, as an operator does. */
+  public void archive(int reporter, long through) {
+    archivedThrough.put(reporter, through);
+    write(content ->
+        content.pages.subMap(new Place(reporter, 0), new Place(reporter, through + 1)).clear());
+    flush();
+  }
+
   public void wipe() {
+    archivedThrough.clear();
     restore(Content.empty());
   }
 
@@ -135,7 +145,7 @@ public final class MemoryFolder implements Disk, Shelf, SegmentLog {
 
   @Override
   public long firstMissing(int reporter, long from) {
-    long number = from;
+    long number = Math.max(from, archivedThrough.getOrDefault(reporter, 0L) + 1);
     while (get(reporter, number) != null) {
       number++;
     }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
 import repmesh.core.decision.State;
 import repmesh.core.host.Clock;
 import repmesh.core.log.Entry;
@@ -100,6 +101,14 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
     core().post(List.of(entries), idempotencyKey, outcome::add);
     pollAt(mesh.nowMillis());
     return outcome;
+  }
+
+  /** The list gets the answer once there is one. */
+  public List<Reading> read(int log, long fromSeq, int limit, boolean local) {
+    var answer = new ArrayList<Reading>();
+    core().read(log, fromSeq, limit, local, answer::add);
+    pollAt(mesh.nowMillis());
+    return answer;
   }
 
   public void start() {

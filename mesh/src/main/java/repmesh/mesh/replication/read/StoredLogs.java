@@ -1,23 +1,57 @@
 package repmesh.mesh.replication.read;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import repmesh.core.custody.Reading;
 import repmesh.core.custody.RepairStatus;
+import repmesh.core.host.Every;
+import repmesh.core.roster.Reporter;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Machine;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.log.PageStore;
 import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.KeptPages;
 import repmesh.mesh.replication.Replication;
 import repmesh.mesh.replication.finality.Finality;
 import repmesh.mesh.time.MeshClock;
 
 /** Reads any log, and keeps whole those that this node should hold, its own too. */
-@SuppressWarnings("UnusedVariable") // Outline only.
 public final class StoredLogs {
+  static final long REVIEW_MILLIS = 1_000;
+
+  private final int self;
+  private final Machine machine;
+  private final Membership membership;
+  private final Replication replication;
+  private final BooleanSupplier isFresh;
+  private final Sources sources;
+  private final PageSearches searches;
+  private final MarkPolls polls;
+  private final LogReads reads;
+  private final MarkCatchUp catchUp;
+  private final HeardPages heardPages;
+  private final Repair repair;
+  private final Every reviews = new Every(REVIEW_MILLIS);
+
+  /** This node's own log, and those that it witnesses. */
+  private final Set<Integer> wholeLogs = new TreeSet<>();
+
+  /** Those, and the logs of which it keeps a stretch. */
+  private final Set<Integer> heldLogs = new TreeSet<>();
+
+  /** While it is not fresh, a node may miss pages and all word of them. */
+  private long unfreshMillis;
+
   public StoredLogs(
       Machine machine,
       Peers peers,
@@ -28,14 +62,95 @@ public final class StoredLogs {
       Gossip gossip,
       Finality finality,
       Replication replication,
-      Diagnostics diagnostics) {}
-
-  /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
-  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {}
-
-  public RepairStatus repairStatus() {
-    return new RepairStatus(false, 0, List.of());
+      Diagnostics diagnostics,
+      BooleanSupplier isFresh) {
+    this.self = peers.self();
+    this.machine = machine;
+    this.membership = membership;
+    this.replication = replication;
+    this.isFresh = isFresh;
+    sources = new Sources(self, membership, gossip, clock, machine.random());
+    searches = new PageSearches(peers, machine.clock(), pages, sources, machine.random());
+    polls =
+        new MarkPolls(
+            machine,
+            peers,
+            sources,
+            finality,
+            membership,
+            log -> log == self ? replication.head().number() : replication.lastReceipt(log));
+    reads = new LogReads(self, machine, pages, finality, replication, searches, polls);
+    catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
+    heardPages = new HeardPages(machine, pages, finality);
+    repair =
+        new Repair(self, machine, signatures, membership, pages, finality, searches, diagnostics);
+    unfreshMillis = machine.clock().uptimeMillis();
   }
 
-  public void tick() {}
+  /** Reads up to {@code limit} entries of a known reporter's log. Answers once. */
+  public void read(int reporter, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    reads.read(reporter, fromSeq, limit, local, done);
+  }
+
+  public RepairStatus repairStatus() {
+    var left = new TreeSet<>(repair.lacking());
+    left.addAll(doubted());
+    boolean isSound = isFresh.getAsBoolean() && machine.disk().failure() == null;
+    return new RepairStatus(isSound && left.isEmpty(), left.size(), repair.givenUp());
+  }
+
+  /** A page that gossip has checked. */
+  public void heard(Page page) {
+    if (page.reporter() != self && wholeLogs.contains(page.reporter())) {
+      heardPages.add(page);
+    }
+  }
+
+  public void membershipChanged() {
+    wholeLogs.clear();
+    for (Reporter author : membership.directory().reporters()) {
+      if (author.number() == self || sources.nearestWitness(author.number()) == self) {
+        wholeLogs.add(author.number());
+      }
+    }
+    review();
+  }
+
+  public void tick() {
+    long uptimeMillis = machine.clock().uptimeMillis();
+    if (!isFresh.getAsBoolean()) {
+      unfreshMillis = uptimeMillis;
+    }
+    if (wholeLogs.isEmpty()) {
+      membershipChanged();
+    } else if (reviews.isDue(uptimeMillis)) {
+      review();
+    }
+    heardPages.tick();
+    searches.tick();
+    var suspected = new ArrayList<>(reads.lagging());
+    // A checkpoint usually ends the doubt sooner, and asks nobody.
+    if (uptimeMillis - unfreshMillis >= Timing.PROMISE_MILLIS) {
+      suspected.addAll(doubted());
+    }
+    catchUp.tick(suspected, log -> heldLogs.contains(log) || suspected.contains(log));
+    polls.tick();
+    reads.tick();
+  }
+
+  /** The logs that may have gone on while this node was away. */
+  private List<Integer> doubted() {
+    return wholeLogs.stream()
+        .filter(log -> !catchUp.isCurrent(log, unfreshMillis - Timing.SPREAD_MILLIS))
+        .toList();
+  }
+
+  private void review() {
+    var stretches = new ArrayList<KeptPages.Stretch>();
+    wholeLogs.forEach(log -> stretches.add(new KeptPages.Stretch(log, 1, PageHeader.LIMIT - 1)));
+    replication.kept().stream().filter(it -> !wholeLogs.contains(it.log())).forEach(stretches::add);
+    heldLogs.clear();
+    stretches.forEach(stretch -> heldLogs.add(stretch.log()));
+    repair.keep(stretches);
+  }
 }

@@ -1,0 +1,102 @@
+package repmesh.mesh.replication.finality;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.Hash;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.membership.Quorums;
+
+/** Who has endorsed one checkpoint, which this node may not hold yet. */
+final class CheckpointTally {
+  private final Hash hash;
+  private final Map<Integer, BitSet> exceptBySeat = new TreeMap<>();
+  private @Nullable Checkpoint checkpoint;
+  private List<Checkpoint.Row> rows = List.of();
+  private int counted;
+
+  /** Hears of a head that W seats have endorsed, or enough to make it final. */
+  interface Result {
+    void endorsed(int log, Head head, boolean isFinal);
+  }
+
+  CheckpointTally(Hash hash) {
+    this.hash = hash;
+  }
+
+  /**
+   * How many seats besides a log's author make its head final. Two such groups share an honest
+   * seat. And each has an honest seat of any majority, so a stolen key cannot displace a stored
+   * page with the help of the seats that missed it.
+   */
+  static int finalQuorum(Roster roster, boolean authorIsSeated) {
+    int others = roster.seatCount() - (authorIsSeated ? 1 : 0);
+    int liars = roster.liarsAtMost();
+    return Math.max((others + liars) / 2, others - Quorums.majority(roster) + liars) + 1;
+  }
+
+  Hash hash() {
+    return hash;
+  }
+
+  @Nullable Checkpoint checkpoint() {
+    return checkpoint;
+  }
+
+  List<Checkpoint.Row> rows() {
+    return rows;
+  }
+
+  Set<Integer> endorsers() {
+    return exceptBySeat.keySet();
+  }
+
+  void hold(Checkpoint held, List<Checkpoint.Row> itsRows) {
+    checkpoint = held;
+    rows = itsRows;
+  }
+
+  void add(int seat, BitSet except) {
+    exceptBySeat.put(seat, except);
+  }
+
+  /** Counts if there is anything new, and tells whether W seats have then taken part. */
+  boolean count(Roster roster, Directory directory, Result result) {
+    int wide = Quorums.wide(roster);
+    if (checkpoint == null
+        || counted == exceptBySeat.size()
+        || exceptBySeat.size() < Math.min(wide, finalQuorum(roster, true))) {
+      return false;
+    }
+    counted = exceptBySeat.size();
+    var seated = new BitSet();
+    var voters = new BitSet();
+    int[] objections = new int[rows.size()];
+    for (Reporter seat : roster.seats()) {
+      seated.set(seat.number());
+      BitSet except = exceptBySeat.get(seat.number());
+      if (except != null && !directory.get(seat.number()).retired()) {
+        voters.set(seat.number());
+        except.stream().takeWhile(row -> row < objections.length).forEach(row -> objections[row]++);
+      }
+    }
+    int voted = voters.cardinality();
+    for (int i = 0; i < rows.size(); i++) {
+      int log = rows.get(i).log();
+      int votes = voted - objections[i];
+      BitSet authors = voters.get(log) ? exceptBySeat.get(log) : null;
+      int others = votes - (authors != null && !authors.get(i) ? 1 : 0);
+      boolean isFinal = others >= finalQuorum(roster, seated.get(log));
+      if ((isFinal || votes >= wide) && directory.find(log) != null) {
+        result.endorsed(log, rows.get(i).head(), isFinal);
+      }
+    }
+    return voted >= wide;
+  }
+}

@@ -1,0 +1,312 @@
+package repmesh.mesh.replication.finality;
+
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.host.Every;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.membership.Quorums;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.time.MeshClock;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Makes, spreads, endorses and counts checkpoints. Each second is one seat's turn. A maker that is
+ * dead, lies or shows two faces wastes its own second and no more, since the next goes only by what
+ * is final.
+ */
+public final class Checkpoints {
+  public static final long TURN_MILLIS = 1_000;
+
+  /** Older turns are forgotten. */
+  static final int OPEN_TURNS = 8;
+
+  /** So many turns share one shuffle, so that a few bad seats cannot have many in a row. */
+  private static final int TURNS_PER_SHUFFLE = 64;
+
+  /** A mark that has waited this long calls for a checkpoint. */
+  private static final long DUE_MILLIS = 4_000;
+
+  /** One that has waited this long is taken for a split, which haste will not end. */
+  private static final long SPLIT_MILLIS = 20_000;
+
+  /** An idle mesh repeats its heads this often, for the nodes that are new or were away. */
+  private static final long REPEAT_MILLIS = 8_000;
+
+  /** An endorsement goes in a few heartbeats, since only the newest of them spreads. */
+  private static final long SAID_MILLIS = 4 * Timing.HEARTBEAT_MILLIS;
+
+  private static final long ASK_MILLIS = 2 * Timing.TICK_MILLIS;
+
+  private static final class Turn {
+    final BitSet seatsHeard = new BitSet();
+    final Map<Hash, CheckpointTally> tallies =
+        new TreeMap<>(
+            Comparator.comparingLong(Hash::a)
+                .thenComparingLong(Hash::b)
+                .thenComparingLong(Hash::c)
+                .thenComparingLong(Hash::d));
+
+    boolean holdsAny() {
+      return tallies.values().stream().anyMatch(tally -> tally.checkpoint() != null);
+    }
+  }
+
+  private record Unjudged(long turn, CheckpointTally tally, long dueMillis) {}
+
+  private record Said(HeadEndorsement endorsement, long untilMillis) {}
+
+  private final Peers peers;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final MeshClock clock;
+  private final Gossip gossip;
+  private final RandomGenerator random;
+  private final Marks marks;
+  private final CheckpointTally.Result result;
+  private final NavigableMap<Long, Turn> turns = new TreeMap<>();
+  private final List<Unjudged> unjudged = new ArrayList<>();
+  private final List<Said> said = new ArrayList<>();
+  private final Every asks = new Every(ASK_MILLIS);
+  private long lastTurn;
+  private long repeatDueMillis;
+
+  Checkpoints(
+      Peers peers,
+      Signatures signatures,
+      Membership membership,
+      MeshClock clock,
+      Gossip gossip,
+      RandomGenerator random,
+      Marks marks,
+      CheckpointTally.Result result) {
+    this.peers = peers;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.clock = clock;
+    this.gossip = gossip;
+    this.random = random;
+    this.marks = marks;
+    this.result = result;
+    peers.on(MessageType.CHECKPOINT, Checkpoint::read, this::onCheckpoint);
+    peers.on(MessageType.ASK_CHECKPOINT, AskCheckpoint::read, this::onAsk);
+  }
+
+  public static int makerOf(long turn, Roster roster) {
+    int place = (int) (turn % TURNS_PER_SHUFFLE);
+    return TurnOrder.first(place + 1, roster, (turn - place) * TURN_MILLIS)
+        .getInt(place % roster.seatCount());
+  }
+
+  void heard(Heartbeat heartbeat) {
+    int seat = heartbeat.reporter();
+    List<HeadEndorsement> endorsements =
+        heartbeat.sections().get(Sections.Tag.FINALITY, this::readSection);
+    if (endorsements == null || Reporter.isGuest(seat)) {
+      return;
+    }
+    for (HeadEndorsement endorsement : endorsements) {
+      Turn turn = open(endorsement.turn());
+      if (turn != null && !turn.seatsHeard.get(seat)) {
+        turn.seatsHeard.set(seat);
+        turn.tallies
+            .computeIfAbsent(endorsement.checkpoint(), CheckpointTally::new)
+            .add(seat, endorsement.except());
+      }
+    }
+  }
+
+  byte[] section() {
+    return said.isEmpty()
+        ? new byte[0]
+        : ByteWriter.encode(out -> out.list(said, (it, to) -> it.endorsement.write(to)));
+  }
+
+  void tick() {
+    long uptimeMillis = clock.uptimeMillis();
+    said.removeIf(it -> it.untilMillis <= uptimeMillis);
+    if (!clock.isKnown()) {
+      return;
+    }
+    long now = clock.nowMillis() / TURN_MILLIS;
+    turns.headMap(now - OPEN_TURNS, true).clear();
+    unjudged.removeIf(this::judge);
+    boolean mayAsk = asks.isDue(uptimeMillis);
+    turns.forEach((number, turn) -> {
+      for (CheckpointTally tally : turn.tallies.values()) {
+        if (tally.count(membership.inForce(), membership.directory(), result)) {
+          repeatDueMillis = uptimeMillis + REPEAT_MILLIS;
+        } else if (mayAsk && isMissed(tally)) {
+          askFor(number, tally);
+        }
+      }
+    });
+    if (now > lastTurn) {
+      lastTurn = now;
+      if (makerOf(now, membership.inForce()) == peers.self() && isDue() && canSucceed()) {
+        peers.send(peers.self(), Checkpoint.sign(signatures, now, rows()));
+      }
+    }
+  }
+
+  private List<HeadEndorsement> readSection(ByteReader in) {
+    int maxRows = Checkpoint.maxRows(membership.directory());
+    return in.list(2 * OPEN_TURNS, it -> HeadEndorsement.read(it, maxRows));
+  }
+
+  private boolean isDue() {
+    long uptimeMillis = clock.uptimeMillis();
+    Predicate<Line> waits =
+        line -> {
+          long millis = line.waitedMillis(uptimeMillis);
+          return millis >= DUE_MILLIS && millis < SPLIT_MILLIS;
+        };
+    return uptimeMillis >= repeatDueMillis || !marks.logsWhere(waits).isEmpty();
+  }
+
+  private boolean canSucceed() {
+    Roster roster = membership.inForce();
+    long heardMillis =
+        Quorums.reachedBy(
+            Quorums.wide(roster),
+            roster,
+            seat -> {
+              Heartbeat newest = gossip.newest(seat);
+              return newest == null ? NEVER : newest.stampMillis();
+            });
+    return clock.nowMillis() - heardMillis < Timing.PROMISE_MILLIS;
+  }
+
+  /** Half the makers list a split log's final head, which a newcomer could else never learn. */
+  private List<Checkpoint.Row> rows() {
+    long patienceMillis = random.nextBoolean() ? SPLIT_MILLIS : Long.MAX_VALUE;
+    return membership.directory().reporters().stream()
+        .map(Reporter::number)
+        .sorted()
+        .map(log -> {
+          Line line = marks.line(log);
+          boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= patienceMillis;
+          return new Checkpoint.Row(
+              log,
+              isSplit && repeatDueMillis + REPEAT_MILLIS > clock.uptimeMillis()
+                  ? line.finalHead()
+                  : line.mark());
+        })
+        .toList();
+  }
+
+  /** Gives pages that are on their way a turn to come. Tells whether it has judged. */
+  private boolean judge(Unjudged it) {
+    List<Checkpoint.Row> rows = it.tally.rows();
+    if (clock.uptimeMillis() < it.dueMillis && rows.stream().anyMatch(this::isAhead)) {
+      return false;
+    }
+    var except = new BitSet();
+    for (int i = 0; i < rows.size(); i++) {
+      except.set(i, !isOnLine(rows.get(i)));
+    }
+    var endorsement = new HeadEndorsement(it.turn, it.tally.hash(), except);
+    marks.sync(() -> said.add(new Said(endorsement, clock.uptimeMillis() + SAID_MILLIS)));
+    return true;
+  }
+
+  private boolean isAhead(Checkpoint.Row row) {
+    return membership.directory().find(row.log()) != null
+        && row.head().number() > marks.line(row.log()).mark().number();
+  }
+
+  private boolean isOnLine(Checkpoint.Row row) {
+    if (membership.directory().find(row.log()) == null) {
+      return false;
+    }
+    Line line = marks.line(row.log());
+    long number = row.head().number();
+    return number >= line.finalHead().number() && row.head().equals(line.at(number));
+  }
+
+  private boolean isMissed(CheckpointTally tally) {
+    return tally.checkpoint() == null
+        && tally.endorsers().size() > membership.inForce().liarsAtMost();
+  }
+
+  private void askFor(long turn, CheckpointTally tally) {
+    List<Integer> linked = tally.endorsers().stream().filter(peers::isUp).toList();
+    List<Integer> seats = linked.isEmpty() ? List.copyOf(tally.endorsers()) : linked;
+    peers.send(seats.get(random.nextInt(seats.size())), new AskCheckpoint(turn, tally.hash()));
+  }
+
+  private void onCheckpoint(int peer, Checkpoint checkpoint) {
+    Turn turn = open(checkpoint.turn());
+    Directory directory = membership.directory();
+    if (turn == null || !checkpoint.fits(directory)) {
+      return;
+    }
+    Hash hash = checkpoint.hash();
+    CheckpointTally endorsed = turn.tallies.get(hash);
+    boolean isFirst = !turn.holdsAny();
+    if (!isFirst && (endorsed == null || !isMissed(endorsed))) {
+      return;
+    }
+    int maker = makerOf(checkpoint.turn(), membership.inForce());
+    peers.chargeSignatures(peer, 1);
+    // An honest peer with another roster in force has another maker, so this is no offence.
+    if (!signatures.verify(
+        directory.get(maker).key(),
+        Signatures.Use.CHECKPOINT,
+        hash::write,
+        checkpoint.signature())) {
+      return;
+    }
+    List<Checkpoint.Row> rows = checkpoint.rows();
+    if (rows.size() > Checkpoint.maxRows(directory)) {
+      return;
+    }
+    CheckpointTally tally = turn.tallies.computeIfAbsent(hash, CheckpointTally::new);
+    tally.hold(checkpoint, rows);
+    if (isFirst) {
+      peers.send(gossip.nextHops(maker, peer), checkpoint);
+      var first = new Unjudged(checkpoint.turn(), tally, clock.uptimeMillis() + TURN_MILLIS);
+      if (!judge(first)) {
+        unjudged.add(first);
+      }
+    }
+  }
+
+  private void onAsk(int peer, AskCheckpoint ask) {
+    Turn turn = turns.get(ask.turn());
+    CheckpointTally tally = turn == null ? null : turn.tallies.get(ask.hash());
+    Checkpoint checkpoint = tally == null ? null : tally.checkpoint();
+    if (checkpoint != null && peers.mayServe(peer)) {
+      peers.charge(peer, checkpoint.listing().length);
+      peers.send(peer, checkpoint);
+    }
+  }
+
+  private @Nullable Turn open(long turn) {
+    long now = clock.nowMillis() / TURN_MILLIS;
+    return clock.isKnown() && turn > now - OPEN_TURNS && turn <= now + 2
+        ? turns.computeIfAbsent(turn, _ -> new Turn())
+        : null;
+  }
+}

@@ -1,0 +1,197 @@
+package repmesh.mesh.replication.finality;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.SkipLink;
+import repmesh.mesh.log.StoredPage;
+
+/**
+ * One log as this node saw it first. The mark moves to the next page, whose header must follow the
+ * mark's in every field, or to a head that enough seats have endorsed. So an honest seat has
+ * checked each link of a final line, and all ways down from its head agree.
+ */
+final class Line {
+  private record Marked(Hash hash, long atMillis) {}
+
+  private final int log;
+  private final PageStore pages;
+
+  /** The newest pages of the line, from the final head to the mark. */
+  private final NavigableMap<Long, Marked> recent = new TreeMap<>();
+
+  /** Headers that came before their parents. */
+  private final NavigableMap<Long, PageHeader> early = new TreeMap<>();
+
+  private Head mark = Head.NONE;
+  private @Nullable PageHeader markHeader;
+  private Head finalHead = Head.NONE;
+  private long highestHeard;
+
+  /** The end of the longest line that the mark has left for a final one. */
+  private long abandoned;
+
+  Line(int log, PageStore pages) {
+    this.log = log;
+    this.pages = pages;
+    this.markHeader = PageHeader.origin(log);
+  }
+
+  Head mark() {
+    return mark;
+  }
+
+  Head finalHead() {
+    return finalHead;
+  }
+
+  @Nullable PageHeader markHeader() {
+    if (markHeader == null) {
+      StoredPage stored = held(mark.number());
+      if (stored != null && stored.page().head().equals(mark)) {
+        markHeader = stored.page().header();
+      }
+    }
+    return markHeader;
+  }
+
+  boolean isBehind() {
+    return highestHeard > mark.number();
+  }
+
+  /** For how long the oldest page that is marked and not final has been so, or 0. */
+  long waitedMillis(long uptimeMillis) {
+    Map.Entry<Long, Marked> oldest = recent.higherEntry(finalHead.number());
+    return oldest == null ? 0 : uptimeMillis - oldest.getValue().atMillis;
+  }
+
+  /** The line's page with that number, if memory or the disk shows it. */
+  @Nullable Head at(long number) {
+    if (number == 0) {
+      return Head.NONE;
+    }
+    Map.Entry<Long, Marked> above = recent.ceilingEntry(number);
+    if (above == null) {
+      return null;
+    }
+    Head head =
+        number <= finalHead.number() ? finalHead : new Head(above.getKey(), above.getValue().hash);
+    while (head.number() > number) {
+      StoredPage stored = held(head.number());
+      if (stored == null || !stored.page().head().equals(head)) {
+        return null;
+      }
+      head = SkipLink.step(stored.page().header(), number);
+    }
+    return head;
+  }
+
+  void heardOf(long number) {
+    highestHeard = Math.max(highestHeard, number);
+  }
+
+  /** Remembers at most {@code room} pages on each side of the mark. */
+  void heard(Page page, int room, long uptimeMillis) {
+    heardOf(page.number());
+    if (page.head().equals(mark)) {
+      markHeader = page.header();
+    } else if (page.number() > mark.number() && !step(page.header(), page.head(), uptimeMillis)) {
+      early.putIfAbsent(page.number(), page.header());
+    }
+    advance(uptimeMillis);
+    while (early.size() > room) {
+      early.pollFirstEntry();
+    }
+    while (recent.size() > room) {
+      recent.pollFirstEntry();
+    }
+  }
+
+  /** Takes a mark that was synced later than the file of marks. */
+  void resume(Head saved, long uptimeMillis) {
+    if (saved.number() > Math.max(mark.number(), abandoned)) {
+      jumpTo(saved, uptimeMillis);
+    }
+  }
+
+  /**
+   * Puts the mark on the line of that head. It goes back only if it is known to conflict: from an
+   * ancestor it could go on to a rival of what this seat has endorsed.
+   */
+  void join(Head head, long uptimeMillis) {
+    Head own = at(head.number());
+    if (head.number() > mark.number()) {
+      jumpTo(head, uptimeMillis);
+    } else if (own != null && !own.equals(head)) {
+      abandoned = Math.max(abandoned, mark.number());
+      jumpTo(head, uptimeMillis);
+    }
+  }
+
+  void makeFinal(Head head, long uptimeMillis) {
+    join(head, uptimeMillis);
+    finalHead = head;
+    recent.headMap(head.number()).clear();
+  }
+
+  void read(ByteReader in, long uptimeMillis) {
+    jumpTo(Head.read(in), uptimeMillis);
+    finalHead = Objects.requireNonNullElse(in.optional(Head::read), mark);
+    abandoned = in.number();
+  }
+
+  void write(ByteWriter out) {
+    mark.write(out);
+    out.optional(finalHead.equals(mark) ? null : finalHead, Head::write);
+    out.number(abandoned);
+  }
+
+  private void jumpTo(Head head, long uptimeMillis) {
+    PageHeader heard = early.get(head.number());
+    recent.clear();
+    moveTo(head, heard != null && heard.head().equals(head) ? heard : null, uptimeMillis);
+    advance(uptimeMillis);
+  }
+
+  private void advance(long uptimeMillis) {
+    while (!early.isEmpty() && early.firstKey() <= mark.number() + 1 && markHeader() != null) {
+      PageHeader next = early.pollFirstEntry().getValue();
+      step(next, next.head(), uptimeMillis);
+    }
+  }
+
+  private boolean step(PageHeader next, Head head, long uptimeMillis) {
+    PageHeader last = next.number() == mark.number() + 1 ? markHeader() : null;
+    if (last == null || !next.follows(last, mark.hash()) || !SkipLink.follows(last, next)) {
+      return false;
+    }
+    // A page on the disk may have this node's receipt, so it was seen first.
+    StoredPage stored = held(next.number());
+    if (stored != null
+        && !stored.page().head().equals(head)
+        && stored.page().header().previous().equals(mark.hash())) {
+      return false;
+    }
+    moveTo(head, next, uptimeMillis);
+    return true;
+  }
+
+  private void moveTo(Head head, @Nullable PageHeader header, long uptimeMillis) {
+    mark = head;
+    markHeader = header;
+    recent.put(head.number(), new Marked(head.hash(), uptimeMillis));
+  }
+
+  private @Nullable StoredPage held(long number) {
+    return number > pages.shelf().highest(log) ? null : pages.get(log, number);
+  }
+}

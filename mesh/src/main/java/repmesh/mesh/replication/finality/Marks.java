@@ -1,0 +1,163 @@
+package repmesh.mesh.replication.finality;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
+import repmesh.core.host.SideRecord;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.membership.Membership;
+
+/** The line of every log, and the one file beside the key that has their marks and final heads. */
+final class Marks {
+  /** What no endorsement waits for is saved this seldom. */
+  private static final long SAVE_MILLIS = 10_000;
+
+  /** Pages that all lines together remember on each side of their marks. */
+  private static final int REMEMBERED_PAGES = 100_000;
+
+  private record Waiter(long version, Runnable done) {}
+
+  private final SideRecord file;
+  private final Clock clock;
+  private final PageStore pages;
+  private final Membership membership;
+  private final Map<Integer, Line> lines = new TreeMap<>();
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+
+  /** The logs whose past a new key has yet to learn. Until then a thief could show it any. */
+  private final Set<Integer> unlearnt = new TreeSet<>();
+
+  private long version;
+  private long markVersion;
+  private long savingVersion;
+  private long savedVersion;
+  private long savedMillis;
+
+  Marks(SideRecord file, Clock clock, PageStore pages, Membership membership, int self) {
+    this.file = file;
+    this.clock = clock;
+    this.pages = pages;
+    this.membership = membership;
+    byte[] saved = file.load();
+    Reporter own = membership.directory().get(self);
+    if (saved != null && saved.length > 0) {
+      var in = new ByteReader(saved);
+      unlearnt.addAll(in.list(Reporter.LIMIT, Reporter::readNumber));
+      while (in.remaining() > 0) {
+        line(Reporter.readNumber(in)).read(in, clock.uptimeMillis());
+      }
+    } else if (!own.isFounder() || own.seat() != self) {
+      membership.directory().reporters().forEach(log -> unlearnt.add(log.number()));
+    }
+  }
+
+  /** To look at. Changes that the file must have go through this class. */
+  Line line(int log) {
+    return lines.computeIfAbsent(log, _ -> new Line(log, pages));
+  }
+
+  List<Integer> logsWhere(Predicate<Line> test) {
+    return lines.entrySet().stream()
+        .filter(it -> test.test(it.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A forked or retired key can have left the seats split for good, so it is not waited for. */
+  boolean hasLearntThePast() {
+    return unlearnt.stream()
+        .allMatch(log -> {
+          Reporter author = membership.directory().find(log);
+          return author == null || author.retired() || membership.hasForked(log);
+        });
+  }
+
+  void heard(Page page) {
+    int room = Math.clamp(REMEMBERED_PAGES / membership.inForce().seatCount(), 32, 1_024);
+    change(page.reporter(), line -> line.heard(page, room, clock.uptimeMillis()));
+  }
+
+  void resume(int log, Head mark) {
+    change(log, line -> line.resume(mark, clock.uptimeMillis()));
+  }
+
+  /** W seats have the head on their lines, and know of no later final one. */
+  void learn(int log, Head head) {
+    if (unlearnt.remove(log)) {
+      markVersion = ++version;
+      line(log).join(head, clock.uptimeMillis());
+    }
+  }
+
+  void makeFinal(int log, Head head) {
+    if (head.number() > line(log).finalHead().number()) {
+      version++;
+      change(log, line -> line.makeFinal(head, clock.uptimeMillis()));
+    }
+  }
+
+  /** Calls back once the present marks would outlive a power cut. A hung disk drops old calls. */
+  void sync(Runnable done) {
+    if (markVersion <= savedVersion) {
+      done.run();
+      return;
+    }
+    if (waiters.size() == Checkpoints.OPEN_TURNS) {
+      waiters.remove();
+    }
+    waiters.add(new Waiter(markVersion, done));
+    save();
+  }
+
+  void tick() {
+    if (version > savedVersion && clock.uptimeMillis() - savedMillis >= SAVE_MILLIS) {
+      save();
+    }
+  }
+
+  private void change(int log, Consumer<Line> change) {
+    Line line = line(log);
+    Head before = line.mark();
+    change.accept(line);
+    if (!line.mark().equals(before)) {
+      markVersion = ++version;
+    }
+  }
+
+  private void save() {
+    if (savingVersion > savedVersion) {
+      return;
+    }
+    savingVersion = version;
+    savedMillis = clock.uptimeMillis();
+    var out = new ByteWriter();
+    out.list(unlearnt, (log, to) -> to.number(log));
+    for (int log : logsWhere(line -> line.mark().number() > 0)) {
+      out.number(log);
+      line(log).write(out);
+    }
+    file.save(out.toBytes(), this::saved);
+  }
+
+  private void saved() {
+    savedVersion = savingVersion;
+    while (!waiters.isEmpty() && waiters.element().version <= savedVersion) {
+      waiters.remove().done.run();
+    }
+    if (!waiters.isEmpty()) {
+      save();
+    }
+  }
+}

@@ -1,0 +1,250 @@
+package repmesh.mesh.replication.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.MalformedException;
+import repmesh.core.custody.Reading;
+import repmesh.core.log.Entry;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.replication.Replication;
+import repmesh.mesh.replication.finality.Finality;
+
+/**
+ * Clients' reads. Entries up to the final head need one holder's proof. Later ones, and the word
+ * that the log ends, need a {@link MarkPoll}. A local read gives only pages that this disk holds,
+ * and so needs no word on the end.
+ */
+final class LogReads {
+  private static final long TIMEOUT_MILLIS = 15_000;
+  private static final int MAX_READS = 256;
+
+  private final int self;
+  private final Machine machine;
+  private final PageStore pages;
+  private final Finality finality;
+  private final Replication replication;
+  private final PageSearches searches;
+  private final MarkPolls polls;
+  private final List<Read> reads = new ArrayList<>();
+
+  /** A head that a read may give, and whether the log ends there. */
+  private record Anchor(Head head, boolean isEnd) {}
+
+  LogReads(
+      int self,
+      Machine machine,
+      PageStore pages,
+      Finality finality,
+      Replication replication,
+      PageSearches searches,
+      MarkPolls polls) {
+    this.self = self;
+    this.machine = machine;
+    this.pages = pages;
+    this.finality = finality;
+    this.replication = replication;
+    this.searches = searches;
+    this.polls = polls;
+  }
+
+  void read(int log, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+    if (reads.size() >= MAX_READS) {
+      done.accept(new Reading.Unavailable("too many reads are running; try again"));
+    } else if (fromSeq >= PageHeader.LIMIT) {
+      done.accept(new Reading.Entries(fromSeq, List.of()));
+    } else {
+      var read = new Read(log, fromSeq, limit, local, done);
+      reads.add(read);
+      read.proceed();
+    }
+  }
+
+  /** The logs in which a read waits for this node's mark to catch up. */
+  List<Integer> lagging() {
+    return reads.stream()
+        .filter(read -> read.poll != null && read.poll.showsMore())
+        .map(read -> read.log)
+        .toList();
+  }
+
+  void tick() {
+    List.copyOf(reads).forEach(Read::proceed);
+  }
+
+  /** CHOOSING an anchor -> SEARCHING under it -> CHOOSING. Either -> DONE. */
+  private enum Stage {
+    CHOOSING,
+    SEARCHING,
+    DONE
+  }
+
+  private final class Read {
+    private final int log;
+    private final long fromSeq;
+    private final int limit;
+    private final boolean local;
+    private final Consumer<Reading> done;
+    private final long deadlineMillis = machine.clock().uptimeMillis() + TIMEOUT_MILLIS;
+    private final Head ownHead = replication.head();
+    private final List<Entry> entries = new ArrayList<>();
+    private Stage stage = Stage.CHOOSING;
+    private @Nullable MarkPoll poll;
+    private @Nullable Anchor end;
+
+    /** The last page that is known to have none of the entries that are still wanted. */
+    private Head passed = Head.NONE;
+
+    Read(int log, long fromSeq, int limit, boolean local, Consumer<Reading> done) {
+      this.log = log;
+      this.fromSeq = fromSeq;
+      this.limit = limit;
+      this.local = local;
+      this.done = done;
+    }
+
+    void proceed() {
+      if (stage != Stage.DONE && machine.clock().uptimeMillis() >= deadlineMillis) {
+        fail();
+      }
+      if (stage != Stage.CHOOSING) {
+        return;
+      }
+      if (entries.size() >= limit || (local && diskEndsHere())) {
+        succeed();
+        return;
+      }
+      Anchor anchor = end != null ? end : chooseAnchor();
+      if (anchor.isEnd) {
+        end = anchor;
+        closePoll();
+      }
+      if (anchor.head.number() > passed.number()) {
+        search(anchor.head);
+      } else if (anchor.isEnd) {
+        succeed();
+      } else if (poll != null && poll.ageMillis() >= MarkPolls.TIMEOUT_MILLIS) {
+        fail();
+      }
+    }
+
+    private Anchor chooseAnchor() {
+      Head settled = finality.finalHead(log);
+      if (settled.number() > passed.number()) {
+        return new Anchor(settled, false);
+      }
+      if (log == self && knowsOwnEnd()) {
+        return new Anchor(ownHead, true);
+      }
+      if (poll == null) {
+        poll = polls.open(log, Head.NONE, this::proceed);
+      }
+      Head stored = finality.onLine(log, Math.max(settled.number(), poll.stored()));
+      if (stored == null) {
+        return new Anchor(settled, false);
+      }
+      boolean isEnd = poll.end() <= stored.number();
+      return new Anchor(isEnd || local ? stored : settled, isEnd);
+    }
+
+    /** An author that may write has had the mesh's word on its end, and has signed the rest. */
+    private boolean knowsOwnEnd() {
+      return finality.mark(log).number() <= replication.head().number()
+          && ownHead.equals(finality.onLine(log, ownHead.number()))
+          && (local
+              || (replication.obstacle() == null
+                  && replication.storedThrough() >= ownHead.number()));
+    }
+
+    private boolean diskEndsHere() {
+      long next = pages.shelf().ceiling(log, passed.number() + 1);
+      if (next == 0 || (!entries.isEmpty() && next > passed.number() + 1)) {
+        return true;
+      }
+      StoredPage last = pages.get(log, pages.shelf().highest(log));
+      return last != null
+          && last.page().header().nextSeq() <= nextSeq()
+          && last.page().head().equals(finality.onLine(log, last.page().number()));
+    }
+
+    private void search(Head anchor) {
+      stage = Stage.SEARCHING;
+      var span = new Span(Span.Unit.ENTRIES, nextSeq(), limit - entries.size());
+      PageSearches.Reach reach =
+          entries.isEmpty() ? PageSearches.Reach.ALL_FROM_NEAREST : PageSearches.Reach.ALL;
+      searches.find(new PageSearches.Query(log, anchor, span, reach, _ -> true), this::found);
+    }
+
+    private void found(PageSearches.Found found) {
+      if (stage == Stage.DONE) {
+        return;
+      }
+      stage = Stage.CHOOSING;
+      if (found.pages().isEmpty()) {
+        fail();
+      }
+      for (StoredPage stored : found.pages()) {
+        if (stage == Stage.CHOOSING && entries.size() < limit) {
+          take(stored.page());
+        }
+      }
+      proceed();
+    }
+
+    private void take(Page page) {
+      long skipped = nextSeq() - page.header().firstSeq();
+      if (skipped >= page.header().entryCount()) {
+        passed = page.head();
+      } else if (!entries.isEmpty() && !page.header().previous().equals(passed.hash())) {
+        fail();
+      } else if (local && !pages.holds(page)) {
+        succeed();
+      } else {
+        try {
+          page.entries().stream().skip(skipped).limit(limit - entries.size()).forEach(entries::add);
+          passed = page.head();
+        } catch (MalformedException _) {
+          fail();
+        }
+      }
+    }
+
+    private long nextSeq() {
+      return fromSeq + entries.size();
+    }
+
+    private void succeed() {
+      if (local && entries.size() < limit && machine.disk().mayHidePages()) {
+        fail();
+      } else {
+        finish(new Reading.Entries(fromSeq, List.copyOf(entries)));
+      }
+    }
+
+    private void fail() {
+      finish(
+          new Reading.Unavailable(
+              "the nodes within reach do not bear out entry %d, nor that the log ends before it"
+                  .formatted(nextSeq())));
+    }
+
+    private void finish(Reading reading) {
+      stage = Stage.DONE;
+      reads.remove(this);
+      closePoll();
+      done.accept(reading);
+    }
+
+    private void closePoll() {
+      if (poll != null) {
+        polls.close(poll);
+      }
+    }
+  }
+}

@@ -1,0 +1,166 @@
+package repmesh.mesh.replication.read;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import repmesh.core.host.Clock;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.finality.Finality;
+
+/**
+ * Moves a mark over pages that gossip did not bring, when no final head does. It goes page by page,
+ * so each link is checked, and only to a page that other seats have marked. Else liars could lead
+ * all but a log's honest holders to a head from which nobody can show the way down.
+ */
+final class MarkCatchUp {
+  private static final int MAX_RUNNING = 8;
+  private static final long LONGEST_BACKOFF_MILLIS = 30_000;
+
+  /** A past that lying witnesses make up comes at no more than so many times its log's quota. */
+  private static final int QUOTA_MULTIPLE = 4;
+
+  /** A mark that has stayed where it is since that uptime. */
+  private record Stall(Head mark, long sinceMillis, Backoff backoff) {}
+
+  private final Clock clock;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final Finality finality;
+  private final PageSearches searches;
+  private final MarkPolls polls;
+  private final Map<Integer, Stall> stalls = new TreeMap<>();
+  private final IntSet running = new IntOpenHashSet();
+  private final Map<Integer, Offered> offers = new TreeMap<>();
+  private final Int2LongMap exhaustedMillis = new Int2LongOpenHashMap();
+
+  private record Offered(List<StoredPage> pages, MarkPoll poll) {}
+
+  MarkCatchUp(
+      Clock clock,
+      Signatures signatures,
+      Membership membership,
+      Finality finality,
+      PageSearches searches,
+      MarkPolls polls) {
+    this.clock = clock;
+    this.signatures = signatures;
+    this.membership = membership;
+    this.finality = finality;
+    this.searches = searches;
+    this.polls = polls;
+  }
+
+  /** Whether the mesh has shown, since that uptime, that it has nothing beyond the log's mark. */
+  boolean isCurrent(int log, long sinceMillis) {
+    return finality.isCurrent(log, sinceMillis)
+        || exhaustedMillis.getOrDefault(log, Long.MIN_VALUE) >= sinceMillis;
+  }
+
+  /**
+   * @param doubted logs that may have gone on, though nothing shows it
+   * @param isUrgent whether a log cannot wait for the next checkpoint
+   */
+  void tick(List<Integer> doubted, IntPredicate isUrgent) {
+    List.copyOf(offers.keySet()).forEach(this::settle);
+    long uptimeMillis = clock.uptimeMillis();
+    for (int log : Stream.concat(finality.behind().stream(), doubted.stream()).toList()) {
+      Stall stall = stall(log);
+      long stalledMillis = uptimeMillis - stall.sinceMillis;
+      if (running.size() < MAX_RUNNING
+          && stalledMillis >= Timing.TICK_MILLIS
+          && stall.backoff.isDue(uptimeMillis)
+          && (stalledMillis >= Timing.PROMISE_MILLIS
+              || isUrgent.test(log)
+              || finality.markHeader(log) == null)
+          && running.add(log)) {
+        fetch(log, stall.mark);
+      }
+    }
+  }
+
+  private Stall stall(int log) {
+    Head mark = finality.mark(log);
+    Stall stall = stalls.get(log);
+    if (stall == null || !stall.mark.equals(mark)) {
+      stall = new Stall(mark, clock.uptimeMillis(), new Backoff(LONGEST_BACKOFF_MILLIS));
+      stalls.put(log, stall);
+    }
+    return stall;
+  }
+
+  private void fetch(int log, Head mark) {
+    PageHeader last = finality.markHeader(log);
+    long first = last == null ? mark.number() : mark.number() + 1;
+    Predicate<List<StoredPage>> accepts =
+        pages ->
+            (last == null || pages.getFirst().page().header().continues(last, mark.hash()))
+                && pages.getLast().page().signed().isGenuine(membership.directory(), signatures);
+    var query =
+        new PageSearches.Query(
+            log,
+            last == null ? mark : Head.NONE,
+            Span.pages(first, first + Proof.MAX_PAGES),
+            last == null ? PageSearches.Reach.ALL_FROM_NEAREST : PageSearches.Reach.HOLDERS,
+            accepts);
+    searches.find(
+        query,
+        found -> {
+          if (found.pages().isEmpty()) {
+            giveUp(log, found.mostAnswered());
+          } else if (last == null) {
+            follow(log, found.pages());
+          } else {
+            Head sought = found.pages().getLast().page().head();
+            offers.put(log, new Offered(found.pages(), polls.open(log, sought, () -> settle(log))));
+          }
+        });
+  }
+
+  private void settle(int log) {
+    Offered offered = Objects.requireNonNull(offers.get(log));
+    boolean isBorneOut = offered.poll.bearsOutSought(membership.inForce().liarsAtMost());
+    if (isBorneOut || offered.poll.ageMillis() >= Timing.SPREAD_MILLIS - Timing.TICK_MILLIS) {
+      offers.remove(log);
+      polls.close(offered.poll);
+      if (isBorneOut) {
+        follow(log, offered.pages);
+      } else {
+        giveUp(log, false);
+      }
+    }
+  }
+
+  private void follow(int log, List<StoredPage> pages) {
+    running.remove(log);
+    pages.forEach(stored -> finality.heard(stored.page()));
+    Allowance allowance = Allowance.toWrite(membership.directory().roster(), log);
+    int entries = pages.stream().mapToInt(it -> it.page().header().entryCount()).sum();
+    stall(log)
+        .backoff
+        .succeeded(
+            clock.uptimeMillis()
+                + (long) (entries * allowance.quotaEntryMillis() / QUOTA_MULTIPLE));
+  }
+
+  private void giveUp(int log, boolean isExhausted) {
+    running.remove(log);
+    stall(log).backoff.failed(clock.uptimeMillis());
+    if (isExhausted) {
+      exhaustedMillis.put(log, clock.uptimeMillis());
+    }
+  }
+}

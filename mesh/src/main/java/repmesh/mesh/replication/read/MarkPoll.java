@@ -1,0 +1,165 @@
+package repmesh.mesh.replication.read;
+
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import repmesh.core.host.Clock;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.replication.finality.Finality;
+
+/**
+ * What other nodes say of one log's end, beyond its final head.
+ *
+ * <p>A page is acknowledged by a majority. So if all but a majority, and one more than the liars,
+ * have marks on this node's line, one of them is honest and has marked each acknowledged page. That
+ * is exact when it is counted over all seats. It is first counted over the log's witnesses and over
+ * a private sample, which must both agree, and which in a small mesh are all seats.
+ */
+final class MarkPoll {
+  private final long id;
+  private final int log;
+  private final Head sought;
+  private final Peers peers;
+  private final Clock clock;
+  private final Sources sources;
+  private final Finality finality;
+  private final IntList witnesses;
+  private final IntList sample;
+  private final IntList seats;
+  private final long startMillis;
+  private final IntSet waiting = new IntOpenHashSet();
+  private final Map<Integer, MarkReport> reports = new TreeMap<>();
+
+  /** For each node, how far it is known to have marked this node's line. */
+  private final Int2LongMap marked = new Int2LongOpenHashMap();
+
+  /** For each node, a page of this node's line beyond which it had nothing as the poll began. */
+  private final Int2LongMap endsBy = new Int2LongOpenHashMap();
+
+  private long retryMillis;
+
+  MarkPoll(
+      long id, int log, Head sought, Peers peers, Clock clock, Sources sources, Finality finality) {
+    this.id = id;
+    this.log = log;
+    this.sought = sought;
+    this.peers = peers;
+    this.clock = clock;
+    this.sources = sources;
+    this.finality = finality;
+    this.witnesses = sources.witnesses(log);
+    this.sample = sources.sample();
+    this.seats = sources.seats();
+    this.startMillis = clock.uptimeMillis();
+    this.retryMillis = startMillis + Timing.SPREAD_MILLIS;
+    endsBy.defaultReturnValue(Long.MAX_VALUE);
+  }
+
+  long id() {
+    return id;
+  }
+
+  long ageMillis() {
+    return clock.uptimeMillis() - startMillis;
+  }
+
+  /** Asks again whoever has answered, since marks move, and now and then the silent too. */
+  void askPanel() {
+    if (clock.uptimeMillis() >= retryMillis) {
+      retryMillis = clock.uptimeMillis() + Timing.SPREAD_MILLIS;
+      waiting.clear();
+    }
+    reports.forEach(this::weigh);
+    List.of(witnesses, sample, IntList.of(log)).forEach(this::ask);
+  }
+
+  void askEverySeat() {
+    ask(seats);
+  }
+
+  void answered(int peer, MarkReport report) {
+    waiting.remove(peer);
+    reports.put(peer, report);
+    weigh(peer, report);
+  }
+
+  /** Whether any node claims a mark beyond this node's. */
+  boolean showsMore() {
+    long own = finality.mark(log).number();
+    return reports.values().stream().anyMatch(report -> report.mark().number() > own);
+  }
+
+  /** The highest page of this node's line that most have marked. */
+  long stored() {
+    return Stream.of(witnesses, sample, seats)
+        .mapToLong(group -> nthLowest(group, marked, group.size() - group.size() / 2))
+        .max()
+        .orElseThrow();
+  }
+
+  /** No page beyond this one of this node's line, and none off it, had been acknowledged. */
+  long end() {
+    // The holders of a page that is still spreading can be too few to be heard. Its author knows.
+    long byAuthor =
+        sources.isSilent(log) || ageMillis() >= Timing.SPREAD_MILLIS ? 0 : endsBy.get(log);
+    return Math.max(
+        byAuthor, Math.min(endAmong(seats), Math.max(endAmong(witnesses), endAmong(sample))));
+  }
+
+  /** Whether the sought head is on the lines of more than can be liars, or of most of a group. */
+  boolean bearsOutSought(int liars) {
+    return Stream.of(witnesses, sample, seats)
+        .anyMatch(group ->
+            group
+                    .intStream()
+                    .mapToObj(reports::get)
+                    .filter(it -> it != null && it.hasSought())
+                    .count()
+                > Math.min(liars, group.size() / 2));
+  }
+
+  private void ask(IntList nodes) {
+    peers.send(
+        IntArrayList.toList(nodes.intStream().filter(waiting::add)), new AskMark(id, log, sought));
+  }
+
+  private void weigh(int peer, MarkReport report) {
+    long settled = finality.finalHead(log).number();
+    long number = report.mark().number();
+    if (number <= settled || report.mark().equals(finality.onLine(log, number))) {
+      marked.put(peer, Math.max(marked.get(peer), number));
+      long last = Math.max(number, settled);
+      if (report.lastReceipt() <= last) {
+        endsBy.put(peer, Math.min(endsBy.get(peer), last));
+      }
+    }
+  }
+
+  private long endAmong(IntList group) {
+    int majority = group.size() / 2 + 1;
+    return nthLowest(group, endsBy, group.size() - majority + Roster.liarsAmong(group.size()) + 1);
+  }
+
+  private static long nthLowest(IntList group, Int2LongMap figures, int nth) {
+    if (2 * figures.size() < group.size()) {
+      return figures.defaultReturnValue();
+    }
+    return group
+        .intStream()
+        .mapToLong(figures::get)
+        .sorted()
+        .skip(nth - 1L)
+        .findFirst()
+        .orElseThrow();
+  }
+}

@@ -1,0 +1,108 @@
+package repmesh.mesh.replication.read;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
+import java.util.random.RandomGenerator;
+import repmesh.core.host.Clock;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.finality.Finality;
+import repmesh.mesh.wire.MessageType;
+
+/** Runs this node's polls of marks, and answers those of others. */
+final class MarkPolls {
+  /** A poll that has settled nothing by now will not. */
+  static final long TIMEOUT_MILLIS = 3 * Timing.SPREAD_MILLIS;
+
+  /** What a walk down a line on the disk is worth. */
+  private static final int WALK_BYTES = 16 << 10;
+
+  /** All polls together ask every seat no faster than this. */
+  private static final int SEATS_PER_SECOND = 1_000;
+
+  private record Running(MarkPoll poll, Runnable changed) {}
+
+  private final Peers peers;
+  private final Clock clock;
+  private final Sources sources;
+  private final Finality finality;
+  private final Membership membership;
+  private final IntToLongFunction lastReceipt;
+  private final RandomGenerator random;
+  private final Map<Long, Running> polls = new TreeMap<>();
+
+  /** The polls that may yet ask every seat, the oldest first. */
+  private final Deque<MarkPoll> narrow = new ArrayDeque<>();
+
+  private long widenMillis;
+
+  MarkPolls(
+      Machine machine,
+      Peers peers,
+      Sources sources,
+      Finality finality,
+      Membership membership,
+      IntToLongFunction lastReceipt) {
+    this.peers = peers;
+    this.clock = machine.clock();
+    this.sources = sources;
+    this.finality = finality;
+    this.membership = membership;
+    this.lastReceipt = lastReceipt;
+    this.random = machine.random();
+    peers.on(MessageType.ASK_MARK, AskMark::read, this::onAsk);
+    peers.on(MessageType.MARK, MarkReport::read, this::onReport);
+  }
+
+  /** The poll goes on until it is closed. {@code changed} is told of each answer. */
+  MarkPoll open(int log, Head sought, Runnable changed) {
+    var poll = new MarkPoll(random.nextLong(), log, sought, peers, clock, sources, finality);
+    polls.put(poll.id(), new Running(poll, changed));
+    narrow.add(poll);
+    poll.askPanel();
+    return poll;
+  }
+
+  void close(MarkPoll poll) {
+    polls.remove(poll.id());
+    narrow.remove(poll);
+  }
+
+  void tick() {
+    polls.values().forEach(it -> it.poll.askPanel());
+    if (!narrow.isEmpty()
+        && narrow.element().ageMillis() >= Timing.SPREAD_MILLIS
+        && clock.uptimeMillis() >= widenMillis) {
+      widenMillis =
+          clock.uptimeMillis() + membership.inForce().seatCount() * 1_000L / SEATS_PER_SECOND;
+      narrow.remove().askEverySeat();
+    }
+  }
+
+  private void onAsk(int peer, AskMark ask) {
+    int log = ask.log();
+
+    if (membership.directory().find(log) != null) {
+      peers.charge(peer, ask.sought().number() == 0 ? 0 : WALK_BYTES);
+      boolean hasSought = ask.sought().equals(finality.onLine(log, ask.sought().number()));
+      peers.send(
+          peer,
+          new MarkReport(ask.id(), finality.mark(log), lastReceipt.applyAsLong(log), hasSought));
+    }
+  }
+
+  private void onReport(int peer, MarkReport report) {
+    Running running = polls.get(report.id());
+    if (running != null) {
+      peers.chargeSignatures(peer, 1);
+      running.poll.answered(peer, report);
+      running.changed.run();
+    }
+  }
+}

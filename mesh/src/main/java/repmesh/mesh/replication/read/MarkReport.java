@@ -1,0 +1,31 @@
+package repmesh.mesh.replication.read;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * The answer to an {@link AskMark}.
+ *
+ * @param lastReceipt the highest page for which the node has given a receipt, perhaps past a gap
+ */
+record MarkReport(long id, Head mark, long lastReceipt, boolean hasSought) implements Message {
+  static MarkReport read(ByteReader in) {
+    return new MarkReport(in.fixed64(), Head.read(in), in.number(), in.flag());
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.MARK;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.fixed64(id);
+    mark.write(out);
+    out.number(lastReceipt);
+    out.flag(hasSought);
+  }
+}

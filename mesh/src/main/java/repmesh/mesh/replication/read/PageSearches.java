@@ -1,0 +1,205 @@
+package repmesh.mesh.replication.read;
+
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import repmesh.core.host.Clock;
+import repmesh.mesh.host.Peers;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * Gets pages from whoever has them, and serves this node's. One holder's proof is enough, so a
+ * search asks one at a time, and more only as they refuse or stay silent.
+ */
+final class PageSearches {
+  private static final long PATIENCE_MILLIS = 375;
+  private static final long TIMEOUT_MILLIS = 2_000;
+  private static final int MAX_WAITING = 128;
+
+  /** A pass that got part of the way down is followed by another, from there. */
+  private static final int MAX_PASSES = 4;
+
+  /** Who is asked after this node itself. */
+  enum Reach {
+    /** The log's witnesses and its author. */
+    HOLDERS,
+    /** Those, and then every seat. */
+    ALL,
+    /** The same, but first the witness in this node's cell, which needs no new link. */
+    ALL_FROM_NEAREST
+  }
+
+  /**
+   * What to look for.
+   *
+   * @param anchor a head at or after the span's first page. With none, nothing is proved
+   * @param accepts a further test of pages whose proof holds
+   */
+  record Query(int log, Head anchor, Span span, Reach reach, Predicate<List<StoredPage>> accepts) {}
+
+  /**
+   * How a search ended.
+   *
+   * @param pages the first of the span, or none
+   * @param stuckAt if none, the page from which nobody showed the way on
+   * @param mostAnswered whether most of the log's witnesses answered
+   */
+  record Found(List<StoredPage> pages, long stuckAt, boolean mostAnswered) {}
+
+  private final Peers peers;
+  private final Clock clock;
+  private final PageStore pages;
+  private final Sources sources;
+  private final RandomGenerator random;
+  private final Map<Long, Search> searches = new TreeMap<>();
+
+  PageSearches(Peers peers, Clock clock, PageStore pages, Sources sources, RandomGenerator random) {
+    this.peers = peers;
+    this.clock = clock;
+    this.pages = pages;
+    this.sources = sources;
+    this.random = random;
+    peers.on(MessageType.ASK_PROOF, AskProof::read, this::onAsk);
+    peers.on(MessageType.PROOF, Proof::read, this::onProof);
+  }
+
+  /** Answers once, and never from within this call. */
+  void find(Query query, Consumer<Found> done) {
+    var search = new Search(random.nextLong(), query, done);
+    searches.put(search.id, search);
+    search.beginPass();
+  }
+
+  void tick() {
+    List.copyOf(searches.values()).forEach(Search::tick);
+  }
+
+  private void onAsk(int peer, AskProof ask) {
+    if (peers.mayServe(peer)) {
+      var prover = new Prover(pages, ask);
+      Proof proof = prover.prove();
+      if (peer != peers.self()) {
+        peers.charge(peer, proof.bytes() + prover.bytesRead() / 16);
+      }
+      peers.send(peer, proof);
+    }
+  }
+
+  private void onProof(int peer, Proof proof) {
+    Search search = searches.get(proof.id());
+    if (search != null) {
+      search.answered(peer, proof);
+    }
+  }
+
+  private final class Search {
+    private final long id;
+    private final Query query;
+    private final Consumer<Found> done;
+    private final Deque<Supplier<List<Integer>>> groups = new ArrayDeque<>();
+    private final Deque<Integer> unasked = new ArrayDeque<>();
+    private final Map<Integer, Head> waiting = new TreeMap<>();
+    private final IntSet answered = new IntOpenHashSet();
+    private Head anchor;
+    private Head anchorOfPass;
+    private int passes;
+    private int hedges;
+    private long askedMillis;
+
+    Search(long id, Query query, Consumer<Found> done) {
+      this.id = id;
+      this.query = query;
+      this.done = done;
+      this.anchor = query.anchor;
+      this.anchorOfPass = query.anchor;
+    }
+
+    void beginPass() {
+      passes++;
+      anchorOfPass = anchor;
+      unasked.add(peers.self());
+      if (query.reach == Reach.ALL_FROM_NEAREST) {
+        groups.add(() ->
+            Stream.of(sources.nearestWitness(query.log))
+                .filter(it -> !sources.isSilent(it))
+                .toList());
+      }
+      groups.add(() -> sources.holders(query.log));
+      if (query.reach != Reach.HOLDERS) {
+        groups.add(() -> sources.others(query.log));
+      }
+      ask(1);
+    }
+
+    void tick() {
+      if (clock.uptimeMillis() - askedMillis >= PATIENCE_MILLIS) {
+        ask(++hedges);
+      }
+    }
+
+    void answered(int peer, Proof proof) {
+      Head asked = waiting.remove(peer);
+      if (asked == null) {
+        return;
+      }
+      answered.add(peer);
+      if (!proof.holds(asked, query.span)) {
+        peers.penalize(peer);
+      } else if (!proof.pages().isEmpty()) {
+        if (query.accepts.test(proof.pages())) {
+          peers.refund(peer, proof.bytes());
+          finish(proof.pages());
+          return;
+        }
+      } else if (!proof.path().isEmpty()) {
+        PageHeader lowest = proof.path().getLast();
+        if (lowest.number() > 1 && lowest.number() <= anchor.number()) {
+          anchor = new Head(lowest.number() - 1, lowest.previous());
+        }
+      }
+      ask(peer == peers.self() || waiting.size() >= MAX_WAITING ? 1 : 2);
+    }
+
+    private void ask(int count) {
+      int left = count;
+      while (left > 0 && !(unasked.isEmpty() && groups.isEmpty())) {
+        Integer peer = unasked.poll();
+        if (peer == null) {
+          unasked.addAll(groups.remove().get());
+        } else if (waiting.putIfAbsent(peer, anchor) == null) {
+          peers.send(peer, new AskProof(id, query.log, anchor, query.span));
+          askedMillis = clock.uptimeMillis();
+          left--;
+        }
+      }
+      if (left > 0 && (waiting.isEmpty() || clock.uptimeMillis() - askedMillis >= TIMEOUT_MILLIS)) {
+        if (passes < MAX_PASSES && !anchor.equals(anchorOfPass)) {
+          beginPass();
+        } else {
+          finish(List.of());
+        }
+      }
+    }
+
+    private void finish(List<StoredPage> found) {
+      searches.remove(id);
+      IntList witnesses = found.isEmpty() ? sources.witnesses(query.log) : IntList.of();
+      long heard = witnesses.intStream().filter(answered::contains).count();
+      done.accept(new Found(found, anchor.number(), 2 * heard > witnesses.size()));
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package repmesh.mesh.replication.read;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.SkipLink;
+import repmesh.mesh.log.StoredPage;
+
+/**
+ * Answers one {@link AskProof} from this node's disk. It finds entries by the links from the
+ * anchor, so a page that is off that line can neither hide them nor stand in for them.
+ */
+final class Prover {
+  /** An answer ends with the page that passes this. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private final PageStore pages;
+  private final AskProof ask;
+  private final Map<Long, Optional<StoredPage>> read = new TreeMap<>();
+
+  Prover(PageStore pages, AskProof ask) {
+    this.pages = pages;
+    this.ask = ask;
+  }
+
+  Proof prove() {
+    if (ask.anchor().number() == 0) {
+      return new Proof(ask.id(), List.of(), runFrom(ask.span().from(), PageHeader.LIMIT - 1));
+    }
+    List<PageHeader> toFirst = descend(ask.span());
+    if (toFirst.isEmpty() || ask.span().beginsBefore(toFirst.getLast())) {
+      return new Proof(ask.id(), toFirst, List.of());
+    }
+    List<StoredPage> run = runFrom(toFirst.getLast().number(), ask.anchor().number());
+    // The run may turn onto a dead branch, or the way to its end may have a gap.
+    for (int size = run.size(); size > 1; size /= 2) {
+      long last = run.get(size - 1).page().number();
+      List<PageHeader> path = descend(Span.pages(last, last));
+      if (path.getLast().number() == last) {
+        return new Proof(ask.id(), path.subList(0, path.size() - 1), run.subList(0, size));
+      }
+    }
+    return new Proof(ask.id(), toFirst.subList(0, toFirst.size() - 1), run.subList(0, 1));
+  }
+
+  long bytesRead() {
+    return read.values().stream().flatMap(Optional::stream).mapToLong(Proof::bytesOf).sum();
+  }
+
+  /** The headers from the anchor's to that of the span's first page, or as far as they are here. */
+  private List<PageHeader> descend(Span span) {
+    var path = new ArrayList<PageHeader>();
+    PageHeader at = header(ask.anchor());
+    while (at != null && path.size() < Proof.MAX_PATH) {
+      path.add(at);
+      if (!span.beginsBefore(at)) {
+        break;
+      }
+      PageHeader far = header(SkipLink.step(at, 0));
+      at = far != null && !span.beginsAfter(far) ? far : header(SkipLink.step(at, at.number() - 1));
+    }
+    return path;
+  }
+
+  private List<StoredPage> runFrom(long first, long last) {
+    var run = new ArrayList<StoredPage>();
+    int bytes = 0;
+    for (long number = first; number <= last && run.size() < Proof.MAX_PAGES; number++) {
+      StoredPage next = get(number);
+      Page before = run.isEmpty() ? null : run.getLast().page();
+      if (next == null
+          || (before != null
+              && !next.page().header().continues(before.header(), before.head().hash()))) {
+        break;
+      }
+      run.add(next);
+      bytes += Proof.bytesOf(next);
+      if (bytes >= BATCH_BYTES || ask.span().endsBy(next.page().header())) {
+        break;
+      }
+    }
+    return run;
+  }
+
+  private @Nullable PageHeader header(Head head) {
+    StoredPage stored = head.number() == 0 ? null : get(head.number());
+    return stored != null && stored.page().head().equals(head) ? stored.page().header() : null;
+  }
+
+  private @Nullable StoredPage get(long number) {
+    return read.computeIfAbsent(number, _ -> Optional.ofNullable(pages.get(ask.log(), number)))
+        .orElse(null);
+  }
+}

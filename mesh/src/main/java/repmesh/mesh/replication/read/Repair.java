@@ -1,0 +1,333 @@
+package repmesh.mesh.replication.read;
+
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.host.Clock;
+import repmesh.core.host.Disk;
+import repmesh.core.host.Every;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.host.Diagnostics;
+import repmesh.mesh.host.Machine;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.PageStore;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.replication.KeptPages;
+import repmesh.mesh.replication.finality.Finality;
+
+/**
+ * Keeps on this disk the node's own log, those that it witnesses, and the stretches for which it
+ * gave receipts. A pass over a stretch fetches what is missing up to the mark, and proves each page
+ * once against a final head. The disk is the first holder that a search asks, so the two are one
+ * step.
+ */
+final class Repair {
+  private static final String FILE = "proved-pages";
+  private static final int MAX_RUNNING = 8;
+  private static final long SAVE_MILLIS = 60_000;
+
+  /** A whole stretch stays so while its newest pages take no longer than this to come. */
+  private static final long GRACE_MILLIS = 3_000;
+
+  /** Pages that nobody has given for so long are no longer waited for. */
+  private static final long GIVE_UP_MILLIS = 20_000;
+
+  /** A search in vain asks every seat, so the time between two grows with the mesh. */
+  private static final long BACKOFF_MILLIS_PER_SEAT = 1_000;
+
+  /**
+   * LACKING -> WHOLE when a pass has got all and is synced; LACKING -> SHORT when passes have long
+   * been in vain; SHORT -> WHOLE; WHOLE -> LACKING when a page is missing that is not the newest.
+   */
+  private enum Health {
+    LACKING,
+    WHOLE,
+    SHORT
+  }
+
+  private record Start(int log, long page) {}
+
+  private static final Comparator<Start> ORDER =
+      Comparator.comparingInt(Start::log).thenComparingLong(Start::page);
+
+  private final int self;
+  private final Disk disk;
+  private final Clock clock;
+  private final Signatures signatures;
+  private final Membership membership;
+  private final PageStore pages;
+  private final Finality finality;
+  private final PageSearches searches;
+  private final Diagnostics diagnostics;
+  private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
+
+  /** For each stretch, the page up to which all that the disk holds is on the final line. */
+  private final Map<Start, Long> proved = new TreeMap<>(ORDER);
+
+  private final Every saves = new Every(SAVE_MILLIS);
+  private byte[] saved;
+  private int running;
+
+  Repair(
+      int self,
+      Machine machine,
+      Signatures signatures,
+      Membership membership,
+      PageStore pages,
+      Finality finality,
+      PageSearches searches,
+      Diagnostics diagnostics) {
+    this.self = self;
+    this.disk = machine.disk();
+    this.clock = machine.clock();
+    this.signatures = signatures;
+    this.membership = membership;
+    this.pages = pages;
+    this.finality = finality;
+    this.searches = searches;
+    this.diagnostics = diagnostics;
+    saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
+    var in = new ByteReader(saved);
+    while (in.remaining() > 0) {
+      proved.put(new Start(Reporter.readNumber(in), in.number()), in.number());
+    }
+  }
+
+  /** From now on this node is to hold these, of which no two begin alike. */
+  void keep(List<KeptPages.Stretch> stretches) {
+    var starts = new TreeSet<>(ORDER);
+    for (KeptPages.Stretch stretch : stretches) {
+      var start = new Start(stretch.log(), stretch.first());
+      starts.add(start);
+      duties.computeIfAbsent(start, Duty::new).review(stretch.last());
+    }
+    duties.keySet().retainAll(starts);
+    proved.keySet().retainAll(starts);
+    if (saves.isDue(clock.uptimeMillis())) {
+      save();
+    }
+    startPasses();
+  }
+
+  /** The logs of which pages are still waited for. */
+  List<Integer> lacking() {
+    return logsThatAre(Health.LACKING);
+  }
+
+  /** The logs with pages that nobody in reach gives. */
+  List<Integer> givenUp() {
+    return logsThatAre(Health.SHORT);
+  }
+
+  private List<Integer> logsThatAre(Health health) {
+    duties.values().forEach(Duty::checkHealth);
+    return duties.values().stream()
+        .filter(it -> it.health == health)
+        .map(it -> it.log)
+        .distinct()
+        .toList();
+  }
+
+  private void startPasses() {
+    List<Duty> due =
+        duties.values().stream()
+            .filter(Duty::isDue)
+            .sorted(Comparator.comparingLong(it -> it.passMillis))
+            .toList();
+    for (Duty duty : due) {
+      if (running < MAX_RUNNING && disk.failure() == null) {
+        duty.beginPass();
+      }
+    }
+  }
+
+  private void save() {
+    var out = new ByteWriter();
+    proved.forEach((start, page) -> {
+      out.number(start.log);
+      out.number(start.page);
+      out.number(page);
+    });
+    if (!Arrays.equals(saved, out.toBytes())) {
+      saved = out.toBytes();
+      disk.save(FILE, saved);
+    }
+  }
+
+  /** One stretch that this node is to hold. */
+  private final class Duty {
+    private final Start start;
+    private final int log;
+    private final Backoff backoff =
+        new Backoff(BACKOFF_MILLIS_PER_SEAT * membership.inForce().seatCount());
+    private Health health = Health.LACKING;
+    private long last;
+    private @Nullable Pass pass;
+    private long passMillis;
+
+    /** When a pass last ended other than with the witnesses' word that they lack a page. */
+    private long hopeMillis = clock.uptimeMillis();
+
+    /** The mark at the last two reviews. Later pages are likely on their way from their author. */
+    private Head newerMark;
+
+    private Head olderMark;
+
+    Duty(Start start) {
+      this.start = start;
+      this.log = start.log;
+      this.newerMark = finality.mark(log);
+      this.olderMark = newerMark;
+    }
+
+    void review(long lastPage) {
+      last = lastPage;
+      olderMark = newerMark;
+      newerMark = finality.mark(log);
+      checkHealth();
+    }
+
+    void checkHealth() {
+      boolean isLate = pass != null && clock.uptimeMillis() - passMillis > GRACE_MILLIS;
+      long owed = Math.min(last, (isLate ? olderMark : finality.finalHead(log)).number());
+      if (health == Health.WHOLE && pages.shelf().firstMissing(log, start.page) <= owed) {
+        health = Health.LACKING;
+      }
+    }
+
+    boolean isDue() {
+      return pass == null && backoff.isDue(clock.uptimeMillis());
+    }
+
+    void beginPass() {
+      running++;
+      passMillis = clock.uptimeMillis();
+      boolean mayWait =
+          health == Health.WHOLE
+              && olderMark.number() > finality.finalHead(log).number()
+              && olderMark.equals(finality.onLine(log, olderMark.number()));
+      pass = new Pass(this, mayWait ? olderMark : finality.mark(log));
+      pass.proceed(start.page);
+    }
+
+    void endPass(Pass ended) {
+      long uptimeMillis = clock.uptimeMillis();
+      running--;
+      pass = null;
+      if (ended.provedThrough >= start.page) {
+        proved.put(start, ended.provedThrough);
+      }
+      if (ended.failures == 0 || ended.unanswered > 0) {
+        hopeMillis = uptimeMillis;
+      }
+      if (ended.failures == 0) {
+        health = Health.WHOLE;
+        backoff.succeeded(uptimeMillis + StoredLogs.REVIEW_MILLIS / 2);
+      } else {
+        health = uptimeMillis - hopeMillis >= GIVE_UP_MILLIS ? Health.SHORT : Health.LACKING;
+        backoff.failed(uptimeMillis);
+      }
+    }
+  }
+
+  /** One way up a stretch. */
+  private final class Pass {
+    private final Duty duty;
+    private final int log;
+    private final Head settled;
+    private final Head mark;
+    private final long provedBefore;
+    private long provedThrough;
+    private int searched;
+    private int failures;
+    private int unanswered;
+    private int fetched;
+
+    Pass(Duty duty, Head mark) {
+      this.duty = duty;
+      this.log = duty.log;
+      this.settled = finality.finalHead(log);
+      this.mark = mark;
+      this.provedBefore = proved.getOrDefault(duty.start, 0L);
+      this.provedThrough = Math.min(duty.last, settled.number());
+    }
+
+    void proceed(long from) {
+      long missing = pages.shelf().firstMissing(log, from);
+      long unproved = pages.shelf().ceiling(log, Math.max(from, provedBefore + 1));
+      long first =
+          unproved == 0 || unproved > settled.number() ? missing : Math.min(missing, unproved);
+      Head anchor = first <= settled.number() ? settled : mark;
+      long last = Math.min(duty.last, anchor.number());
+      if (first <= last && disk.failure() == null) {
+        searched++;
+        searches.find(
+            new PageSearches.Query(
+                log,
+                anchor,
+                Span.pages(first, last),
+                PageSearches.Reach.ALL,
+                it -> it.stream().allMatch(this::isFit)),
+            found -> take(first, found));
+        return;
+      }
+      if (first <= last) {
+        leaveOut(first, last, false);
+      }
+      if (fetched > 0) {
+        disk.syncSoon(this::end);
+      } else {
+        end();
+      }
+    }
+
+    private void end() {
+      duty.endPass(this);
+      if (searched > 0) {
+        startPasses();
+      }
+    }
+
+    /** A proof covers neither a page's signature nor that its holder kept the requests' keys. */
+    private boolean isFit(StoredPage stored) {
+      return pages.holds(stored.page())
+          || ((log != self || stored.isWhole() || duty.health == Health.SHORT)
+              && stored.page().signed().isGenuine(membership.directory(), signatures));
+    }
+
+    private void take(long first, PageSearches.Found found) {
+      if (found.pages().isEmpty()) {
+        leaveOut(first, found.stuckAt(), found.mostAnswered());
+        proceed(found.stuckAt() + 1);
+        return;
+      }
+      for (StoredPage stored : found.pages()) {
+        if (!pages.holds(stored.page())
+            && !pages.isArchived(log, stored.page().number())
+            && !finality.isRival(stored.page())) {
+          pages.put(stored);
+          fetched++;
+          diagnostics.count("pages_repaired");
+        }
+      }
+      proceed(found.pages().getLast().page().number() + 1);
+    }
+
+    private void leaveOut(long first, long last, boolean mostAnswered) {
+      failures++;
+      unanswered += mostAnswered ? 0 : 1;
+      if (last > provedBefore) {
+        provedThrough = Math.min(provedThrough, Math.max(provedBefore, first - 1));
+      }
+    }
+  }
+}

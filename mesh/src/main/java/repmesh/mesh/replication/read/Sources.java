@@ -1,0 +1,95 @@
+package repmesh.mesh.replication.read;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
+import repmesh.core.roster.Cells;
+import repmesh.core.roster.Directory;
+import repmesh.core.roster.Reporter;
+import repmesh.mesh.gossip.Gossip;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.membership.Membership;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.time.MeshClock;
+
+/** Whom to ask about a log. */
+final class Sources {
+  /** Up to this size of mesh the sample is every seat. */
+  private static final int SAMPLE_SEATS = 32;
+
+  private final int self;
+  private final Membership membership;
+  private final Gossip gossip;
+  private final MeshClock clock;
+  private final RandomGenerator random;
+  private final long sampleSeed;
+
+  Sources(int self, Membership membership, Gossip gossip, MeshClock clock, RandomGenerator random) {
+    this.self = self;
+    this.membership = membership;
+    this.gossip = gossip;
+    this.clock = clock;
+    this.random = random;
+    this.sampleSeed = random.nextLong();
+  }
+
+  IntList seats() {
+    return IntArrayList.toList(membership.inForce().seats().stream().mapToInt(Reporter::number));
+  }
+
+  IntList witnesses(int log) {
+    Cells cells = membership.directory().cells();
+    return IntArrayList.toList(
+        IntStream.range(0, cells.count()).map(cell -> cells.witness(cell, log)));
+  }
+
+  /** The log's witness in this node's cell, to which it has a link already. */
+  int nearestWitness(int log) {
+    Directory directory = membership.directory();
+    return directory.cells().witness(directory.cells().cellOf(directory.get(self)), log);
+  }
+
+  /** Seats that only this node knows. Liars can choose to be a log's witnesses, but not these. */
+  IntList sample() {
+    return TurnOrder.first(SAMPLE_SEATS, membership.inForce(), sampleSeed);
+  }
+
+  /** Whether the node has been silent for so long that all that it sent has spread. */
+  boolean isSilent(int node) {
+    Heartbeat newest = gossip.newest(node);
+    return newest != null
+        && clock.nowMillis() - newest.stampMillis()
+            > Timing.HEARTBEAT_MILLIS + Timing.SPREAD_MILLIS;
+  }
+
+  /** The log's other witnesses and its author, shuffled, with the silent ones last. */
+  List<Integer> holders(int log) {
+    var holders = new TreeSet<>(witnesses(log));
+    holders.add(log);
+    return shuffled(holders);
+  }
+
+  /** The seats that may have been the log's keepers, stand-ins or earlier witnesses. */
+  List<Integer> others(int log) {
+    var others = new TreeSet<>(seats());
+    holders(log).forEach(others::remove);
+    others.removeIf(this::isSilent);
+    return shuffled(others);
+  }
+
+  private List<Integer> shuffled(Set<Integer> nodes) {
+    nodes.remove(self);
+    var order = new ArrayList<>(nodes);
+    Collections.shuffle(order, random);
+    order.sort(Comparator.comparing(this::isSilent));
+    return order;
+  }
+}

@@ -1,0 +1,136 @@
+package repmesh.mesh.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.mesh.replication.read.Reads.entries;
+import static repmesh.mesh.replication.read.Reads.read;
+import static repmesh.mesh.replication.read.Reads.readAll;
+import static repmesh.mesh.replication.read.Reads.readAt;
+import static repmesh.mesh.replication.read.Reads.readLocal;
+import static repmesh.mesh.replication.read.Reads.synced;
+import static repmesh.mesh.replication.read.Reads.verdict;
+import static repmesh.mesh.replication.read.Reads.verdicts;
+import static repmesh.mesh.replication.read.Reads.wipe;
+import static repmesh.mesh.replication.read.Reads.write;
+import static repmesh.mesh.replication.read.Reads.writePage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+class ReadTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7, 16, 40})
+  void anEntryCanBeReadAsSoonAsItIsAcknowledged(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    assertThat(readAll(mesh, 1, 0)).isEqualTo(entries(1, 0));
+    for (int seq = 1; seq <= 3; seq++) {
+      write(mesh, 0, seq, seq);
+      long before = mesh.nowMillis();
+      List<Reading> local = readAt(mesh, _ -> true, 0, 100, true);
+      assertThat(Collections.frequency(local, entries(1, seq))).isGreaterThanOrEqualTo(3);
+      assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, seq));
+      assertThat(mesh.nowMillis() - before).isLessThan(500);
+    }
+  }
+
+  @Test
+  void anySpanIsReadAcrossPagesBatchesAndTheFinalHead() {
+    TestMesh mesh = TestMesh.ready(5, 2);
+    for (int page = 0; page < 300; page++) {
+      writePage(mesh, 0, 3 * page + 1, 3 * page + 3);
+    }
+    var random = new SplittableRandom(2);
+    for (int i = 0; i < 100; i++) {
+      int from = random.nextInt(1, 950);
+      int limit = random.nextInt(1, 950);
+      assertThat(read(mesh, i % 5, 0, from, limit, random.nextBoolean()))
+          .isEqualTo(entries(from, Math.min(900, from + limit - 1)));
+    }
+  }
+
+  @Test
+  void theEndOfABusyLogIsFound() {
+    TestMesh mesh = TestMesh.ready(7, 3);
+    mesh.delay(40);
+    var posts = new ArrayList<List<Outcome>>();
+    var answers = new TreeMap<Long, List<Reading>>();
+    for (int seq = 1; seq <= 400; seq++) {
+      posts.add(mesh.node(0).post(null, verdict(seq)));
+      if (seq < 350) {
+        answers.put(
+            posts.stream().filter(it -> !it.isEmpty()).count(),
+            mesh.node(seq % 7).read(0, 1, 1_000, false));
+      }
+      mesh.run(20);
+    }
+    answers.forEach((acknowledged, answer) ->
+        assertThat(answer)
+            .singleElement()
+            .isInstanceOfSatisfying(
+                Reading.Entries.class,
+                it ->
+                    assertThat(it.entries()).hasSizeGreaterThanOrEqualTo(acknowledged.intValue())));
+  }
+
+  @Test
+  void aNodeThatIsCutOffGivesWhatIsFinalButNeverSaysThatALogEnds() {
+    TestMesh mesh = TestMesh.ready(7, 4);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    mesh.cut(node -> node == 6);
+    write(mesh, 0, 4, 4);
+    assertThat(read(mesh, 6, 0, 1, 3, false)).isEqualTo(entries(1, 3));
+    assertThat(readLocal(mesh, 6, 0)).isEqualTo(entries(1, 3));
+    assertThat(readAll(mesh, 6, 0))
+        .isInstanceOfSatisfying(
+            Reading.Unavailable.class, it -> assertThat(it.reason()).contains("entry 4"));
+    wipe(mesh.node(6));
+    assertThat(readAll(mesh, 6, 0)).isInstanceOf(Reading.Unavailable.class);
+    mesh.heal();
+    assertThat(readAll(mesh, 6, 0)).isEqualTo(entries(1, 4));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 16})
+  void aBareMajorityReadsItsOwnDisksAndAnAuthorItsLog(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 5);
+    int majority = seats / 2 + 1;
+    IntStream.range(majority, seats).forEach(node -> mesh.node(node).kill());
+    write(mesh, 0, 1, 3);
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(readAt(mesh, _ -> true, 0, 100, true)).containsOnly(entries(1, 3));
+    assertThat(readAll(mesh, 0, 0)).isEqualTo(entries(1, 3));
+    assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Unavailable.class);
+
+    wipe(mesh.node(1));
+    mesh.await(10_000, () -> synced(mesh.node(1), 0).equals(verdicts(1, 3)));
+    assertThat(readLocal(mesh, 1, 0)).isEqualTo(entries(1, 3));
+
+    IntStream.range(majority, seats == 7 ? 5 : 11).forEach(node -> mesh.node(node).start());
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 40})
+  void aPowerCutOfAllHidesNothingThoughTheAuthorStaysDown(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 6);
+    write(mesh, 0, 1, 3);
+    mesh.run(FINAL_MILLIS);
+    write(mesh, 0, 4, 6);
+    mesh.nodes().forEach(TestNode::cutPower);
+    mesh.run(3_600_000);
+    mesh.nodes().stream().skip(1).forEach(TestNode::start);
+    assertThat(readAt(mesh, _ -> true, 0, 100, false)).containsOnly(entries(1, 6));
+  }
+}

@@ -1,0 +1,119 @@
+package repmesh.mesh.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.custody.Outcome;
+import repmesh.core.custody.Reading;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Cells;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.testing.MemoryFolder;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+/**
+ * What the tests of this package do to a mesh, and ask of it. Entry n of a true log is verdict n.
+ */
+final class Reads {
+  /** Promised for every head. */
+  static final long FINAL_MILLIS = 15_000;
+
+  private Reads() {}
+
+  static Entry verdict(int number) {
+    return new Entry(Kind.ATTACK, Prefix.v4(0x2d000000 + number, 32), Category.SCAN, 80);
+  }
+
+  static List<Entry> verdicts(int first, int last) {
+    return IntStream.rangeClosed(first, last).mapToObj(Reads::verdict).toList();
+  }
+
+  static Reading entries(int first, int last) {
+    return new Reading.Entries(first, verdicts(first, last));
+  }
+
+  /** Has those entries acknowledged, as one page. */
+  static void writePage(TestMesh mesh, int node, int first, int last) {
+    List<Outcome> outcome =
+        mesh.node(node).post("key-" + first, verdicts(first, last).toArray(Entry[]::new));
+    mesh.await(5_000, () -> !outcome.isEmpty());
+    assertThat(outcome).containsExactly(new Outcome.Acknowledged(first, last));
+  }
+
+  /** The same, with a page for each. */
+  static void write(TestMesh mesh, int node, int first, int last) {
+    IntStream.rangeClosed(first, last).forEach(seq -> writePage(mesh, node, seq, seq));
+  }
+
+  static Reading read(TestMesh mesh, int node, int log, int from, int limit, boolean local) {
+    List<Reading> answer = mesh.node(node).read(log, from, limit, local);
+    mesh.await(16_000, () -> !answer.isEmpty());
+    assertThat(answer).hasSize(1);
+    return answer.getFirst();
+  }
+
+  static Reading readAll(TestMesh mesh, int node, int log) {
+    return read(mesh, node, log, 1, 10_000, false);
+  }
+
+  static Reading readLocal(TestMesh mesh, int node, int log) {
+    return read(mesh, node, log, 1, 10_000, true);
+  }
+
+  /** Reads from the first entry at all of those nodes at once. */
+  static List<Reading> readAt(
+      TestMesh mesh, IntPredicate nodes, int log, int limit, boolean local) {
+    List<List<Reading>> answers =
+        mesh.running().stream()
+            .filter(node -> nodes.test(node.number()))
+            .map(node -> node.read(log, 1, limit, local))
+            .toList();
+    mesh.await(16_000, () -> answers.stream().noneMatch(List::isEmpty));
+    assertThat(answers).isNotEmpty();
+    return answers.stream().map(List::getFirst).toList();
+  }
+
+  static boolean isRepaired(TestNode node) {
+    return node.core().status().repair().repaired();
+  }
+
+  static List<Integer> witnesses(TestMesh mesh, int log) {
+    Cells cells = mesh.running().getFirst().core().directory().cells();
+    return IntStream.range(0, cells.count())
+        .mapToObj(cell -> cells.witness(cell, log))
+        .filter(seat -> seat != log)
+        .toList();
+  }
+
+  /** The entries of a log that would outlive a power cut at the node. */
+  static List<Entry> synced(TestNode node, int log) {
+    return node
+        .data()
+        .backup()
+        .pages()
+        .subMap(new MemoryFolder.Place(log, 0), new MemoryFolder.Place(log + 1L, 0))
+        .values()
+        .stream()
+        .flatMap(bytes -> StoredPage.readHeld(new ByteReader(bytes)).page().entries().stream())
+        .toList();
+  }
+
+  static void wipe(TestNode node) {
+    node.kill();
+    node.data().wipe();
+    node.start();
+  }
+
+  static ByteReader body(byte[] frame) {
+    var in = new ByteReader(frame);
+    in.skip(1);
+    return in;
+  }
+}

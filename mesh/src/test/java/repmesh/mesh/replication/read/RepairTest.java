@@ -1,0 +1,151 @@
+package repmesh.mesh.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.mesh.replication.read.Reads.entries;
+import static repmesh.mesh.replication.read.Reads.isRepaired;
+import static repmesh.mesh.replication.read.Reads.read;
+import static repmesh.mesh.replication.read.Reads.readAll;
+import static repmesh.mesh.replication.read.Reads.synced;
+import static repmesh.mesh.replication.read.Reads.verdicts;
+import static repmesh.mesh.replication.read.Reads.wipe;
+import static repmesh.mesh.replication.read.Reads.witnesses;
+import static repmesh.mesh.replication.read.Reads.write;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Reading;
+import repmesh.core.custody.RepairStatus;
+import repmesh.core.log.Entry;
+import repmesh.mesh.testing.MemoryFolder;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+class RepairTest {
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void aWipedNodeSaysRepairedOnlyWithItsOwnLogAndThoseItWitnessesSynced(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, 1);
+    write(mesh, 0, 1, 200);
+    write(mesh, 1, 1, 5);
+    TestNode node = mesh.node(1);
+    node.takeForEachSync(300);
+    wipe(node);
+    mesh.await(20_000, () -> isRepaired(node));
+    assertThat(synced(node, 0)).isEqualTo(verdicts(1, 200));
+    assertThat(synced(node, 1)).isEqualTo(verdicts(1, 5));
+    assertThat(node.core().status().repair().shortOfCopies()).isEmpty();
+  }
+
+  @Test
+  void aBusyMeshStaysRepairedAndFetchesNothing() {
+    TestMesh mesh = TestMesh.ready(7, 2);
+    mesh.awaitAll(20_000, Reads::isRepaired);
+    for (int seq = 1; seq <= 300; seq++) {
+      write(mesh, 0, seq, seq);
+      assertThat(mesh.nodes()).allMatch(Reads::isRepaired);
+    }
+    assertThat(mesh.nodes())
+        .noneMatch(it -> it.core().status().counts().containsKey("pages_repaired"));
+  }
+
+  @Test
+  void aStandInRefillsItsStretchThoughTheAuthorIsGone() {
+    TestMesh mesh = TestMesh.ready(40, 3);
+    write(mesh, 0, 1, 3);
+    List<Integer> witnesses = witnesses(mesh, 0);
+    witnesses.subList(0, 9).forEach(node -> mesh.node(node).kill());
+    write(mesh, 0, 4, 6);
+    mesh.node(0).kill();
+    TestNode standIn =
+        mesh.running().stream()
+            .filter(it -> !witnesses.contains(it.number()) && !synced(it, 0).isEmpty())
+            .findFirst()
+            .orElseThrow();
+    List<Entry> kept = synced(standIn, 0);
+    wipe(standIn);
+    mesh.await(30_000, () -> isRepaired(standIn));
+    assertThat(synced(standIn, 0)).containsAll(kept);
+  }
+
+  @Test
+  void aWitnessFetchesWhatADeadAuthorWroteLongAgoWhileItWasAway() {
+    TestMesh mesh = TestMesh.ready(5, 4);
+    write(mesh, 0, 1, 2);
+    mesh.node(4).kill();
+    write(mesh, 0, 3, 9);
+    mesh.node(0).kill();
+    mesh.run(900_000);
+    mesh.node(4).start();
+    mesh.await(20_000, () -> isRepaired(mesh.node(4)));
+    assertThat(synced(mesh.node(4), 0)).isEqualTo(verdicts(1, 9));
+  }
+
+  @Test
+  void aRottenPageIsFetchedAgain() {
+    TestMesh mesh = TestMesh.ready(5, 5);
+    write(mesh, 0, 1, 9);
+    mesh.run(FINAL_MILLIS);
+    lose(mesh.node(1), 4);
+    assertThat(isRepaired(mesh.node(1))).isFalse();
+    mesh.await(3_000, () -> isRepaired(mesh.node(1)));
+    assertThat(synced(mesh.node(1), 0)).isEqualTo(verdicts(1, 9));
+  }
+
+  @Test
+  void pagesThatNobodyGivesAreNamedAndKeepNoLaterOnesOut() {
+    TestMesh mesh = TestMesh.ready(5, 6);
+    write(mesh, 0, 1, 9);
+    mesh.run(FINAL_MILLIS);
+    mesh.node(0).kill();
+    mesh.running().forEach(node -> lose(node, 1));
+    TestNode node = mesh.node(1);
+    wipe(node);
+    mesh.await(60_000, () -> isRepaired(node));
+    assertThat(node.core().status().repair().shortOfCopies()).containsExactly(0);
+    assertThat(synced(node, 0)).isEqualTo(verdicts(2, 9));
+    assertThat(readAll(mesh, 1, 0)).isInstanceOf(Reading.Unavailable.class);
+
+    mesh.node(0).start();
+    mesh.await(30_000, () -> node.core().status().repair().shortOfCopies().isEmpty());
+    assertThat(synced(node, 0)).isEqualTo(verdicts(1, 9));
+  }
+
+  @Test
+  void aProofIsPutTogetherFromHoldersThatEachHaveAPart() {
+    TestMesh mesh = TestMesh.ready(5, 7);
+    write(mesh, 0, 1, 9);
+    mesh.run(FINAL_MILLIS);
+    for (TestNode node : mesh.nodes()) {
+      IntStream.rangeClosed(1, 9)
+          .filter(page -> (page - 1) / 3 != node.number())
+          .forEach(page -> lose(node, page));
+    }
+    assertThat(readAll(mesh, 4, 0)).isEqualTo(entries(1, 9));
+    mesh.awaitAll(10_000, node -> synced(node, 0).equals(verdicts(1, 9)));
+  }
+
+  @Test
+  void archivedPagesAreNotFetchedAgain() {
+    TestMesh mesh = TestMesh.ready(5, 8);
+    write(mesh, 0, 1, 9);
+    TestNode node = mesh.node(1);
+    node.kill();
+    node.data().archive(0, 4);
+    node.start();
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(node.core().status().repair()).isEqualTo(new RepairStatus(true, 0, List.of()));
+    assertThat(synced(node, 0)).isEqualTo(verdicts(5, 9));
+    assertThat(readAll(mesh, 1, 0)).isEqualTo(entries(1, 9));
+    assertThat(read(mesh, 1, 0, 5, 100, true)).isEqualTo(entries(5, 9));
+  }
+
+  private static void lose(TestNode node, int page) {
+    MemoryFolder.Content content = node.data().backup();
+    content.pages().remove(new MemoryFolder.Place(0, page));
+    node.data().restore(content);
+  }
+}
