@@ -210,10 +210,11 @@ public final class MeshCore {
     if (entries.isEmpty() || entries.size() > MAX_REQUEST) {
       throw new IllegalArgumentException("a request holds 1 to " + MAX_REQUEST + " entries");
     }
+    boolean isLogged = idempotencyKey != null && replication.hasLogged(idempotencyKey);
     var atOnce = new ArrayList<Outcome>(1);
     replication.post(List.copyOf(entries), idempotencyKey, done.andThen(atOnce::add));
     // What is refused counts for nothing, and a retry that is in the log has been counted.
-    if (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable) {
+    if (!isLogged && (atOnce.isEmpty() || atOnce.getFirst() instanceof Outcome.NotDurable)) {
       pool.posted(entries, idempotencyKey);
     }
   }

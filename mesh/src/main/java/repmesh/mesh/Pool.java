@@ -91,7 +91,7 @@ final class Pool implements Certification.Listener {
 
   /** A node turns stale by the clock, and fresh only once its decisions are up to date. */
   Condition condition() {
-    if (condition == Condition.FRESH && !certification.freshness().isFresh()) {
+    if (condition == Condition.FRESH && !mayBeFresh()) {
       become(Condition.STALE);
     }
     return condition;
@@ -162,7 +162,7 @@ final class Pool implements Certification.Listener {
     boolean isTallied = !tally();
     decide(isTallied);
     decisions.tick(isTallied);
-    become(isFresh ? Condition.FRESH : Condition.STALE);
+    become(mayBeFresh() ? Condition.FRESH : Condition.STALE);
     noteCatchingUp();
   }
 
@@ -178,6 +178,10 @@ final class Pool implements Certification.Listener {
                 .credibility()
                 .step(clock.nowMillis(), certification.freshness().isWhole());
     return hasMore || isScoring;
+  }
+
+  private boolean mayBeFresh() {
+    return certification.freshness().isFresh() && !decisions.hasOverdueBlock();
   }
 
   private boolean tally() {
@@ -209,6 +213,8 @@ final class Pool implements Certification.Listener {
     if (from == State.BLOCK || to == State.BLOCK) {
       certification.credibility().tipped(prefix);
     }
+    // The event of an overdue block must already say stale.
+    condition();
     listener.changed(prefix, from, to);
   }
 

@@ -41,10 +41,9 @@ public final class Certification {
   private final Rules rules;
   private final Membership membership;
   private final MeshClock clock;
-  private final Gossip gossip;
   private final Listener listener;
   private final CertifiedDebts debts = new CertifiedDebts();
-  private final WeightSchedule schedule;
+
   private final EvidenceStore evidence;
   private final Credibility credibility;
   private final CertifiedFindings certified;
@@ -59,7 +58,6 @@ public final class Certification {
   private final Turns turns;
   private final Alerts alerts = new Alerts();
   private long weighedVersion = -1;
-  private int forkerCount;
 
   /** Reads the saved history, and tells the listener of its prefixes. */
   public Certification(
@@ -74,22 +72,20 @@ public final class Certification {
     this.rules = rules;
     this.membership = membership;
     this.clock = clock;
-    this.gossip = gossip;
     this.listener = listener;
     Salt salt = Salt.draw(machine.random());
-    schedule = new WeightSchedule(dueWeights());
-    evidence = new EvidenceStore(rules, schedule.inForce(), salt);
-    credibility =
-        new Credibility(
-            evidence, debts, membership::directory, schedule::inForce, membership::hasForked, salt);
+    Weights first = dueWeights();
+    evidence = new EvidenceStore(rules, first, salt);
     certified = new CertifiedFindings(rules, debts, salt);
     history = new CertifiedHistory(rules, this::onCertified);
     var votes = new SeatVotes(history, membership::holdsRosterOf);
     replica = new HistoryReplica(machine, peers, signatures, membership, clock, history, votes);
     freshness = new Freshness(votes, gossip, membership, clock);
-    tallies = new Tallies(rules, evidence, schedule, freshness);
-    attacks =
-        new FoundAttacks(rules, tallies, certified, freshness, clock, salt, listener::changed);
+    tallies = new Tallies(rules, evidence, first, freshness);
+    credibility =
+        new Credibility(
+            evidence, debts, membership::directory, this::weights, membership::hasForked, salt);
+    attacks = new FoundAttacks(rules, tallies, certified, clock, salt, listener::changed);
     lifts = new FoundLifts(tallies, certified, gossip, clock, salt);
     findings = new OwnFindings(attacks, lifts, credibility, certified, history, freshness);
     endorsements = new Endorsements(history, findings);
@@ -131,7 +127,7 @@ public final class Certification {
   }
 
   public Weights weights() {
-    return schedule.inForce();
+    return tallies.weights();
   }
 
   public EvidenceStore evidence() {
@@ -157,11 +153,8 @@ public final class Certification {
   }
 
   public void membershipChanged() {
-    schedule.announce(dueWeights(), clock.uptimeMillis());
-    if (membership.forkers().size() > forkerCount && attacks.oldestDue() != null) {
-      gossip.spreadRivals(attacks::needsOutgoingWeight);
-    }
-    forkerCount = membership.forkers().size();
+    weighedVersion = -1;
+    weigh();
   }
 
   /** This seat's vote. A watermark is good only with all that it rests on. */
@@ -194,7 +187,7 @@ public final class Certification {
     clock.atLeast(history.newestTurnMillis());
     weigh();
     evidence.expire(horizonMillis());
-    attacks.tick(horizonMillis());
+    attacks.tick();
     lifts.tick();
     freshness.advanceWatermark(Math.min(tallies.talliedMillis(), findings.certifiedUntilMillis()));
     turns.tick();
@@ -210,20 +203,16 @@ public final class Certification {
     return tallies.step(clock.nowMillis(), alerts);
   }
 
-  /**
-   * A node that is not whole may have learned of a change long after the rest, so it gives no
-   * notice.
-   */
   private void weigh() {
-    if (debts.version() != weighedVersion) {
-      debts.dropBefore(history.floorMillis());
-      weighedVersion = debts.version();
-      schedule.announce(dueWeights(), clock.uptimeMillis());
+    if (debts.version() == weighedVersion) {
+      return;
     }
-    boolean isWhole = freshness.isWhole();
-    if (schedule.advanceTo(isWhole ? clock.uptimeMillis() : Long.MAX_VALUE)) {
-      evidence.weigh(schedule.inForce());
-      attacks.weightsChanged(isWhole ? WeightSchedule.NOTICE_MILLIS : 0);
+    debts.dropBefore(history.floorMillis());
+    weighedVersion = debts.version();
+    Weights next = dueWeights();
+    if (!next.tallyAs(weights())) {
+      attacks.weightsWillBe(next, freshness.isWhole() && freshness.isFresh());
+      tallies.weigh(next);
     }
   }
 

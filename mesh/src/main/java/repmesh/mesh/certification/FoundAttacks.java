@@ -1,5 +1,8 @@
 package repmesh.mesh.certification;
 
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -10,6 +13,7 @@ import repmesh.core.table.Salt;
 import repmesh.core.table.SaltedMap;
 import repmesh.mesh.credibility.CertifiedDebts;
 import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.evidence.Weights;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.time.MeshClock;
 
@@ -31,20 +35,28 @@ public final class FoundAttacks {
 
   private static final int LEAST_RENEWALS_PER_CLAIM = 64;
 
+  /** Time enough to certify what was found before the weights changed. */
+  private static final long STAND_BY_MILLIS = 2 * Timing.SPREAD_MILLIS;
+
   /**
    * A quorum that awaits its certificate.
    *
-   * @param isFirm whether every other node will find it too, whatever liars do now
    * @param sinceMillis it was not yet in this node's reach then
    * @param lapsesAtMillis when the node stops standing by it, now that the weights have changed
    */
-  public record Found(
-      long quorumMillis, boolean isFirm, long foundMillis, long sinceMillis, long lapsesAtMillis) {}
+  public record Found(long quorumMillis, long foundMillis, long sinceMillis, long lapsesAtMillis) {
+    Found withQuorum(long millis) {
+      return new Found(millis, foundMillis, sinceMillis, lapsesAtMillis);
+    }
+
+    Found lapsingBy(long millis) {
+      return new Found(quorumMillis, foundMillis, sinceMillis, Math.min(lapsesAtMillis, millis));
+    }
+  }
 
   private final Rules rules;
   private final Tallies tallies;
   private final CertifiedFindings certified;
-  private final Freshness freshness;
   private final MeshClock clock;
   private final Consumer<Prefix> changed;
   private final SaltedMap<Prefix, Found> due;
@@ -54,14 +66,12 @@ public final class FoundAttacks {
       Rules rules,
       Tallies tallies,
       CertifiedFindings certified,
-      Freshness freshness,
       MeshClock clock,
       Salt salt,
       Consumer<Prefix> changed) {
     this.rules = rules;
     this.tallies = tallies;
     this.certified = certified;
-    this.freshness = freshness;
     this.clock = clock;
     this.changed = changed;
     this.due = new SaltedMap<>(salt);
@@ -87,7 +97,7 @@ public final class FoundAttacks {
   /** The evidence has raised its alert. */
   void alerted(Prefix prefix, long quorumMillis) {
     if (tallies.isTooLate(quorumMillis)) {
-      tallies.alertAfter(prefix, Stance.ATTACK, quorumMillis);
+      drop(prefix, quorumMillis);
     } else {
       file(prefix, quorumMillis);
     }
@@ -95,53 +105,43 @@ public final class FoundAttacks {
 
   /** A quorum of the prefix has been certified. */
   void certified(Prefix prefix, Stance stance) {
-    Found found = due.get(prefix);
+    Found found = of(prefix);
     if (found != null && stance == Stance.ATTACK) {
+      renewals.remove(prefix);
       file(prefix, found.quorumMillis);
-    } else if (stance == Stance.ATTACK && renewals.containsKey(prefix)) {
-      drop(prefix, certified.of(prefix).attackMillis());
     } else {
       refresh(prefix);
     }
   }
 
-  /** {@code standByMillis} is for how long the node stands by what the new weights do not show. */
-  void weightsChanged(long standByMillis) {
-    long lapsesAtMillis = clock.nowMillis() + standByMillis;
-    due.replaceAll((prefix, found) ->
-        found.lapsesAtMillis <= lapsesAtMillis
-                || tallies.quorumMillis(prefix, Stance.ATTACK) >= found.quorumMillis
-            ? found
-            : new Found(
-                found.quorumMillis,
-                found.isFirm,
-                found.foundMillis,
-                found.sinceMillis,
-                lapsesAtMillis));
+  /**
+   * Comes just before the weights change. What the next ones do not show becomes due.
+   *
+   * @param isCurrent false for a node that may have learned of the change long after the others
+   */
+  void weightsWillBe(Weights next, boolean isCurrent) {
+    long lapsesAtMillis = clock.nowMillis() + (isCurrent ? STAND_BY_MILLIS : 0);
+    List<Prefix> waiting =
+        Stream.concat(
+                due.keySet().stream(), renewals.keySet().stream().limit(tallies.reviewsPerTick()))
+            .toList();
+    for (Prefix prefix : waiting) {
+      Found found = due.getOrDefault(prefix, foundNow(NEVER));
+      long quorumMillis = Math.max(found.quorumMillis, tallies.quorumMillis(prefix, Stance.ATTACK));
+      if (quorumMillis
+          > Math.max(tallies.attackMillis(prefix, next), certified.of(prefix).attackMillis())) {
+        renewals.remove(prefix);
+        due.put(prefix, found.withQuorum(quorumMillis).lapsingBy(lapsesAtMillis));
+      }
+    }
   }
 
-  /** Whether this node has found a block of the prefix that the coming weights do not show. */
-  boolean needsOutgoingWeight(Prefix prefix) {
-    Found found = due.get(prefix);
-    return found != null && tallies.comingQuorumMillis(prefix) < found.quorumMillis;
-  }
-
-  void tick(long horizonMillis) {
-    long nowMillis = clock.nowMillis();
+  void tick() {
     due.entrySet().stream()
-        .filter(each ->
-            nowMillis >= each.getValue().lapsesAtMillis
-                || each.getValue().quorumMillis < horizonMillis
-                || nowMillis >= QuorumTimes.endOf(each.getValue().quorumMillis, rules))
+        .filter(each -> hasLapsed(each.getValue()))
         .map(Map.Entry::getKey)
         .toList()
-        .forEach(prefix -> {
-          due.remove(prefix);
-          file(prefix, tallies.quorumMillis(prefix, Stance.ATTACK));
-        });
-    if (tallies.areWeightsChanging()) {
-      renewals.keySet().stream().limit(tallies.reviewsPerTick()).toList().forEach(this::refresh);
-    }
+        .forEach(this::lookAgain);
   }
 
   /** All that is due, and then the renewals whose turn it is. */
@@ -166,6 +166,21 @@ public final class FoundAttacks {
     return due.isEmpty() ? null : due.get(due.firstKey());
   }
 
+  private boolean hasLapsed(Found found) {
+    long endMillis = Math.min(found.lapsesAtMillis, QuorumTimes.endOf(found.quorumMillis, rules));
+    return clock.nowMillis() >= endMillis || tallies.isTooLate(found.quorumMillis);
+  }
+
+  /** A quorum that is still there has been due all along, and keeps its place. */
+  private void lookAgain(Prefix prefix) {
+    long quorumMillis = tallies.quorumMillis(prefix, Stance.ATTACK);
+    due.computeIfPresent(
+        prefix,
+        (_, found) ->
+            new Found(quorumMillis, found.foundMillis, found.sinceMillis, Long.MAX_VALUE));
+    alerted(prefix, quorumMillis);
+  }
+
   private void file(Prefix prefix, long quorumMillis) {
     QuorumTimes times = certified.of(prefix);
     long nowMillis = clock.nowMillis();
@@ -173,33 +188,19 @@ public final class FoundAttacks {
       drop(prefix, Math.max(quorumMillis, Math.max(times.attackMillis(), times.clearMillis() - 1)));
       return;
     }
-    long comingMillis =
-        tallies.areWeightsChanging() ? tallies.comingQuorumMillis(prefix) : quorumMillis;
-    long clearMillis = tallies.quorumMillis(prefix, Stance.CLEAR);
-    boolean isFirm =
-        comingMillis >= clearMillis
-            && times.blocksWith(comingMillis, rules, nowMillis)
-            && quorumMillis + rules.lifeMillis() >= freshness.meshWatermarkMillis();
-    Found before = due.get(prefix);
+    Found found = due.getOrDefault(prefix, foundNow(quorumMillis)).withQuorum(quorumMillis);
     boolean canWait =
-        times.blocks(rules, nowMillis + 2 * RENEWAL_MILLIS)
-            && clearMillis <= times.attackMillis()
-            && quorumMillis - comingMillis < Timing.SPREAD_MILLIS
-            && (before == null || before.lapsesAtMillis == Long.MAX_VALUE);
+        found.lapsesAtMillis == Long.MAX_VALUE
+            && times.blocks(rules, nowMillis + 2 * RENEWAL_MILLIS)
+            && !tallies.isTooLate(quorumMillis - RENEWAL_MILLIS)
+            && tallies.quorumMillis(prefix, Stance.CLEAR) <= times.attackMillis();
     (canWait ? due : renewals).remove(prefix);
-    (canWait ? renewals : due)
-        .put(
-            prefix,
-            before == null
-                ? new Found(
-                    quorumMillis, isFirm, nowMillis, tallies.talliedMillis(), Long.MAX_VALUE)
-                : new Found(
-                    quorumMillis,
-                    isFirm,
-                    before.foundMillis,
-                    before.sinceMillis,
-                    before.lapsesAtMillis));
+    (canWait ? renewals : due).put(prefix, found);
     changed.accept(prefix);
+  }
+
+  private Found foundNow(long quorumMillis) {
+    return new Found(quorumMillis, clock.nowMillis(), tallies.talliedMillis(), Long.MAX_VALUE);
   }
 
   private void drop(Prefix prefix, long alertAfterMillis) {

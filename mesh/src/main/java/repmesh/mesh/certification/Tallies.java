@@ -18,14 +18,15 @@ final class Tallies {
 
   private final Rules rules;
   private final EvidenceStore evidence;
-  private final WeightSchedule schedule;
+
   private final Freshness freshness;
+  private Weights weights;
   private long talliedMillis = NEVER;
 
-  Tallies(Rules rules, EvidenceStore evidence, WeightSchedule schedule, Freshness freshness) {
+  Tallies(Rules rules, EvidenceStore evidence, Weights weights, Freshness freshness) {
     this.rules = rules;
     this.evidence = evidence;
-    this.schedule = schedule;
+    this.weights = weights;
     this.freshness = freshness;
   }
 
@@ -44,20 +45,20 @@ final class Tallies {
   }
 
   Weights weights() {
-    return schedule.inForce();
+    return weights;
   }
 
-  boolean areWeightsChanging() {
-    return schedule.isChanging();
+  void weigh(Weights next) {
+    weights = next;
+    evidence.weigh(next);
   }
 
   long quorumMillis(Prefix prefix, Stance stance) {
     return evidence.quorumMillis(prefix, stance, weights(), weights().findBar());
   }
 
-  long comingQuorumMillis(Prefix prefix) {
-    Weights coming = schedule.coming();
-    return evidence.quorumMillis(prefix, Stance.ATTACK, coming, coming.findBar());
+  long attackMillis(Prefix prefix, Weights other) {
+    return evidence.quorumMillis(prefix, Stance.ATTACK, other, other.findBar());
   }
 
   long borneOutMillis(Prefix prefix) {

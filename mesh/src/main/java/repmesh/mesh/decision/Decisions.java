@@ -97,20 +97,18 @@ public final class Decisions {
       some.add(rest.next());
     }
     return new BlockList(
-        lessAllowed(firmAmong(some)), rest.hasNext() ? some.getLast().prefix() : null);
+        lessAllowed(pooledAmong(some)), rest.hasNext() ? some.getLast().prefix() : null);
   }
 
   /** All pooled blocks, with what this node's allowlist overrides. */
   public List<Block> blocksAllowedOrNot() {
-    return firmAmong(pooled.after(null)).filter(this::holds).toList();
+    return pooledAmong(pooled.after(null)).filter(this::holds).toList();
   }
 
   /** What only this node blocks, less what is allowed. */
   public List<Block> localBlocks() {
     var prefixes = new SaltedSet<>(likely.prefixes(), salt);
-    pooled.after(null).stream()
-        .filter(shown -> !shown.isFirm())
-        .forEach(shown -> prefixes.add(shown.prefix()));
+    prefixes.addAll(pooled.local());
     return lessAllowed(
         prefixes.stream().filter(prefix -> stateOf(prefix) == State.LOCAL).map(this::localBlockOf));
   }
@@ -124,6 +122,13 @@ public final class Decisions {
         visitor.accept(prefix, state);
       }
     }
+  }
+
+  /**
+   * Whether it shows a block that has never had a certificate. A fresh answer is a certified one.
+   */
+  public boolean hasOverdueBlock() {
+    return pooled.hasOverdue();
   }
 
   /** Replaces this node's allowlist. */
@@ -191,13 +196,11 @@ public final class Decisions {
 
   /** Ends what has run out, and what the node can now be sure is over. */
   public void tick(boolean isTallied) {
-    for (Prefix prefix : pooled.ended(clock.nowMillis())) {
+    for (Prefix prefix : pooled.dueForReview(clock.nowMillis())) {
       certification.attacks().refresh(prefix);
       review(prefix, isTallied);
     }
-    if (certification.freshness().isFresh()) {
-      pooled.doubted().forEach(prefix -> review(prefix, isTallied));
-    }
+
     expire(certain);
     expire(likely);
   }
@@ -221,7 +224,7 @@ public final class Decisions {
     }
     PooledBlocks.Shown shown = pooled.get(prefix);
     if (shown != null) {
-      return shown.isFirm() ? State.BLOCK : State.LOCAL;
+      return shown.isLocal() ? State.LOCAL : State.BLOCK;
     }
     if (accusationOf(prefix) != null) {
       return State.LOCAL;
@@ -254,8 +257,8 @@ public final class Decisions {
     return prefixes;
   }
 
-  private Stream<Block> firmAmong(Collection<PooledBlocks.Shown> some) {
-    return some.stream().filter(PooledBlocks.Shown::isFirm).map(pooled::blockOf);
+  private Stream<Block> pooledAmong(Collection<PooledBlocks.Shown> some) {
+    return some.stream().filter(shown -> !shown.isLocal()).map(pooled::blockOf);
   }
 
   private List<Block> lessAllowed(Stream<Block> blocks) {

@@ -1,5 +1,8 @@
 package repmesh.mesh.decision;
 
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -18,13 +21,37 @@ import repmesh.mesh.certification.Certification;
 import repmesh.mesh.certification.FoundAttacks;
 import repmesh.mesh.certification.Freshness;
 import repmesh.mesh.certification.QuorumTimes;
+import repmesh.mesh.host.Timing;
 
 /** The blocks that rest on a quorum, certified or found here. Only a fresh node ends one early. */
 final class PooledBlocks {
+  /** As long as promise 2 leaves, after the verdicts have spread and before a client has asked. */
+  private static final long PATIENCE_MILLIS = Timing.PROMISE_MILLIS - Timing.SPREAD_MILLIS - 1_000;
+
   /**
-   * @param isFirm false while liars could still make it lapse. It is then enforced as local
+   * What a block rests on. Each is enforced.
+   *
+   * <pre>
+   * FOUND --a certificate--> CERTIFIED
+   * FOUND --7 s without----> OVERDUE   --a certificate--> CERTIFIED
+   * </pre>
    */
-  record Shown(Prefix prefix, long quorumMillis, long sinceMillis, boolean isFirm) {}
+  enum Basis {
+    /** Its state is local, since a liar can still take a vote away that it needs. */
+    FOUND,
+
+    /** Its state is block, and the node is stale. */
+    OVERDUE,
+
+    /** It stays so while a newer quorum that outdoes a clear awaits its own certificate. */
+    CERTIFIED
+  }
+
+  record Shown(Prefix prefix, long quorumMillis, long sinceMillis, Basis basis) {
+    boolean isLocal() {
+      return basis == Basis.FOUND;
+    }
+  }
 
   private final Rules rules;
   private final Certification certification;
@@ -32,12 +59,19 @@ final class PooledBlocks {
   private final NavigableSet<Shown> byEnd =
       new TreeSet<>(Comparator.comparingLong(Shown::quorumMillis).thenComparing(Shown::prefix));
 
+  /** Oldest first. */
+  private final Set<Prefix> found;
+
+  private final Set<Prefix> overdue;
+
   /** Shown for longer than anything bears out now, until the node can be sure of that. */
   private final Set<Prefix> doubted;
 
   PooledBlocks(Rules rules, Certification certification, Salt salt) {
     this.rules = rules;
     this.certification = certification;
+    this.found = new SaltedSet<>(salt);
+    this.overdue = new SaltedSet<>(salt);
     this.doubted = new SaltedSet<>(salt);
   }
 
@@ -49,68 +83,93 @@ final class PooledBlocks {
     return (prefix == null ? byPrefix : byPrefix.tailMap(prefix, false)).values();
   }
 
+  Set<Prefix> local() {
+    return found;
+  }
+
+  boolean hasOverdue() {
+    return !overdue.isEmpty();
+  }
+
   Block blockOf(Shown shown) {
     return new Block(shown.prefix, shown.sinceMillis, QuorumTimes.endOf(shown.quorumMillis, rules));
   }
 
-  /** Those whose time is up, unless they have been renewed. */
-  List<Prefix> ended(long nowMillis) {
-    return byEnd.stream()
+  /** Those to review because time has passed, or because the node is fresh. */
+  List<Prefix> dueForReview(long nowMillis) {
+    var due = new ArrayList<>(certification.freshness().isFresh() ? doubted : Set.<Prefix>of());
+    byEnd.stream()
         .takeWhile(shown -> QuorumTimes.endOf(shown.quorumMillis, rules) <= nowMillis)
-        .map(Shown::prefix)
-        .toList();
-  }
-
-  List<Prefix> doubted() {
-    return List.copyOf(doubted);
+        .forEach(shown -> due.add(shown.prefix));
+    found.stream()
+        .takeWhile(prefix -> hasWaited(byPrefix.get(prefix), nowMillis))
+        .forEach(due::add);
+    return due;
   }
 
   /** {@code isTallied}: whether every quorum in the evidence has been found. */
   void review(Prefix prefix, long nowMillis, boolean isTallied) {
-    Shown before = byPrefix.get(prefix);
-    Shown after = borneOut(prefix, before, nowMillis);
-    doubted.remove(prefix);
-    if (before != null
-        && (after == null || after.quorumMillis < before.quorumMillis)
-        && !mayEnd(before, nowMillis, isTallied)) {
-      doubted.add(prefix);
-      after =
-          after == null
-              ? before
-              : new Shown(prefix, before.quorumMillis, before.sinceMillis, after.isFirm);
-    }
+    Shown before = byPrefix.remove(prefix);
     if (before != null) {
       byEnd.remove(before);
     }
-    if (after == null) {
-      byPrefix.remove(prefix);
-    } else {
+    Shown after = borneOut(prefix, before, nowMillis);
+    boolean isDoubted = false;
+    if (before != null
+        && (after == null || after.quorumMillis < before.quorumMillis)
+        && !mayEnd(before, nowMillis, isTallied)) {
+      isDoubted = true;
+      after =
+          after == null
+              ? before
+              : new Shown(prefix, before.quorumMillis, before.sinceMillis, after.basis);
+    }
+    if (after != null) {
       byPrefix.put(prefix, after);
       byEnd.add(after);
     }
+    note(doubted, prefix, isDoubted);
+    note(found, prefix, after != null && after.basis == Basis.FOUND);
+    note(overdue, prefix, after != null && after.basis == Basis.OVERDUE);
   }
 
   private @Nullable Shown borneOut(Prefix prefix, @Nullable Shown before, long nowMillis) {
     QuorumTimes times = certification.certified(prefix);
-    FoundAttacks.Found found = certification.attacks().of(prefix);
-    boolean isCertified = times.blocks(rules, nowMillis);
-    boolean wasFirm = before != null && before.isFirm;
-    long sinceMillis =
-        before != null
-            ? before.sinceMillis
-            : Math.min(nowMillis, isCertified ? times.sinceMillis() : nowMillis);
-    if (found != null && times.blocksWith(found.quorumMillis(), rules, nowMillis)) {
+    FoundAttacks.Found own = certification.attacks().of(prefix);
+    long ownMillis = own == null ? NEVER : own.quorumMillis();
+    if (times.blocks(rules, nowMillis)) {
+      long sinceMillis =
+          before != null ? before.sinceMillis : Math.min(nowMillis, times.sinceMillis());
       return new Shown(
-          prefix, found.quorumMillis(), sinceMillis, isCertified || wasFirm || found.isFirm());
+          prefix, Math.max(times.attackMillis(), ownMillis), sinceMillis, Basis.CERTIFIED);
     }
-    return isCertified ? new Shown(prefix, times.attackMillis(), sinceMillis, true) : null;
+    if (own == null || !times.blocksWith(ownMillis, rules, nowMillis)) {
+      return null;
+    }
+    Shown shown =
+        before != null ? before : new Shown(prefix, ownMillis, own.foundMillis(), Basis.FOUND);
+    Basis basis = shown.isLocal() && hasWaited(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
+    return new Shown(prefix, ownMillis, shown.sinceMillis, basis);
   }
 
   /** Without a clear, the node must have looked for the quorum in whole evidence. */
   private boolean mayEnd(Shown shown, long nowMillis, boolean isTallied) {
     Freshness freshness = certification.freshness();
     boolean isCleared = shown.quorumMillis < certification.certified(shown.prefix).clearMillis();
-    return nowMillis >= QuorumTimes.endOf(shown.quorumMillis, rules)
+    return shown.isLocal()
+        || nowMillis >= QuorumTimes.endOf(shown.quorumMillis, rules)
         || (freshness.isFresh() && (isCleared || (freshness.isWhole() && isTallied)));
+  }
+
+  private static boolean hasWaited(@Nullable Shown shown, long nowMillis) {
+    return shown != null && nowMillis - shown.sinceMillis >= PATIENCE_MILLIS;
+  }
+
+  private static void note(Set<Prefix> prefixes, Prefix prefix, boolean isMember) {
+    if (isMember) {
+      prefixes.add(prefix);
+    } else {
+      prefixes.remove(prefix);
+    }
   }
 }

@@ -1,0 +1,94 @@
+package repmesh.mesh.certification;
+
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntPredicate;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.core.bytes.Hash;
+import repmesh.core.log.Entry;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.gossip.RelayFrames;
+import repmesh.mesh.host.Signatures;
+import repmesh.mesh.log.Allowance;
+import repmesh.mesh.log.Ancestry;
+import repmesh.mesh.log.Head;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.log.Page;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.log.Sections;
+import repmesh.mesh.log.SignedHead;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.Message;
+
+/** Signs anything with a captured seat's key. The seat's log must be empty. */
+record Liar(TestMesh mesh, int seat) {
+  /** Gives those nodes a first page with these entries. A second call forks the log. */
+  void show(IntPredicate to, long stampMillis, Entry... entries) {
+    byte[] content = Page.encode(List.of(entries));
+    Allowance.Usage usage =
+        Allowance.toWrite(roster(), seat).after(Allowance.Usage.NONE, stampMillis, entries.length);
+    var header =
+        new PageHeader(
+            seat,
+            1,
+            0,
+            stampMillis,
+            usage,
+            1,
+            entries.length,
+            Hash.NONE,
+            Ancestry.NONE.next(),
+            Hash.of(content),
+            StoredPage.hashOf(List.of()),
+            new byte[0]);
+    SignedHead signed =
+        SignedHead.sign(signatures(), seat, stampMillis, header.head(), Sections.NONE.hash());
+    send(to, RelayFrames.of(new Page(header, content, signed)));
+  }
+
+  Heartbeat heartbeat(Vote vote) {
+    Sections sections =
+        Sections.NONE.with(Sections.Tag.CERTIFICATION, ByteWriter.encode(vote::write));
+    return Heartbeat.sign(signatures(), seat, mesh.nowMillis(), Head.NONE, sections);
+  }
+
+  void vote(IntPredicate to, Vote vote) {
+    send(to, RelayFrames.of(heartbeat(vote)));
+  }
+
+  /** Runs the mesh into this seat's next turn, and claims there. */
+  Claim claimInTurn(long floorMillis, List<ClaimRef> parents, Finding... findings) {
+    mesh.await(300_000, () -> TurnOrder.first(1, roster(), turnMillis()).contains(seat));
+    Claim claim = Claim.of(seat, turnMillis(), floorMillis, parents, List.of(findings));
+    send(_ -> true, ClaimMessage.SignedClaim.sign(claim, signatures()));
+    return claim;
+  }
+
+  void send(IntPredicate to, Message message) {
+    mesh.running().stream()
+        .map(TestNode::number)
+        .filter(peer -> peer != seat && to.test(peer))
+        .forEach(peer -> mesh.inject(seat, peer, message));
+  }
+
+  static ClaimRef all(Claim claim) {
+    var mask = new BitSet();
+    mask.set(0, claim.findingCount());
+    return new ClaimRef(claim.id(), mask);
+  }
+
+  private long turnMillis() {
+    return mesh.nowMillis() - mesh.nowMillis() % Turns.TURN_MILLIS;
+  }
+
+  private Roster roster() {
+    return mesh.founders().roster();
+  }
+
+  private Signatures signatures() {
+    return mesh.node(seat).signatures();
+  }
+}

@@ -1,0 +1,129 @@
+package repmesh.mesh.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.certification.Story.TARGET;
+import static repmesh.mesh.host.Timing.NEVER;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.State;
+import repmesh.core.log.Category;
+import repmesh.core.log.Entry;
+import repmesh.core.log.Kind;
+import repmesh.core.log.Prefix;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.evidence.Stance;
+import repmesh.mesh.log.Heartbeat;
+import repmesh.mesh.membership.TurnOrder;
+import repmesh.mesh.wire.MessageType;
+
+class LiarsTest {
+  private final Story story = new Story(16, 1);
+  private final List<Liar> liars = IntStream.range(13, 16).mapToObj(story::capture).toList();
+
+  @Test
+  void ofALiarsClaimOnlyWhatIsTrueIsCertified() {
+    story.block(0, 4);
+    long nowMillis = story.mesh.nowMillis();
+    Prefix innocent = Story.prefix(1);
+    liars.forEach(liar ->
+        liar.show(
+            _ -> true,
+            nowMillis,
+            Story.verdict(Kind.ATTACK, innocent),
+            Story.verdict(Kind.CLEAR, TARGET)));
+
+    Claim claim =
+        liars
+            .getFirst()
+            .claimInTurn(
+                NEVER,
+                List.of(),
+                new Finding.Quorum(Stance.ATTACK, innocent, nowMillis),
+                new Finding.Quorum(Stance.CLEAR, TARGET, nowMillis),
+                new Finding.Debt(0, 100),
+                new Finding.Progress(nowMillis + 3_600_000),
+                new Finding.Unknown());
+    vouchFor(claim);
+
+    story.always(
+        12_000,
+        node -> Story.isFresh(node) && Story.blocks(node) && node.stateOf(innocent) != State.BLOCK);
+    assertThat(story.mesh.node(0).core().credibility().standings())
+        .hasSize(16)
+        .allMatch(standing -> standing.credibility() == 1);
+  }
+
+  @Test
+  void aTrueFindingCarriesInNeitherAFalseParentNorAFloorThatDropsTheHistory() {
+    story.block(0, 4);
+    long nowMillis = story.mesh.nowMillis();
+    Claim forged =
+        Claim.of(
+            13,
+            nowMillis - 1_000,
+            NEVER,
+            List.of(),
+            List.of(new Finding.Quorum(Stance.CLEAR, TARGET, nowMillis)));
+    // At 20% every seat bears a quorum out, and none claims it.
+    Prefix edge = Story.prefix(1);
+    IntStream.range(0, 4)
+        .forEach(seat ->
+            story.mesh.node(seat).post(null, new Entry(Kind.ATTACK, edge, Category.SCAN, 81)));
+    var truth = new Finding.Quorum(Stance.ATTACK, edge, nowMillis);
+
+    vouchFor(liars.get(0).claimInTurn(NEVER, List.of(Liar.all(forged)), truth), forged);
+    story.mesh.run(2_000);
+    vouchFor(liars.get(1).claimInTurn(story.mesh.nowMillis(), List.of(), truth));
+    story.always(
+        12_000,
+        node -> Story.isFresh(node) && Story.blocks(node) && node.stateOf(edge) != State.BLOCK);
+
+    liars.get(2).claimInTurn(NEVER, List.of(), truth);
+    story.await(node -> node.stateOf(edge) == State.BLOCK);
+  }
+
+  @Test
+  void theLiarsWatermarksDoNotKeepAnIslandFresh() {
+    story.mesh.connect((one, other) -> one >= 13 || other >= 13 || (one < 3) == (other < 3));
+
+    for (int second = 0; second < 12; second++) {
+      liars.forEach(liar ->
+          liar.vote(_ -> true, new Vote(story.mesh.nowMillis() + 60_000, List.of(), List.of())));
+      story.mesh.run(1_000);
+    }
+
+    assertThat(story.honest()).allMatch(node -> Story.isFresh(node) == (node.number() >= 3));
+  }
+
+  @Test
+  void aBlockIsCertifiedThoughTheFirstSeatOfEveryTurnIsSilenced() {
+    Roster roster = story.mesh.founders().roster();
+    story.mesh.filter((from, _, frame) -> {
+      long turnMillis = story.mesh.nowMillis() / Turns.TURN_MILLIS * Turns.TURN_MILLIS;
+      return from < 13
+          && !(MessageType.of(frame) == MessageType.CLAIM
+              && TurnOrder.first(1, roster, turnMillis).contains(from));
+    });
+
+    story.say(Kind.ATTACK, TARGET, 0, 4);
+
+    story.always(8_000, Story::isFresh);
+    assertThat(story.honest()).allMatch(node -> node.core().decisions().isCertified(TARGET));
+  }
+
+  /** In heartbeats, and in a certificate that repeats each of them. */
+  private void vouchFor(Claim... claims) {
+    List<ClaimRef> refs = Stream.of(claims).map(Liar::all).toList();
+    var vote = new Vote(story.mesh.nowMillis(), refs, refs);
+    liars.forEach(liar -> liar.vote(_ -> true, vote));
+    List<Heartbeat> repeated =
+        IntStream.range(0, 12).mapToObj(i -> liars.get(i % 3).heartbeat(vote)).toList();
+    for (Claim claim : claims) {
+      liars.getFirst().send(_ -> true, new ClaimMessage.Certificate(claim, repeated));
+      liars.getFirst().send(_ -> true, new ClaimMessage.Claims(List.of(claim)));
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package repmesh.mesh.certification;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.certification.Story.TARGET;
+
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import repmesh.core.decision.State;
+import repmesh.core.log.Kind;
+import repmesh.core.quorum.Rules;
+import repmesh.core.sync.Condition;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+
+class OutagesTest {
+  @Test
+  void oneDiskRestoresTheMesh() {
+    var story = new Story(7, 1, new Rules(0.21, 5_000, 3_600_000));
+    story.block(0, 2);
+    story.mesh.run(800_000);
+    story.mesh.nodes().forEach(TestNode::cutPower);
+    IntStream.range(0, 6).forEach(seat -> story.mesh.node(seat).data().wipe());
+
+    story.mesh.nodes().forEach(TestNode::start);
+
+    story.always(15_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  /** R6: the ordinary refill finds it, and there is no recount. */
+  @Test
+  void aQuorumFromTheLastMomentBeforeALongOutageOfAllStillBlocks() {
+    var story = new Story(7, 2);
+    IntStream.range(0, 2)
+        .forEach(seat -> story.mesh.node(seat).post(null, Story.verdict(Kind.ATTACK, TARGET)));
+    story.mesh.run(60);
+    IntStream.range(0, 2).forEach(seat -> story.mesh.node(seat).cutPower());
+    assertThat(story.honest()).noneMatch(node -> node.core().decisions().isCertified(TARGET));
+
+    story.restartAll(1_800_000);
+
+    story.always(20_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+  }
+
+  @Test
+  void aWipedNodeFetchesAHistoryWhoseOldestClaimsHaveBeenDropped() {
+    var story = new Story(4, 3, new Rules(0.21, 20_000, 200_000));
+    story.mesh.run(1_000_000);
+    story.block(0, 1);
+    story.mesh.run(150_000);
+    story.mesh.node(3).kill();
+    story.mesh.node(3).data().wipe();
+
+    story.mesh.node(3).start();
+
+    story.always(3_000, Story::blocksIfFresh);
+    story.await(Story::isFresh);
+    var turns = new ArrayList<Long>();
+    story.mesh.node(0).data().replay(record -> turns.add(Claim.decode(record).turnMillis()));
+    assertThat(turns.getFirst()).isGreaterThan(TestMesh.START_MILLIS + 120_000);
+  }
+
+  @Test
+  void aNodeThatStartsAloneShowsItsSavedBlocksAsStale() {
+    var story = new Story(7, 4);
+    story.block(0, 2);
+    story.mesh.run(1_000);
+    story.mesh.nodes().forEach(TestNode::cutPower);
+
+    story.mesh.node(6).start();
+
+    story.mesh.run(10_500);
+    assertThat(story.mesh.node(6).core().condition()).isEqualTo(Condition.STALE);
+    assertThat(story.mesh.node(6).stateOf(TARGET)).isEqualTo(State.BLOCK);
+  }
+
+  @Test
+  void aRollingRestartThatWaitsForEachNodeMakesNoOtherStale() {
+    var story = new Story(7, 5);
+    story.block(0, 2);
+    story.mesh.node(0).kill();
+    for (TestNode next : story.mesh.running()) {
+      next.kill();
+      next.start();
+      story.always(
+          6_000, node -> Story.blocksIfFresh(node) && (node.equals(next) || Story.isFresh(node)));
+      story.awaitReady();
+    }
+  }
+}
