@@ -2,9 +2,9 @@ package repmesh.mesh.replication;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import repmesh.core.custody.Outcome;
 import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.log.PageStore;
@@ -12,7 +12,7 @@ import repmesh.mesh.log.StoredPage;
 
 /** The requests whose entries are signed. Each gets its numbers once its page is stored. */
 final class Acknowledgements {
-  private static final int MAX_RETRIED_ENTRIES = Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
+  private static final int MAX_ENTRIES = 2 * Tail.MAX_UNSTORED * PageHeader.MAX_ENTRIES;
 
   private record Signed(Post post, long page, long firstSeq) {}
 
@@ -51,7 +51,7 @@ final class Acknowledgements {
     var retry = new Retry(post, page);
     if (isBarred(post)) {
       answer(post, new Outcome.NotFresh(true));
-    } else if (entries > 2 * MAX_RETRIED_ENTRIES) {
+    } else if (entries > MAX_ENTRIES) {
       answer(post, new Outcome.NotDurable("too many retries are waiting"));
     } else if (!find(retry)) {
       retries.add(retry);
@@ -81,16 +81,14 @@ final class Acknowledgements {
         });
   }
 
-  void expire(long uptimeMillis, Supplier<String> reason) {
-    sweep(signed, it -> expires(it.post, uptimeMillis, reason));
-    sweep(
-        retries,
-        it ->
-            find(it)
-                || expires(
-                    it.post,
-                    uptimeMillis,
-                    () -> "an earlier try is in page " + it.page + ", which is not on this disk"));
+  /** Gives up the requests that have waited too long, and returns those still to be answered. */
+  List<Post> expire(long uptimeMillis) {
+    sweep(retries, it -> find(it) || expires(it, uptimeMillis));
+    List<Post> late =
+        signed.stream().map(Signed::post).filter(it -> it.hasTimedOut(uptimeMillis)).toList();
+    signed.removeIf(it -> it.post.hasTimedOut(uptimeMillis));
+    late.forEach(post -> entries -= post.entries().size());
+    return late;
   }
 
   /** False while the page is not at hand. */
@@ -117,10 +115,11 @@ final class Acknowledgements {
     return true;
   }
 
-  private boolean expires(Post post, long uptimeMillis, Supplier<String> reason) {
-    boolean isLate = post.hasTimedOut(uptimeMillis);
+  private boolean expires(Retry retry, long uptimeMillis) {
+    boolean isLate = retry.post.hasTimedOut(uptimeMillis);
     if (isLate) {
-      answer(post, new Outcome.NotDurable(reason.get()));
+      String reason = "an earlier try is in page " + retry.page + ", which is not on this disk";
+      answer(retry.post, new Outcome.NotDurable(reason));
     }
     return isLate;
   }

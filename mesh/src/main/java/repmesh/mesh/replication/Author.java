@@ -90,11 +90,10 @@ final class Author {
     return Math.max(0, file.tail().last().stampMillis() - clock.nowMillis() - AHEAD_MILLIS);
   }
 
-  void expire(Supplier<String> reason) {
+  /** Gives up the requests that have waited too long, and leaves them to be answered. */
+  List<Post> expire() {
     long uptimeMillis = clock.uptimeMillis();
-    queue
-        .remove(post -> post.hasTimedOut(uptimeMillis))
-        .forEach(post -> post.answer(new Outcome.NotDurable(reason.get())));
+    return queue.remove(post -> post.hasTimedOut(uptimeMillis));
   }
 
   /** Signs a page if one is due, and returns the uptime at which one may be. */
@@ -170,8 +169,8 @@ final class Author {
             new byte[0]);
     var heartbeat = Heartbeat.sign(signatures, self, stampMillis, header.head(), sections.get());
     var stored = new StoredPage(new Page(header, content, heartbeat.signed()), requests);
-    file.append(stored, rounds.storedThrough(), RosterAge.of(membership.inForce()));
-    file.save(() -> rounds.begin(stored, heartbeat.sections()));
+    file.append(stored, rounds.storedThrough());
+    file.save(membership.inForce(), () -> rounds.begin(stored, heartbeat.sections()));
   }
 
   private boolean joinsEarlierTry(Post post) {

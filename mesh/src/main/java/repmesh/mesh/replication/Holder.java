@@ -1,5 +1,7 @@
 package repmesh.mesh.replication;
 
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -9,6 +11,7 @@ import java.util.TreeMap;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Clock;
 import repmesh.core.host.Disk;
+import repmesh.core.host.Shelf;
 import repmesh.core.roster.Directory;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Diagnostics;
@@ -39,6 +42,12 @@ final class Holder {
   /** Receipts that may wait for the disk, for each log. Its author asks again for any others. */
   private static final int MAX_WAITING = 128;
 
+  /** So many bytes that are read from the disk and hashed are charged as one. */
+  private static final int READ_BYTES_PER_BYTE = 16;
+
+  /** Each volume is a file. An author may begin so many more than it could have filled. */
+  private static final int VOLUMES_AT_ONCE = 4;
+
   private final Disk disk;
   private final Clock clock;
   private final Peers peers;
@@ -53,6 +62,7 @@ final class Holder {
   /** By this machine's uptime, since a liar chooses its stamps and can skip numbers. */
   private final Int2ObjectMap<Allowance.Usage> usage = new Int2ObjectOpenHashMap<>();
 
+  private final Int2LongMap volumesSpentUntilMillis = new Int2LongOpenHashMap();
   private Map<Integer, List<Head>> unsynced = new TreeMap<>();
   private int syncsRunning;
   private long syncDueMillis;
@@ -161,6 +171,7 @@ final class Holder {
       if (stored == null) {
         continue;
       }
+      peers.charge(page.reporter(), stored.page().content().length / READ_BYTES_PER_BYTE);
       Page first = number <= page.number() ? stored.page() : page;
       Page second = number <= page.number() ? page : stored.page();
       boolean isNext = first.number() < second.number();
@@ -175,12 +186,30 @@ final class Holder {
     return false;
   }
 
+  private boolean spendVolume(Page page, Allowance allowance) {
+    long volume = page.number() / Shelf.VOLUME_PAGES;
+    long held = pages.shelf().ceiling(page.reporter(), Math.max(1, volume * Shelf.VOLUME_PAGES));
+    if (held > 0 && held / Shelf.VOLUME_PAGES == volume) {
+      return true;
+    }
+    long fillMillis = Math.round(Shelf.VOLUME_PAGES * allowance.pageMillis());
+    long owedMillis =
+        Math.max(0, volumesSpentUntilMillis.get(page.reporter()) - clock.uptimeMillis())
+            + fillMillis;
+    if (owedMillis > VOLUMES_AT_ONCE * fillMillis) {
+      return false;
+    }
+    volumesSpentUntilMillis.put(page.reporter(), clock.uptimeMillis() + owedMillis);
+    return true;
+  }
+
   private boolean spend(Page page) {
     long uptimeMillis = clock.uptimeMillis();
     int entries = page.header().entryCount();
     Allowance allowance = Allowance.toWrite(membership.directory().roster(), page.reporter());
     Allowance.Usage used = usage.getOrDefault(page.reporter(), Allowance.Usage.NONE);
-    if (allowance.waitMillis(used, uptimeMillis, entries) > allowance.divisor() * SLACK_MILLIS) {
+    if (allowance.waitMillis(used, uptimeMillis, entries) > allowance.divisor() * SLACK_MILLIS
+        || !spendVolume(page, allowance)) {
       return false;
     }
     usage.put(page.reporter(), allowance.after(used, uptimeMillis, entries));

@@ -30,6 +30,7 @@ final class Keepers {
   /** With 40% of the seats away, a wider sample gains on its own needs about this slowly. */
   private static final int SEATS_PER_MISSING_RECEIPT = 8;
 
+  private final IntList all;
   private final IntList order;
   private final int candidates;
   private final int liars;
@@ -41,13 +42,19 @@ final class Keepers {
   Keepers(IntSet candidates, Hash secret, int liars, int witnesses) {
     var byRank = new TreeMap<Long, Integer>();
     candidates.forEach((int seat) -> byRank.put(rank(secret, seat), seat));
-    this.order = new IntArrayList(byRank.values().stream().limit(MOST).toList());
+    this.all = new IntArrayList(byRank.values());
+    this.order = all.subList(0, Math.min(MOST, all.size()));
     this.candidates = candidates.size();
     this.liars = liars;
     this.usualSize =
         Math.clamp(
             (long) Placement.COPIES + liars - witnesses, 0, Math.min(USUAL_MOST, order.size()));
     this.size = usualSize;
+  }
+
+  /** Every candidate, in the private order. */
+  IntList inOrder() {
+    return all;
   }
 
   /** Those to whom a page goes now. */

@@ -66,6 +66,13 @@ final class Placement {
     return layout().keepers.seats();
   }
 
+  /** Every seat, those first that are likeliest to hold a page: witnesses, then keepers. */
+  IntList likelyHolders() {
+    IntList seats = IntArrayList.toList(layout().lines.stream().mapToInt(line -> line.getInt(0)));
+    seats.addAll(layout().keepers.inOrder());
+    return seats;
+  }
+
   void passOver(int seat) {
     passedOver.add(seat);
   }

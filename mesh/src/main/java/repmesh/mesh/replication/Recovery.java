@@ -2,6 +2,7 @@ package repmesh.mesh.replication;
 
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
@@ -11,9 +12,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.host.Clock;
+import repmesh.core.roster.Directory;
 import repmesh.core.roster.RefusedException;
-import repmesh.core.roster.Reporter;
-import repmesh.core.roster.Roster;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Peers;
@@ -49,6 +49,9 @@ final class Recovery {
   /** Time for the last seats to answer. One of them may have a page that was never stored. */
   private static final long GRACE_MILLIS = 1_000;
 
+  /** The likely holders are usually enough, so the others are added slowly. */
+  private static final int MORE_SEATS_PER_TICK = 6;
+
   private static final int ANSWER_BYTES = 128 << 10;
 
   private enum Phase {
@@ -67,6 +70,7 @@ final class Recovery {
   private final Finality finality;
   private final KeptPages kept;
   private final TailFile file;
+  private final Placement placement;
   private final Rounds rounds;
   private final Diagnostics diagnostics;
   private final IntSet agreeing = new IntOpenHashSet();
@@ -75,6 +79,7 @@ final class Recovery {
   private Phase phase;
   private boolean isVouchedFor;
   private int nextToAsk;
+  private int seatsToAsk = RecoveryQuorum.LIKELY_HOLDERS;
   private long settleAtMillis = Long.MAX_VALUE;
 
   /** The highest page that this key is known to have signed. No count of answers outweighs it. */
@@ -90,6 +95,7 @@ final class Recovery {
       Finality finality,
       KeptPages kept,
       TailFile file,
+      Placement placement,
       Rounds rounds,
       Diagnostics diagnostics) {
     this.clock = clock;
@@ -101,10 +107,10 @@ final class Recovery {
     this.finality = finality;
     this.kept = kept;
     this.file = file;
+    this.placement = placement;
     this.rounds = rounds;
     this.diagnostics = diagnostics;
     provenPage = file.markedPage();
-    nextToAsk = peers.self();
     if (file.found() != TailFile.Found.OWN) {
       phase = Phase.BARRED;
     } else {
@@ -116,6 +122,10 @@ final class Recovery {
 
   boolean isSettled() {
     return phase == Phase.SETTLED;
+  }
+
+  boolean isBarred() {
+    return phase == Phase.BARRED;
   }
 
   @Nullable String obstacle() {
@@ -154,20 +164,25 @@ final class Recovery {
 
   void tick() {
     notice(provenEnd(peers.self()));
-    if (phase == Phase.SETTLED && provenPage > lastPage() && !file.isSaving()) {
-      phase = Phase.ASKING;
+    if (phase == Phase.SETTLED && !file.isSaving()) {
+      if (provenPage > lastPage()) {
+        phase = Phase.ASKING;
+      } else if (!file.tail().roster().equals(RosterAge.of(membership.inForce()))) {
+        // Or a node that seldom writes would wait for the seats of old rosters after each reboot.
+        file.save(membership.inForce(), () -> {});
+      }
     }
     if (phase != Phase.ASKING) {
       return;
     }
     after(peers.self(), lastPage(), Integer.MAX_VALUE).forEach(this::follow);
-    boolean allHaveAnswered = askSome();
+    askSome();
     if (waitsFor() != null) {
       settleAtMillis = Long.MAX_VALUE;
       return;
     }
     settleAtMillis = Math.min(settleAtMillis, clock.uptimeMillis() + GRACE_MILLIS);
-    if (allHaveAnswered || clock.uptimeMillis() >= settleAtMillis) {
+    if (allAgree() || clock.uptimeMillis() >= settleAtMillis) {
       settle();
     }
   }
@@ -178,10 +193,12 @@ final class Recovery {
     askAgainMillis.clear();
     isVouchedFor = false;
     settleAtMillis = Long.MAX_VALUE;
-    file.save(() -> {
-      phase = Phase.SETTLED;
-      rounds.resume(file.tail());
-    });
+    file.save(
+        membership.inForce(),
+        () -> {
+          phase = Phase.SETTLED;
+          rounds.resume(file.tail());
+        });
   }
 
   private @Nullable String waitsFor() {
@@ -190,17 +207,21 @@ final class Recovery {
               .formatted(provenPage, lastPage())
           + " it is fetching the rest, and needs a new key if no seat has it";
     }
-    Roster roster = membership.inForce();
-    Reporter self = membership.directory().get(peers.self());
-    if (isVouchedFor || roster.seats().stream().allMatch(seat -> agrees(seat.number()))) {
+    if (isVouchedFor || allAgree()) {
       return null;
     }
+    Directory directory = membership.directory();
+    RosterAge since = file.tail().roster();
     return RecoveryQuorum.shortfall(
-        membership.directory(),
-        roster,
-        self,
-        file.tail().roster(),
-        seat -> agrees(seat) && !forgetful.contains(seat));
+        directory,
+        membership.inForce(),
+        directory.get(peers.self()),
+        since,
+        placement.likelyHolders(),
+        seat ->
+            agreeing.contains(seat)
+                && !forgetful.contains(seat)
+                && !since.precedesKeyOf(directory.get(seat)));
   }
 
   private boolean agrees(int seat) {
@@ -214,20 +235,21 @@ final class Recovery {
         .anyMatch(head -> head.number() == mark.number() && !head.equals(mark));
   }
 
-  /** Tells whether nobody is left to ask. */
-  private boolean askSome() {
-    List<Reporter> seats = membership.inForce().seats();
-    boolean isDone = true;
-    for (int i = 0, asked = 0; i < seats.size() && asked < QUESTIONS_PER_TICK; i++) {
-      nextToAsk = (nextToAsk + 1) % seats.size();
-      int seat = seats.get(nextToAsk).number();
-      isDone &= agrees(seat);
+  private void askSome() {
+    IntList seats = placement.likelyHolders();
+    seatsToAsk = Math.min(seats.size(), seatsToAsk + MORE_SEATS_PER_TICK);
+    for (int i = 0, asked = 0; i < seatsToAsk && asked < QUESTIONS_PER_TICK; i++) {
+      nextToAsk %= seatsToAsk;
+      int seat = seats.getInt(nextToAsk++);
       if (!agrees(seat) && clock.uptimeMillis() >= askAgainMillis.get(seat)) {
         ask(seat);
         asked++;
       }
     }
-    return isDone;
+  }
+
+  private boolean allAgree() {
+    return membership.inForce().seats().stream().allMatch(seat -> agrees(seat.number()));
   }
 
   private void ask(int seat) {
@@ -285,7 +307,7 @@ final class Recovery {
       if (pages.get(peers.self(), stored.page().number()) == null) {
         pages.put(stored);
       }
-      file.append(stored, 0, tail.roster());
+      file.append(stored, 0);
       diagnostics.count("own_pages_followed");
     }
   }

@@ -1,9 +1,12 @@
 package repmesh.mesh.replication;
 
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.roster.Cells;
 import repmesh.core.roster.Directory;
@@ -18,6 +21,12 @@ final class RecoveryQuorum {
   /** The witnesses of so many earlier rosters are waited for. Each is more work for every tick. */
   private static final int MOST_EARLIER_CELLS = 8;
 
+  /** The witnesses and the first 128 keepers of the largest mesh. */
+  static final int LIKELY_HOLDERS = 168;
+
+  /** So many of those stand for the count. A cut that would stop the count hardly ever has them. */
+  private static final int MOST_LIKELY_HOLDERS = 150;
+
   private RecoveryQuorum() {}
 
   /** So many of the others include more holders of each stored page than there can be liars. */
@@ -30,45 +39,70 @@ final class RecoveryQuorum {
    * roster under which it may have written, since a majority of five seats is lost among thirty.
    */
   static @Nullable String shortfall(
-      Directory directory, Roster roster, Reporter author, RosterAge since, IntPredicate answered) {
+      Directory directory,
+      Roster roster,
+      Reporter author,
+      RosterAge since,
+      IntList likelyHolders,
+      IntPredicate answered) {
     List<Reporter> silent = silent(roster.seats(), author, answered);
-    if (others(roster, author) - silent.size() < answersNeeded(roster.seatCount())) {
-      return describe("the seats", silent);
+    boolean holdersSuffice =
+        since.newestSeatMillis() == RosterAge.of(roster).newestSeatMillis()
+            && likelyHolders.intStream().limit(LIKELY_HOLDERS).filter(answered).count()
+                >= MOST_LIKELY_HOLDERS;
+    if (!holdersSuffice) {
+      if (others(roster, author) - silent.size() < answersNeeded(roster.seatCount())) {
+        return describe("the seats", silent);
+      }
+      List<Reporter> earlier = missingOfEarlierRosters(roster, author, since, answered);
+      if (!earlier.isEmpty()) {
+        return describe("the seats of an earlier roster", earlier);
+      }
     }
-    List<Reporter> witnesses = missingWitnesses(roster, directory, author, answered);
-    if (!witnesses.isEmpty()) {
-      return describe("its log's witnesses", witnesses);
-    }
-    long[] joins =
-        LongStream.concat(
-                roster.seats().stream().mapToLong(Reporter::countsFromMillis),
-                LongStream.of(RosterAge.of(roster).newestSeatMillis() + 1))
+    // A new seat moves the cells, and a hidden page is with those who were its witnesses then.
+    Stream<Roster> earlier =
+        roster.seats().stream()
+            .map(Reporter::countsFromMillis)
             .filter(millis -> millis > since.newestSeatMillis())
             .sorted()
             .distinct()
-            .toArray();
+            .limit(MOST_EARLIER_CELLS)
+            .map(millis -> roster.at(millis - 1));
+    return Stream.concat(Stream.of(roster), earlier)
+        .map(then -> missingWitnesses(then, directory, author, answered))
+        .filter(witnesses -> !witnesses.isEmpty())
+        .map(witnesses -> describe("its log's witnesses", witnesses))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** A retired key cannot answer, so the rest make up for it, as far as liars cannot stop that. */
+  private static List<Reporter> missingOfEarlierRosters(
+      Roster roster, Reporter author, RosterAge since, IntPredicate answered) {
+    var byJoining = new TreeMap<Long, List<Reporter>>();
+    for (Reporter row : roster.rows()) {
+      byJoining
+          .computeIfAbsent(
+              Math.max(row.countsFromMillis(), since.newestSeatMillis()), _ -> new ArrayList<>())
+          .add(row);
+    }
     int retiredSince = Math.max(0, RosterAge.of(roster).retiredKeys() - since.retiredKeys());
-    for (int i = 0; i < joins.length; i++) {
-      long millis = joins[i];
-      Roster then = roster.at(millis - 1);
-      // A retired key cannot answer, so the rest make up for it, as far as liars cannot stop that.
-      long retired =
-          then.rows().stream().filter(it -> it.retired() && it.countsFromMillis() < millis).count();
-      int needed =
-          Math.min(
-              answersNeeded(then.seatCount() + (int) Math.min(retired, retiredSince)),
-              others(then, author) - then.liarsAtMost());
-      silent = silent(then.seats(), author, answered);
-      if (others(then, author) - silent.size() < needed) {
-        return describe("the seats of an earlier roster", silent);
-      }
-      witnesses =
-          i < MOST_EARLIER_CELLS ? missingWitnesses(then, directory, author, answered) : List.of();
-      if (!witnesses.isEmpty()) {
-        return describe("its log's witnesses in an earlier roster", witnesses);
+    var silent = new ArrayList<Reporter>();
+    int seats = 0;
+    int others = 0;
+    int retired = 0;
+    for (List<Reporter> rows : byJoining.values()) {
+      List<Reporter> joined = rows.stream().filter(Reporter::isSeated).toList();
+      seats += joined.size();
+      others += silent(joined, author, _ -> false).size();
+      retired += (int) rows.stream().filter(Reporter::retired).count();
+      silent.addAll(silent(joined, author, answered));
+      int needed = answersNeeded(seats + Math.min(retired, retiredSince));
+      if (others - silent.size() < Math.min(needed, others - Roster.liarsAmong(seats))) {
+        return silent;
       }
     }
-    return null;
+    return List.of();
   }
 
   static String names(List<Reporter> seats) {

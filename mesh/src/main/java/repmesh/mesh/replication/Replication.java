@@ -1,6 +1,7 @@
 package repmesh.mesh.replication;
 
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -91,6 +92,7 @@ public final class Replication {
             finality,
             kept,
             file,
+            placement,
             rounds,
             diagnostics);
     acknowledgements = new Acknowledgements(self, pages, file, rounds, isFresh);
@@ -203,10 +205,12 @@ public final class Replication {
     recovery.tick();
     rounds.tick();
     file.requests().rebuild(pages, self, file.synced().number());
-    Supplier<String> reason =
-        () -> Objects.requireNonNullElse(obstacle(), "the disks or the links are too slow");
-    author.expire(reason);
-    acknowledgements.expire(clock.uptimeMillis(), reason);
+    List<Post> late = new ArrayList<>(author.expire());
+    late.addAll(acknowledgements.expire(clock.uptimeMillis()));
+    if (!late.isEmpty()) {
+      String reason = Objects.requireNonNullElse(obstacle(), "the disks or the links are too slow");
+      late.forEach(post -> post.answer(new Outcome.NotDurable(reason)));
+    }
   }
 
   /** Makes a page if one is due, and returns the uptime at which to call again at the latest. */
@@ -230,6 +234,9 @@ public final class Replication {
     Reporter known = membership.directory().find(self);
     if (known == null || known.retired()) {
       return "its key has been retired";
+    }
+    if (recovery.isBarred()) {
+      return recovery.obstacle();
     }
     return membership.hasForked(self)
         ? "its key has signed two lines of its log; give this seat a new key"

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -14,6 +15,7 @@ import repmesh.core.host.Clock;
 import repmesh.mesh.gossip.Gossip;
 import repmesh.mesh.host.Diagnostics;
 import repmesh.mesh.host.Peers;
+import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Sections;
 import repmesh.mesh.log.StoredPage;
 import repmesh.mesh.wire.MessageType;
@@ -41,6 +43,10 @@ final class Rounds {
       this.message = message;
       this.beganMillis = beganMillis;
     }
+
+    Head page() {
+      return message.stored().page().head();
+    }
   }
 
   private final Peers peers;
@@ -50,6 +56,10 @@ final class Rounds {
   private final Holder holder;
   private final Diagnostics diagnostics;
   private final NavigableMap<Long, Round> rounds = new TreeMap<>();
+
+  /** A stored page whose late receipts still show who is silent, and how few keepers would do. */
+  private @Nullable Round watched;
+
   private long storedThrough;
   private long lastPage;
   private long completed;
@@ -129,28 +139,31 @@ final class Rounds {
   }
 
   void tick() {
-    for (Round round : rounds.values()) {
-      if (clock.uptimeMillis() >= round.dueMillis) {
+    if (watched != null && clock.uptimeMillis() >= watched.dueMillis) {
+      judge(watched);
+      watched = null;
+    }
+    for (Round round : List.copyOf(rounds.values())) {
+      // A new roster can make the receipts so far enough.
+      if (clock.uptimeMillis() >= round.dueMillis && !endIfStored(round)) {
         round.timeouts++;
-        silent(round).forEach(placement::passOver);
-        placement.resizeKeepers(round.receipts, round.keepersAsked);
+        judge(round);
         diagnostics.count("pages_resent");
         send(round);
       }
     }
   }
 
+  private void judge(Round round) {
+    silent(round).forEach(placement::passOver);
+    placement.resizeKeepers(round.receipts, round.keepersAsked);
+  }
+
   private void onReceipt(int peer, Receipt receipt) {
-    long number = receipt.page().number();
-    Round round = rounds.get(number);
-    if (round == null) {
-      // A late receipt shows that the seat is back, unless it still lets an older page wait.
-      if (rounds.values().stream().allMatch(it -> it.timeouts == 0)) {
-        placement.answered(peer);
-      }
-      return;
-    }
-    if (!round.message.stored().page().head().equals(receipt.page())
+    Round pending = rounds.get(receipt.page().number());
+    Round round = pending == null ? watched : pending;
+    if (round == null
+        || !round.page().equals(receipt.page())
         || !round.askedMillis.containsKey(peer)
         || !round.receipts.add(peer)) {
       return;
@@ -158,15 +171,23 @@ final class Rounds {
     placement.answered(peer);
     long tookMillis = clock.uptimeMillis() - round.askedMillis.get(peer);
     latencyMillis += (Math.min(tookMillis, MAX_LATENCY_MILLIS) - latencyMillis) / 8;
-    if (placement.provesStored(round.receipts, round.keepersAsked)) {
-      placement.resizeKeepers(round.receipts, round.keepersAsked);
-      rounds.remove(number);
-      completed++;
-      while (storedThrough < lastPage && !rounds.containsKey(storedThrough + 1)) {
-        storedThrough++;
-        diagnostics.count("pages_stored");
-      }
+    if (pending != null) {
+      endIfStored(pending);
     }
+  }
+
+  private boolean endIfStored(Round round) {
+    if (!placement.provesStored(round.receipts, round.keepersAsked)) {
+      return false;
+    }
+    rounds.remove(round.page().number());
+    completed++;
+    watched = watched == null ? round : watched;
+    while (storedThrough < lastPage && !rounds.containsKey(storedThrough + 1)) {
+      storedThrough++;
+      diagnostics.count("pages_stored");
+    }
+    return true;
   }
 
   private void send(Round round) {

@@ -16,7 +16,7 @@ import repmesh.mesh.log.StoredPage;
  *
  * @param head apart from {@code last}, so that a log can go on from a page of another format
  * @param unstored the last pages, oldest first. Every page before them is stored
- * @param roster under which the last page was signed
+ * @param roster the oldest under which a later page can have been signed
  */
 record Tail(
     Head head, PageHeader last, Ancestry ancestry, List<StoredPage> unstored, RosterAge roster) {
@@ -33,30 +33,39 @@ record Tail(
   }
 
   /** {@code storedThrough} is a page that is known to be stored, with all before it. */
-  Tail with(StoredPage next, long storedThrough, RosterAge signedUnder) {
+  Tail with(StoredPage next, long storedThrough) {
     Page page = next.page();
     long stored = Math.max(storedThrough, page.number() - MAX_UNSTORED);
     List<StoredPage> kept =
         Stream.concat(unstored.stream().filter(it -> it.page().number() > stored), Stream.of(next))
             .toList();
-    return new Tail(page.head(), page.header(), ancestry.after(page.head()), kept, signedUnder);
+    return new Tail(page.head(), page.header(), ancestry.after(page.head()), kept, roster);
   }
 
-  static Tail read(ByteReader in) {
-    return new Tail(
-        Head.read(in),
-        PageHeader.read(in),
-        Ancestry.read(in),
-        in.list(MAX_UNSTORED, StoredPage::read),
-        new RosterAge(in.number(), in.integer()));
+  Tail under(RosterAge inForce) {
+    return new Tail(head, last, ancestry, unstored, inForce);
+  }
+
+  static Tail read(ByteReader in, Reporter author) {
+    RosterAge roster = RosterAge.read(in);
+    Head head = Head.read(in);
+    return head.number() == 0
+        ? empty(author).under(roster)
+        : new Tail(
+            head,
+            PageHeader.read(in),
+            Ancestry.read(in),
+            in.list(MAX_UNSTORED, StoredPage::read),
+            roster);
   }
 
   void write(ByteWriter out) {
+    roster.write(out);
     head.write(out);
-    last.write(out);
-    ancestry.write(out);
-    out.list(unstored, StoredPage::write);
-    out.number(roster.newestSeatMillis());
-    out.number(roster.retiredKeys());
+    if (head.number() > 0) {
+      last.write(out);
+      ancestry.write(out);
+      out.list(unstored, StoredPage::write);
+    }
   }
 }

@@ -6,6 +6,7 @@ import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Reporter;
+import repmesh.core.roster.Roster;
 import repmesh.core.table.Salt;
 import repmesh.mesh.host.KeyFolder;
 import repmesh.mesh.host.Machine;
@@ -46,7 +47,7 @@ final class TailFile {
       found = bytes == null ? Found.NOTHING : Found.OWN;
     } else {
       var in = new ByteReader(bytes);
-      Tail saved = Tail.read(in);
+      Tail saved = Tail.read(in, self);
       boolean isOwn =
           saved.last().reporter() == self.number()
               && saved.unstored().stream().allMatch(it -> isGenuine.test(it.page().signed()));
@@ -101,13 +102,14 @@ final class TailFile {
     mark(new Head(page, Hash.NONE), () -> {});
   }
 
-  void append(StoredPage next, long storedThrough, RosterAge signedUnder) {
-    tail = tail.with(next, storedThrough, signedUnder);
+  void append(StoredPage next, long storedThrough) {
+    tail = tail.with(next, storedThrough);
     requests.add(next);
   }
 
   /** One save at a time, and no {@link #append} during it. */
-  void save(Runnable done) {
+  void save(Roster inForce, Runnable done) {
+    tail = tail.under(RosterAge.of(inForce));
     isSaving = true;
     Head head = tail.head();
     Runnable marked =
@@ -118,10 +120,8 @@ final class TailFile {
           done.run();
         };
     var out = new ByteWriter();
-    if (head.number() > 0) {
-      tail.write(out);
-      requests.writeUnsaved(out);
-    }
+    tail.write(out);
+    requests.writeUnsaved(out);
     folder.tail().save(out.toBytes(), () -> mark(head, marked));
   }
 
