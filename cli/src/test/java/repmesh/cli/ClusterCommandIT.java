@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +20,7 @@ import repmesh.lab.cluster.Cluster;
 import repmesh.lab.cluster.Faults;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.testing.Loopback;
 import tools.jackson.databind.JsonNode;
 
 /** The cluster command, on the smallest mesh there is. */
@@ -109,16 +109,17 @@ class ClusterCommandIT {
 
   @Test
   void aPlannedMeshStartsHostByHostFromAMovedFolder() throws IOException {
-    String net = "127.255." + ThreadLocalRandom.current().nextInt(255) + ".";
+    String first = Loopback.host(1);
+    String second = Loopback.host(2);
     Path planned = temp.resolve("planned");
-    repmesh("cluster", "plan", planned, "--nodes", 4, "--hosts", net + "1," + net + "2", LIGHT)
+    repmesh("cluster", "plan", planned, "--nodes", 4, "--hosts", first + "," + second, LIGHT)
         .succeeds();
     Files.move(planned, dir());
 
-    repmesh("cluster", "start", dir(), "--host", net + "1").succeeds();
+    repmesh("cluster", "start", dir(), "--host", first).succeeds();
     repmesh("cluster", "wait", dir(), "--seconds", 0).failsWith(1, "did not become fresh");
     Path disk = temp.resolve("disk");
-    repmesh("cluster", "start", dir(), "--host", net + "2", "--data", disk).succeeds();
+    repmesh("cluster", "start", dir(), "--host", second, "--data", disk).succeeds();
     repmesh("cluster", "wait", dir()).succeeds();
 
     Cluster cluster = Cluster.open(dir());

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import repmesh.node.config.Settings;
+import repmesh.testing.Loopback;
 
 /** Builds the package and unpacks it. Nothing is installed. */
 class PackageIT {
@@ -100,7 +101,7 @@ class PackageIT {
     var seats = new StringBuilder("name,site,address,key\n");
     String example = Files.readString(root.resolve("usr/share/repmesh/repmesh.toml"));
     for (String name : SEATS) {
-      String host = "127.0.8." + (SEATS.indexOf(name) + 1);
+      String host = Loopback.host(SEATS.indexOf(name) + 1);
       List<String> free = twoFreeAddresses(host);
       seats.append(String.join(",", name, name, free.getFirst(), newKey(name))).append('\n');
       Settings.parse(example)

@@ -18,6 +18,7 @@ import repmesh.node.config.Config;
 import repmesh.node.config.KeyFile;
 import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
+import repmesh.testing.Loopback;
 
 /** Each case is put to the check and to a real start, and both must say the same. */
 @SuppressWarnings("NullAway.Init")
@@ -29,8 +30,8 @@ final class StartCheckTest {
 
   @TempDir Path folder;
 
-  private String peersListen = "127.0.13.1:17300";
-  private String apiListen = "127.0.13.1:17400";
+  private String peersListen = Loopback.host(1) + ":17300";
+  private String apiListen = Loopback.host(1) + ":17400";
 
   @BeforeEach
   void writeTheFilesOfTheFirstSeat() {
@@ -166,7 +167,7 @@ final class StartCheckTest {
         IntStream.range(0, keys.size())
             .mapToObj(i ->
                 new Roster.Applicant(
-                    keys.get(i).key(), "node-" + i, "site", "127.0.13.%d:17300".formatted(i + 1)))
+                    keys.get(i).key(), "node-" + i, "site", Loopback.host(i + 1) + ":17300"))
             .toList());
   }
 }

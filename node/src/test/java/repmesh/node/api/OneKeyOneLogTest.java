@@ -35,6 +35,7 @@ import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient.Reply;
 import repmesh.node.store.FileDisk;
 import repmesh.node.store.StoreFormat;
+import repmesh.testing.Loopback;
 
 /** A guest has one acknowledged entry. No roster hides it, or has its number given out again. */
 final class OneKeyOneLogTest {
@@ -162,7 +163,7 @@ final class OneKeyOneLogTest {
   }
 
   private SignedRoster withASeatForTheGuest() {
-    var applicant = new Roster.Applicant(key.key(), "shop-seat", "shops", "127.0.9.5:1");
+    var applicant = new Roster.Applicant(key.key(), "shop-seat", "shops", Loopback.host(5) + ":1");
     return mesh.sign(mesh.roster().add(applicant, System.currentTimeMillis() + 3_600_000));
   }
 

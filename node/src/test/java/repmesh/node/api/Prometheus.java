@@ -13,13 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import repmesh.node.http.RawClient;
+import repmesh.testing.Loopback;
 import tools.jackson.databind.JsonNode;
 
 /** A real Prometheus on loopback, with the config that we ship, but quicker. */
 final class Prometheus implements AutoCloseable {
   static final Path SHIPPED = Path.of("../deploy/monitoring");
 
-  private final InetSocketAddress address = SmallMesh.freeAddress("127.0.0.1");
+  private final InetSocketAddress address = SmallMesh.freeAddress(Loopback.host(254));
   private final Process process;
 
   Prometheus(Path folder, List<InetSocketAddress> nodes) throws IOException {
@@ -37,7 +38,7 @@ final class Prometheus implements AutoCloseable {
                 Programs.require("prometheus").toString(),
                 "--config.file=" + folder.resolve("prometheus.yml"),
                 "--storage.tsdb.path=" + folder.resolve("series"),
-                "--web.listen-address=127.0.0.1:" + address.getPort())
+                "--web.listen-address=" + address.getHostString() + ":" + address.getPort())
             .redirectErrorStream(true)
             .redirectOutput(folder.resolve("prometheus.log").toFile())
             .start();

@@ -38,6 +38,7 @@ import repmesh.node.config.RosterFile;
 import repmesh.node.crypto.Ed25519;
 import repmesh.node.http.RawClient;
 import repmesh.node.http.Served;
+import repmesh.testing.Loopback;
 
 /** Real nodes in this process, each in a site of its own, with real sockets and disks. */
 final class SmallMesh implements AutoCloseable {
@@ -71,7 +72,7 @@ final class SmallMesh implements AutoCloseable {
     for (int i = 0; i < seats; i++) {
       Ed25519 key = Ed25519.generate();
       KeyFile.write(folder.resolve("key-" + i), key);
-      InetSocketAddress peers = freeAddress("127.0.9." + (i + 1));
+      InetSocketAddress peers = freeAddress(Loopback.host(i + 1));
       String address = peers.getHostString() + ":" + peers.getPort();
       founders.add(new Roster.Applicant(key.key(), "node-" + i, "site-" + i, address));
       configs.add(
@@ -131,7 +132,7 @@ final class SmallMesh implements AutoCloseable {
             like.rosterFile(),
             invitation,
             folder.resolve("data-" + index),
-            new InetSocketAddress("127.0.9." + (index + 1), 0),
+            new InetSocketAddress(Loopback.host(index + 1), 0),
             like.apiListen(),
             null,
             like.apiTokens(),
