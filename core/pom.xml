@@ -18,16 +18,4 @@
       <artifactId>fastutil-core</artifactId>
     </dependency>
   </dependencies>
-
-  <build>
-    <plugins>
-      <plugin>
-        <artifactId>maven-surefire-plugin</artifactId>
-        <configuration>
-          <!-- Some classes simulate for minutes: one at a time, or one for every 8 cores. -->
-          <forkCount>0.125C</forkCount>
-        </configuration>
-      </plugin>
-    </plugins>
-  </build>
 </project>

@@ -1,4 +1,5 @@
 # Sourced by the other scripts: points JAVA_HOME at a JDK 25 or newer, or exits.
+# shellcheck shell=bash
 
 is_jdk_25() {
   [ -x "$1/bin/javac" ] && grep -qsE '^JAVA_VERSION="(2[5-9]|[3-9][0-9])' "$1/release"

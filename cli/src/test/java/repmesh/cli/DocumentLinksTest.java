@@ -1,0 +1,113 @@
+package repmesh.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.commonmark.ext.gfm.tables.TablesExtension;
+import org.commonmark.ext.heading.anchor.IdGenerator;
+import org.commonmark.node.AbstractVisitor;
+import org.commonmark.node.Heading;
+import org.commonmark.node.Image;
+import org.commonmark.node.Link;
+import org.commonmark.parser.Parser;
+import org.commonmark.renderer.text.TextContentRenderer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DocumentLinksTest {
+  private static final Parser MARKDOWN =
+      Parser.builder().extensions(List.of(TablesExtension.create())).build();
+
+  @Test
+  void everyRelativeLinkInTheManualLeadsToAFileAndAHeading() throws IOException {
+    List<Path> pages;
+    try (var top = Files.list(Path.of(".."));
+        var docs = Files.walk(Path.of("../docs"))) {
+      pages = Stream.concat(top, docs).filter(DocumentLinksTest::isMarkdown).toList();
+    }
+    var broken = new ArrayList<String>();
+    for (Path page : pages) {
+      brokenLinks(page).forEach(link -> broken.add(page + ": " + link));
+    }
+
+    assertThat(pages).contains(Path.of("../README.md"), Path.of("../docs/testing.md"));
+    assertThat(broken).withFailMessage("Broken links:%n%s", String.join("\n", broken)).isEmpty();
+  }
+
+  @Test
+  void aMissingFileOrHeadingIsFound(@TempDir Path folder) throws IOException {
+    Files.writeString(folder.resolve("b.md"), "# The `why` command, at last\n## Twice\n## Twice\n");
+    String page =
+        """
+        # Here
+        [a](#here) [b](b.md#the-why-command-at-last) [c](b.md#twice-1) [d](https://example.org/x)
+        `[code](code.md)` [e](#gone) [f](gone.md) ![g](gone.png)
+
+        | table |
+        |---|
+        | [h](b.md#twice-2) |
+        """;
+
+    assertThat(brokenLinks(Files.writeString(folder.resolve("a.md"), page)))
+        .containsExactly("#gone", "gone.md", "gone.png", "b.md#twice-2");
+  }
+
+  private static List<String> brokenLinks(Path page) throws IOException {
+    var broken = new ArrayList<String>();
+    for (String link : Outline.of(page).links) {
+      URI uri = URI.create(link);
+      if (!uri.isAbsolute() && !exists(page, uri)) {
+        broken.add(link);
+      }
+    }
+    return broken;
+  }
+
+  private static boolean exists(Path page, URI link) throws IOException {
+    Path target = link.getPath().isEmpty() ? page : page.resolveSibling(link.getPath());
+    if (link.getFragment() != null && isMarkdown(target)) {
+      return Outline.of(target).anchors.contains(link.getFragment());
+    }
+    return Files.exists(target);
+  }
+
+  private static boolean isMarkdown(Path file) {
+    return file.toString().endsWith(".md") && Files.isRegularFile(file);
+  }
+
+  /** A page's links, and the anchors that GitHub gives its headings. */
+  private static final class Outline extends AbstractVisitor {
+    private final List<String> links = new ArrayList<>();
+    private final List<String> anchors = new ArrayList<>();
+    private final IdGenerator ids = IdGenerator.builder().build();
+
+    static Outline of(Path page) throws IOException {
+      var outline = new Outline();
+      MARKDOWN.parse(Files.readString(page)).accept(outline);
+      return outline;
+    }
+
+    @Override
+    public void visit(Heading heading) {
+      anchors.add(ids.generateId(TextContentRenderer.builder().build().render(heading).strip()));
+      visitChildren(heading);
+    }
+
+    @Override
+    public void visit(Link link) {
+      links.add(link.getDestination());
+      visitChildren(link);
+    }
+
+    @Override
+    public void visit(Image image) {
+      links.add(image.getDestination());
+    }
+  }
+}
