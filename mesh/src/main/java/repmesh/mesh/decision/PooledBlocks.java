@@ -148,7 +148,13 @@ final class PooledBlocks {
     }
     Shown shown =
         before != null ? before : new Shown(prefix, ownMillis, own.foundMillis(), Basis.FOUND);
-    Basis basis = shown.isLocal() && hasWaited(shown, nowMillis) ? Basis.OVERDUE : shown.basis;
+    // What a node finds as it starts has been in its reach all the while that it was syncing.
+    boolean isFromBeforeTheStart =
+        own.sinceMillis() == NEVER && !certification.freshness().isFresh();
+    Basis basis =
+        shown.isLocal() && (isFromBeforeTheStart || hasWaited(shown, nowMillis))
+            ? Basis.OVERDUE
+            : shown.basis;
     return new Shown(prefix, ownMillis, shown.sinceMillis, basis);
   }
 
