@@ -126,7 +126,6 @@ public final class MeshCore {
             diagnostics,
             rules,
             this::horizonMillis,
-            this::hasWeight,
             new Heard());
 
     finality =
@@ -355,10 +354,6 @@ public final class MeshCore {
 
   private long horizonMillis() {
     return certification.horizonMillis();
-  }
-
-  private boolean hasWeight(int reporter) {
-    return certification.weights().of(reporter) > 0;
   }
 
   private boolean isReadyFor(Roster next) {

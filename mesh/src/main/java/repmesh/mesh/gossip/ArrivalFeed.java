@@ -52,6 +52,11 @@ final class ArrivalFeed {
     }
   }
 
+  /** What will be offered soon, the oldest first. */
+  Stream<Arrival> inFlight() {
+    return inFlight.stream();
+  }
+
   long cursor() {
     return cursor;
   }

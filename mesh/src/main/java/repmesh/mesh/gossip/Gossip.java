@@ -5,15 +5,12 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteWriter;
 import repmesh.core.host.Shelf;
 import repmesh.core.log.Entry;
-import repmesh.core.log.Prefix;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.mesh.host.Diagnostics;
@@ -34,8 +31,8 @@ public final class Gossip {
   public interface Listener {
     /**
      * Once for each page since the horizon, within its allowance. New pages mostly come in order,
-     * but any may come past a gap, a refill brings older ones later, and a forker's rivals come
-     * too. A page whose content is nonsense has no entries.
+     * but any may come past a gap, and a refill brings older ones later. A page whose content is
+     * nonsense has no entries. None comes from a key that has forked or is retired.
      */
     void page(Page page, List<Entry> entries);
 
@@ -47,7 +44,6 @@ public final class Gossip {
   }
 
   private final Peers peers;
-  private final Signatures signatures;
   private final Membership membership;
   private final MeshClock clock;
   private final LongSupplier horizonMillis;
@@ -68,8 +64,6 @@ public final class Gossip {
   /**
    * @param horizonMillis pages stamped before this are not wanted. It is too low until the node has
    *     caught up
-   * @param hasWeight whether a key still weighs anything. One that has forked or is retired is
-   *     followed only so long
    */
   public Gossip(
       Peers peers,
@@ -81,15 +75,13 @@ public final class Gossip {
       Diagnostics diagnostics,
       Rules rules,
       LongSupplier horizonMillis,
-      IntPredicate hasWeight,
       Listener listener) {
     this.peers = peers;
-    this.signatures = signatures;
     this.membership = membership;
     this.clock = clock;
     this.horizonMillis = horizonMillis;
-    logs = new HeardLogs(membership, clock, rules, hasWeight);
-    holdings = new Holdings(logs, new PageCache(), new Rivals(), new ArrivalFeed(random), pages);
+    logs = new HeardLogs(membership, clock, rules);
+    holdings = new Holdings(logs, new PageCache(), new ArrivalFeed(random), pages);
     intake = new ItemIntake(peers, signatures, membership, clock, holdings, diagnostics, listener);
     routes = new Routes(peers, membership::directory, seat -> !logs.isSilent(seat), random);
     relayer = new Relayer(peers, membership, routes, holdings, intake);
@@ -131,19 +123,6 @@ public final class Gossip {
     }
   }
 
-  /** Gives every node the recent pages in which proven forkers accused the prefix to this node. */
-  public void spreadRivals(Predicate<Prefix> accused) {
-    for (int forker : membership.forkers()) {
-      for (Page page : holdings.cache().recent(forker)) {
-        if (!holdings.rivals().has(page)
-            && intake.entriesOf(page).stream().map(Entry::prefix).anyMatch(accused)) {
-          relayer.publish(
-              Item.rival(page, Item.Voucher.sign(signatures, peers.self(), page.head())));
-        }
-      }
-    }
-  }
-
   public @Nullable Heartbeat newest(int reporter) {
     return logs.of(reporter).newest();
   }
@@ -175,8 +154,8 @@ public final class Gossip {
   }
 
   /**
-   * What this node's heartbeat says: the last of its own pages that it cannot serve, if any. Nobody
-   * then waits for it to serve those.
+   * What this node's heartbeat says: the last of its own pages that it cannot serve, or its very
+   * last if that has expired. Nobody then waits for the pages up to there.
    */
   public byte[] section() {
     Shelf shelf = holdings.disk().shelf();
@@ -191,7 +170,9 @@ public final class Gossip {
     while (last >= next && holdings.cache().get(self, last) != null) {
       last--;
     }
-    long lastLost = last >= next ? last : lost;
+    PageHeader heard = last(self);
+    long expired = heard.stampMillis() < logs.horizonMillis() ? heard.number() : 0;
+    long lastLost = Math.max(expired, last >= next ? last : lost);
     return lastLost == 0 ? new byte[0] : ByteWriter.encode(out -> out.number(lastLost));
   }
 

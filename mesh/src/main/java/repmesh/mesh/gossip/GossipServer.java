@@ -1,11 +1,14 @@
 package repmesh.mesh.gossip;
 
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import repmesh.core.table.Salt;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.log.Page;
+import repmesh.mesh.log.SignedHead;
 import repmesh.mesh.time.MeshClock;
 import repmesh.mesh.wire.MessageType;
 
@@ -44,16 +47,34 @@ final class GossipServer {
     peers.send(peer, new GossipMessage.Offer(sweep.nonce(), feed.cursor(), refs.subList(0, count)));
   }
 
+  /** As they stood before what is still in flight, which the feed will offer. */
   private List<ItemRef> listLogs(Salt salt) {
+    var beating = new IntOpenHashSet();
+    var firstInFlight = new Int2LongOpenHashMap();
+    holdings
+        .feed()
+        .inFlight()
+        .forEach(arrival -> {
+          if (arrival.sort() != ItemRef.Sort.PAGE) {
+            beating.add(arrival.signed().reporter());
+          }
+          if (arrival.sort() != ItemRef.Sort.HEARTBEAT) {
+            firstInFlight.putIfAbsent(
+                arrival.signed().reporter(), arrival.signed().head().number());
+          }
+        });
     var refs = new ArrayList<ItemRef>();
     for (HeardLog log : holdings.logs().all()) {
-      PageRuns runs = log.runs();
-      if (log.newest() != null) {
+      if (log.newest() != null && !beating.contains(log.reporter())) {
         refs.add(ItemRef.heartbeat(log.reporter(), log.newestMillis()));
       }
-      if (runs.last().number() > 0) {
-        refs.add(
-            ItemRef.of(ItemRef.Sort.LAST_HEAD, runs.lastSigned(), runs.pagesInLastRun(), salt));
+      long first = log.runs().firstOfLastRun();
+      long before = firstInFlight.get(log.reporter()) - 1;
+      SignedHead landed = before >= first ? holdings.signedAt(log.reporter(), before) : null;
+      SignedHead last = landed == null ? log.runs().lastSigned() : landed;
+      boolean isAllInFlight = before == first - 1;
+      if (last.head().number() > 0 && !isAllInFlight) {
+        refs.add(ItemRef.of(ItemRef.Sort.LAST_HEAD, last, last.head().number() - first + 1, salt));
       }
     }
     return refs;

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
-import java.util.function.IntPredicate;
 import repmesh.core.quorum.Rules;
 import repmesh.core.roster.Reporter;
 import repmesh.mesh.host.Timing;
@@ -21,7 +20,7 @@ final class HeardLogs {
   private final Membership membership;
   private final MeshClock clock;
   private final Rules rules;
-  private final IntPredicate hasWeight;
+
   private final Int2ObjectMap<HeardLog> logs = new Int2ObjectOpenHashMap<>();
 
   /** Logs that have brought as many old pages as any true horizon could need. */
@@ -29,11 +28,10 @@ final class HeardLogs {
 
   private long horizonMillis = NEVER;
 
-  HeardLogs(Membership membership, MeshClock clock, Rules rules, IntPredicate hasWeight) {
+  HeardLogs(Membership membership, MeshClock clock, Rules rules) {
     this.membership = membership;
     this.clock = clock;
     this.rules = rules;
-    this.hasWeight = hasWeight;
   }
 
   /** That of a number which is not in the directory is empty, and is not kept. */
@@ -55,12 +53,11 @@ final class HeardLogs {
   /** A forker's seat still votes. */
   boolean followsHeartbeats(int reporter) {
     Reporter known = membership.directory().find(reporter);
-    return known != null && (!known.retired() || hasWeight.test(reporter));
+    return known != null && !known.retired();
   }
 
   boolean followsPages(int reporter) {
-    return followsHeartbeats(reporter)
-        && (!membership.hasForked(reporter) || hasWeight.test(reporter));
+    return followsHeartbeats(reporter) && !membership.hasForked(reporter);
   }
 
   boolean isSilent(int reporter) {

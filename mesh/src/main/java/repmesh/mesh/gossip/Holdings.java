@@ -11,7 +11,7 @@ import repmesh.mesh.log.SignedHead;
 import repmesh.mesh.log.StoredPage;
 
 /** What this node has heard, and all that it can serve from. */
-record Holdings(HeardLogs logs, PageCache cache, Rivals rivals, ArrivalFeed feed, PageStore disk) {
+record Holdings(HeardLogs logs, PageCache cache, ArrivalFeed feed, PageStore disk) {
   /** The signed head of a heard page, if it is still in memory. */
   @Nullable SignedHead signedAt(int reporter, long number) {
     SignedHead end = logs.of(reporter).runs().signedAt(number);
@@ -33,10 +33,6 @@ record Holdings(HeardLogs logs, PageCache cache, Rivals rivals, ArrivalFeed feed
       case PAGE -> counts && lacksPage(ref, salt);
       case PAGE_AND_HEARTBEAT -> isNewer || (counts && lacksPage(ref, salt));
       case LAST_HEAD -> isFollowed && (ref.number() > log.highest() || differs(ref, salt));
-      case RIVAL ->
-          counts
-              && rivals.find(ref.reporter(), ref.number()).stream()
-                  .noneMatch(item -> ref.matches(item.signed().head().hash(), salt));
     };
   }
 
@@ -55,7 +51,6 @@ record Holdings(HeardLogs logs, PageCache cache, Rivals rivals, ArrivalFeed feed
       case PAGE_AND_HEARTBEAT -> items(cache.get(ref.reporter(), ref.number()), heartbeat(ref));
       case LAST_HEAD ->
           log.runs().last().number() == 0 ? List.of() : List.of(Item.of(log.runs().lastSigned()));
-      case RIVAL -> rivals.find(ref.reporter(), ref.number());
     };
   }
 

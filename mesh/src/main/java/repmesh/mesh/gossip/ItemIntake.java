@@ -1,7 +1,6 @@
 package repmesh.mesh.gossip;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.bytes.ByteReader;
 import repmesh.core.bytes.MalformedException;
@@ -42,7 +41,7 @@ final class ItemIntake {
     /** Heard before, not wanted, or not admitted. */
     USELESS,
     UNHEARD,
-    /** Another page has its number, or may have. */
+    /** Another page has its number. */
     RIVAL
   }
 
@@ -88,23 +87,21 @@ final class ItemIntake {
     Fit fit = page == null ? Fit.USELESS : fitOf(page, log);
     Heartbeat heartbeat = newHeartbeat(item, log);
     boolean isBareHead = page == null && item.sections() == null;
-    boolean isVouched = page != null && item.voucher() != null && !holdings.rivals().has(page);
-    if (fit == Fit.USELESS && heartbeat == null && !isBareHead && !isVouched) {
+    if (fit == Fit.USELESS && heartbeat == null && !isBareHead) {
       diagnostics.count("gossip_items_useless");
       return false;
     }
     if (source != Source.CHECKED && !isGenuine(peer, signed)) {
       return false;
     }
-    boolean isRival = provesFork(item, fit) || fit == Fit.RIVAL;
+    boolean isRival = provesFork(item, fit);
     log.named(signed.head());
     boolean isNewPage = page != null && fit == Fit.UNHEARD && !isRival && add(page, log);
-    boolean isNewRival = page != null && isVouched && addRival(peer, item, page, isRival);
     if (heartbeat != null) {
       log.beat(heartbeat);
       listener.heartbeat(heartbeat);
     }
-    ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null, isNewRival);
+    ItemRef.Sort sort = sortOf(isNewPage, heartbeat != null);
     if (sort != null) {
       holdings.feed().add(sort, signed, source != Source.FETCHED, clock.uptimeMillis());
       if (source != Source.CHECKED) {
@@ -116,7 +113,7 @@ final class ItemIntake {
   }
 
   /** Nonsense is its author's doing, and counts as no entries at every node alike. */
-  List<Entry> entriesOf(Page page) {
+  private List<Entry> entriesOf(Page page) {
     try {
       return page.entries();
     } catch (MalformedException _) {
@@ -125,10 +122,7 @@ final class ItemIntake {
     }
   }
 
-  private static ItemRef.@Nullable Sort sortOf(boolean page, boolean heartbeat, boolean rival) {
-    if (rival) {
-      return ItemRef.Sort.RIVAL;
-    }
+  private static ItemRef.@Nullable Sort sortOf(boolean page, boolean heartbeat) {
     if (page) {
       return heartbeat ? ItemRef.Sort.PAGE_AND_HEARTBEAT : ItemRef.Sort.PAGE;
     }
@@ -146,13 +140,12 @@ final class ItemIntake {
 
   /** One page from before the horizon is of use too: it shows that nothing below it is wanted. */
   private Fit fitOf(Page page, HeardLog log) {
-    if (!logs.followsPages(page.reporter()) || holdings.rivals().has(page)) {
+    if (!logs.followsPages(page.reporter())) {
       return Fit.USELESS;
     }
     if (log.runs().has(page.number())) {
       SignedHead own = ownAt(page.signed(), true);
-      boolean isRival =
-          own == null ? membership.hasForked(page.reporter()) : !own.head().equals(page.head());
+      boolean isRival = own != null && !own.head().equals(page.head());
       return isRival ? Fit.RIVAL : Fit.USELESS;
     }
     return (counts(page)
@@ -205,23 +198,6 @@ final class ItemIntake {
     holdings.cache().add(page, clock.uptimeMillis());
     listener.page(page, entriesOf(page));
     return true;
-  }
-
-  private boolean addRival(int peer, Item item, Page page, boolean isUntallied) {
-    peers.chargeSignatures(peer, 1);
-    boolean isAdded =
-        (isUntallied || logs.of(page.reporter()).runs().has(page.number()))
-            && membership.hasForked(page.reporter())
-            && logs.followsPages(page.reporter())
-            && counts(page)
-            && isAdmitted(page)
-            && Objects.requireNonNull(item.voucher())
-                .isGenuine(membership.directory(), signatures, page.head())
-            && holdings.rivals().add(item, seats(), clock.uptimeMillis());
-    if (isAdded && isUntallied) {
-      listener.page(page, entriesOf(page));
-    }
-    return isAdded;
   }
 
   private boolean counts(Page page) {

@@ -7,13 +7,12 @@ import repmesh.core.bytes.Hash;
 import repmesh.core.roster.Reporter;
 import repmesh.core.table.Salt;
 import repmesh.mesh.log.Head;
-import repmesh.mesh.log.PageHeader;
 import repmesh.mesh.log.SignedHead;
 
 /**
  * Names an item in about nine bytes.
  *
- * @param number of the page. For a rival, some bits of its hash
+ * @param number of the page
  * @param fingerprint of the page's hash, under a salt that the asker drew after it was signed
  * @param runPages how many pages, ending with this one, the sender has heard without a gap
  */
@@ -25,8 +24,7 @@ record ItemRef(
     PAGE,
     PAGE_AND_HEARTBEAT,
     /** The signed head of the last page that the sender has heard. */
-    LAST_HEAD,
-    RIVAL
+    LAST_HEAD
   }
 
   private static final List<Sort> SORTS = List.of(Sort.values());
@@ -40,27 +38,18 @@ record ItemRef(
       return heartbeat(signed.reporter(), signed.stampMillis());
     }
     Head head = signed.head();
-    long number = sort == Sort.RIVAL ? rivalNumber(head.hash()) : head.number();
+
     return new ItemRef(
         sort,
         signed.reporter(),
         signed.stampMillis(),
-        number,
+        head.number(),
         fingerprint(head.hash(), salt),
         runPages);
   }
 
-  static long rivalNumber(Hash hash) {
-    return hash.a() & (PageHeader.LIMIT - 1);
-  }
-
   boolean matches(Hash hash, Salt salt) {
     return fingerprint == fingerprint(hash, salt);
-  }
-
-  /** The same for the same item, whoever offers it. */
-  long key(Salt salt) {
-    return salt.mix(salt.mix(reporter, stampMillis), number);
   }
 
   /** Stamps are written as their age at the newest. */

@@ -4,6 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import repmesh.core.roster.Cells;
@@ -36,7 +37,7 @@ final class LikelyHolders {
     this.random = random;
   }
 
-  IntList of(int log) {
+  IntList of(int log, IntPredicate isSlow) {
     int self = peers.self();
     int witness = routes.nextInLine(log, seat -> seat != self);
     int standIn = routes.nextInLine(log, seat -> seat != self && seat != witness);
@@ -55,8 +56,10 @@ final class LikelyHolders {
             .limit(DIALS_PER_SEARCH);
     IntStream linked = far.stream().mapToInt(seat -> seat).filter(peers::isUp);
     IntStream near = IntStream.of(self, witness, standIn).filter(seat -> seat >= 0);
-    return IntArrayList.toList(
-        IntStream.concat(IntStream.concat(near, linked), unlinked).distinct());
+    IntList all =
+        IntArrayList.toList(IntStream.concat(IntStream.concat(near, linked), unlinked).distinct());
+    all.sort((int one, int other) -> Boolean.compare(isSlow.test(one), isSlow.test(other)));
+    return all;
   }
 
   boolean mayAsk(int holder, long nowMillis) {

@@ -6,7 +6,6 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -86,12 +85,6 @@ final class PageCache {
     Map.Entry<Long, Page> best =
         recent == null || (older != null && older.getKey() > recent.getKey()) ? older : recent;
     return best == null ? null : best.getValue();
-  }
-
-  /** The newest first. */
-  List<Page> recent(int reporter) {
-    OfLog log = logs.get(reporter);
-    return log == null ? List.of() : List.copyOf(log.recent.descendingMap().values());
   }
 
   void expire(long uptimeMillis, long horizonMillis, Predicate<Page> isUnstored) {

@@ -66,8 +66,8 @@ final class PageRuns {
     return top().last.signed;
   }
 
-  long pagesInLastRun() {
-    return top().last.number() - Math.max(1, top().first.number()) + 1;
+  long firstOfLastRun() {
+    return Math.max(1, top().first.number());
   }
 
   /** The signed head of a page at either end of a run. */

@@ -3,6 +3,7 @@ package repmesh.mesh.gossip;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,12 @@ final class PageSearch {
   private static final long LEAST_BACKOFF_MILLIS = 1_000;
   private static final long MOST_BACKOFF_MILLIS = 8_000;
 
+  /** A busy log takes up to so many times as long as most. */
+  private static final int BUSIEST_LOG_FACTOR = 4;
+
+  /** So many likely holders are asked before the partners that say they have heard the pages. */
+  private static final int NEAR_HOLDERS = 3;
+
   private enum Phase {
     WAITING,
     READY,
@@ -32,15 +39,8 @@ final class PageSearch {
    * Missing pages that keep the node from saying that it has swept, until all holders were tried.
    *
    * @param sweptMillis how far it had swept when it found them missing
-   * @param patienceMillis how long they do so even if the log may be a liar's
    */
-  record Shortfall(long first, long last, long sweptMillis, long sinceMillis, long patienceMillis) {
-    Shortfall waitingAtLeast(long millis) {
-      return millis <= patienceMillis
-          ? this
-          : new Shortfall(first, last, sweptMillis, sinceMillis, millis);
-    }
-  }
+  record Shortfall(long first, long last, long sweptMillis, long sinceMillis) {}
 
   private final HeardLog log;
   private final LinkedHashSet<Integer> holders = new LinkedHashSet<>();
@@ -52,6 +52,12 @@ final class PageSearch {
   private long dueMillis;
   private long backoffMillis = LEAST_BACKOFF_MILLIS;
   private @Nullable Shortfall shortfall;
+
+  /** How long the shortfall holds up sweeps. */
+  private long patienceMillis;
+
+  /** For how long, in its life, most logs were short too. */
+  private long behindMillis;
 
   PageSearch(HeardLog log) {
     this.log = log;
@@ -69,34 +75,44 @@ final class PageSearch {
     shortfall = null;
   }
 
-  void waitAtLeast(long millis) {
-    shortfall = shortfall == null ? null : shortfall.waitingAtLeast(millis);
+  /**
+   * The mesh time beyond which the node must not say that it has swept.
+   *
+   * @param manyMillis for how long more logs have been short than can be liars'
+   * @param mostMillis for how long so many have been that the node cannot be in touch
+   */
+  long holdsSweepsAt(Patience patience, long manyMillis, long mostMillis) {
+    behindMillis = Math.max(behindMillis, mostMillis);
+    long limitMillis = Math.max(2 * patience.timeoutMillis(), BUSIEST_LOG_FACTOR * behindMillis);
+    patienceMillis = Math.max(patienceMillis, 3 * Math.min(manyMillis, limitMillis) / 2);
+    return shortfall != null && patience.nowMillis() - shortfall.sinceMillis < patienceMillis
+        ? shortfall.sweptMillis
+        : Long.MAX_VALUE;
   }
 
   /** Pages beyond those that were known of are missing. Anyone may have them. */
   void begin(Shortfall more, long startMillis) {
     exhausted.clear();
-    shortfall = more;
-    restart(startMillis);
+    open(more, startMillis);
   }
 
   /** A partner says that it has heard pages that are missing here. */
-  void heardBy(int peer, Shortfall more) {
+  void heardBy(int peer, Shortfall more, long leastPatienceMillis) {
     if (exhausted.contains(peer)) {
       return;
     }
-    if (shortfall == null || phase == Phase.WAITING) {
-      restart(more.sinceMillis);
+    if (shortfall == null) {
+      open(more, more.sinceMillis);
+    } else {
+      shortfall =
+          new Shortfall(
+              Math.min(shortfall.first, more.first),
+              shortfall.last,
+              shortfall.sweptMillis,
+              shortfall.sinceMillis);
+      dueMillis = more.sinceMillis;
     }
-    shortfall =
-        shortfall == null
-            ? more
-            : new Shortfall(
-                Math.min(shortfall.first, more.first),
-                shortfall.last,
-                shortfall.sweptMillis,
-                shortfall.sinceMillis,
-                Math.max(shortfall.patienceMillis, more.patienceMillis));
+    patienceMillis = Math.max(patienceMillis, leastPatienceMillis);
     holders.add(peer);
   }
 
@@ -106,9 +122,13 @@ final class PageSearch {
       if (shortfall == null) {
         exhausted.clear();
       }
-      likelyHolders.get().reversed().stream()
-          .filter(holder -> !exhausted.contains((int) holder))
+      var likely = new ArrayList<>(likelyHolders.get());
+      likely.removeAll(exhausted);
+      likely
+          .subList(0, Math.min(NEAR_HOLDERS, likely.size()))
+          .reversed()
           .forEach(holders::addFirst);
+      holders.addAll(likely);
       phase = Phase.READY;
     }
     if (phase == Phase.READY && holders.isEmpty()) {
@@ -137,6 +157,14 @@ final class PageSearch {
         exhausted.add(holder);
       }
     }
+  }
+
+  private void open(Shortfall found, long startMillis) {
+    shortfall = found;
+    patienceMillis = 0;
+    behindMillis = 0;
+    holders.clear();
+    restart(startMillis);
   }
 
   private void restart(long startMillis) {

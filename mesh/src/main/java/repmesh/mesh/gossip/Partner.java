@@ -9,7 +9,7 @@ import repmesh.mesh.time.MeshClock;
 
 /** A peer whose {@link ArrivalFeed} this node follows. It has at most one question open. */
 final class Partner {
-  /** Why a peer is a partner. It only ever moves up this list. */
+  /** Why a peer is a partner. It moves up this list as needed, and to the end when released. */
   enum Role {
     /** This node drew it at random. */
     DRAWN,
@@ -26,6 +26,7 @@ final class Partner {
   private Role role;
   private int bridgedSeat = -1;
   private long neededMillis;
+  private long drawnAtReach;
   private long cursor = ArrivalFeed.NO_CURSOR;
   private @Nullable Question open;
   private long sentMillis;
@@ -52,6 +53,21 @@ final class Partner {
   void need(Role as, long nowMillis) {
     role = as.compareTo(role) < 0 ? as : role;
     neededMillis = as == role ? nowMillis : neededMillis;
+  }
+
+  /** The measure is the seats that were heard, times the links that were up. */
+  void drawnAt(long reach) {
+    drawnAtReach = reach;
+  }
+
+  long drawnAtReach() {
+    return drawnAtReach;
+  }
+
+  /** It lingers while its successor is dialled, and stays if it has chosen this node. */
+  void release(long nowMillis) {
+    role = Role.RETURNED;
+    neededMillis = nowMillis;
   }
 
   void bridge(int seat, long nowMillis) {

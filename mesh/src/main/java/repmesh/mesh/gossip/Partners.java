@@ -7,7 +7,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +26,7 @@ final class Partners {
   private static final int DRAWN = 6;
   private static final long DIAL_MILLIS = 1_000;
   private static final long LINGER_MILLIS = Timing.PROMISE_MILLIS / 2;
+  private static final int REVIEWS_PER_ROTATION = 40;
   private static final int PEERS_PROBED = 16;
   private static final int SEATS_PROBED = 8;
 
@@ -36,12 +36,12 @@ final class Partners {
   private final HeardLogs logs;
   private final Patience patience;
   private final RandomGenerator random;
-  private final Map<Integer, Partner> partners = new LinkedHashMap<>();
+  private final LinkedHashMap<Integer, Partner> partners = new LinkedHashMap<>();
 
   /** In the order in which they are probed. */
   private final LinkedHashSet<Integer> linked = new LinkedHashSet<>();
 
-  private final Every rotation = new Every(Timing.PROMISE_MILLIS);
+  private final Every hurry = new Every(Timing.SPREAD_MILLIS);
 
   Partners(
       Peers peers,
@@ -74,11 +74,11 @@ final class Partners {
     add(peer, Partner.Role.RETURNED);
   }
 
-  /** A pull has brought a new heartbeat of the seat. */
+  /** A pull has brought a new heartbeat of the seat. A bridge stays while it brings that seat's. */
   void fetched(int peer, int seat, boolean wasSilent) {
     Partner partner = find(peer);
-    boolean isUnpicked = partner == null || partner.role() == Partner.Role.RETURNED;
-    if ((wasSilent && isUnpicked) || (partner != null && partner.bridgedSeat() == seat)) {
+
+    if (wasSilent || (partner != null && partner.bridgedSeat() == seat)) {
       add(peer, Partner.Role.BRIDGE).bridge(seat, patience.nowMillis());
     }
   }
@@ -101,36 +101,63 @@ final class Partners {
         (logs.isSilent(seat.number()) ? silent : heard).add(seat.number());
       }
     }
-    if (rotation.isDue(patience.nowMillis()) && drawn().count() >= DRAWN) {
-      drawn().findFirst().ifPresent(oldest -> partners.remove(oldest.peer()));
-    }
-    draw(heard, DRAWN - drawn().count());
+    long reach = (long) heard.size() * linked.size();
+    rotate(reach);
+    draw(heard, DRAWN - drawn().count(), reach);
     if (drawn().filter(partner -> peers.isUp(partner.peer())).count() < DRAWN / 2) {
       // Most seats are out of reach. Liars can link to everyone, so this is no way to draw them
       // all.
       draw(
           IntArrayList.toList(
               linked.stream().mapToInt(peer -> peer).filter(peer -> !Reporter.isGuest(peer))),
-          DRAWN / 2);
+          DRAWN / 2,
+          reach);
     }
     probe(silent);
   }
 
+  /**
+   * Partners that were drawn from far fewer seats go first, as after a start or a cut, or the two
+   * sides would go on sweeping only themselves. So does one that is slow, but seldom, since a new
+   * partner costs a list of all logs.
+   */
+  private void rotate(long reach) {
+    long nowMillis = patience.nowMillis();
+    drawn()
+        .filter(partner -> 3 * partner.drawnAtReach() < 2 * reach)
+        .findFirst()
+        .or(() ->
+            drawn()
+                .filter(partner ->
+                    partner.unansweredMillis(nowMillis) > DIAL_MILLIS + patience.timeoutMillis()
+                        && hurry.isDue(nowMillis))
+                .findFirst())
+        .or(() -> drawn().findFirst().filter(_ -> random.nextInt(REVIEWS_PER_ROTATION) == 0))
+        .ifPresent(partner -> {
+          partner.release(nowMillis);
+          partners.putLast(partner.peer(), partner);
+        });
+  }
+
   private boolean isSpent(Partner partner) {
     long nowMillis = patience.nowMillis();
+    long idleMillis = nowMillis - partner.neededMillis();
     long waitMillis =
         peers.isUp(partner.peer()) ? LINGER_MILLIS : DIAL_MILLIS + patience.timeoutMillis();
     return partner.unansweredMillis(nowMillis) > waitMillis
-        || (partner.role() != Partner.Role.DRAWN
-            && nowMillis - partner.neededMillis() > LINGER_MILLIS);
+        || switch (partner.role()) {
+          case DRAWN -> false;
+          case BRIDGE -> idleMillis > LINGER_MILLIS;
+          case RETURNED -> idleMillis > DIAL_MILLIS + patience.timeoutMillis();
+        };
   }
 
-  private void draw(IntList seats, long count) {
+  private void draw(IntList seats, long count, long reach) {
     for (long left = count; left > 0 && !seats.isEmpty(); ) {
       int seat = seats.removeInt(random.nextInt(seats.size()));
       Partner partner = find(seat);
       if (partner == null || partner.role() != Partner.Role.DRAWN) {
-        add(seat, Partner.Role.DRAWN);
+        add(seat, Partner.Role.DRAWN).drawnAt(reach);
         left--;
       }
     }

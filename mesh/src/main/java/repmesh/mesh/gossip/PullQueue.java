@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import repmesh.core.table.Salt;
+import repmesh.mesh.host.Timing;
 
 /** What one partner has offered and this node lacks. It has at most one pull open. */
 final class PullQueue {
@@ -33,6 +34,7 @@ final class PullQueue {
 
   private final Deque<Want> wants = new ArrayDeque<>();
   private List<Want> open = List.of();
+  private long failedMillis = NOT_PULLED;
 
   /**
    * @param afterMillis a mesh time at which the partner did not offer it yet
@@ -61,13 +63,18 @@ final class PullQueue {
     });
   }
 
-  /** What to pull now, which may be nothing. */
+  /** What to pull now. A partner that has lately failed to serve is left until the others have. */
   List<ItemRef> next(Patience patience, Predicate<ItemRef> mayPull) {
-    if (!open.isEmpty() && !patience.isLate(open.getFirst().pulledMillis)) {
-      return List.of();
+    if (!open.isEmpty()) {
+      if (!patience.isLate(open.getFirst().pulledMillis)) {
+        return List.of();
+      }
+      failedMillis = patience.nowMillis();
     }
+    boolean isReliable = failedMillis + Timing.PROMISE_MILLIS < patience.nowMillis();
     open =
         wants.stream()
+            .filter(want -> isReliable || patience.isLate(want.offeredMillis))
             .filter(want -> patience.hasTimedOut(want.pulledMillis) && mayPull.test(want.ref))
             .limit(GossipMessage.MAX_ITEMS)
             .toList();

@@ -5,6 +5,8 @@ import static repmesh.mesh.host.Timing.NEVER;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2LongMap;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -13,22 +15,27 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import repmesh.core.roster.Directory;
+import repmesh.core.roster.Roster;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.membership.Membership;
+import repmesh.mesh.membership.Quorums;
 import repmesh.mesh.wire.MessageType;
 
 /**
  * Fetches from their holders the pages that sweeps no longer bring: those from before a start, and
  * from during a cut or a pause. It asks this node's own disk like any other.
  *
- * <p>A liar can leave holes in its own log at will, and fill them as slowly as it likes. So missing
- * pages hold up {@link #sweptMillis} without limit only while more seats' logs lack some than can
- * be liars'. The last few get half as long again as that took.
+ * <p>A liar can leave holes in its own log at will, and fill them as slowly as it likes. It can do
+ * the same with the log of a seat that only liars reach. So missing pages hold up {@link
+ * #sweptMillis} without limit only while so many logs lack some that the node is out of touch
+ * anyway. The others get a time in proportion to that, and the last few, which may all be liars',
+ * half as long again.
  */
 final class Refill {
   private static final int MAX_QUESTIONS = 8;
@@ -104,7 +111,7 @@ final class Refill {
       long patienceMillis =
           Math.max(patience.timeoutMillis(), Math.min(lagMillis, Timing.PROMISE_MILLIS) / 2);
       searchOf(log)
-          .heardBy(peer, shortfall(first, Math.min(ref.number(), log.highest()), patienceMillis));
+          .heardBy(peer, shortfall(first, Math.min(ref.number(), log.highest())), patienceMillis);
     }
   }
 
@@ -116,7 +123,8 @@ final class Refill {
     offersSweptMillis = offersMillis;
     for (int holder : List.copyOf(questions.keySet())) {
       if (patience.hasTimedOut(Objects.requireNonNull(questions.get(holder)).askedMillis)) {
-        close(holder, timeouts.addTo(holder, 1) + 1 < MAX_TIMEOUTS ? Answer.SLOW : Answer.SILENT);
+        int inARow = timeouts.addTo(holder, 1) + 1;
+        close(holder, _ -> inARow < MAX_TIMEOUTS ? Answer.SLOW : Answer.SILENT);
       }
     }
     searches.values().removeIf(search -> !logs.lacksAny(search.log(), 1, Long.MAX_VALUE));
@@ -139,7 +147,7 @@ final class Refill {
       // Most such pages are on their way, or about to be offered.
       searchOf(log)
           .begin(
-              shortfall(first, log.highest(), 0),
+              shortfall(first, log.highest()),
               patience.nowMillis() + 2 * ArrivalFeed.FLIGHT_MILLIS);
     }
   }
@@ -147,24 +155,25 @@ final class Refill {
   private long owedSinceMillis() {
     long nowMillis = patience.nowMillis();
     Directory directory = membership.directory();
-    long honestAgeMillis =
+    long[] ages =
         searches.values().stream()
             .filter(search -> directory.get(search.log().reporter()).isSeated())
             .flatMap(search -> Stream.ofNullable(search.shortfall()))
-            .map(shortfall -> nowMillis - shortfall.sinceMillis() + 1)
-            .sorted(Comparator.reverseOrder())
-            .skip(directory.roster().liarsAtMost())
-            .findFirst()
-            .orElse(0L);
+            .mapToLong(shortfall -> nowMillis - shortfall.sinceMillis() + 1)
+            .sorted()
+            .toArray();
+    Roster roster = directory.roster();
+    long manyMillis = oldestBut(roster.liarsAtMost(), ages);
+    long mostMillis = oldestBut(roster.seatCount() - Quorums.wide(roster), ages);
     long owedMillis = Long.MAX_VALUE;
     for (PageSearch search : searches.values()) {
-      search.waitAtLeast(3 * honestAgeMillis / 2);
-      PageSearch.Shortfall shortfall = search.shortfall();
-      if (shortfall != null && nowMillis - shortfall.sinceMillis() < shortfall.patienceMillis()) {
-        owedMillis = Math.min(owedMillis, shortfall.sweptMillis());
-      }
+      owedMillis = Math.min(owedMillis, search.holdsSweepsAt(patience, manyMillis, mostMillis));
     }
     return owedMillis;
+  }
+
+  private static long oldestBut(int skipped, long[] sortedAges) {
+    return skipped < sortedAges.length ? sortedAges[sortedAges.length - 1 - skipped] : 0;
   }
 
   private void ask() {
@@ -172,7 +181,8 @@ final class Refill {
     int room = holdings.cache().isBusy() ? 0 : MAX_QUESTIONS - questions.size();
     for (PageSearch search : room == 0 ? List.<PageSearch>of() : List.copyOf(searches.values())) {
       int reporter = search.log().reporter();
-      int holder = search.next(patience.nowMillis(), () -> holders.of(reporter));
+      int holder =
+          search.next(patience.nowMillis(), () -> holders.of(reporter, timeouts::containsKey));
       if (holder < 0
           || questions.containsKey(holder)
           || (fresh.size() == room && !fresh.containsKey(holder))) {
@@ -213,37 +223,42 @@ final class Refill {
     refilled
         .pages()
         .forEach(page -> intake.take(peer, Item.of(page, null), ItemIntake.Source.FETCHED));
-    timeouts.remove(peer);
+
     Question question = questions.get(peer);
     if (question == null || question.nonce != refilled.nonce()) {
       return;
     }
+    timeouts.remove(peer);
     var useful =
         new TreeSet<>(Comparator.comparingInt(Page::reporter).thenComparingLong(Page::number));
     refilled.pages().stream()
         .filter(page -> question.gaps.stream().anyMatch(gap -> gap.contains(page)))
         .filter(page -> logs.of(page.reporter()).runs().has(page.number()))
         .forEach(useful::add);
-    if (useful.stream().mapToLong(Item::wireBytes).sum() < GossipMessage.Refilled.FULL_BYTES) {
-      close(peer, Answer.NO_MORE);
-    } else {
-      close(peer, patience.isLate(question.askedMillis) ? Answer.SLOW : Answer.MORE);
-    }
+    boolean isFull =
+        useful.stream().mapToLong(Item::wireBytes).sum() >= GossipMessage.Refilled.FULL_BYTES;
+    IntSet served = IntOpenHashSet.toSet(useful.stream().mapToInt(Page::reporter));
+    boolean isPrompt = !patience.isLate(question.askedMillis);
+    close(
+        peer,
+        log ->
+            !isFull
+                ? Answer.NO_MORE
+                : isPrompt && served.contains(log) ? Answer.MORE : Answer.SLOW);
     ask();
   }
 
-  private void close(int holder, Answer answer) {
-    Objects.requireNonNull(questions.remove(holder))
-        .searches
-        .forEach(search -> search.answered(holder, answer));
+  private void close(int holder, IntFunction<Answer> answerForLog) {
+    for (PageSearch search : Objects.requireNonNull(questions.remove(holder)).searches) {
+      search.answered(holder, answerForLog.apply(search.log().reporter()));
+    }
   }
 
   private PageSearch searchOf(HeardLog log) {
     return searches.computeIfAbsent(log.reporter(), _ -> new PageSearch(log));
   }
 
-  private PageSearch.Shortfall shortfall(long first, long last, long patienceMillis) {
-    return new PageSearch.Shortfall(
-        first, last, offersSweptMillis, patience.nowMillis(), patienceMillis);
+  private PageSearch.Shortfall shortfall(long first, long last) {
+    return new PageSearch.Shortfall(first, last, offersSweptMillis, patience.nowMillis());
   }
 }

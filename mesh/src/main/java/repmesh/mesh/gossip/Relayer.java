@@ -53,10 +53,10 @@ final class Relayer {
 
   void hear(int peer, Item item, ItemIntake.Source source) {
     boolean isNew = intake.take(peer, item, source);
-    if (peer != item.origin() || (peer == peers.self() && !routes.isOwnWitness())) {
+    if (peer != item.reporter() || (peer == peers.self() && !routes.isOwnWitness())) {
       return;
     }
-    if ((item.voucher() == null && isFirstRelay(item)) || isNew) {
+    if (isFirstRelay(item) || isNew) {
       enqueue(peer, item);
     }
   }
@@ -95,12 +95,12 @@ final class Relayer {
   }
 
   /** Anyone may use this node as a stand-in, but then pays for every copy. */
-  private void enqueue(int origin, Item item) {
-    if (item.voucher() != null || !routes.actsFor(origin)) {
-      if (!peers.mayServe(origin)) {
+  private void enqueue(int author, Item item) {
+    if (!routes.actsFor(author)) {
+      if (!peers.mayServe(author)) {
         return;
       }
-      peers.charge(origin, (long) item.wireBytes() * routes.cell().size());
+      peers.charge(author, (long) item.wireBytes() * routes.cell().size());
     }
     Page page = item.page();
     boolean isOutdated =

@@ -27,6 +27,12 @@ final class Sweeps {
 
   private static final int MAX_WANTED_OF_ONE = MAX_WANTED / 8;
 
+  /**
+   * What a drawn partner may use in each period besides its share, which greedy liars can shrink.
+   * They cannot choose to be drawn.
+   */
+  private static final int DRAWN_BYTES = 1 << 20;
+
   private record Round(long meshMillis, long startMillis) {}
 
   private final Peers peers;
@@ -88,6 +94,9 @@ final class Sweeps {
       partners.review();
       rounds.add(new Round(clock.nowMillis(), patience.nowMillis()));
       for (Partner partner : partners.all()) {
+        if (partner.role() == Partner.Role.DRAWN) {
+          peers.refund(partner.peer(), DRAWN_BYTES);
+        }
         GossipMessage.Sweep sweep = partner.ask(clock, patience, random);
         if (sweep != null) {
           peers.send(partner.peer(), sweep);
@@ -146,7 +155,13 @@ final class Sweeps {
 
   /** From one partner first. If that is late, from all, so any number of liars cost one wait. */
   private boolean mayPull(ItemRef ref) {
-    Long firstMillis = pulledMillis.putIfAbsent(ref.key(salt), patience.nowMillis());
+    // Any newer heartbeat will do, so all offers of one are the same item.
+    long stampMillis =
+        ref.sort() == ItemRef.Sort.HEARTBEAT
+            ? holdings.logs().of(ref.reporter()).newestMillis()
+            : ref.stampMillis();
+    long key = salt.mix(salt.mix(ref.reporter(), stampMillis), ref.number());
+    Long firstMillis = pulledMillis.putIfAbsent(key, patience.nowMillis());
     return firstMillis == null || patience.isLate(firstMillis);
   }
 }

@@ -12,7 +12,6 @@ public record Signatures(Hash mesh, Signer signer, Verifier verifier) {
   /** What a signature is for. */
   public enum Use {
     HEARTBEAT,
-    RIVAL,
     CLAIM,
     CHECKPOINT
   }

@@ -50,7 +50,7 @@ final class GossipMesh {
   Tamperer tamperer = (_, _, frame) -> frame;
   long farMillis = FAR_MILLIS;
   long horizonMillis = TestMesh.START_MILLIS - Rules.DEFAULT.memoryMillis();
-  boolean forkersHaveWeight = true;
+
   private final int sites;
   private BiPredicate<Integer, Integer> reaches = (_, _) -> true;
   private long nowMillis = TestMesh.START_MILLIS;
@@ -208,6 +208,6 @@ final class GossipMesh {
     }
     var in = new ByteReader(frame);
     in.skip(1);
-    return in.number() > 0 && Item.read(in).origin() != from;
+    return in.number() > 0 && Item.read(in).reporter() != from;
   }
 }

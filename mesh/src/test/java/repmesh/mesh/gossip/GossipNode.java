@@ -121,7 +121,6 @@ final class GossipNode implements Gossip.Listener, Clock, PeerLinks {
             diagnostics,
             mesh.rules,
             () -> mesh.horizonMillis,
-            reporter -> mesh.forkersHaveWeight || !membership.hasForked(reporter),
             this);
     peers.on(MessageType.STORE, Page::read, (_, page) -> hold(page));
     run = new Run(peers, membership, clock, gossip, diagnostics);

@@ -3,6 +3,7 @@ package repmesh.mesh.gossip;
 import static org.assertj.core.api.Assertions.assertThat;
 import static repmesh.mesh.host.Timing.NEVER;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -11,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.mesh.host.Timing;
 import repmesh.mesh.log.Allowance;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
@@ -142,6 +144,38 @@ class RefillTest {
       assertThat(mesh.running(HONEST))
           .allSatisfy(node -> assertThat(node.sweepLagMillis()).isLessThan(2_500));
     }
+  }
+
+  @Test
+  void norDoThoseWhoAlsoDribbleThePagesOfASeatThatOnlyTheyReach() {
+    var mesh = GossipMesh.running(16, 13);
+    mesh.withhold(LIARS);
+    mesh.cut(seat -> seat == 15);
+    var hidden = new ArrayDeque<>(mesh.write(20_000, seat -> seat == 15, 1));
+    for (int step = 0; step < 40; step++) {
+      hidden.addAll(mesh.write(500, seat -> seat == 15, 1));
+      mesh.inject(
+          0, 5, List.of(Item.of(Objects.requireNonNull(mesh.node(15).gossip().newest(15)))));
+      for (int liar = 0; liar < 3; liar++) {
+        mesh.node(liar).signer.next(mesh.nowMillis(), 1);
+        mesh.node(5)
+            .receive(1, liar, new GossipMessage.Refilled(0, List.of(hidden.element())).toFrame());
+      }
+      hidden.remove();
+      assertThat(mesh.node(5).sweepLagMillis()).isLessThan(2 * Timing.SPREAD_MILLIS);
+    }
+  }
+
+  @Test
+  void anAuthorWhoseLastPageHasExpiredIsHeardWithoutIt() {
+    var mesh = GossipMesh.running(3, 14);
+    mesh.connect((one, other) -> one == 1 || other == 1);
+    Page old = mesh.node(0).signer.next(mesh.horizonMillis - 1, 1);
+    mesh.node(0).kill();
+    mesh.node(0).store(old);
+    mesh.node(0).start();
+    long startMillis = mesh.nowMillis();
+    mesh.await(10_000, () -> mesh.node(2).gossip().heardUntilMillis(0) > startMillis);
   }
 
   @Test

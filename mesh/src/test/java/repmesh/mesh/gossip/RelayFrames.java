@@ -15,6 +15,6 @@ public final class RelayFrames {
   }
 
   public static Message of(Page page) {
-    return new GossipMessage.Relay(List.of(new Item(page.signed(), page, Sections.NONE, null)));
+    return new GossipMessage.Relay(List.of(Item.of(page, Sections.NONE)));
   }
 }

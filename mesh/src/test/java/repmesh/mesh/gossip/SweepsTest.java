@@ -141,6 +141,21 @@ class SweepsTest {
   }
 
   @Test
+  void theSidesOfAHealedCutSweepEachOtherAgain() {
+    var mesh = GossipMesh.running(20, 11);
+    mesh.cut(seat -> seat % 2 == 0);
+    mesh.run(17_000);
+    mesh.heal();
+    mesh.run(1_500);
+    PageSigner liar = mesh.node(0).signer.fork();
+    for (int i = 0; i < 12; i++) {
+      Page page = liar.next(mesh.nowMillis(), 1);
+      mesh.slip(2, 4, page);
+      mesh.awaitHeard(Timing.SPREAD_MILLIS, ALL, List.of(page));
+    }
+  }
+
+  @Test
   void aNodeThatCannotSendSweepsNothing() {
     var mesh = GossipMesh.running(16, 9);
     mesh.tamperer = (from, _, frame) -> from == 5 ? null : frame;
