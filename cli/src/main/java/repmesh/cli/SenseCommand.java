@@ -1,6 +1,7 @@
 package repmesh.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,11 +24,14 @@ import repmesh.cli.client.NodeClient;
 import repmesh.cli.client.RunningNode;
 import repmesh.cli.print.Result;
 import repmesh.sensor.Figures;
+import repmesh.sensor.RecordSource;
 import repmesh.sensor.Sensor;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.follow.Bookmark;
 import repmesh.sensor.follow.Feed;
+import repmesh.sensor.listen.Receiver;
 import repmesh.sensor.read.Format;
+import repmesh.sensor.read.Sampling;
 import repmesh.sensor.report.NodeApi;
 import repmesh.sensor.report.Outbox;
 import repmesh.sensor.report.Outlet;
@@ -42,7 +46,8 @@ import repmesh.sensor.report.Printout;
       "  repmesh sense --format zeek conn.log --dry-run",
       "  repmesh sense --format eve /var/log/suricata/eve.json --follow \\",
       "      --home 203.0.113.0/24,2001:db8::/32",
-      "  nfdump -r FILE -o csv | repmesh sense --format nfdump -"
+      "  nfdump -r FILE -o csv | repmesh sense --format nfdump -",
+      "  repmesh sense --listen 192.0.2.10:2055 --exporters 192.0.2.1,192.0.2.2"
     })
 final class SenseCommand implements Callable<Integer> {
   private static final Path STDIN = Path.of("-");
@@ -56,26 +61,29 @@ final class SenseCommand implements Callable<Integer> {
       description = "The log, or - for stdin, which is the default.")
   private Path file = STDIN;
 
+  @Option(names = "--format", paramLabel = "FORMAT", description = "eve, zeek, nfdump or flows.")
+  private @Nullable Format format;
+
   @Option(
-      names = "--format",
-      required = true,
-      paramLabel = "FORMAT",
-      description = "eve, zeek, nfdump or flows.")
-  private Format format;
+      names = "--sampling",
+      paramLabel = "N",
+      description =
+          "One packet in N was sampled; 1 if all were seen. Default: what the exporter states, or the records show.")
+  private @Nullable Integer sampling;
 
   // Reports attacks as they are logged. Off, so that a run on a finished file ends. Use it for a
   // live log. The gain was not measured: journal/sensor.md.
   @Option(names = "--follow", description = "Go on as the file grows and is rotated.")
   private boolean follow;
 
-  // Shows what a log would accuse. Off, since nothing reaches the mesh. Use it before connecting a
-  // new source. Not measured; no journal entry.
   @Option(
       names = "--olddir",
       paramLabel = "DIR",
       description = "As logrotate's olddir, unless that is directly below the log's folder.")
   private @Nullable Path oldDir;
 
+  // Shows what a log would accuse. Off, since nothing reaches the mesh. Use it before connecting a
+  // new source. Not measured; no journal entry.
   @Option(
       names = "--dry-run",
       description = "Print the verdicts, whatever the records' age, and use no node and no state.")
@@ -97,22 +105,28 @@ final class SenseCommand implements Callable<Integer> {
       description = "Keep weak evidence back even when the mesh watches its prefix.")
   private boolean noSecondLook;
 
+  @Mixin private ListenOptions routers;
   @Mixin private NetworkOptions networks;
   @Mixin private RunningNode node;
   @Mixin private Result result;
 
+  private final CompletableFuture<Void> tidied = new CompletableFuture<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (follow && Feed.isCompressed(file)) {
-      throw new ParameterException(command.commandLine(), "A compressed file cannot be followed.");
-    }
+    checkUsage();
     Networks known = networks.read();
-    Figures figures = dryRun ? print(known) : post(known);
-    show(figures);
+    Figures figures;
+    try (Receiver receiver = routers.open(this::note)) {
+      figures = dryRun ? print(known, receiver) : post(known, receiver);
+      show(figures);
+    } finally {
+      tidied.complete(null);
+    }
     if (figures.records() == 0 && figures.badLines() > 0) {
       throw new IOException(
           "no line was a record; is --format %s right?"
-              .formatted(format.name().toLowerCase(Locale.ROOT)));
+              .formatted(String.valueOf(format).toLowerCase(Locale.ROOT)));
     }
     if (figures.waiting() > 0) {
       throw new IOException(
@@ -121,28 +135,54 @@ final class SenseCommand implements Callable<Integer> {
     return figures.dropped() > 0 ? 1 : 0;
   }
 
-  private Figures print(Networks known) throws IOException, InterruptedException {
-    try (var printout = new Printout(command.commandLine().getOut())) {
-      return new Sensor(format, known, printout, this::note).dryRun(feed(printout));
+  private void checkUsage() {
+    if (routers.isWanted() && (format != null || !file.equals(STDIN) || oldDir != null)) {
+      throw misuse("--listen takes no FILE, --format or --olddir; run a sensor for each source.");
+    }
+    if (!routers.isWanted() && format == null) {
+      throw misuse("Give --format for a log, or --listen for routers.");
+    }
+    if (follow && Feed.isCompressed(file)) {
+      throw misuse("A compressed file cannot be followed.");
+    }
+    if (sampling != null && (sampling < 1 || sampling > Sampling.MAX_RATE)) {
+      throw misuse("--sampling is 1 to %d.".formatted(Sampling.MAX_RATE));
     }
   }
 
-  private Figures post(Networks known) throws IOException, InterruptedException {
+  private ParameterException misuse(String advice) {
+    return new ParameterException(command.commandLine(), advice);
+  }
+
+  private Figures print(Networks known, @Nullable Receiver receiver)
+      throws IOException, InterruptedException {
+    try (var printout = new Printout(command.commandLine().getOut())) {
+      return sensor(known, printout).dryRun(source(receiver, printout));
+    }
+  }
+
+  private Figures post(Networks known, @Nullable Receiver receiver)
+      throws IOException, InterruptedException {
     RunningNode.Endpoint endpoint = node.endpoint();
     var api = new NodeApi(endpoint.url(), endpoint.token(), node.client().http());
-    var tidied = new CompletableFuture<Void>();
     try (var outbox = new Outbox(api, stateFile(api), this::note)) {
-      if (follow) {
+      if (isLive()) {
         outbox.keepUp();
       }
-      Feed feed = feed(outbox);
+      RecordSource source = source(receiver, outbox);
       greet();
-      var sensor = new Sensor(format, known, outbox, this::note);
-      Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(sensor, tidied)));
-      return sensor.run(feed, api, !noSecondLook);
-    } finally {
-      tidied.complete(null);
+      return sensor(known, outbox).run(source, api, !noSecondLook);
     }
+  }
+
+  private Sensor sensor(Networks known, Outlet outlet) {
+    var sensor = new Sensor(known, outlet, this::note);
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(sensor)));
+    return sensor;
+  }
+
+  private boolean isLive() {
+    return follow || routers.isWanted();
   }
 
   /**
@@ -152,19 +192,26 @@ final class SenseCommand implements Callable<Integer> {
     try {
       node.getJson("/v1/status");
     } catch (IOException e) {
-      if (!follow || e instanceof NodeClient.Refusal) {
+      if (!isLive() || e instanceof NodeClient.Refusal) {
         throw e;
       }
       note(String.valueOf(e.getMessage()));
     }
   }
 
-  private static void stop(Sensor sensor, CompletableFuture<Void> tidied) {
+  private void stop(Sensor sensor) {
     sensor.stop();
     tidied.completeOnTimeout(null, TIDYING.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
-  private Feed feed(Outlet outlet) throws IOException {
+  private RecordSource source(@Nullable Receiver receiver, Outlet outlet) throws IOException {
+    int rate = sampling == null ? Sampling.UNSTATED : sampling;
+    return format == null
+        ? new RecordSource.Routers(requireNonNull(receiver), rate)
+        : new RecordSource.Log(format, feed(format, outlet), rate);
+  }
+
+  private Feed feed(Format format, Outlet outlet) throws IOException {
     Bookmark from = outlet.bookmark();
     String header = from == null ? null : from.header();
     return file.equals(STDIN)
@@ -179,12 +226,15 @@ final class SenseCommand implements Callable<Integer> {
             this::note);
   }
 
-  /** By default, one for each pair of a log and a node. */
+  /** By default, one for each pair of a source and a node. */
   private @Nullable Path stateFile(NodeApi api) {
-    if (state != null || file.equals(STDIN) || !Files.isRegularFile(file)) {
+    if (state != null
+        || (!routers.isWanted() && (file.equals(STDIN) || !Files.isRegularFile(file)))) {
       return state;
     }
-    String pair = file.toAbsolutePath().normalize() + " " + api.url().getAuthority();
+    String source =
+        routers.isWanted() ? routers.name() : file.toAbsolutePath().normalize().toString();
+    String pair = source + " " + api.url().getAuthority();
     return stateFolder().resolve("sense-" + UUID.nameUUIDFromBytes(pair.getBytes(UTF_8)) + ".json");
   }
 
@@ -211,6 +261,9 @@ final class SenseCommand implements Callable<Integer> {
                 figures.verdicts(),
                 figures.secondLooks(),
                 figures.confirmations()));
+    if (routers.isWanted()) {
+      note(figures.losses().describe());
+    }
     if (result.isJson()) {
       result.print("", figures);
     }

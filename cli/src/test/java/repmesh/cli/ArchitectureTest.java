@@ -3,6 +3,7 @@ package repmesh.cli;
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -10,6 +11,7 @@ import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.sli
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
+import com.tngtech.archunit.core.domain.JavaCall;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.domain.JavaModifier;
@@ -110,15 +112,27 @@ class ArchitectureTest {
   }
 
   @Test
-  void onlyOnePackageOfTheSensorHasASocket() {
+  void onlyTheSensorsReportsAndItsReceiverHaveASocket() {
     noClasses()
         .that()
         .resideInAPackage("repmesh.sensor..")
         .and()
         .resideOutsideOfPackage("repmesh.sensor.report")
+        .and()
+        .doNotHaveFullyQualifiedName("repmesh.sensor.listen.Receiver")
         .should()
         .dependOnClassesThat()
         .haveNameMatching("java\\.net\\.(?!Inet[46]?Address$).*|.*(Socket|Datagram)Channel")
+        .check(PROJECT);
+  }
+
+  @Test
+  void theReceiverOfFlowsSendsNothing() {
+    noClasses()
+        .that()
+        .resideInAPackage("repmesh.sensor.listen")
+        .should()
+        .callMethodWhere(JavaCall.Predicates.target(nameMatching("send|write|connect|socket")))
         .check(PROJECT);
   }
 

@@ -18,7 +18,7 @@ final class Capture {
   private static final int ETHERNET = 1;
   private static final int FRAME_BYTES = 14 + 20 + 20;
 
-  private final ByteBuffer bytes = ByteBuffer.allocate(1 << 20);
+  private final ByteBuffer bytes = ByteBuffer.allocate(1 << 22);
   private long nowMicros = System.currentTimeMillis() * 1000;
 
   Capture() {

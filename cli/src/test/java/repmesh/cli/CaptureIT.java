@@ -14,14 +14,18 @@ import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Packets, through the real softflowd, nfcapd and nfdump, to verdicts. */
+/** Packets, through the real softflowd, pmacct, nfcapd and nfdump, to verdicts. */
 class CaptureIT {
   private static final String SERVER = "203.0.113.5";
   private static final String HONEYPOT = "203.0.113.66";
@@ -29,6 +33,17 @@ class CaptureIT {
 
   /** As docs/sensor.md gives it. */
   private static final String PINNED = "fmt:%tsr,%td,%pr,%sa,%sp,%da,%dp,%flg,%pkt,%byt";
+
+  private static final int[] SESSION = {
+    SYN, SYN | ACK, ACK | PSH, ACK | PSH, ACK | FIN, ACK | FIN, ACK
+  };
+  private static final String SCAN =
+      "{'prefix':'198.51.100.0/24','stance':'attack','category':'scan','confidence':0.7}";
+  private static final String FLOOD =
+      "{'prefix':'198.18.3.0/24','stance':'attack','category':'ddos','confidence':0.6}";
+  private static final String VISIT =
+      "{'prefix':'198.18.1.0/24','stance':'attack','category':'other','confidence':0.95}";
+  private static final String CONFIRMATION = "{'prefix':'198.18.1.0/24','outcome':'attack'}";
 
   @TempDir Path folder;
 
@@ -57,26 +72,136 @@ class CaptureIT {
       assertThat(sense.err()).as(layout).contains(FLOWS + " records, 0 bad lines");
       assertThat(sense.out().replace('"', '\'').lines())
           .as(layout)
-          .containsExactlyInAnyOrder(
-              "{'prefix':'198.51.100.0/24','stance':'attack','category':'scan','confidence':0.7}",
-              "{'prefix':'198.18.1.0/24','stance':'attack','category':'other','confidence':0.95}",
-              "{'prefix':'198.18.1.0/24','outcome':'attack'}");
+          .containsExactlyInAnyOrder(SCAN, VISIT, CONFIRMATION);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "softflowd -v 5",
+        "softflowd -v 9",
+        "softflowd -v 10",
+        "softflowd -v 10 -b -A nano",
+        "nfprobe 5",
+        "nfprobe 9",
+        "nfprobe 10"
+      })
+  void aRealExporterGivesTheSameVerdictsDirectly(String exporter) throws Exception {
+    listen(exporter, capture(), 1, SCAN, VISIT, CONFIRMATION);
+  }
+
+  /** The flood has about 80 samples, which are one only at the exporter's rate. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "softflowd -v 5",
+        "softflowd -v 9",
+        "softflowd -v 10",
+        "nfprobe 9",
+        "nfprobe 10",
+        "sfprobe"
+      })
+  void itsSamplesShowAScanAndAFloodAndSpareABusyClient(String exporter) throws Exception {
+    var capture = new Capture();
+    for (int i = 0; i < 4_000; i++) {
+      capture.exchange("192.0.2.9", 41_000 + i, "203.0.113." + i % 61, 443, SESSION);
+    }
+    for (int i = 0; i < 8_000; i++) {
+      capture.exchange("198.51.100.7", 40_000, SERVER, 1_000 + i, SYN);
+    }
+    for (int i = 0; i < 8_000; i++) {
+      capture.exchange("198.18.3.7", 20_000 + i, SERVER, 80, SYN);
+    }
+    listen(exporter, capture.write(folder.resolve("packets.pcap")), 100, SCAN, FLOOD);
+  }
+
+  @Test
+  void listeningNeedsAnAddressAndAListOfExporters() {
+    Run.repmesh("sense", "--dry-run", "--listen", "127.0.0.1:0").failsWith(2, "--exporters");
+    Run.repmesh("sense", "--dry-run", "--listen", "2055", "--exporters", "127.0.0.1")
+        .failsWith(2, "an IP address and a port");
+  }
+
+  private void listen(String exporter, Path packets, int rate, String... expected)
+      throws Exception {
+    Process sensor =
+        Run.start(
+            List.of(),
+            "sense",
+            "--dry-run",
+            "--listen",
+            "127.0.0.1:0",
+            "--exporters",
+            "127.0.0.1",
+            "--home",
+            "203.0.113.0/24",
+            "--honeypot",
+            HONEYPOT);
+    try {
+      String target = "127.0.0.1:" + sensor.errorReader().readLine().replaceAll(".* ", "");
+      var printed = new CopyOnWriteArrayList<String>();
+      Thread reader =
+          Thread.ofPlatform()
+              .start(() ->
+                  sensor
+                      .inputReader()
+                      .lines()
+                      .forEach(line -> printed.add(line.replace('"', '\''))));
+      export(List.of(exporter.split(" ")), packets, rate, target);
+      Mesh.within(Duration.ofSeconds(30))
+          .untilAsserted(() -> assertThat(printed).contains(expected));
+      sensor.toHandle().destroy();
+      reader.join();
+      assertThat(printed).containsExactlyInAnyOrder(expected);
+      assertThat(sensor.errorReader().lines())
+          .last()
+          .asString()
+          .contains("0 malformed, 0 with no template");
+    } finally {
+      sensor.destroyForcibly();
+    }
+  }
+
+  private void export(List<String> exporter, Path packets, int rate, String target)
+      throws IOException {
+    String plugin = exporter.getFirst();
+    String tool = plugin.equals("softflowd") ? plugin : "pmacctd";
+    assumeTrue(find(tool).isPresent(), "skipped, since " + tool + " is not installed");
+    if (tool.equals(plugin)) {
+      var options = new ArrayList<Object>(exporter.subList(1, exporter.size()));
+      options.addAll(
+          List.of("-d", "-a", "-c", "none", "-s", rate, "-r", packets.getFileName(), "-n", target));
+      run(tool, options.toArray());
+      return;
+    }
+    String config =
+        """
+        pcap_savefile: %s
+        pcap_savefile_delay: 1
+        plugins: %s
+        %<s_receiver: %s
+        sampling_rate: %d
+        plugin_pipe_size: 65536000
+        aggregate: src_host, dst_host, src_port, dst_port, proto, tcpflags
+        """
+                .formatted(packets, plugin, target, rate)
+            + (exporter.size() > 1 ? "nfprobe_version: " + exporter.getLast() + "\n" : "");
+    run(tool, "-f", Files.writeString(folder.resolve("pmacctd.conf"), config));
   }
 
   /**
    * A scanner, a busy client, a visitor to the honeypot, and a forger who cannot finish a visit.
    */
   private Path capture() throws IOException {
-    int[] session = {SYN, SYN | ACK, ACK | PSH, ACK | PSH, ACK | FIN, ACK | FIN, ACK};
     var capture = new Capture();
     for (int port = 1; port <= 25; port++) {
       capture.exchange("198.51.100.7", 40_000, SERVER, port, SYN, RST | ACK);
     }
     for (int i = 0; i < 30; i++) {
-      capture.exchange("192.0.2.9", 41_000 + i, SERVER, 443, session);
+      capture.exchange("192.0.2.9", 41_000 + i, SERVER, 443, SESSION);
     }
-    capture.exchange("198.18.1.7", 42_000, HONEYPOT, 80, session);
+    capture.exchange("198.18.1.7", 42_000, HONEYPOT, 80, SESSION);
     capture.exchange("198.18.2.7", 43_000, HONEYPOT, 80, SYN, SYN | ACK, ACK | PSH, RST);
     return capture.write(folder.resolve("packets.pcap"));
   }

@@ -1,5 +1,7 @@
 package repmesh.sensor;
 
+import repmesh.sensor.listen.Losses;
+
 /**
  * What a sensor has done so far.
  *
@@ -7,6 +9,7 @@ package repmesh.sensor;
  * @param secondLooks those of the verdicts that a watch brought out
  * @param dropped entries that the node refused, or did not acknowledge in their life
  * @param waiting entries that are not acknowledged yet
+ * @param losses what routers sent in vain
  */
 public record Figures(
     long records,
@@ -16,4 +19,5 @@ public record Figures(
     long secondLooks,
     long confirmations,
     long dropped,
-    long waiting) {}
+    long waiting,
+    Losses losses) {}

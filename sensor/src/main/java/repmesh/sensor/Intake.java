@@ -3,6 +3,7 @@ package repmesh.sensor;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,15 +39,17 @@ final class Intake {
   /** The header at the bookmark, until the replay is over. That may pass by an older one. */
   private @Nullable String savedHeader;
 
+  private long lastNumber;
   private long records;
   private long badLines;
   private long oldRecords;
 
-  Intake(Format format, Networks networks, Detectors detectors, Consumer<String> notes) {
+  Intake(
+      Format format, int sampling, Networks networks, Detectors detectors, Consumer<String> notes) {
     this.detectors = detectors;
     this.notes = notes;
     newReader = () -> format.reader(networks.home()::covers);
-    reader = newReader.get();
+    reader = format.reader(networks.home()::covers, sampling, new Caveats(notes));
   }
 
   /** Takes the columns from where an earlier run stopped. */
@@ -66,7 +69,7 @@ final class Intake {
   /**
    * Returns the entries that the lines give, passing over records from before {@code sinceMillis}.
    */
-  List<Entry> read(Lines lines, long sinceMillis) {
+  List<Entry> read(Lines lines, long sinceMillis) throws IOException {
     if (savedHeader != null && !lines.isReplay()) {
       readHeader(savedHeader);
       savedHeader = null;
@@ -86,13 +89,20 @@ final class Intake {
     long number = lines.firstNumber() + lines.texts().size() - texts.size();
     for (String line : texts) {
       String fault = null;
+      if (number == 1) {
+        requireLines(line);
+      }
       if (line.length() >= Lines.MAX_CHARS) {
         fault = "it is over a MiB long";
       } else if (!line.isBlank()) {
         try {
-          records += reader.read(number == 1 ? withoutMark(line) : line, out) ? counted : 0;
+          records += reader.read(withoutMark(line), out) ? counted : 0;
         } catch (BadLine e) {
           fault = e.getMessage();
+          // One in the middle of a log must not stop the sensor at every start.
+          if (e.isHeader() && records == 0 && !lines.isReplay()) {
+            throw new IOException("line %d: %s".formatted(number, fault), e);
+          }
         }
       }
       if (fault != null && !lines.isReplay()) {
@@ -100,7 +110,25 @@ final class Intake {
       }
       number++;
     }
+    lastNumber = number - 1;
     return detectors.conclude();
+  }
+
+  /** No more lines will come. */
+  void finish() {
+    if (reader.isInsideRecord()) {
+      complain(lastNumber, "the log ends inside a record; is a quote or a brace left open?");
+    }
+  }
+
+  private static void requireLines(String first) throws IOException {
+    if (first.startsWith("\u00ff\u00fe") || first.startsWith("\u00fe\u00ff")) {
+      throw new IOException(
+          "the log is UTF-16; save it as UTF-8, or pipe it through iconv -f UTF-16 -t UTF-8");
+    }
+    if (first.strip().indexOf('\r') >= 0 && first.lines().count() > 2) {
+      throw new IOException("the log's lines end in a bare CR; pipe it through tr '\\r' '\\n'");
+    }
   }
 
   long records() {

@@ -10,14 +10,11 @@ import repmesh.core.log.Entry;
 import repmesh.sensor.detect.Detectors;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.detect.SecondLook;
-import repmesh.sensor.follow.Feed;
-import repmesh.sensor.follow.Lines;
-import repmesh.sensor.read.Format;
 import repmesh.sensor.report.Lookout;
 import repmesh.sensor.report.NodeApi;
 import repmesh.sensor.report.Outlet;
 
-/** One log's way to a node: lines, sightings, findings, entries. One thread runs it. */
+/** One source's way to a node: records, sightings, findings, entries. One thread runs it. */
 public final class Sensor {
   private static final Duration TICK = Duration.ofMillis(50);
 
@@ -28,7 +25,8 @@ public final class Sensor {
   private static final Duration ASKING = Duration.ofSeconds(5);
 
   private final Detectors detectors;
-  private final Intake intake;
+  private final Networks networks;
+  private final Consumer<String> notes;
   private final Outlet outlet;
   private long verdicts;
   private long secondLooks;
@@ -36,29 +34,28 @@ public final class Sensor {
   private volatile boolean isStopping;
 
   /** {@code notes} takes lines for the operator. */
-  public Sensor(Format format, Networks networks, Outlet outlet, Consumer<String> notes) {
+  public Sensor(Networks networks, Outlet outlet, Consumer<String> notes) {
     this.outlet = outlet;
     detectors = new Detectors(networks);
-    intake = new Intake(format, networks, detectors, notes);
-    intake.resume(outlet.bookmark());
+    this.networks = networks;
+    this.notes = notes;
     detectors.recall(outlet.keepToldTimes(detectors::toldTimes));
   }
 
   /** Reads to the end with no node, whatever the records' age. */
-  public Figures dryRun(Feed feed) throws IOException, InterruptedException {
-    read(feed, _ -> Long.MIN_VALUE);
-    return figures();
+  public Figures dryRun(RecordSource source) throws IOException, InterruptedException {
+    return figures(read(source, _ -> Long.MIN_VALUE));
   }
 
   /** Reads to the end, and then waits for acknowledgements for as long as they keep coming. */
-  public Figures run(Feed feed, NodeApi node, boolean takesSecondLook)
+  public Figures run(RecordSource source, NodeApi node, boolean takesSecondLook)
       throws IOException, InterruptedException {
     SecondLook secondLook = takesSecondLook ? detectors.secondLook() : null;
     try (var _ = new Lookout(node, secondLook, detectors.vouching())) {
-      read(feed, nowMillis -> nowMillis - Detectors.WINDOW_MILLIS);
+      Input.Counts counts = read(source, nowMillis -> nowMillis - Detectors.WINDOW_MILLIS);
       finish(secondLook);
+      return figures(counts);
     }
-    return figures();
   }
 
   /** Makes the run return soon. Any thread may call it. */
@@ -66,23 +63,22 @@ public final class Sensor {
     isStopping = true;
   }
 
-  private void read(Feed feed, LongUnaryOperator oldestMillis)
+  private Input.Counts read(RecordSource source, LongUnaryOperator oldestMillis)
       throws IOException, InterruptedException {
-    try (var input = new ReadAhead(feed)) {
+    try (Input input = Input.open(source, networks, detectors, outlet.bookmark(), notes)) {
       while (!input.isAtEnd() && !isStopping) {
         while (!outlet.hasRoom() && !isStopping) {
           Thread.sleep(TICK);
           tick();
         }
-        Lines lines = input.poll(TICK);
-        if (lines != null) {
-          long sinceMillis = oldestMillis.applyAsLong(System.currentTimeMillis());
-          List<Entry> entries = intake.read(lines, sinceMillis);
-          count(entries);
-          outlet.add(entries, intake.bookmarkAfter(lines));
+        Input.Found found = input.poll(TICK, oldestMillis.applyAsLong(System.currentTimeMillis()));
+        if (found != null) {
+          count(found.entries());
+          outlet.add(found.entries(), found.after());
         }
         tick();
       }
+      return input.counts();
     }
   }
 
@@ -122,15 +118,16 @@ public final class Sensor {
     confirmations += entries.size() - more;
   }
 
-  private Figures figures() {
+  private Figures figures(Input.Counts counts) {
     return new Figures(
-        intake.records(),
-        intake.badLines(),
-        intake.oldRecords(),
+        counts.records(),
+        counts.badLines(),
+        counts.oldRecords(),
         verdicts,
         secondLooks,
         confirmations,
         outlet.dropped(),
-        outlet.waiting());
+        outlet.waiting(),
+        counts.losses());
   }
 }

@@ -159,16 +159,17 @@ class SensorTest {
     assertThat(node.posts()).isEmpty();
 
     var printed = new StringWriter();
-    new Sensor(Format.FLOWS, Networks.usual(), new Printout(new PrintWriter(printed)), notes::add)
-        .dryRun(Feed.open(log(), false, null));
+    new Sensor(Networks.usual(), new Printout(new PrintWriter(printed)), notes::add)
+        .dryRun(new RecordSource.Log(Format.FLOWS, Feed.open(log(), false, null)));
     assertThat("[" + printed.toString().strip() + "]").isEqualTo(SCAN);
   }
 
   private Figures run() throws IOException, InterruptedException {
     NodeApi api = node.api();
     try (var outbox = new Outbox(api, folder.resolve("state"), notes::add)) {
-      return new Sensor(Format.FLOWS, Networks.usual(), outbox, notes::add)
-          .run(Feed.open(log(), null, false, false, outbox.bookmark(), notes::add), api, true);
+      Feed feed = Feed.open(log(), null, false, false, outbox.bookmark(), notes::add);
+      return new Sensor(Networks.usual(), outbox, notes::add)
+          .run(new RecordSource.Log(Format.FLOWS, feed), api, true);
     }
   }
 

@@ -26,6 +26,8 @@ import repmesh.lab.traffic.Scenario;
       CentralCommand.class,
       DropCommand.class,
       SenseBenchCommand.class,
+      ListenBenchCommand.class,
+      CarrierDayCommand.class,
       FewSitesCommand.class
     })
 public final class BenchCommand {

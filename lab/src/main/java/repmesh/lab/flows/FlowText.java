@@ -3,8 +3,6 @@ package repmesh.lab.flows;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
@@ -123,11 +121,15 @@ final class FlowText {
     return text.substring(0, text.indexOf('/'));
   }
 
-  private static String seconds(long millis) {
+  static String seconds(long millis) {
     return Long.toString(millis / 1000) + "." + Long.toString(1000 + millis % 1000).substring(1);
   }
 
-  private static String join(String separator, Object... cells) {
-    return Stream.of(cells).map(String::valueOf).collect(Collectors.joining(separator));
+  static String join(String separator, Object... cells) {
+    var line = new StringBuilder(128).append(cells[0]);
+    for (int i = 1; i < cells.length; i++) {
+      line.append(separator).append(cells[i]);
+    }
+    return line.toString();
   }
 }

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import repmesh.lab.cluster.ClusterException;
 import repmesh.lab.cluster.Member;
 import repmesh.sensor.Figures;
+import repmesh.sensor.RecordSource;
 import repmesh.sensor.Sensor;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.follow.Feed;
@@ -84,11 +85,14 @@ public final class LiveSensors implements AutoCloseable {
     Files.writeString(log, FlowText.header(Format.FLOWS));
     Consumer<String> notes = note -> System.err.println(log.getFileName() + ": " + note);
     var outbox = new Outbox(node, Path.of(log + ".state"), notes);
-    var sensor = new Sensor(Format.FLOWS, Networks.usual(), outbox, notes);
+    var sensor = new Sensor(Networks.usual(), outbox, notes);
     var run =
         new FutureTask<>(() -> {
           try (outbox) {
-            return sensor.run(Feed.open(log, true, null), node, takeSecondLook);
+            return sensor.run(
+                new RecordSource.Log(Format.FLOWS, Feed.open(log, true, null)),
+                node,
+                takeSecondLook);
           }
         });
     Thread.ofPlatform().daemon().start(run);

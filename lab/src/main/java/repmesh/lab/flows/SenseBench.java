@@ -10,16 +10,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import repmesh.core.log.Prefix;
 import repmesh.lab.flows.Visit.Act;
 import repmesh.sensor.Sensor;
+import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Format;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -66,10 +67,7 @@ public final class SenseBench {
       long startNanos = System.nanoTime();
       Cost cost = sense(format, log, printed);
       long flowsPerSecond = flows * 1_000_000_000L / (System.nanoTime() - startNanos);
-      Set<String> accused =
-          Files.readAllLines(printed).stream()
-              .map(line -> JsonMapper.shared().readTree(line).required("prefix").asString())
-              .collect(Collectors.toSet());
+      Set<String> accused = accusedIn(printed);
       return new Run(
           format,
           flows,
@@ -85,46 +83,68 @@ public final class SenseBench {
     }
   }
 
-  /**
-   * Half is ordinary traffic, a quarter is stray tries and logins from four million prefixes, and a
-   * quarter is attacks. Returns the attackers.
-   */
+  static Set<String> accusedIn(Path printed) throws IOException {
+    return Files.readAllLines(printed).stream()
+        .map(line -> JsonMapper.shared().readTree(line))
+        .filter(json -> json.has("prefix"))
+        .map(json -> json.required("prefix").asString())
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the attackers. */
   private static Set<String> write(Path log, Format format, int flows, SplittableRandom random)
       throws IOException {
-    var attackers = new HashSet<String>();
     long startMillis = System.currentTimeMillis();
     try (Writer out = Files.newBufferedWriter(log)) {
       out.write(FlowText.header(format));
       for (int i = 0; i < flows; i++) {
-        Prefix prefix = Prefix.v4(OTHERS_FROM + (random.nextInt(OTHER_NETWORKS) << 8), 24);
-        Act act = i % 4 < 2 ? Act.BROWSE : random.nextInt(4) == 0 ? Act.LOG_IN : Act.PROBE;
-        int number = i / 4 % FLOWS_PER_ATTACKER;
-        if (i % 4 == 3) {
-          int attacker = i / 4 / FLOWS_PER_ATTACKER;
-          prefix = Prefix.v4(ATTACKERS_FROM + (attacker << 8), 24);
-          act = attacker % 4 == 0 ? Act.LOG_IN : Act.PROBE;
-          if (number == FLOWS_PER_ATTACKER - 1) {
-            attackers.add(prefix.toString());
-          }
-        }
-        out.write(
-            FlowText.line(
-                format, new Visit(0, 0, prefix, act, 1).flow(number, startMillis + i / 200)));
+        out.write(FlowText.line(format, flow(i, startMillis, random)));
       }
     }
-    return attackers;
+    return attackersAmong(flows);
   }
 
-  private static Cost sense(Format format, Path log, Path printed)
-      throws IOException, InterruptedException {
+  /**
+   * Half is ordinary traffic, a quarter is stray tries and logins from four million prefixes, and a
+   * quarter is attacks.
+   */
+  static Flow flow(int i, long startMillis, SplittableRandom random) {
+    Prefix prefix = Prefix.v4(OTHERS_FROM + (random.nextInt(OTHER_NETWORKS) << 8), 24);
+    Act act = i % 4 < 2 ? Act.BROWSE : random.nextInt(4) == 0 ? Act.LOG_IN : Act.PROBE;
+    if (i % 4 == 3) {
+      int attacker = i / 4 / FLOWS_PER_ATTACKER;
+      prefix = attacker(attacker);
+      act = attacker % 4 == 0 ? Act.LOG_IN : Act.PROBE;
+    }
+    return new Visit(0, 0, prefix, act, 1).flow(i / 4 % FLOWS_PER_ATTACKER, startMillis + i / 200);
+  }
+
+  static Set<String> attackersAmong(int flows) {
+    return IntStream.range(0, flows / 4 / FLOWS_PER_ATTACKER)
+        .mapToObj(number -> attacker(number).toString())
+        .collect(Collectors.toSet());
+  }
+
+  private static Prefix attacker(int number) {
+    return Prefix.v4(ATTACKERS_FROM + (number << 8), 24);
+  }
+
+  /** A dry run on the last of this process's cores. */
+  static List<String> command(String... options) throws IOException {
     String cores = status(ProcessHandle.current().pid(), "Cpus_allowed_list:");
     var command = new ArrayList<>(List.of("taskset", "--cpu-list", cores.replaceAll(".*[-,]", "")));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(sensorFlags());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), "repmesh.cli.Main"));
-    command.addAll(List.of("sense", "--dry-run", "--format", format.name(), log.toString()));
+    command.addAll(List.of("sense", "--dry-run"));
+    command.addAll(List.of(options));
+    return command;
+  }
+
+  private static Cost sense(Format format, Path log, Path printed)
+      throws IOException, InterruptedException {
     Process process =
-        new ProcessBuilder(command)
+        new ProcessBuilder(command("--format", format.name(), log.toString()))
             .redirectOutput(printed.toFile())
             .redirectError(ProcessBuilder.Redirect.INHERIT)
             .start();
@@ -156,7 +176,7 @@ public final class SenseBench {
   }
 
   /** Empty once the process has ended. */
-  private static String status(long pid, String name) {
+  static String status(long pid, String name) {
     try {
       return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
           .filter(line -> line.startsWith(name))

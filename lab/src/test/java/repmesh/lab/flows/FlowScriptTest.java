@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import repmesh.lab.flows.Actor.Role;
 import repmesh.sensor.Figures;
+import repmesh.sensor.RecordSource;
 import repmesh.sensor.Sensor;
 import repmesh.sensor.detect.Networks;
 import repmesh.sensor.follow.Feed;
@@ -73,8 +74,10 @@ class FlowScriptTest {
             .collect(Collectors.joining("", FlowText.header(format), ""));
     var printed = new StringWriter();
     Figures figures =
-        new Sensor(format, Networks.usual(), new Printout(new PrintWriter(printed)), _ -> {})
-            .dryRun(Feed.of(new ByteArrayInputStream(log.getBytes(UTF_8))));
+        new Sensor(Networks.usual(), new Printout(new PrintWriter(printed)), _ -> {})
+            .dryRun(
+                new RecordSource.Log(
+                    format, Feed.of(new ByteArrayInputStream(log.getBytes(UTF_8)))));
     assertThat(figures.badLines()).isZero();
     return printed
         .toString()

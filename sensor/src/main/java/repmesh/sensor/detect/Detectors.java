@@ -33,7 +33,8 @@ public final class Detectors {
 
   private final Networks networks;
   private final Scans scans = new Scans();
-  private final Floods floods = new Floods();
+  private final SynFloods synFloods = new SynFloods();
+  private final DatagramFloods datagramFloods = new DatagramFloods();
   private final Guesses completedGuesses = Guesses.completed();
   private final Guesses claimedGuesses = Guesses.claimed();
   private final Told told = new Told();
@@ -139,30 +140,27 @@ public final class Detectors {
   }
 
   private void weigh(Flow flow) {
-    boolean isCaught =
-        flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination());
-    boolean isSession = flow.fate() == Fate.COMPLETED || flow.fate() == Fate.CLAIMED;
-    boolean isGuess = isSession && Guesses.looksLikeOne(flow);
-    Prefix suspect = isSession && !isGuess && !isCaught ? null : networks.around(flow.source());
+    Prefix suspect = networks.around(flow.source());
     if (suspect == null) {
       return;
     }
-    if (isCaught) {
+    if (flow.fate() == Fate.COMPLETED && networks.honeypots().covers(flow.destination())) {
       note(
           Finding.attack(
               suspect, Category.OTHER, HONEYPOT_CONFIDENCE, Strength.ALARM, flow.atMillis()));
       note(new Finding(Entry.confirmation(suspect, true), Strength.ALARM, flow.atMillis()));
     }
-    if (isGuess) {
+    if (flow.fate().isSession() && Guesses.looksLikeOne(flow)) {
       boolean isProven = flow.fate() == Fate.COMPLETED && isOurs(flow.destination());
       note((isProven ? completedGuesses : claimedGuesses).weigh(suspect, flow));
     }
-    if (!isSession) {
-      note(floods.weigh(suspect, flow));
+    switch (flow.fate()) {
+      case REFUSED, ABORTED -> note(synFloods.weigh(suspect, flow));
+      case CLAIMED, COMPLETED, PARTIAL -> synFloods.sawSession(suspect, flow);
+      case UNANSWERED, ONE_WAY -> note(datagramFloods.weigh(suspect, flow));
+      case ANSWERED -> {}
     }
-    if (flow.fate() == Fate.REFUSED || flow.fate() == Fate.ABORTED) {
-      note(scans.weigh(suspect, flow));
-    }
+    note(scans.weigh(suspect, flow));
   }
 
   /**

@@ -11,10 +11,26 @@ final class Guesses {
   /** FTP, SSH, Telnet, SQL Server, SSH again, MySQL, RDP, PostgreSQL and VNC. */
   private static final Set<Integer> PORTS = Set.of(21, 22, 23, 1433, 2222, 3306, 3389, 5432, 5900);
 
-  /** A health check sends less, and a session that does work sends more. */
-  private static final int LEAST_BYTES = 300;
+  /** SSH and RDP, where a login comes after an exchange of keys. */
+  private static final Set<Integer> ENCRYPTED = Set.of(22, 2222, 3389);
 
+  /** A check of the banner sends less, in bytes of payload. */
+  private static final int LEAST_PLAIN_BYTES = 20;
+
+  private static final int LEAST_ENCRYPTED_BYTES = 300;
+
+  /** IP and TCP with timestamps. A SYN has more options. */
+  private static final int V4_HEADER_BYTES = 52;
+
+  private static final int V6_HEADER_BYTES = 72;
+  private static final int SYN_EXTRA_BYTES = 8;
+
+  /** Typing at a prompt takes this many packets, however few its bytes. */
+  private static final int DIALOGUE_PACKETS = 10;
+
+  /** A session that does work sends more. */
   private static final int MOST_BYTES = 6_000;
+
   private static final int MOST_PACKETS = 50;
   private static final long LONGEST_MILLIS = 30_000;
   private static final int ALARM_GUESSES = 15;
@@ -39,11 +55,20 @@ final class Guesses {
   }
 
   static boolean looksLikeOne(Flow flow) {
-    return flow.bytes() >= LEAST_BYTES
+    return !flow.isSampled()
         && flow.bytes() <= MOST_BYTES
         && flow.packets() <= MOST_PACKETS
         && flow.durationMillis() <= LONGEST_MILLIS
-        && PORTS.contains(flow.port());
+        && PORTS.contains(flow.port())
+        && mayHoldALogin(flow);
+  }
+
+  private static boolean mayHoldALogin(Flow flow) {
+    int headerBytes = flow.destination().v6() ? V6_HEADER_BYTES : V4_HEADER_BYTES;
+    long payloadBytes = flow.bytes() - flow.packets() * headerBytes - SYN_EXTRA_BYTES;
+    return ENCRYPTED.contains(flow.port())
+        ? payloadBytes >= LEAST_ENCRYPTED_BYTES
+        : payloadBytes >= LEAST_PLAIN_BYTES || flow.packets() >= DIALOGUE_PACKETS;
   }
 
   Finding weigh(Prefix suspect, Flow flow) {

@@ -19,7 +19,10 @@ public record Networks(
   public static final int USUAL_V4_LENGTH = 24;
   public static final int USUAL_V6_LENGTH = 48;
 
-  /** Addresses that mean something else at every other site. */
+  /**
+   * Addresses that mean something else at every other site: private ones, those of translators and
+   * relays, and all of IPv6 but its global unicast.
+   */
   public static final List<Prefix> PRIVATE =
       Stream.of(
               "0.0.0.0/8",
@@ -28,14 +31,19 @@ public record Networks(
               "127.0.0.0/8",
               "169.254.0.0/16",
               "172.16.0.0/12",
+              "192.0.0.0/24",
+              "192.88.99.0/24",
               "192.168.0.0/16",
               "224.0.0.0/3",
-              "::/127",
-              "fc00::/7",
-              "fe80::/10",
-              "ff00::/8")
+              "::/3",
+              "4000::/2",
+              "8000::/1")
           .map(Prefix::parseAnyLength)
           .toList();
+
+  private static final Prefix TEREDO = Prefix.parseAnyLength("2001::/32");
+  private static final Prefix SIX_TO_FOUR = Prefix.parseAnyLength("2002::/16");
+  private static final int SIX_TO_FOUR_SITE_LENGTH = 48;
 
   /** Knows only the private networks. */
   public static Networks usual() {
@@ -43,14 +51,35 @@ public record Networks(
     return new Networks(new Allowlist(PRIVATE), none, none, USUAL_V4_LENGTH, USUAL_V6_LENGTH);
   }
 
-  /** The prefix to accuse for an address, narrowed until it has no home or partner in it. */
+  /**
+   * The prefix to accuse for an address. Votes add up only on exactly the same prefix, so a partner
+   * next door does not narrow it. Only home does.
+   */
   @Nullable Prefix around(Prefix address) {
-    Prefix outsideHome = pieceWith(address, home.subtractFrom(widened(address)));
-    return outsideHome == null ? null : pieceWith(address, partners.subtractFrom(outsideHome));
+    if (partners.covers(address)
+        || (SIX_TO_FOUR.contains(address) && isSpared(gatewayOf(address)))) {
+      return null;
+    }
+    return pieceWith(address, home.subtractFrom(address.widenedTo(lengthFor(address))));
   }
 
-  private Prefix widened(Prefix address) {
-    return address.widenedTo(address.v6() ? v6Length : v4Length);
+  private boolean isSpared(Prefix address) {
+    return home.covers(address) || partners.covers(address);
+  }
+
+  private static Prefix gatewayOf(Prefix sixToFour) {
+    return Prefix.v4((int) (sixToFour.high() >>> 16), 32);
+  }
+
+  /** Teredo's clients all share their server's /64, and a 6to4 site is one IPv4 address. */
+  private int lengthFor(Prefix address) {
+    if (!address.v6()) {
+      return v4Length;
+    }
+    if (TEREDO.contains(address)) {
+      return address.length();
+    }
+    return SIX_TO_FOUR.contains(address) ? Math.max(v6Length, SIX_TO_FOUR_SITE_LENGTH) : v6Length;
   }
 
   private static @Nullable Prefix pieceWith(Prefix address, List<Prefix> pieces) {

@@ -4,6 +4,7 @@ import static repmesh.sensor.detect.SensorSalt.SALT;
 
 import java.util.SequencedMap;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import repmesh.core.table.Salted;
 import repmesh.core.table.SaltedMap;
 
@@ -28,6 +29,12 @@ final class Recent<K extends Salted, V> {
     }
     value = newcomers.remove(key);
     return value == null ? put(newcomers, key, first.get()) : put(regulars, key, value);
+  }
+
+  /** The key's value, if it has one. That is no use of it. */
+  @Nullable V find(K key) {
+    V value = regulars.get(key);
+    return value != null ? value : newcomers.get(key);
   }
 
   private V put(SequencedMap<K, V> table, K key, V value) {

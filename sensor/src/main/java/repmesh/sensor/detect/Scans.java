@@ -1,38 +1,125 @@
 package repmesh.sensor.detect;
 
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
+import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Category;
 import repmesh.core.log.Prefix;
 import repmesh.sensor.detect.Finding.Strength;
 import repmesh.sensor.read.Flow;
 import repmesh.sensor.read.Flow.Fate;
+import repmesh.sensor.read.Ports;
 
-/** Finds prefixes that are refused at many ports or hosts. Forged packets can do all of that. */
+/**
+ * Finds prefixes that fail at many ports or hosts, and more often than they get through. A busy
+ * prefix has many failures too, but far more successes. Forged packets can do all of that.
+ */
 final class Scans {
   private static final int TRIES = 20;
 
   /** A client that retries one dead service is no scanner. */
   private static final int TRIES_PER_TARGET = 2;
 
+  /**
+   * A sampled SYN may be of a connection that went on. But at most half of an honest client's
+   * packets are SYNs, and nearly all of a scanner's.
+   */
+  private static final int SYNS_PER_OTHER_SAMPLE = 8;
+
+  /** A health check hangs up on open ports as a scanner does, but finds few closed ones. */
+  private static final int CLOSED_PER_OPEN_PORT = 4;
+
+  /** Where honest pollers ask hundreds of hosts, only one host in so many counts. */
+  private static final int HOSTS_PER_TRY = 256;
+
+  private static final int DNS = 53;
+  private static final int SIP = 5_060;
+
   /** Under the 0.8 at which a node blocks a watched prefix by itself. */
   private static final int CONFIDENCE = 70;
 
-  private final Recent<Prefix, Tries> suspects = new Recent<>(100_000);
+  private final Recent<Prefix, ScanEvidence> suspects = new Recent<>(100_000);
 
-  /** Takes a flow that was refused or aborted. */
-  Finding weigh(Prefix suspect, Flow flow) {
-    Tries tries = suspects.use(suspect, () -> new Tries(TRIES));
-    // Clients are refused every day, but hardly ever hang up on an open port.
-    int weight = flow.fate() == Fate.ABORTED ? 2 : 1;
-    for (int i = 0; i < weight; i++) {
-      tries.add(target(flow), flow.atMillis(), weight * TRIES_PER_TARGET);
+  /** Services in use. Trying one is no search, even while it is down. */
+  private final LastSeen services = new LastSeen();
+
+  /** Addresses that got through. A monitor's failures come in a row when a rack is down. */
+  private final LastSeen clients = new LastSeen();
+
+  /** Takes any flow. */
+  @Nullable Finding weigh(Prefix suspect, Flow flow) {
+    return switch (flow.fate()) {
+      case CLAIMED, COMPLETED, PARTIAL, ANSWERED -> {
+        gotThrough(suspects.find(suspect), flow, flow.isSampled() ? SYNS_PER_OTHER_SAMPLE : 1);
+        yield null;
+      }
+      case ABORTED -> tried(suspect, flow, target(flow));
+      case REFUSED -> isInUse(flow) ? null : tried(suspect, flow, target(flow));
+      case UNANSWERED ->
+          Ports.expectsSilence(flow.port()) || isInUse(flow)
+              ? null
+              : tried(suspect, flow, target(flow));
+      case ONE_WAY -> ofUnknownFate(suspect, flow);
+    };
+  }
+
+  private void gotThrough(@Nullable ScanEvidence evidence, Flow flow, int weight) {
+    if (!Ports.isEphemeral(flow.port())) {
+      services.add(service(flow), flow.atMillis());
     }
-    int count = tries.countAt(flow.atMillis());
-    Strength strength = count >= TRIES ? Strength.ALARM : Strength.SPOOFABLE_TRACE;
-    return Finding.attack(
-        suspect, Category.SCAN, CONFIDENCE * count / TRIES, strength, flow.atMillis());
+    clients.add(flow.source().hash(SALT), flow.atMillis());
+    if (evidence != null) {
+      evidence.succeeded(flow, weight);
+    }
+  }
+
+  private boolean isInUse(Flow flow) {
+    return services.has(service(flow), flow.atMillis());
+  }
+
+  private static long service(Flow flow) {
+    return SALT.mix(flow.destination().hash(SALT), flow.port());
   }
 
   static int target(Flow flow) {
     return flow.destination().hashCode() + flow.port();
+  }
+
+  /** Datagrams that may have been answered count only in a pattern that no client has. */
+  private @Nullable Finding ofUnknownFate(Prefix suspect, Flow flow) {
+    int port = flow.port();
+    if (flow.samples() > TRIES_PER_TARGET || Ports.expectsSilence(port) || port == DNS) {
+      return null;
+    }
+    if (Ports.isAmplifier(port)) {
+      return tried(suspect, flow, target(flow));
+    }
+    if (!Ports.isPrivileged(port) && port != SIP) {
+      return null;
+    }
+    boolean hostCounts = flow.destination().hashCode() % HOSTS_PER_TRY == 0;
+    return tried(suspect, flow, hostCounts ? target(flow) : port);
+  }
+
+  private @Nullable Finding tried(Prefix suspect, Flow flow, int target) {
+    if (Ports.isOftenClosed(flow.port())) {
+      return null;
+    }
+    ScanEvidence evidence = suspects.use(suspect, () -> new ScanEvidence(TRIES));
+    if (flow.fate() == Fate.ABORTED) {
+      gotThrough(evidence, flow, CLOSED_PER_OPEN_PORT);
+      evidence.hungUp(flow, target, 2 * TRIES_PER_TARGET);
+    } else {
+      boolean isSure = !flow.isSampled() && flow.fate() != Fate.ONE_WAY;
+      evidence.failed(
+          flow,
+          target,
+          isSure ? TRIES_PER_TARGET : 1,
+          clients.count(flow.source().hash(SALT), flow.atMillis()));
+    }
+    int count = evidence.triesAt(flow.atMillis());
+    Strength strength = count >= TRIES ? Strength.ALARM : Strength.SPOOFABLE_TRACE;
+    return Finding.attack(
+        suspect, Category.SCAN, CONFIDENCE * count / TRIES, strength, flow.atMillis());
   }
 }

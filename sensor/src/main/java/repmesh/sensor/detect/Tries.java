@@ -16,8 +16,10 @@ final class Tries {
 
   /**
    * Takes the place of the target's oldest try if it has {@code perTarget}, or else of the oldest.
+   *
+   * @return false if the target had its share within the window already
    */
-  void add(int target, long atMillis, int perTarget) {
+  boolean add(int target, long atMillis, int perTarget) {
     int second = second(atMillis);
     int oldest = 0;
     int oldestOfTarget = -1;
@@ -29,8 +31,11 @@ final class Tries {
         oldestOfTarget = isOlder ? i : oldestOfTarget;
       }
     }
+    boolean isRepeat =
+        ofTarget >= perTarget && distance(oldestOfTarget, second) <= WINDOW_MILLIS / 1000;
     int slot = ofTarget >= perTarget ? oldestOfTarget : size < slots.length ? size++ : oldest;
     slots[slot] = (long) second << 32 | Integer.toUnsignedLong(target);
+    return !isRepeat;
   }
 
   /** How many lie within the window of that time. */

@@ -344,15 +344,21 @@ final class RotatedFiles {
         other.modified.compareTo(known.modified) <= 0
             || (next != null && other.modified.compareTo(next.modified) >= 0));
     files.sort(Comparator.comparing(Neighbour::modified));
+    Neighbour first = next;
     for (Neighbour other : files) {
-      boolean isOfSeries = isNumbered(other) || shape(other).equals(shape(known));
-      boolean isOwn = isOfSeries || isNamedAfterTheLog(other);
-      boolean fills = fillsTheGap(other, known, next);
-      if (fills && isOwn) {
+      if (isOwn(other, known) && fillsTheGap(other, known, next)) {
+        first = other;
+        break;
+      }
+    }
+    for (Neighbour other : files) {
+      if (other.equals(first) || (isOwn(other, known) && wasWrittenInTheGap(other, first))) {
         return other;
       }
       boolean mayBeMissed =
-          fills || isOfSeries || (isOwn && beginningMillis(other.path) != Long.MIN_VALUE);
+          isOfSeries(other, known)
+              || fillsTheGap(other, known, next)
+              || (isOwn(other, known) && beginningMillis(other.path) != Long.MIN_VALUE);
       if (mayBeMissed
           && !isCopy(other.path, known.path)
           && !isCopy(other.path, next == null ? places.live : next.path)) {
@@ -360,6 +366,32 @@ final class RotatedFiles {
       }
     }
     return next;
+  }
+
+  private boolean isOfSeries(Neighbour file, Neighbour known) {
+    return isNumbered(file) || shape(file).equals(shape(known));
+  }
+
+  private boolean isOwn(Neighbour file, Neighbour known) {
+    return isOfSeries(file, known) || isNamedAfterTheLog(file);
+  }
+
+  /**
+   * For a file whose records are dated long before they were written. Its last write lies in a time
+   * that the next file does not cover, and it is a backup of none that is here. If it is one of a
+   * file that is gone, its records are too old to count.
+   */
+  private boolean wasWrittenInTheGap(Neighbour file, @Nullable Neighbour next) throws IOException {
+    if (beginningMillis(next == null ? places.live : next.path) <= file.modified.toMillis()
+        || beginningMillis(file.path) == Long.MIN_VALUE) {
+      return false;
+    }
+    for (Neighbour other : neighbours) {
+      if (!other.equals(file) && other.name.startsWith(stem()) && isCopy(file.path, other.path)) {
+        return false;
+      }
+    }
+    return !isCopy(file.path, places.live);
   }
 
   /**

@@ -2,29 +2,45 @@ package repmesh.sensor.read;
 
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
-/** The header of a table whose cells never hold its separator. */
+/** The header of a table. */
 final class Columns {
   private final Map<String, Integer> places = new HashMap<>();
-  private final String separator;
-  private final int count;
+  private final Function<String, List<String>> splitter;
+  private final List<String> names;
 
-  /** A column answers to its own name, unless {@code synonyms} gives it another. */
-  Columns(String header, String separator, Map<String, String> synonyms) {
-    this.separator = separator;
-    String[] names = header.split(separator, -1);
-    for (int i = 0; i < names.length; i++) {
-      String name = names[i].strip();
-      places.put(synonyms.getOrDefault(name, name), i);
+  /** A column answers to its name in lower case, unless {@code synonyms} gives that another. */
+  Columns(String header, Function<String, List<String>> splitter, Map<String, String> synonyms) {
+    this.splitter = splitter;
+    names =
+        splitter.apply(header).stream()
+            .map(name -> name.strip().toLowerCase(Locale.ROOT))
+            .map(name -> synonyms.getOrDefault(name, name))
+            .toList();
+    for (int i = 0; i < names.size(); i++) {
+      places.putIfAbsent(names.get(i), i);
     }
-    count = names.length;
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  boolean has(String name) {
+    return places.containsKey(name);
+  }
+
+  List<String> missingOf(List<String> wanted) {
+    return wanted.stream().filter(name -> !has(name)).toList();
   }
 
   /** Whether these columns come before all others, so that no other cell can shift them. */
-  boolean beginWith(List<String> names) {
-    List<Integer> found = names.stream().map(places::get).filter(Objects::nonNull).toList();
+  boolean beginWith(List<String> first) {
+    List<Integer> found = first.stream().map(places::get).filter(Objects::nonNull).toList();
     return found.stream().allMatch(place -> place < found.size());
   }
 
@@ -33,13 +49,13 @@ final class Columns {
   }
 
   Row row(String line, boolean mayHaveMore) {
-    String[] cells = line.split(separator, -1);
-    if (cells.length < count || (cells.length > count && !mayHaveMore)) {
-      throw new BadLine("it has %d fields, not %d".formatted(cells.length, count));
+    List<String> cells = splitter.apply(line);
+    if (cells.size() < names.size() || (cells.size() > names.size() && !mayHaveMore)) {
+      throw new BadLine("it has %d fields, not %d".formatted(cells.size(), names.size()));
     }
     return name -> {
       Integer place = places.get(name);
-      String cell = place == null ? "" : cells[place].strip();
+      String cell = place == null ? "" : cells.get(place).strip();
       return cell.isEmpty() || cell.equals("-") ? null : cell;
     };
   }

@@ -3,9 +3,7 @@ package repmesh.sensor.read;
 import java.time.ZoneOffset;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 import repmesh.core.log.Prefix;
-import repmesh.sensor.read.Flow.Fate;
 
 /** Suricata's EVE: its alerts and its flows. Other events say nothing. */
 final class EveReader implements LogReader {
@@ -19,9 +17,11 @@ final class EveReader implements LogReader {
               + EveAlerts.FIELDS);
 
   private final EveAlerts alerts;
+  private final EveFlows flows;
   private final Times times = new Times(ZoneOffset.UTC);
 
-  EveReader(Predicate<Prefix> isHome) {
+  EveReader(Predicate<Prefix> isHome, EveFlows flows) {
+    this.flows = flows;
     alerts = new EveAlerts(isHome);
   }
 
@@ -30,46 +30,10 @@ final class EveReader implements LogReader {
     Row row = FIELDS.row(line);
     switch (row.text("event_type")) {
       case "alert" -> alerts.read(row, times.millis(row, "timestamp"), out);
-      case "flow" -> flow(row, out);
+      case "flow" -> flows.read(row, times.millis(row, "timestamp"), out);
       default -> {}
     }
     return true;
-  }
-
-  private void flow(Row row, Consumer<Sighting> out) {
-    long atMillis = times.millis(row, "timestamp");
-    Prefix source = row.address("src_ip");
-    Prefix destination = row.address("dest_ip");
-    Fate fate = fate(row);
-    if (fate != null) {
-      out.accept(
-          new Flow(
-              atMillis,
-              source,
-              destination,
-              row.port("dest_port"),
-              fate,
-              row.count("flow.pkts_toserver"),
-              row.count("flow.bytes_toserver"),
-              row.millis("flow.age")));
-    }
-  }
-
-  private static @Nullable Fate fate(Row row) {
-    long answers = row.count("flow.pkts_toclient");
-    if (!isTcp(row)) {
-      boolean isTry =
-          row.find("icmp_type") != null
-              ? Packets.isPing(row.count("icmp_type"))
-              : row.find("dest_port") != null && !isAnswer(row);
-      return isTry && answers == 0 ? Fate.REFUSED : null;
-    }
-    String fromSource = row.find("tcp.tcp_flags_ts");
-    if (fromSource == null) {
-      return answers > 1 ? Fate.CLAIMED : isAnswer(row) ? null : Fate.REFUSED;
-    }
-    return Packets.fate(
-        Packets.hexFlags(fromSource), Packets.hexFlags(row.textOr("tcp.tcp_flags_tc", "0")));
   }
 
   static boolean isAnswer(Row row) {

@@ -3,10 +3,13 @@ package repmesh.sensor.read;
 import repmesh.core.log.Prefix;
 
 /**
- * One try at a connection, by {@code source}.
+ * What {@code source} sent in one connection, or in one try at a connection.
  *
+ * @param atMillis when it ended
  * @param port the destination's, or 0
- * @param packets what the source sent, as are {@code bytes}
+ * @param packets what the source sent, as are {@code bytes}, which include IP's headers. Both are
+ *     estimates if packets were sampled
+ * @param sampling one packet in so many was seen
  */
 public record Flow(
     long atMillis,
@@ -16,12 +19,13 @@ public record Flow(
     Fate fate,
     long packets,
     long bytes,
-    long durationMillis)
+    long durationMillis,
+    int sampling)
     implements Sighting {
 
   /** How far it got. Only {@link #COMPLETED} shows that the source is who it says. */
   public enum Fate {
-    /** Rejected, unanswered, or left half open. */
+    /** The source never got past its SYN. If sampled, it is only that no more was seen. */
     REFUSED,
     /** Accepted, and then reset by the source with nothing sent. */
     ABORTED,
@@ -29,7 +33,40 @@ public record Flow(
     CLAIMED,
     /** The other side sent data or closed in good order, which it does only after a handshake. */
     COMPLETED,
-    /** Datagrams, from a log that does not say whether they were answered. */
-    ONE_WAY
+    /** Some packets of a TCP connection, of which the start or the rest is not in the record. */
+    PARTIAL,
+    /** Datagrams that were answered. */
+    ANSWERED,
+    /** A few datagrams with no answer, in a log that would have shown one. */
+    UNANSWERED,
+    /** Datagrams of which it is not known whether they were answered, or meant to be. */
+    ONE_WAY;
+
+    /** Whether the record holds a connection from its start, with more than a handshake. */
+    public boolean isSession() {
+      return this == CLAIMED || this == COMPLETED;
+    }
+  }
+
+  /** A flow of which every packet was seen. */
+  public Flow(
+      long atMillis,
+      Prefix source,
+      Prefix destination,
+      int port,
+      Fate fate,
+      long packets,
+      long bytes,
+      long durationMillis) {
+    this(atMillis, source, destination, port, fate, packets, bytes, durationMillis, 1);
+  }
+
+  public boolean isSampled() {
+    return sampling > 1;
+  }
+
+  /** The packets that were really seen. */
+  public long samples() {
+    return Math.max(1, packets / sampling);
   }
 }

@@ -3,6 +3,7 @@ package repmesh.sensor.read;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,16 @@ public enum Format {
 
   /** A reader for one file. An alert's attacker depends on which addresses are at home. */
   public LogReader reader(Predicate<Prefix> isHome) {
+    return reader(isHome, Sampling.UNSTATED, _ -> {});
+  }
+
+  /** {@code caveats} hears what limits the use of this log, perhaps many times. */
+  public LogReader reader(Predicate<Prefix> isHome, int sampling, Consumer<String> caveats) {
     return switch (this) {
-      case EVE -> new EveReader(isHome);
-      case ZEEK -> new ZeekReader();
-      case NFDUMP -> new NfdumpReader(ZoneId.systemDefault());
-      case FLOWS -> new FlowsReader();
+      case EVE -> new EveReader(isHome, new EveFlows(sampling, caveats));
+      case ZEEK -> new ZeekReader(new ZeekConnections(sampling, caveats));
+      case NFDUMP -> new NfdumpReader(ZoneId.systemDefault(), new RouterFlows(sampling, caveats));
+      case FLOWS -> new FlowsReader(sampling, caveats);
     };
   }
 

@@ -17,6 +17,11 @@ public interface LogReader {
     return null;
   }
 
+  /** Whether the last line began a record, or went on with one, and did not end it. */
+  default boolean isInsideRecord() {
+    return false;
+  }
+
   /** Whether an attacker can make the end of a record look like a whole one. */
   default boolean mayEndInFreeText() {
     return false;

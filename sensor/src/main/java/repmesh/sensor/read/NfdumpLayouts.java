@@ -10,6 +10,43 @@ import org.jspecify.annotations.Nullable;
 
 /** The ways in which nfdump prints a record, all read under the names of its CSV. */
 final class NfdumpLayouts {
+  /** The names of columns from version 1.7.5 on, and those before. */
+  private static final Map<String, String> SYNONYMS =
+      Map.ofEntries(
+          Map.entry("firstseen", "ts"),
+          Map.entry("lastseen", "te"),
+          Map.entry("duration", "td"),
+          Map.entry("proto", "pr"),
+          Map.entry("srcaddr", "sa"),
+          Map.entry("srcport", "sp"),
+          Map.entry("dstaddr", "da"),
+          Map.entry("dstport", "dp"),
+          Map.entry("flags", "flg"),
+          Map.entry("packets", "ipkt"),
+          Map.entry("inpackets", "ipkt"),
+          Map.entry("bytes", "ibyt"),
+          Map.entry("inbytes", "ibyt"));
+
+  /** What a header must have, each with the name that newer versions give it. */
+  private static final Map<String, String> NEEDED =
+      Map.of(
+          "ts",
+          "firstSeen",
+          "pr",
+          "proto",
+          "sa",
+          "srcAddr",
+          "sp",
+          "srcPort",
+          "da",
+          "dstAddr",
+          "dp",
+          "dstPort",
+          "ipkt",
+          "packets",
+          "ibyt",
+          "bytes");
+
   /** What {@code -o 'fmt:%tsr,%td,%pr,%sa,%sp,%da,%dp,%flg,%pkt,%byt'} gives in every version. */
   private static final Columns PINNED = columns("ts,td,pr,sa,sp,da,dp,flg,ipkt,ibyt");
 
@@ -17,7 +54,8 @@ final class NfdumpLayouts {
   private static final Columns CSV = columns("ts,te,td,sa,da,sp,dp,pr,flg,fwd,stos,ipkt,ibyt");
 
   private static final Pattern TWO_DATES = Pattern.compile("\\d{4}-[^,]*,\\d{4}-");
-  private static final Pattern CSV_HEADER = Pattern.compile("(ts|firstSeen),");
+  private static final Pattern CSV_HEADER =
+      Pattern.compile("(?i)(^|[,;|\\t])[\" ]*(ts|firstSeen|sa|srcAddr)[\" ]*[,;|\\t]");
   private static final Pattern TOTALS = Pattern.compile("\\d+(,\\d+){5}$");
   private static final Pattern FRAME =
       Pattern.compile(
@@ -27,8 +65,8 @@ final class NfdumpLayouts {
   private static final Pattern TEXT =
       Pattern.compile(
           """
-          (?<ts>\\S++\\ \\S++) \\s++ (?:(?<days>\\d{1,5})d\\s*+)?
-          (?:(?<hours>\\d\\d):(?<minutes>\\d\\d):)?(?<td>\\d{1,9}\\.\\d++) \\s++ (?<pr>\\S++) \\s++
+          (?<ts>\\S++\\ \\S++) \\s++
+          (?<td>(?:\\d{1,5}d\\s*+)?(?:\\d\\d:\\d\\d:)?\\d{1,9}\\.\\d++) \\s++ (?<pr>\\S++) \\s++
           (?<from>\\S++) \\s++ -> \\s++ (?<to>\\S++) \\s++ (?:(?<flg>[.A-Z]{6,8}|0x\\w\\w) \\s++ \\d++ \\s++)?
           (?<ipkt>\\d++(?:\\.\\d++\\ [MGT])?) \\s++ (?<ibyt>\\d++(?:\\.\\d++\\ [MGT])?)
           """,
@@ -37,17 +75,18 @@ final class NfdumpLayouts {
   private static final Pattern ENDPOINT = Pattern.compile("(\\d+(?:\\.\\d+){3}|.+(?=\\.))[:.](.+)");
 
   private static final Map<String, List<String>> IN_JSON =
-      Map.of(
-          "ts", List.of("first", "t_first"),
-          "te", List.of("last", "t_last"),
-          "pr", List.of("proto"),
-          "sa", List.of("src4_addr", "src6_addr"),
-          "da", List.of("dst4_addr", "dst6_addr"),
-          "sp", List.of("src_port"),
-          "dp", List.of("dst_port"),
-          "flg", List.of("tcp_flags"),
-          "ipkt", List.of("in_packets"),
-          "ibyt", List.of("in_bytes"));
+      Map.ofEntries(
+          Map.entry("icmptype", List.of("icmp_type")),
+          Map.entry("ts", List.of("first", "t_first")),
+          Map.entry("te", List.of("last", "t_last")),
+          Map.entry("pr", List.of("proto")),
+          Map.entry("sa", List.of("src4_addr", "src6_addr")),
+          Map.entry("da", List.of("dst4_addr", "dst6_addr")),
+          Map.entry("sp", List.of("src_port")),
+          Map.entry("dp", List.of("dst_port")),
+          Map.entry("flg", List.of("tcp_flags")),
+          Map.entry("ipkt", List.of("in_packets")),
+          Map.entry("ibyt", List.of("in_bytes")));
 
   private static final JsonFields JSON =
       new JsonFields(
@@ -63,6 +102,10 @@ final class NfdumpLayouts {
     return header;
   }
 
+  boolean isInsideRecord() {
+    return !object.isEmpty();
+  }
+
   /** Tells whether the line ended a record. */
   boolean read(String line, Consumer<Row> out) {
     boolean goesOn = line.startsWith("\"") || line.startsWith("}");
@@ -75,12 +118,19 @@ final class NfdumpLayouts {
       return readJson(line, out);
     }
     boolean isNumeric = !line.isEmpty() && Character.isDigit(line.charAt(0));
-    if (isNumeric ? TOTALS.matcher(line).lookingAt() : FRAME.matcher(line).lookingAt()) {
+    if (Csv.isFiller(line) || (isNumeric ? TOTALS : FRAME).matcher(line).lookingAt()) {
       return false;
     }
-    if (!isNumeric && CSV_HEADER.matcher(line).lookingAt()) {
-      named = columns(line);
+    if (!isNumeric && CSV_HEADER.matcher(line).find()) {
+      Columns columns = columns(line);
+      named = columns;
       header = line;
+      BadLine.requireColumns(
+          NEEDED.keySet().stream()
+              .filter(name -> !columns.has(name))
+              .map(name -> "%s (%s)".formatted(NEEDED.get(name), name))
+              .sorted()
+              .toList());
       return false;
     }
     out.accept(line.contains("->") ? text(line) : csv(line));
@@ -95,30 +145,7 @@ final class NfdumpLayouts {
   }
 
   private static Columns columns(String header) {
-    return new Columns(
-        header,
-        ",",
-        Map.of(
-            "firstSeen",
-            "ts",
-            "duration",
-            "td",
-            "proto",
-            "pr",
-            "srcAddr",
-            "sa",
-            "srcPort",
-            "sp",
-            "dstAddr",
-            "da",
-            "dstPort",
-            "dp",
-            "flags",
-            "flg",
-            "packets",
-            "ipkt",
-            "bytes",
-            "ibyt"));
+    return new Columns(header, Csv.like(header)::cells, SYNONYMS);
   }
 
   /** An object has no others inside it, so the first line that closes one ends it. */
@@ -157,13 +184,11 @@ final class NfdumpLayouts {
     Matcher to = endpoint(fields.group("to"));
     return name ->
         switch (name) {
-          case "ts", "pr", "flg" -> fields.group(name);
+          case "ts", "td", "pr", "flg", "ipkt", "ibyt" -> fields.group(name);
           case "sa" -> from.group(1);
           case "sp" -> from.group(2);
           case "da" -> to.group(1);
           case "dp" -> to.group(2);
-          case "td" -> Double.toString(seconds(fields));
-          case "ipkt", "ibyt" -> unscaled(fields.group(name));
           default -> null;
         };
   }
@@ -174,23 +199,5 @@ final class NfdumpLayouts {
       throw BadLine.of("an endpoint", text, "a whole address and a port; run nfdump with -6");
     }
     return parts;
-  }
-
-  private static double seconds(Matcher fields) {
-    double hours = number(fields.group("days")) * 24 + number(fields.group("hours"));
-    return (hours * 60 + number(fields.group("minutes"))) * 60 + number(fields.group("td"));
-  }
-
-  /** From {@code 1.5 M} to {@code 1500000}. */
-  private static String unscaled(String count) {
-    int power = "MGT".indexOf(count.charAt(count.length() - 1));
-    return power < 0
-        ? count
-        : Long.toString(
-            (long) (number(count.substring(0, count.length() - 2)) * Math.pow(1000, power + 2)));
-  }
-
-  private static double number(@Nullable String text) {
-    return text == null ? 0 : Double.parseDouble(text);
   }
 }

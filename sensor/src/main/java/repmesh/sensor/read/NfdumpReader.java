@@ -1,34 +1,28 @@
 package repmesh.sensor.read;
 
-import static repmesh.sensor.read.Packets.ACK;
-import static repmesh.sensor.read.Packets.FIN;
-import static repmesh.sensor.read.Packets.PSH;
-import static repmesh.sensor.read.Packets.RST;
-import static repmesh.sensor.read.Packets.SYN;
-
+import java.time.Duration;
 import java.time.ZoneId;
+import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import repmesh.core.log.Prefix;
-import repmesh.sensor.read.Flow.Fate;
 
-/**
- * nfdump's records. Each is one direction of a flow, and does not say which. So no flow from here
- * is completed.
- */
+/** nfdump's records. */
 final class NfdumpReader implements LogReader {
-  private static final int MAX_SYNS = 3;
-  private static final int MAX_SYN_BYTES = 80;
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
-
-  /** Bare packets that follow a SYN sooner than this are no retries: it was answered. */
-  private static final int LEAST_RETRY_MILLIS = 400;
+  private static final Pattern CLOCK =
+      Pattern.compile("(?:(\\d{1,5})d\\s*)?(\\d\\d):(\\d\\d):(\\d\\d(?:\\.\\d+)?)");
+  private static final Pattern SCALED = Pattern.compile("(\\d{1,9}(?:\\.\\d+)?) ?([MGT])");
+  private static final Pattern TYPE_AND_CODE = Pattern.compile("(\\d{1,3})\\.(\\d{1,3})");
+  private static final int OTHER_PROTOCOL = 255;
 
   private final NfdumpLayouts layouts = new NfdumpLayouts();
   private final Times times;
+  private final RouterFlows flows;
 
-  NfdumpReader(ZoneId localZone) {
+  NfdumpReader(ZoneId localZone, RouterFlows flows) {
     times = new Times(localZone);
+    this.flows = flows;
   }
 
   @Override
@@ -41,76 +35,90 @@ final class NfdumpReader implements LogReader {
     return layouts.header();
   }
 
+  @Override
+  public boolean isInsideRecord() {
+    return layouts.isInsideRecord();
+  }
+
   private void record(Row row, Consumer<Sighting> out) {
     long startMillis = times.millis(row, "ts");
     long endMillis =
         row.find("te") != null && row.find("td") == null
             ? times.millis(row, "te")
-            : startMillis + row.millis("td");
-    long durationMillis = Math.max(0, endMillis - startMillis);
-    Prefix source = row.address("sa");
-    Prefix destination = row.address("da");
-    String protocol = row.text("pr");
-    boolean isTcp = protocol.equals("TCP") || protocol.equals("6");
-    boolean hasPorts = isTcp || protocol.equals("UDP") || protocol.equals("17");
-    int sourcePort = hasPorts ? row.port("sp") : 0;
-    int port = hasPorts ? row.port("dp") : 0;
-    long packets = row.count("ipkt");
-    long bytes = row.count("ibyt");
-    String letters = row.find("flg");
-    Fate fate;
-    if (!isTcp) {
-      fate = Packets.isAnswer(sourcePort, port) ? null : Fate.ONE_WAY;
-    } else if (letters == null) {
-      fate = bySize(sourcePort, port, packets, bytes, durationMillis);
-    } else {
-      int flags = Packets.flags(letters);
-      // A handshake and whatever follows it are never one packet.
-      if (has(flags, SYN | ACK) && packets > 1) {
-        boolean wentOn = (flags & (PSH | FIN)) != 0;
-        out.accept(
-            new HalfSession(
-                endMillis, durationMillis, source, sourcePort, destination, port, wentOn));
+            : startMillis + durationMillis(row);
+    int protocol = protocol(row.text("pr"));
+    boolean hasPorts = protocol == RouterRecord.TCP || protocol == RouterRecord.UDP;
+    long packets = count(row, "ipkt");
+    long bytes = count(row, "ibyt");
+    if (bytes > 0 && bytes < packets) {
+      throw new BadLine("it has more packets than bytes; are its columns in another order?");
+    }
+    flows.read(
+        new RouterRecord(
+            endMillis,
+            Math.max(0, endMillis - startMillis),
+            protocol,
+            row.address("sa"),
+            hasPorts ? row.neededPort("sp") : 0,
+            row.address("da"),
+            hasPorts ? row.neededPort("dp") : icmpTypeAndCode(row),
+            protocol == RouterRecord.TCP ? Packets.flags(row.textOr("flg", "")) : 0,
+            packets,
+            bytes,
+            Sampling.UNSTATED),
+        out);
+  }
+
+  private static int protocol(String text) {
+    return switch (text.toUpperCase(Locale.ROOT)) {
+      case "TCP", "6" -> RouterRecord.TCP;
+      case "UDP", "17" -> RouterRecord.UDP;
+      case "ICMP", "1" -> RouterRecord.ICMP;
+      case "ICMP6", "58" -> RouterRecord.ICMP6;
+      default -> {
+        if (text.contains(".") || text.contains(":")) {
+          throw BadLine.of("pr", text, "a protocol");
+        }
+        yield OTHER_PROTOCOL;
       }
-      fate = byFlags(flags, sourcePort > port);
-    }
-    if (fate != null) {
-      out.accept(
-          new Flow(endMillis, source, destination, port, fate, packets, bytes, durationMillis));
-    }
+    };
   }
 
-  /**
-   * Only a client sends a SYN and no ACK. Otherwise the client is the side with the higher port.
-   */
-  private static @Nullable Fate byFlags(int flags, boolean hasHigherPort) {
-    if (!has(flags, SYN)) {
-      return null;
+  private static int icmpTypeAndCode(Row row) {
+    if (row.find("icmptype") != null) {
+      return row.port("icmptype") << 8;
     }
-    if (!has(flags, ACK)) {
-      return has(flags, RST) ? Fate.ABORTED : Fate.REFUSED;
-    }
-    if (!hasHigherPort) {
-      return null;
-    }
-    if ((flags & (PSH | FIN)) != 0) {
-      return Fate.CLAIMED;
-    }
-    return has(flags, RST) ? Fate.ABORTED : null;
+    Matcher parts = TYPE_AND_CODE.matcher(row.textOr("dp", ""));
+    return parts.matches()
+        ? Integer.parseInt(parts.group(1)) << 8 | Integer.parseInt(parts.group(2))
+        : row.port("dp");
   }
 
-  private static @Nullable Fate bySize(
-      int sourcePort, int port, long packets, long bytes, long millis) {
-    if (sourcePort <= port || port >= FIRST_EPHEMERAL_PORT) {
-      return null;
+  /** Seconds, or days and a clock's time, which some versions print even with {@code -N}. */
+  private static long durationMillis(Row row) {
+    String text = row.textOr("td", "");
+    Matcher clock = text.contains(":") ? CLOCK.matcher(text) : null;
+    if (clock == null || !clock.matches()) {
+      return row.millis("td");
     }
-    if (packets > MAX_SYNS || bytes > packets * MAX_SYN_BYTES) {
-      return Fate.CLAIMED;
-    }
-    return packets > 1 && millis < LEAST_RETRY_MILLIS ? Fate.ABORTED : Fate.REFUSED;
+    return Duration.ofDays(clock.group(1) == null ? 0 : Long.parseLong(clock.group(1)))
+            .plusHours(Long.parseLong(clock.group(2)))
+            .plusMinutes(Long.parseLong(clock.group(3)))
+            .toMillis()
+        + Math.round(Double.parseDouble(clock.group(4)) * 1000);
   }
 
-  private static boolean has(int flags, int all) {
-    return (flags & all) == all;
+  /** Without {@code -N}, 1500000 is printed as {@code 1.5 M}. */
+  private static long count(Row row, String name) {
+    String text = row.text(name);
+    Matcher scaled =
+        text.isEmpty() || Character.isDigit(text.charAt(text.length() - 1))
+            ? null
+            : SCALED.matcher(text);
+    if (scaled == null || !scaled.matches()) {
+      return row.count(name);
+    }
+    return (long)
+        (Double.parseDouble(scaled.group(1)) * Math.pow(1000, "MGT".indexOf(scaled.group(2)) + 2));
   }
 }

@@ -11,7 +11,7 @@ final class Packets {
   static final int PSH = 0x08;
   static final int ACK = 0x10;
 
-  private static final String LETTERS = "FSRPA";
+  private static final String LETTERS = "FSRPAUEC";
   private static final int FIRST_UNPRIVILEGED_PORT = 1024;
 
   private Packets() {}
@@ -22,8 +22,12 @@ final class Packets {
       return hexFlags(text.substring(2));
     }
     int flags = 0;
-    for (int bit = 0; bit < LETTERS.length(); bit++) {
-      flags |= text.indexOf(LETTERS.charAt(bit)) < 0 ? 0 : 1 << bit;
+    for (int i = 0; i < text.length(); i++) {
+      int bit = LETTERS.indexOf(text.charAt(i));
+      if (bit < 0 && text.charAt(i) != '.') {
+        throw BadLine.of("the field of TCP flags", text, "like ...AP.SF or 0x1b");
+      }
+      flags |= bit < 0 ? 0 : 1 << bit;
     }
     return flags;
   }
@@ -39,10 +43,12 @@ final class Packets {
   /** Null if the source never asked for a connection, as with the echoes of a spoofed flood. */
   static @Nullable Fate fate(int fromSource, int fromDestination) {
     if ((fromSource & SYN) == 0) {
-      return null;
+      return (fromSource & (ACK | RST)) == ACK && (fromDestination & RST) == 0
+          ? Fate.PARTIAL
+          : null;
     }
     if ((fromDestination & SYN) == 0) {
-      return Fate.REFUSED;
+      return withNoAcceptanceSeen(fromSource, fromDestination);
     }
     if ((fromDestination & (PSH | FIN)) != 0 && (fromSource & ACK) != 0) {
       return Fate.COMPLETED;
@@ -51,6 +57,17 @@ final class Packets {
       return Fate.ABORTED;
     }
     return (fromSource & ACK) == 0 ? Fate.REFUSED : Fate.CLAIMED;
+  }
+
+  /** The answers may have taken another path, and then the source's own packets show it. */
+  private static @Nullable Fate withNoAcceptanceSeen(int fromSource, int fromDestination) {
+    if ((fromSource & ACK) != 0 && (fromSource & (PSH | FIN)) != 0) {
+      return Fate.CLAIMED;
+    }
+    if ((fromSource & RST) != 0 && fromDestination == 0) {
+      return Fate.ABORTED;
+    }
+    return (fromSource & ACK) == 0 ? Fate.REFUSED : null;
   }
 
   /** A service's answer is no attack of its own, even when somebody forged the question. */

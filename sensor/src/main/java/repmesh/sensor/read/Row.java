@@ -35,6 +35,16 @@ interface Row {
     throw BadLine.of(name, text(name), "a count");
   }
 
+  default long neededCount(String name) {
+    text(name);
+    return count(name);
+  }
+
+  default int neededPort(String name) {
+    text(name);
+    return port(name);
+  }
+
   default int port(String name) {
     long port = count(name);
     if (port > 0xffff) {
@@ -47,10 +57,14 @@ interface Row {
   default long millis(String name) {
     String text = find(name);
     try {
-      return text == null ? 0 : (long) (Double.parseDouble(text) * 1000);
+      double seconds = text == null ? 0 : Double.parseDouble(text);
+      if (Math.abs(seconds) < Integer.MAX_VALUE) {
+        return Math.max(0, (long) (seconds * 1000));
+      }
     } catch (NumberFormatException _) {
-      throw BadLine.of(name, text(name), "a number of seconds");
+      // Told below.
     }
+    throw BadLine.of(name, text(name), "a number of seconds");
   }
 
   default Prefix address(String name) {

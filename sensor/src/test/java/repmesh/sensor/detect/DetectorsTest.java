@@ -116,7 +116,17 @@ class DetectorsTest {
   }
 
   @Test
-  void aVerdictNeverCoversHomeOrAPartner() {
+  void aPartnerNextDoorDoesNotMoveTheVoteToAnotherPrefix() {
+    var none = new Allowlist(List.of());
+    Prefix partner = Prefix.parse("198.51.100.9/32");
+    detectors = new Detectors(new Networks(none, new Allowlist(List.of(partner)), none, 24, 48));
+    assertThat(see(50, i -> refused(partner, i, NOW))).isEmpty();
+    assertThat(see(50, i -> refused(SOURCE, i, NOW)))
+        .containsExactly(attack(SUSPECT, Category.SCAN, 70));
+  }
+
+  @Test
+  void aVerdictNeverCoversHomeNorComesOfAPartnersTraffic() {
     detectors = withHome("198.51.100.16/28");
     assertThat(see(50, i -> refused(Prefix.parse("198.51.100.17/32"), i, NOW))).isEmpty();
     assertThat(see(50, i -> refused(Prefix.parse("192.0.2.9/32"), i, NOW))).isEmpty();

@@ -29,7 +29,7 @@ class EveReaderTest {
                 80,
                 Fate.REFUSED,
                 3,
-                180,
+                180 - 3 * 14,
                 2_000));
   }
 
@@ -40,7 +40,10 @@ class EveReaderTest {
     "06,12,ABORTED",
     "1a,12,CLAIMED",
     "1b,1b,COMPLETED",
-    "10,18,nothing"
+    "1b,00,CLAIMED",
+    "06,00,ABORTED",
+    "12,04,nothing",
+    "10,18,PARTIAL"
   })
   void theFlagsOfBothSidesTellHowFarAFlowGot(String fromSource, String fromServer, String fate) {
     assertThat(flow(fromSource, fromServer).fate()).isEqualTo(fate);

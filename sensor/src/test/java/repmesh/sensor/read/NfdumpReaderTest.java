@@ -64,7 +64,7 @@ class NfdumpReaderTest {
     "40000,22,...AP.SF,CLAIMED",
     "80,40000,...A.R..,nothing",
     "80,40000,...A..S.,nothing",
-    "40000,80,...AP...,nothing"
+    "40000,80,...AP...,PARTIAL"
   })
   void oneDirectionTellsLessThanTwo(int sourcePort, int port, String flags, String fate) {
     assertThat(Read.of(Format.NFDUMP, PINNED.formatted(sourcePort, port, flags)).fate())
@@ -111,7 +111,9 @@ class NfdumpReaderTest {
                 Fate.ONE_WAY,
                 2_500_000,
                 1_200_000_000,
-                62_500));
+                62_500,
+                // With nothing else to go by, such round counts are taken for multiplied samples.
+                10_000));
   }
 
   @Test

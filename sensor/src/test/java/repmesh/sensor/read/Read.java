@@ -16,7 +16,9 @@ record Read(List<Sighting> sightings, List<String> faults) {
 
   static Read of(Format format, String text) {
     LogReader reader =
-        format == Format.NFDUMP ? new NfdumpReader(ZoneOffset.UTC) : format.reader(HOME::contains);
+        format == Format.NFDUMP
+            ? new NfdumpReader(ZoneOffset.UTC, new RouterFlows(Sampling.UNSTATED, _ -> {}))
+            : format.reader(HOME::contains);
     var read = new Read(new ArrayList<>(), new ArrayList<>());
     for (String line : text.lines().toList()) {
       try {

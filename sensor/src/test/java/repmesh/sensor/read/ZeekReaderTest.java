@@ -44,11 +44,13 @@ class ZeekReaderTest {
     "40000,tcp,0 0 RSTO ShR,ABORTED",
     "40000,tcp,90 0 S1 ShAD,CLAIMED",
     "40000,tcp,90 70 RSTR ShADadr,COMPLETED",
-    "40000,tcp,90 0 SF DaFfA,nothing",
+    "40000,tcp,90 0 SF DaFfA,PARTIAL",
+    "40000,tcp,90 0 SH SADF,CLAIMED",
+    "40000,tcp,90 0 S0 SAD,CLAIMED",
     "40000,tcp,0 0 SHR ^h,nothing",
-    "40000,udp,- - S0 D,REFUSED",
+    "40000,udp,- - S0 D,ONE_WAY",
     "53,udp,- - S0 D,nothing",
-    "8,icmp,- - OTH -,REFUSED",
+    "8,icmp,- - OTH -,ONE_WAY",
     "3,icmp,- - OTH -,nothing"
   })
   void theStateTellsHowFarAConnectionGot(

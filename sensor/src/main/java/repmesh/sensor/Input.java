@@ -1,0 +1,107 @@
+package repmesh.sensor;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Entry;
+import repmesh.sensor.detect.Detectors;
+import repmesh.sensor.detect.Networks;
+import repmesh.sensor.follow.Bookmark;
+import repmesh.sensor.follow.Lines;
+import repmesh.sensor.listen.Collector;
+import repmesh.sensor.listen.ExportDecoder;
+import repmesh.sensor.listen.Losses;
+
+/** A {@link RecordSource} that is being read. */
+sealed interface Input extends AutoCloseable {
+  /** What some records gave, and where to resume after them. */
+  record Found(List<Entry> entries, @Nullable Bookmark after) {}
+
+  /** What has been read so far. */
+  record Counts(long records, long badLines, long oldRecords, Losses losses) {}
+
+  static Input open(
+      RecordSource source,
+      Networks networks,
+      Detectors detectors,
+      @Nullable Bookmark from,
+      Consumer<String> notes) {
+    return switch (source) {
+      case RecordSource.Log log -> {
+        var intake = new Intake(log.format(), log.sampling(), networks, detectors, notes);
+        intake.resume(from);
+        yield new FromLog(new ReadAhead(log.feed()), intake);
+      }
+      case RecordSource.Routers routers -> {
+        var decoder = new ExportDecoder(routers.sampling(), new Caveats(notes));
+        yield new FromRouters(new Collector(routers.receiver(), decoder, notes), detectors);
+      }
+    };
+  }
+
+  /** Null if nothing comes in that time. Records from before {@code sinceMillis} do not count. */
+  @Nullable Found poll(Duration patience, long sinceMillis)
+      throws IOException, InterruptedException;
+
+  boolean isAtEnd();
+
+  Counts counts();
+
+  @Override
+  void close();
+
+  record FromLog(ReadAhead feed, Intake intake) implements Input {
+    @Override
+    public @Nullable Found poll(Duration patience, long sinceMillis)
+        throws IOException, InterruptedException {
+      Lines lines = feed.poll(patience);
+      if (feed.isAtEnd()) {
+        intake.finish();
+      }
+      return lines == null
+          ? null
+          : new Found(intake.read(lines, sinceMillis), intake.bookmarkAfter(lines));
+    }
+
+    @Override
+    public boolean isAtEnd() {
+      return feed.isAtEnd();
+    }
+
+    @Override
+    public Counts counts() {
+      return new Counts(intake.records(), intake.badLines(), intake.oldRecords(), Losses.NONE);
+    }
+
+    @Override
+    public void close() {
+      feed.close();
+    }
+  }
+
+  /** Their records are dated by their arrival, so none is old. */
+  record FromRouters(Collector collector, Detectors detectors) implements Input {
+    @Override
+    public @Nullable Found poll(Duration patience, long sinceMillis)
+        throws IOException, InterruptedException {
+      collector.poll(patience, detectors::see);
+      List<Entry> entries = detectors.conclude();
+      return entries.isEmpty() ? null : new Found(entries, null);
+    }
+
+    @Override
+    public boolean isAtEnd() {
+      return false;
+    }
+
+    @Override
+    public Counts counts() {
+      return new Counts(collector.records(), 0, 0, collector.losses());
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,19 @@
+package repmesh.sensor;
+
+import repmesh.sensor.follow.Feed;
+import repmesh.sensor.listen.Receiver;
+import repmesh.sensor.read.Format;
+import repmesh.sensor.read.Sampling;
+
+/** Where a sensor's records come from. {@code sampling} is a rate, or {@link Sampling#UNSTATED}. */
+public sealed interface RecordSource {
+  /** The sensor closes the feed. */
+  record Log(Format format, Feed feed, int sampling) implements RecordSource {
+    public Log(Format format, Feed feed) {
+      this(format, feed, Sampling.UNSTATED);
+    }
+  }
+
+  /** Whoever opened the receiver closes it. A rate that an exporter states goes first. */
+  record Routers(Receiver receiver, int sampling) implements RecordSource {}
+}

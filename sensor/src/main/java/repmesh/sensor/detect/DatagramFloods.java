@@ -1,0 +1,72 @@
+package repmesh.sensor.detect;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.read.Flow;
+import repmesh.sensor.read.Ports;
+
+/**
+ * Finds prefixes that pour UDP or pings on one host. Video, logs and tunnels also go one way, so
+ * only the rate tells, and what looks like one of those needs a far higher one.
+ */
+final class DatagramFloods {
+  private static final long PACKETS_PER_SECOND = 20_000;
+  private static final int LENIENCE_FOR_STREAMS = 10;
+  private static final int LEAST_STREAM_PACKET_BYTES = 1_000;
+  private static final int QUIC = 443;
+
+  private static final class Count {
+    long sinceMillis;
+    long startMillis;
+    long endMillis;
+    long samples;
+    long packets;
+    int lastPort;
+  }
+
+  private final Recent<FloodKey, Count> counts = new Recent<>(60_000);
+
+  /** Takes datagrams that are not known to be answered. */
+  @Nullable Finding weigh(Prefix suspect, Flow flow) {
+    if (Ports.isTunnel(flow.port())) {
+      return null;
+    }
+    var key = new FloodKey(suspect, flow.destination().hashCode());
+    Count count = counts.use(key, Count::new);
+    if (count.samples == 0
+        || Math.abs(flow.atMillis() - count.sinceMillis) > FloodKey.WINDOW_MILLIS) {
+      count.sinceMillis = flow.atMillis();
+      count.startMillis = flow.atMillis();
+      count.endMillis = flow.atMillis();
+      count.samples = 0;
+      count.packets = 0;
+      count.lastPort = flow.port();
+    }
+    long packets =
+        flow.packets() / (isLikeAStream(flow, count.lastPort) ? LENIENCE_FOR_STREAMS : 1);
+    count.startMillis = Math.min(count.startMillis, flow.atMillis() - flow.durationMillis());
+    count.endMillis = Math.max(count.endMillis, flow.atMillis());
+    count.samples += flow.samples();
+    count.packets += packets;
+    count.lastPort = flow.port();
+    // Records with no times of their own come in batches, so they may be of the whole window.
+    long spanMillis = Math.max(FloodKey.WINDOW_MILLIS, count.endMillis - count.startMillis);
+    return isFlood(flow.samples(), packets, flow.durationMillis())
+            || isFlood(count.samples, count.packets, spanMillis)
+        ? key.alarm(flow.atMillis())
+        : null;
+  }
+
+  private static boolean isLikeAStream(Flow flow, int lastPort) {
+    return flow.port() == QUIC
+        || (flow.port() == lastPort
+            && !Ports.isPrivileged(flow.port())
+            && flow.bytes() / Math.max(1, flow.packets()) >= LEAST_STREAM_PACKET_BYTES);
+  }
+
+  private static boolean isFlood(long samples, long packets, long millis) {
+    return samples >= FloodKey.LEAST_SAMPLES
+        && packets >= FloodKey.LEAST_PACKETS
+        && packets >= PACKETS_PER_SECOND * (millis / 1000.0);
+  }
+}

@@ -1,0 +1,71 @@
+package repmesh.sensor.detect;
+
+import static repmesh.sensor.detect.SensorSalt.SALT;
+
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.read.Flow;
+
+/** Finds prefixes that pour tries on one TCP service, and do not go on with them. */
+final class SynFloods {
+  private static final int TRIES = 250;
+  private static final long PACKETS_PER_SECOND = 1_000;
+  private static final int TRIES_PER_SESSION = 8;
+
+  /** A sampled SYN may be one of this many that a client sends for one try. */
+  private static final int SYNS_PER_TRY = 4;
+
+  /** The users of a service all retry while it is down. */
+  private static final int LENIENCE_FOR_USERS = 100;
+
+  private static final class Count {
+    long sinceMillis;
+    long samples;
+    double tries;
+    long sessions;
+
+    /** Kept here, since {@link #users} may forget it while the service is down. */
+    boolean isUser;
+  }
+
+  private final Recent<FloodKey, Count> counts = new Recent<>(60_000);
+  private final LastSeen users = new LastSeen();
+
+  /** Takes a flow that is a session, or a part of one. */
+  void sawSession(Prefix suspect, Flow flow) {
+    var key = new FloodKey(suspect, Scans.target(flow));
+    users.add(key.hash(SALT), flow.atMillis());
+    Count count = counts.find(key);
+    if (count != null) {
+      count.sessions++;
+    }
+  }
+
+  /** Takes a flow that was refused or aborted. */
+  @Nullable Finding weigh(Prefix suspect, Flow flow) {
+    var key = new FloodKey(suspect, Scans.target(flow));
+    Count count = counts.use(key, Count::new);
+    long ageMillis = Math.abs(flow.atMillis() - count.sinceMillis);
+    if (ageMillis > FloodKey.WINDOW_MILLIS) {
+      count.sinceMillis = flow.atMillis();
+      count.samples = 0;
+      count.tries = 0;
+      count.sessions /= 2;
+      count.isUser &= ageMillis < Tries.WINDOW_MILLIS;
+    }
+    count.isUser |= users.has(key.hash(SALT), flow.atMillis());
+    count.samples += flow.isSampled() ? flow.samples() : 1;
+    count.tries += flow.isSampled() ? (double) flow.packets() / SYNS_PER_TRY : 1;
+    int lenience = count.isUser ? LENIENCE_FOR_USERS : 1;
+    boolean isFlood =
+        count.tries >= TRIES * lenience
+            && count.samples >= FloodKey.LEAST_SAMPLES + TRIES_PER_SESSION * count.sessions;
+    return isFlood || isOneByItself(flow) ? key.alarm(flow.atMillis()) : null;
+  }
+
+  private static boolean isOneByItself(Flow flow) {
+    return flow.packets() >= FloodKey.LEAST_PACKETS
+        && flow.samples() >= FloodKey.LEAST_SAMPLES
+        && flow.packets() >= PACKETS_PER_SECOND * (flow.durationMillis() / 1000.0);
+  }
+}

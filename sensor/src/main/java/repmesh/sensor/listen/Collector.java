@@ -1,0 +1,55 @@
+package repmesh.sensor.listen;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.Consumer;
+import repmesh.sensor.read.Sighting;
+
+/** Decodes what a receiver takes, and tells the operator what is lost. For one thread. */
+public final class Collector {
+  private static final Duration BETWEEN_NOTES = Duration.ofMinutes(1);
+
+  private final Receiver receiver;
+  private final ExportDecoder decoder;
+  private final Consumer<String> notes;
+  private Losses noted = Losses.NONE;
+  private long notedNanos = System.nanoTime() - BETWEEN_NOTES.toNanos();
+
+  public Collector(Receiver receiver, ExportDecoder decoder, Consumer<String> notes) {
+    this.receiver = receiver;
+    this.decoder = decoder;
+    this.notes = notes;
+  }
+
+  /** Gives {@code out} what has come, or what comes first in that time. */
+  public void poll(Duration patience, Consumer<Sighting> out)
+      throws IOException, InterruptedException {
+    for (Datagram datagram : receiver.poll(patience)) {
+      decoder.decode(datagram, out);
+    }
+    if (System.nanoTime() - notedNanos >= BETWEEN_NOTES.toNanos()) {
+      noteLosses();
+    }
+  }
+
+  public long records() {
+    return decoder.records();
+  }
+
+  public Losses losses() {
+    return decoder.losses(receiver.unlisted(), receiver.overflowed());
+  }
+
+  private void noteLosses() {
+    Losses losses = losses();
+    if (losses.equals(noted)) {
+      return;
+    }
+    if (losses.unlisted() > noted.unlisted()) {
+      notes.accept(receiver.lastUnlisted() + " sends here, and is not among --exporters");
+    }
+    notes.accept(losses.describe());
+    noted = losses;
+    notedNanos = System.nanoTime();
+  }
+}

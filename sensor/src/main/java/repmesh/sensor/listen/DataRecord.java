@@ -1,0 +1,155 @@
+package repmesh.sensor.listen;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.ByteBuffer;
+import java.util.EnumSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.Sampling;
+
+/** The values of one record of NetFlow v9 or IPFIX. It is used again for the next. */
+@SuppressWarnings("EnumOrdinal") // An EnumMap would box every value.
+final class DataRecord {
+  /** No count or time is larger, and no sum or product of two here overflows. */
+  private static final long MAX_VALUE = 1L << 48;
+
+  private static final int HEADER_BYTES = 52;
+  private static final long NTP_TO_UNIX_SECONDS = 2_208_988_800L;
+
+  private final long[] values = new long[Element.values().length];
+  private final Set<Element> present = EnumSet.noneOf(Element.class);
+  private @Nullable Prefix source;
+  private @Nullable Prefix destination;
+
+  void clear() {
+    present.clear();
+    source = null;
+    destination = null;
+  }
+
+  /** A template can have fields for both families, or both protocols, with zero in those unused. */
+  void read(Element element, ByteBuffer in, int length) {
+    switch (element) {
+      case IGNORED -> Octets.skip(in, length);
+      case SOURCE_V4 -> source = unlessZero(Octets.v4(in), source);
+      case SOURCE_V6 -> source = unlessZero(Octets.v6(in), source);
+      case DESTINATION_V4 -> destination = unlessZero(Octets.v4(in), destination);
+      case DESTINATION_V6 -> destination = unlessZero(Octets.v6(in), destination);
+      default -> {
+        long value = Octets.unsigned(in, length);
+        if (present.add(element) || values[element.ordinal()] == 0) {
+          values[element.ordinal()] = value;
+        }
+      }
+    }
+  }
+
+  boolean has(Element element) {
+    return present.contains(element);
+  }
+
+  /** Zero if it is absent. */
+  long get(Element element) {
+    return has(element) ? Math.clamp(values[element.ordinal()], 0, MAX_VALUE) : 0;
+  }
+
+  /** The rate of sampling that the record itself states. */
+  int rate() {
+    long taken = get(Element.PACKETS_TAKEN);
+    long among =
+        has(Element.POPULATION) ? get(Element.POPULATION) : taken + get(Element.PACKETS_SKIPPED);
+    // Some routers give the rate as the interval, with nothing to compare it to.
+    boolean isRatio = has(Element.POPULATION) || has(Element.PACKETS_SKIPPED);
+    long rate = Math.max(get(Element.RATE), isRatio && taken > 0 ? among / taken : taken);
+    return (int) Math.min(rate, Sampling.MAX_RATE);
+  }
+
+  boolean hasAddresses() {
+    return source != null && destination != null;
+  }
+
+  /** Whether it has what tells one service's traffic from another's. */
+  boolean hasService() {
+    long protocol = get(Element.PROTOCOL);
+    return has(Element.PROTOCOL)
+        && ((protocol != RouterRecord.TCP && protocol != RouterRecord.UDP)
+            || (has(Element.PORT) && has(Element.SOURCE_PORT)));
+  }
+
+  /** How long before its export the flow ended, by the router's clock or its uptime. */
+  long ageMillis(long exportMillis, @Nullable Integer uptimeMillis) {
+    if (uptimeMillis != null && has(Element.END_UPTIME)) {
+      return (int) (uptimeMillis - get(Element.END_UPTIME));
+    }
+    return endMillis() == 0 ? 0 : exportMillis - endMillis();
+  }
+
+  RouterRecord toFlow(long endMillis, int rate) {
+    int protocol = (int) get(Element.PROTOCOL);
+    long packets = firstOf(Element.PACKETS, Element.OTHER_PACKETS);
+    long bytes = firstOf(Element.BYTES, Element.OTHER_BYTES);
+    long port = get(Element.PORT);
+    if (protocol == RouterRecord.ICMP || protocol == RouterRecord.ICMP6) {
+      port |= get(Element.ICMP_TYPE_AND_CODE) | get(Element.ICMP_TYPE) << 8;
+    }
+    return new RouterRecord(
+        endMillis,
+        durationMillis(),
+        protocol,
+        requireNonNull(source),
+        (char) get(Element.SOURCE_PORT),
+        requireNonNull(destination),
+        (char) port,
+        (int) get(Element.FLAGS) & 0xff,
+        packets,
+        bytes > 0 ? bytes : get(Element.PAYLOAD_BYTES) + packets * HEADER_BYTES,
+        rate);
+  }
+
+  /** The other direction of a biflow. */
+  RouterRecord reverseOf(RouterRecord flow) {
+    return new RouterRecord(
+        flow.endMillis(),
+        flow.durationMillis(),
+        flow.protocol(),
+        flow.destination(),
+        flow.port(),
+        flow.source(),
+        flow.sourcePort(),
+        (int) get(Element.REVERSE_FLAGS) & 0xff,
+        get(Element.REVERSE_PACKETS),
+        get(Element.REVERSE_BYTES),
+        flow.sampling());
+  }
+
+  private long durationMillis() {
+    long startMillis = unixMillis(Element.START_MILLIS, Element.START_NTP, Element.START_SECONDS);
+    int byUptime = (int) (get(Element.END_UPTIME) - get(Element.START_UPTIME));
+    long between = startMillis > 0 && endMillis() > 0 ? endMillis() - startMillis : byUptime;
+    return Math.min(Math.max(get(Element.DURATION_MILLIS), between), Integer.MAX_VALUE);
+  }
+
+  private long endMillis() {
+    return unixMillis(Element.END_MILLIS, Element.END_NTP, Element.END_SECONDS);
+  }
+
+  private long unixMillis(Element millis, Element ntp, Element seconds) {
+    if (has(millis) || !has(ntp)) {
+      return has(millis) ? get(millis) : get(seconds) * 1000;
+    }
+    long stamp = values[ntp.ordinal()];
+    long unixSeconds = Integer.toUnsignedLong((int) ((stamp >>> 32) - NTP_TO_UNIX_SECONDS));
+    return unixSeconds * 1000 + ((Integer.toUnsignedLong((int) stamp) * 1000) >>> 32);
+  }
+
+  private long firstOf(Element usual, Element other) {
+    return get(usual) > 0 ? get(usual) : get(other);
+  }
+
+  private static Prefix unlessZero(Prefix address, @Nullable Prefix other) {
+    return other != null && address.high() == 0 && address.low() == 0 ? other : address;
+  }
+}

@@ -1,0 +1,17 @@
+package repmesh.sensor.listen;
+
+import java.nio.ByteBuffer;
+import repmesh.core.log.Prefix;
+
+/** What an exporter sent, and when it arrived by the sensor's clock. */
+public record Datagram(Prefix exporter, ByteBuffer bytes, long atMillis) {
+  private static final long MAX_AGE_MILLIS = 600_000;
+
+  /**
+   * When a flow ended, from its age at export. Only differences of a router's times are used, so
+   * its clock may be wrong. An age that no timeout explains counts as none.
+   */
+  long endMillis(long ageMillis) {
+    return atMillis - (ageMillis > 0 && ageMillis < MAX_AGE_MILLIS ? ageMillis : 0);
+  }
+}

@@ -1,0 +1,101 @@
+package repmesh.sensor.listen;
+
+/** The information elements that the sensor uses, by IANA's numbers, which NetFlow v9 shares. */
+enum Element {
+  IGNORED,
+  BYTES,
+  PACKETS,
+  /** Totals, or counts on the way out, where a record has no others. */
+  OTHER_BYTES,
+  OTHER_PACKETS,
+  /** A firewall's count of what the client sent, without headers. */
+  PAYLOAD_BYTES,
+  /** The other direction of a biflow (RFC 5103). */
+  REVERSE_BYTES,
+  REVERSE_PACKETS,
+  REVERSE_FLAGS,
+  PROTOCOL,
+  FLAGS,
+  SOURCE_PORT,
+  PORT,
+  SOURCE_V4,
+  DESTINATION_V4,
+  SOURCE_V6,
+  DESTINATION_V6,
+  ICMP_TYPE_AND_CODE,
+  ICMP_TYPE,
+  START_UPTIME,
+  END_UPTIME,
+  START_SECONDS,
+  END_SECONDS,
+  START_MILLIS,
+  END_MILLIS,
+  START_NTP,
+  END_NTP,
+  DURATION_MILLIS,
+  INTERFACE,
+  SAMPLER,
+  RATE,
+  PACKETS_TAKEN,
+  PACKETS_SKIPPED,
+  POPULATION;
+
+  private static final int V6_BYTES = 16;
+
+  /** An element of a length that it cannot have is ignored. */
+  static Element of(int number, int length) {
+    Element element = of(number);
+    boolean fits =
+        switch (element) {
+          case SOURCE_V6, DESTINATION_V6 -> length == V6_BYTES;
+          case SOURCE_V4, DESTINATION_V4 -> length == Integer.BYTES;
+          default -> length > 0 && length <= Long.BYTES;
+        };
+    return fits ? element : IGNORED;
+  }
+
+  Element reversed() {
+    return switch (this) {
+      case BYTES, OTHER_BYTES -> REVERSE_BYTES;
+      case PACKETS, OTHER_PACKETS -> REVERSE_PACKETS;
+      case FLAGS -> REVERSE_FLAGS;
+      default -> IGNORED;
+    };
+  }
+
+  private static Element of(int number) {
+    return switch (number) {
+      case 1 -> BYTES;
+      case 2 -> PACKETS;
+      case 23, 85 -> OTHER_BYTES;
+      case 24, 86, 298 -> OTHER_PACKETS;
+      case 231 -> PAYLOAD_BYTES;
+      case 4 -> PROTOCOL;
+      case 6 -> FLAGS;
+      case 7, 180, 182 -> SOURCE_PORT;
+      case 11, 181, 183 -> PORT;
+      case 8 -> SOURCE_V4;
+      case 12 -> DESTINATION_V4;
+      case 27 -> SOURCE_V6;
+      case 28 -> DESTINATION_V6;
+      case 32, 139 -> ICMP_TYPE_AND_CODE;
+      case 176, 178 -> ICMP_TYPE;
+      case 22 -> START_UPTIME;
+      case 21 -> END_UPTIME;
+      case 150 -> START_SECONDS;
+      case 151 -> END_SECONDS;
+      case 152 -> START_MILLIS;
+      case 153, 323 -> END_MILLIS;
+      case 154, 156 -> START_NTP;
+      case 155, 157 -> END_NTP;
+      case 161 -> DURATION_MILLIS;
+      case 10 -> INTERFACE;
+      case 48, 302 -> SAMPLER;
+      case 34, 50 -> RATE;
+      case 305, 309 -> PACKETS_TAKEN;
+      case 306 -> PACKETS_SKIPPED;
+      case 310 -> POPULATION;
+      default -> IGNORED;
+    };
+  }
+}

@@ -1,0 +1,93 @@
+package repmesh.sensor.listen;
+
+import static repmesh.sensor.listen.Octets.u16;
+import static repmesh.sensor.listen.Octets.u32;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.function.Consumer;
+import repmesh.sensor.read.RouterRecord;
+
+/** IPFIX (RFC 7011) and its forerunner NetFlow v9 (RFC 3954), whose records follow templates. */
+final class Ipfix {
+  static final int NETFLOW_9 = 9;
+  static final int VERSION = 10;
+
+  private static final int FIRST_DATA_SET = 256;
+  private static final int ID_AND_LENGTH_BYTES = 4;
+
+  private final ScopeTable<Template> templates = new ScopeTable<>();
+  private final SamplingRates rates = new SamplingRates();
+  private final DataRecord record = new DataRecord();
+  private final Consumer<String> caveats;
+
+  Ipfix(Consumer<String> caveats) {
+    this.caveats = caveats;
+  }
+
+  /** Reads on after the version. */
+  Export parse(Datagram datagram, int version) {
+    boolean isIpfix = version == VERSION;
+    int lengthOrCount = u16(datagram.bytes());
+    ByteBuffer in =
+        isIpfix
+            ? Octets.take(datagram.bytes(), lengthOrCount - ID_AND_LENGTH_BYTES)
+            : datagram.bytes();
+    Integer uptimeMillis = isIpfix ? null : Integer.valueOf(in.getInt());
+    long exportMillis = u32(in) * 1000;
+    int sequence = in.getInt();
+    Scope domain = Scope.ofDomain(datagram.exporter(), version, u32(in));
+    var flows = new ArrayList<RouterRecord>();
+    int records = 0;
+    boolean lacksTemplate = false;
+    while (hasMoreThanPadding(in)) {
+      int id = u16(in);
+      ByteBuffer set = Octets.take(in, u16(in) - ID_AND_LENGTH_BYTES);
+      if (id < FIRST_DATA_SET) {
+        readTemplates(set, id, domain);
+        continue;
+      }
+      Template template = templates.get(domain.with(id));
+      lacksTemplate |= template == null;
+      for (; template != null && template.readNext(set, record); records++) {
+        if (template.isOptions()) {
+          rates.learn(domain, record);
+        } else if (record.hasAddresses() && record.hasService()) {
+          long endMillis = datagram.endMillis(record.ageMillis(exportMillis, uptimeMillis));
+          RouterRecord flow = record.toFlow(endMillis, rates.of(domain, record));
+          flows.add(flow);
+          if (record.get(Element.REVERSE_PACKETS) > 0) {
+            flows.add(record.reverseOf(flow));
+          }
+        } else if (!template.hasNext(set)) {
+          caveats.accept(
+              "%s: the records of template %d are passed over, for lack of %s"
+                  .formatted(
+                      domain.exporter(),
+                      id,
+                      record.hasAddresses() ? "the protocol or a port" : "an IP address"));
+        }
+      }
+    }
+    return new Export(domain, sequence, isIpfix ? records : 1, isIpfix, lacksTemplate, flows);
+  }
+
+  private void readTemplates(ByteBuffer set, int setId, Scope domain) {
+    boolean isIpfix = domain.version() == VERSION;
+    int templateSet = isIpfix ? 2 : 0;
+    boolean isOptions = setId == templateSet + 1;
+    while ((setId == templateSet || isOptions) && hasMoreThanPadding(set)) {
+      Scope scope = domain.with(u16(set));
+      int firstCount = u16(set);
+      // If the new one is damaged, the old one must not be applied to its records.
+      templates.remove(scope);
+      if (firstCount > 0 || (isOptions && !isIpfix)) {
+        templates.put(scope, new Template(set, firstCount, isIpfix, isOptions));
+      }
+    }
+  }
+
+  private static boolean hasMoreThanPadding(ByteBuffer in) {
+    return in.remaining() >= ID_AND_LENGTH_BYTES && in.getInt(in.position()) != 0;
+  }
+}

@@ -1,0 +1,75 @@
+package repmesh.sensor.listen;
+
+import static repmesh.sensor.listen.Octets.skip;
+import static repmesh.sensor.listen.Octets.u16;
+import static repmesh.sensor.listen.Octets.u32;
+import static repmesh.sensor.listen.Octets.u8;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.read.RouterRecord;
+
+/** NetFlow version 5, whose records have one layout. */
+final class Netflow5 {
+  static final int VERSION = 5;
+
+  /** The bits above are the mode of sampling, which many routers leave unset. */
+  private static final int RATE_BITS = 0x3fff;
+
+  private Netflow5() {}
+
+  /** Reads on after the version. */
+  static Export parse(Datagram datagram) {
+    ByteBuffer in = datagram.bytes();
+    int count = u16(in);
+    int uptimeMillis = in.getInt();
+    skip(in, 8); // The router's clock.
+    int sequence = in.getInt();
+    int engine = u16(in);
+    int rate = u16(in) & RATE_BITS;
+    var records = new ArrayList<RouterRecord>();
+    for (int i = 0; i < count; i++) {
+      records.add(record(datagram, uptimeMillis, rate));
+    }
+    return new Export(
+        Scope.ofDomain(datagram.exporter(), VERSION, engine),
+        sequence,
+        count,
+        true,
+        false,
+        records);
+  }
+
+  private static RouterRecord record(Datagram datagram, int uptimeMillis, int rate) {
+    ByteBuffer in = datagram.bytes();
+    Prefix source = Octets.v4(in);
+    Prefix destination = Octets.v4(in);
+    skip(in, 8); // The next hop and the interfaces.
+    long packets = u32(in);
+    long bytes = u32(in);
+    int firstMillis = in.getInt();
+    int lastMillis = in.getInt();
+    int sourcePort = u16(in);
+    int port = u16(in);
+    skip(in, 1);
+    int flags = u8(in);
+    int protocol = u8(in);
+    skip(in, 9); // The type of service, autonomous systems and masks.
+    // Uptime wraps around, and differences of ints do not mind.
+    int ageMillis = uptimeMillis - lastMillis;
+    int durationMillis = Math.max(0, lastMillis - firstMillis);
+    return new RouterRecord(
+        datagram.endMillis(ageMillis),
+        durationMillis,
+        protocol,
+        source,
+        sourcePort,
+        destination,
+        port,
+        flags,
+        packets,
+        bytes,
+        rate);
+  }
+}

@@ -1,0 +1,57 @@
+package repmesh.sensor.listen;
+
+import repmesh.sensor.read.Sampling;
+
+/**
+ * The rates that exporters state in options records: for a sampler, an interface or everything.
+ * Some state them in another observation domain than that of the flows.
+ */
+final class SamplingRates {
+  /** Apart from the numbers of samplers. */
+  private static final long FIRST_INTERFACE = 1L << 60;
+
+  private static final long ANY_SAMPLER = FIRST_INTERFACE - 1;
+
+  private final ScopeTable<Integer> rates = new ScopeTable<>();
+
+  void learn(Scope domain, DataRecord options) {
+    int rate = options.rate();
+    if (rate == Sampling.UNSTATED) {
+      return;
+    }
+    if (options.has(Element.SAMPLER)) {
+      put(domain.with(options.get(Element.SAMPLER)), rate);
+      put(domain.with(ANY_SAMPLER), rate);
+    } else if (options.has(Element.INTERFACE)) {
+      put(domain.with(FIRST_INTERFACE + options.get(Element.INTERFACE)), rate);
+    }
+    // For flows that name neither.
+    put(domain, rate);
+  }
+
+  int of(Scope domain, DataRecord flow) {
+    int rate = flow.rate();
+    if (rate == Sampling.UNSTATED && flow.has(Element.SAMPLER)) {
+      rate = find(domain.with(flow.get(Element.SAMPLER)));
+      // A sampler that is not described yet may have any rate, and 0 is often none at all.
+      if (find(domain.with(ANY_SAMPLER)) != Sampling.UNSTATED) {
+        return rate;
+      }
+    }
+    if (rate == Sampling.UNSTATED && flow.has(Element.INTERFACE)) {
+      rate = find(domain.with(FIRST_INTERFACE + flow.get(Element.INTERFACE)));
+    }
+    return rate == Sampling.UNSTATED ? find(domain) : rate;
+  }
+
+  private void put(Scope scope, int rate) {
+    rates.put(scope, rate);
+    rates.put(scope.inAllDomains(), rate);
+  }
+
+  private int find(Scope scope) {
+    Integer rate = rates.get(scope);
+    rate = rate != null ? rate : rates.get(scope.inAllDomains());
+    return rate != null ? rate : Sampling.UNSTATED;
+  }
+}

@@ -1,0 +1,106 @@
+package repmesh.sensor.listen;
+
+import static repmesh.sensor.listen.Octets.skip;
+import static repmesh.sensor.listen.Octets.take;
+import static repmesh.sensor.listen.Octets.u32;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.read.RouterRecord;
+import repmesh.sensor.read.Sampling;
+
+/** sFlow version 5, in which each record is one sampled packet. */
+final class Sflow {
+  private static final int VERSION = 5;
+  private static final int FLOW_SAMPLE = 1;
+  private static final int EXPANDED_FLOW_SAMPLE = 3;
+  private static final int RAW_HEADER = 1;
+  private static final int V4_SUMMARY = 3;
+  private static final int V6_SUMMARY = 4;
+  private static final int FROM_ETHERNET = 1;
+  private static final int FROM_V4 = 11;
+  private static final int FROM_V6 = 12;
+
+  /** Even if every packet is sent, each comes alone, and a SYN says nothing of what followed. */
+  private static final int LEAST_RATE = 2;
+
+  private Sflow() {}
+
+  /** Reads on after the high half of the version. */
+  static Export parse(Datagram datagram) {
+    ByteBuffer in = datagram.bytes();
+    ByteReader.require(Octets.u16(in) == VERSION, "it is not version 5 of sFlow");
+    int agentBytes =
+        switch (in.getInt()) {
+          case 1 -> 4;
+          case 2 -> 16;
+          default -> 0;
+        };
+    // A relay sends for many agents from one address.
+    long agent = (long) take(in, agentBytes).hashCode() << 32 | u32(in);
+    int sequence = in.getInt();
+    skip(in, 4); // The uptime.
+    var records = new ArrayList<RouterRecord>();
+    for (long left = u32(in); left > 0; left--) {
+      int kind = in.getInt();
+      ByteBuffer sample = take(in, u32(in));
+      boolean isExpanded = kind == EXPANDED_FLOW_SAMPLE;
+      RouterRecord record =
+          kind == FLOW_SAMPLE || isExpanded
+              ? sample(sample, isExpanded, datagram.atMillis())
+              : null;
+      if (record != null) {
+        records.add(record);
+      }
+    }
+    return new Export(
+        Scope.ofDomain(datagram.exporter(), 0, agent), sequence, 1, false, false, records);
+  }
+
+  private static @Nullable RouterRecord sample(ByteBuffer in, boolean isExpanded, long atMillis) {
+    skip(in, isExpanded ? 12 : 8); // Its sequence number and its source.
+    int rate = Math.clamp(u32(in), LEAST_RATE, Sampling.MAX_RATE);
+    skip(in, isExpanded ? 24 : 16); // The pool, the drops and the interfaces.
+    for (long left = u32(in); left > 0; left--) {
+      int kind = in.getInt();
+      ByteBuffer record = take(in, u32(in));
+      PacketHeader packet =
+          switch (kind) {
+            case RAW_HEADER -> raw(record);
+            case V4_SUMMARY, V6_SUMMARY -> summary(record, kind == V6_SUMMARY);
+            default -> null;
+          };
+      if (packet != null) {
+        return packet.sampledAt(atMillis, rate);
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable PacketHeader raw(ByteBuffer in) {
+    int layer = in.getInt();
+    skip(in, 8); // The frame's length, and what was stripped from it.
+    ByteBuffer header = take(in, u32(in));
+    return layer == FROM_ETHERNET || layer == FROM_V4 || layer == FROM_V6
+        ? PacketHeader.parse(header, layer == FROM_ETHERNET)
+        : null;
+  }
+
+  private static PacketHeader summary(ByteBuffer in, boolean isV6) {
+    long bytes = u32(in);
+    int protocol = in.getInt();
+    Prefix source = isV6 ? Octets.v6(in) : Octets.v4(in);
+    Prefix destination = isV6 ? Octets.v6(in) : Octets.v4(in);
+    return new PacketHeader(
+        protocol,
+        source,
+        destination,
+        (char) in.getInt(),
+        (char) in.getInt(),
+        in.getInt() & 0xff,
+        bytes);
+  }
+}

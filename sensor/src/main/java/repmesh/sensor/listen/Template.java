@@ -1,0 +1,77 @@
+package repmesh.sensor.listen;
+
+import static repmesh.sensor.listen.Octets.u16;
+
+import java.nio.ByteBuffer;
+import repmesh.core.bytes.ByteReader;
+
+/** The layout of some records of NetFlow v9 or IPFIX. */
+final class Template {
+  private static final int MAX_FIELDS = 256;
+  private static final int VARIABLE = 0xffff;
+  private static final int LONG_FORM = 0xff;
+  private static final int ENTERPRISE_BIT = 0x8000;
+  private static final int REVERSE_ENTERPRISE = 29_305;
+  private static final int V9_INTERFACE_SCOPE = 2;
+  private static final int INGRESS_INTERFACE = 10;
+
+  private final Element[] elements;
+  private final char[] lengths;
+  private final boolean isOptions;
+  private int leastBytes;
+
+  /** Reads on after the template's id and its first count. */
+  Template(ByteBuffer in, int firstCount, boolean isIpfix, boolean isOptions) {
+    this.isOptions = isOptions;
+    int secondCount = isOptions ? u16(in) : 0;
+    // Only here the counts are of bytes, and the scopes have numbers of their own.
+    boolean isV9Options = isOptions && !isIpfix;
+    int v9Scopes = isV9Options ? firstCount / Integer.BYTES : 0;
+    int count = isV9Options ? v9Scopes + secondCount / Integer.BYTES : firstCount;
+    ByteReader.require(count <= MAX_FIELDS, "a template has over 256 fields");
+    elements = new Element[count];
+    lengths = new char[count];
+    for (int i = 0; i < count; i++) {
+      int number = u16(in);
+      lengths[i] = in.getChar();
+      boolean isReverse =
+          isIpfix && (number & ENTERPRISE_BIT) != 0 && in.getInt() == REVERSE_ENTERPRISE;
+      if (i < v9Scopes) {
+        number = number == V9_INTERFACE_SCOPE ? INGRESS_INTERFACE : 0;
+      }
+      elements[i] =
+          isReverse
+              ? Element.of(number - ENTERPRISE_BIT, lengths[i]).reversed()
+              : Element.of(number, lengths[i]);
+      leastBytes += lengths[i] == VARIABLE ? 1 : lengths[i];
+    }
+    // So the work for a datagram is bounded by its size.
+    ByteReader.require(leastBytes > count / 2, "most of a template's fields are empty");
+  }
+
+  /** Whether its records describe the exporter, and no flows. */
+  boolean isOptions() {
+    return isOptions;
+  }
+
+  /** False if what is left is padding. */
+  boolean hasNext(ByteBuffer in) {
+    return in.remaining() >= leastBytes;
+  }
+
+  boolean readNext(ByteBuffer in, DataRecord record) {
+    if (!hasNext(in)) {
+      return false;
+    }
+    record.clear();
+    for (int i = 0; i < elements.length; i++) {
+      int length = lengths[i];
+      if (length == VARIABLE) {
+        length = Octets.u8(in);
+        length = length == LONG_FORM ? u16(in) : length;
+      }
+      record.read(elements[i], in, length);
+    }
+    return true;
+  }
+}

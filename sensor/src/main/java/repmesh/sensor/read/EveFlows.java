@@ -1,0 +1,73 @@
+package repmesh.sensor.read;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import repmesh.core.log.Prefix;
+import repmesh.sensor.read.Flow.Fate;
+
+/** What Suricata's flow events mean. */
+final class EveFlows {
+  /** Suricata counts whole frames. */
+  private static final int ETHERNET_BYTES = 14;
+
+  private final Sampling sampling;
+  private final TapSides tap;
+
+  EveFlows(int statedRate, Consumer<String> caveats) {
+    sampling = new Sampling(statedRate, caveats);
+    tap = new TapSides(caveats);
+  }
+
+  void read(Row row, long atMillis, Consumer<Sighting> out) {
+    Prefix source = row.address("src_ip");
+    Prefix destination = row.address("dest_ip");
+    long packets = row.count("flow.pkts_toserver");
+    long answers = row.count("flow.pkts_toclient");
+    Fate fate =
+        switch (row.text("proto")) {
+          case "TCP", "tcp", "6" -> ofTcp(row, packets, answers);
+          default -> isQuestion(row) ? tap.ofDatagrams(packets, answers > 0) : null;
+        };
+    if (fate != null) {
+      long bytes = Math.max(0, row.count("flow.bytes_toserver") - packets * ETHERNET_BYTES);
+      out.accept(
+          sampling.estimate(
+              new Flow(
+                  atMillis,
+                  source,
+                  destination,
+                  row.port("dest_port"),
+                  fate,
+                  packets,
+                  bytes,
+                  row.millis("flow.age"))));
+    }
+  }
+
+  private static boolean isQuestion(Row row) {
+    return row.find("icmp_type") != null
+        ? Packets.isPing(row.count("icmp_type"))
+        : row.find("dest_port") != null
+            && !Ports.isDatagramAnswer(row.port("src_port"), row.port("dest_port"));
+  }
+
+  private @Nullable Fate ofTcp(Row row, long packets, long answers) {
+    int sourcePort = row.port("src_port");
+    int port = row.neededPort("dest_port");
+    if (Ports.isFtpData(sourcePort, port)) {
+      return null;
+    }
+    String flags = row.find("tcp.tcp_flags_ts");
+    if (flags == null) {
+      boolean wentOn = answers > 1 || packets > TapSides.MOST_RETRIES;
+      return wentOn ? Fate.CLAIMED : Packets.isAnswer(sourcePort, port) ? null : Fate.REFUSED;
+    }
+    int fromSource = Packets.hexFlags(flags);
+    if (fromSource == 0) {
+      return Fate.PARTIAL; // Suricata keeps no flags for a connection whose SYN it did not see.
+    }
+    Fate fate = Packets.fate(fromSource, Packets.hexFlags(row.textOr("tcp.tcp_flags_tc", "0")));
+    tap.saw(fate, answers > 0);
+    return fate;
+  }
+}

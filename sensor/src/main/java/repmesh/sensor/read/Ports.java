@@ -1,0 +1,77 @@
+package repmesh.sensor.read;
+
+/** What honest traffic does at which ports. */
+public final class Ports {
+  private Ports() {}
+
+  public static boolean isPrivileged(int port) {
+    return port < 1_024;
+  }
+
+  /** Where scanners look for services. */
+  public static boolean isUsualForServices(int port) {
+    return switch (port) {
+      case 1_433, 1_521, 2_222, 2_323, 2_375, 3_128, 3_306, 3_389, 5_060, 5_432, 5_555 -> true;
+      case 5_900, 6_379, 7_547, 8_000, 8_080, 8_081, 8_291, 8_443, 8_888, 9_200, 27_017 -> true;
+      default -> isPrivileged(port) || isAmplifier(port);
+    };
+  }
+
+  public static boolean isEphemeral(int port) {
+    return port >= 32_768;
+  }
+
+  /** Where honest hosts try strangers and mostly fail: ident, BitTorrent and Windows' updates. */
+  public static boolean isOftenClosed(int port) {
+    return port == 113 || (port >= 6_881 && port <= 6_889) || port == 7_680 || port == 51_413;
+  }
+
+  /** Datagrams that get no answer from a healthy network. */
+  public static boolean expectsSilence(int port) {
+    return switch (port) {
+      // Traps, QUIC that falls back to TCP, syslog, flow export, StatsD and GELF.
+      case 162, 443, 514, 2_055, 4_739, 6_343, 8_125, 9_995, 9_996, 12_201 -> true;
+      default -> isTunnel(port) || isTraceroute(port);
+    };
+  }
+
+  /** OpenVPN, L2TP, GTP, IPsec, VXLAN, CAPWAP, Geneve, MPLS, Tailscale and WireGuard. */
+  public static boolean isTunnel(int port) {
+    return switch (port) {
+      case 1_194, 1_701, 2_152, 4_500, 4_789, 5_247, 6_081, 6_635, 8_472, 41_641, 51_820 -> true;
+      default -> false;
+    };
+  }
+
+  /** UDP services that reflect floods, and that nobody honest asks of many hosts of a stranger. */
+  public static boolean isAmplifier(int port) {
+    return switch (port) {
+      case 17, 19, 69, 111, 137, 389, 623, 1_434, 1_900, 3_283, 3_702, 5_353, 10_001, 11_211 ->
+          true;
+      default -> false;
+    };
+  }
+
+  /**
+   * Whether UDP is a service's answer, or a later fragment, which has no ports. Whoever forges a
+   * question chooses the port that the answer goes to, and a reflector is no attacker.
+   */
+  static boolean isDatagramAnswer(int sourcePort, int port) {
+    return switch (sourcePort) {
+      case 0 -> port == 0;
+      // DNS, NTP, SNMP, QUIC; the media relays of calls; CoAP.
+      case 53, 123, 161, 443, 3_478, 3_479, 3_480, 3_481, 8_801, 19_302, 19_305, 5_683 -> true;
+      default ->
+          isAmplifier(sourcePort) || isTunnel(sourcePort) || Packets.isAnswer(sourcePort, port);
+    };
+  }
+
+  /** An FTP server that calls its client back, which a NAT often refuses. */
+  static boolean isFtpData(int sourcePort, int port) {
+    return sourcePort == 20 && !isPrivileged(port);
+  }
+
+  private static boolean isTraceroute(int port) {
+    return port >= 33_434 && port < 33_434 + 256;
+  }
+}

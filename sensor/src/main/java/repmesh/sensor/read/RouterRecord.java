@@ -1,0 +1,33 @@
+package repmesh.sensor.read;
+
+import repmesh.core.log.Prefix;
+
+/**
+ * One direction of a flow, as a router exports it.
+ *
+ * @param port for ICMP, the type times 256 plus the code
+ * @param flags all that TCP's packets had, or 0 if the router does not say
+ * @param sampling the rate that the router states, by which the counts are yet to be multiplied, or
+ *     {@link Sampling#UNSTATED}
+ */
+public record RouterRecord(
+    long endMillis,
+    long durationMillis,
+    int protocol,
+    Prefix source,
+    int sourcePort,
+    Prefix destination,
+    int port,
+    int flags,
+    long packets,
+    long bytes,
+    int sampling) {
+  public static final int ICMP = 1;
+  public static final int TCP = 6;
+  public static final int UDP = 17;
+  public static final int ICMP6 = 58;
+
+  boolean statesRate() {
+    return sampling != Sampling.UNSTATED;
+  }
+}
