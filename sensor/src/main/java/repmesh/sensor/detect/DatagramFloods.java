@@ -15,16 +15,21 @@ final class DatagramFloods {
   private static final int LEAST_STREAM_PACKET_BYTES = 1_000;
   private static final int QUIC = 443;
 
-  private static final class Count {
+  private static final class Count implements Recent.Reusable {
     long sinceMillis;
     long startMillis;
     long endMillis;
     long samples;
     long packets;
     int lastPort;
+
+    @Override
+    public void reset() {
+      samples = 0;
+    }
   }
 
-  private final Recent<FloodKey, Count> counts = new Recent<>(60_000);
+  private final Recent<FloodKey, Count> counts = new Recent<>(60_000, Count::new);
 
   /** Takes datagrams that are not known to be answered. */
   @Nullable Finding weigh(Prefix suspect, Flow flow) {
@@ -32,7 +37,7 @@ final class DatagramFloods {
       return null;
     }
     var key = new FloodKey(suspect, flow.destination().hashCode());
-    Count count = counts.use(key, Count::new);
+    Count count = counts.use(key);
     if (count.samples == 0
         || Math.abs(flow.atMillis() - count.sinceMillis) > FloodKey.WINDOW_MILLIS) {
       count.sinceMillis = flow.atMillis();

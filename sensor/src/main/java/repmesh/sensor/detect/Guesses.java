@@ -36,13 +36,14 @@ final class Guesses {
   private static final int ALARM_GUESSES = 15;
   private static final int CONFIDENCE_PER_GUESS = 5;
 
-  private final Recent<Prefix, Tries> suspects = new Recent<>(30_000);
+  private final Recent<Prefix, Tries> suspects;
   private final int mostGuesses;
   private final Strength whenWeak;
 
   private Guesses(int mostConfidence, Strength whenWeak) {
     this.mostGuesses = mostConfidence / CONFIDENCE_PER_GUESS;
     this.whenWeak = whenWeak;
+    suspects = new Recent<>(30_000, () -> new Tries(mostGuesses));
   }
 
   static Guesses completed() {
@@ -72,7 +73,7 @@ final class Guesses {
   }
 
   Finding weigh(Prefix suspect, Flow flow) {
-    Tries tries = suspects.use(suspect, () -> new Tries(mostGuesses));
+    Tries tries = suspects.use(suspect);
     tries.add(0, flow.atMillis(), mostGuesses);
     int count = tries.countAt(flow.atMillis());
     Strength strength = count >= ALARM_GUESSES ? Strength.ALARM : whenWeak;

@@ -8,16 +8,26 @@ final class LastSeen {
   private static final int MEMORY_SECONDS = 3_600;
   private static final int MAX_COUNT = 0xff;
   private static final int HASH_SHIFT = 40;
+  private static final int BATCH = 32;
 
   /** Each has 24 bits of a key's hash, 8 of its count, and the second when it last came. */
   private final long[] slots = new long[1 << 19];
 
+  /** Keys are filed in batches, so that the waits for their slots' memory overlap. */
+  private final long[] waiting = new long[BATCH];
+
+  private final long[] waitingMillis = new long[BATCH];
+  private int waitingCount;
+
   void add(long hash, long atMillis) {
-    long count = Math.min(count(hash, atMillis) + 1, MAX_COUNT);
-    slots[slot(hash)] =
-        (hash >>> HASH_SHIFT << HASH_SHIFT)
-            | (count << 32)
-            | Integer.toUnsignedLong((int) (atMillis / 1000));
+    waiting[waitingCount] = hash;
+    waitingMillis[waitingCount++] = atMillis;
+    if (waitingCount == BATCH) {
+      for (int i = 0; i < BATCH; i++) {
+        file(waiting[i], waitingMillis[i]);
+      }
+      waitingCount = 0;
+    }
   }
 
   boolean has(long hash, long atMillis) {
@@ -25,6 +35,24 @@ final class LastSeen {
   }
 
   int count(long hash, long atMillis) {
+    int count = filed(hash, atMillis);
+    for (int i = 0; i < waitingCount; i++) {
+      if (waiting[i] == hash && Math.abs(atMillis - waitingMillis[i]) / 1000 <= MEMORY_SECONDS) {
+        count++;
+      }
+    }
+    return Math.min(count, MAX_COUNT);
+  }
+
+  private void file(long hash, long atMillis) {
+    long count = Math.min(filed(hash, atMillis) + 1, MAX_COUNT);
+    slots[slot(hash)] =
+        (hash >>> HASH_SHIFT << HASH_SHIFT)
+            | (count << 32)
+            | Integer.toUnsignedLong((int) (atMillis / 1000));
+  }
+
+  private int filed(long hash, long atMillis) {
     long entry = slots[slot(hash)];
     int ageSeconds = (int) (atMillis / 1000) - (int) entry;
     boolean isIt =

@@ -7,7 +7,7 @@ import repmesh.sensor.read.Ports;
  * One prefix's failed tries, against its successes since the first of them. The address that fails
  * most is also judged alone, so that busy neighbours do not hide it.
  */
-final class ScanEvidence {
+final class ScanEvidence implements Recent.Reusable {
   private final Tries tries;
   private long halvedMillis;
   private float failures;
@@ -25,6 +25,18 @@ final class ScanEvidence {
     tries = new Tries(capacity);
   }
 
+  @Override
+  public void reset() {
+    tries.reset();
+    halvedMillis = 0;
+    failures = 0;
+    successes = 0;
+    leader = 0;
+    lead = 0;
+    leadersSuccesses = 0;
+    lastPort = -1;
+  }
+
   void succeeded(Flow flow, int weight) {
     age(flow.atMillis());
     successes += weight;
@@ -37,8 +49,15 @@ final class ScanEvidence {
     tries.add(target, flow.atMillis(), perTarget);
   }
 
-  /** {@code earlierSuccesses} are those of the flow's own source. */
-  void failed(Flow flow, int target, int perTarget, int earlierSuccesses) {
+  /** Takes the successes of the flow's own source, those before its first failure among them. */
+  void recall(Flow flow, int itsSuccesses) {
+    successes = Math.max(successes, (float) itsSuccesses);
+    if (flow.source().hashCode() == leader) {
+      leadersSuccesses = Math.max(leadersSuccesses, (float) itsSuccesses);
+    }
+  }
+
+  void failed(Flow flow, int target, int perTarget) {
     age(flow.atMillis());
     if (isSystematic(flow) && tries.add(target, flow.atMillis(), perTarget)) {
       failures++;
@@ -46,8 +65,7 @@ final class ScanEvidence {
       if (source != leader && lead < 1) {
         leader = source;
         lead = 0;
-        leadersSuccesses = earlierSuccesses;
-        successes = Math.max(successes, leadersSuccesses);
+        leadersSuccesses = 0;
       }
       lead += source == leader ? 1 : -1;
     }

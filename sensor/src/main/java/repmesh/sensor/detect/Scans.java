@@ -38,7 +38,8 @@ final class Scans {
   /** Under the 0.8 at which a node blocks a watched prefix by itself. */
   private static final int CONFIDENCE = 70;
 
-  private final Recent<Prefix, ScanEvidence> suspects = new Recent<>(100_000);
+  private final Recent<Prefix, ScanEvidence> suspects =
+      new Recent<>(100_000, () -> new ScanEvidence(TRIES));
 
   /** Services in use. Trying one is no search, even while it is down. */
   private final LastSeen services = new LastSeen();
@@ -105,19 +106,19 @@ final class Scans {
     if (Ports.isOftenClosed(flow.port())) {
       return null;
     }
-    ScanEvidence evidence = suspects.use(suspect, () -> new ScanEvidence(TRIES));
+    ScanEvidence evidence = suspects.use(suspect);
     if (flow.fate() == Fate.ABORTED) {
       gotThrough(evidence, flow, CLOSED_PER_OPEN_PORT);
       evidence.hungUp(flow, target, 2 * TRIES_PER_TARGET);
     } else {
       boolean isSure = !flow.isSampled() && flow.fate() != Fate.ONE_WAY;
-      evidence.failed(
-          flow,
-          target,
-          isSure ? TRIES_PER_TARGET : 1,
-          clients.count(flow.source().hash(SALT), flow.atMillis()));
+      evidence.failed(flow, target, isSure ? TRIES_PER_TARGET : 1);
     }
     int count = evidence.triesAt(flow.atMillis());
+    if (CONFIDENCE * count / TRIES >= SecondLook.LEAST_CONFIDENCE) {
+      evidence.recall(flow, clients.count(flow.source().hash(SALT), flow.atMillis()));
+      count = evidence.triesAt(flow.atMillis());
+    }
     Strength strength = count >= TRIES ? Strength.ALARM : Strength.SPOOFABLE_TRACE;
     return Finding.attack(
         suspect, Category.SCAN, CONFIDENCE * count / TRIES, strength, flow.atMillis());

@@ -18,7 +18,7 @@ final class SynFloods {
   /** The users of a service all retry while it is down. */
   private static final int LENIENCE_FOR_USERS = 100;
 
-  private static final class Count {
+  private static final class Count implements Recent.Reusable {
     long sinceMillis;
     long samples;
     double tries;
@@ -26,9 +26,18 @@ final class SynFloods {
 
     /** Kept here, since {@link #users} may forget it while the service is down. */
     boolean isUser;
+
+    @Override
+    public void reset() {
+      sinceMillis = 0;
+      samples = 0;
+      tries = 0;
+      sessions = 0;
+      isUser = false;
+    }
   }
 
-  private final Recent<FloodKey, Count> counts = new Recent<>(60_000);
+  private final Recent<FloodKey, Count> counts = new Recent<>(60_000, Count::new);
   private final LastSeen users = new LastSeen();
 
   /** Takes a flow that is a session, or a part of one. */
@@ -44,7 +53,7 @@ final class SynFloods {
   /** Takes a flow that was refused or aborted. */
   @Nullable Finding weigh(Prefix suspect, Flow flow) {
     var key = new FloodKey(suspect, Scans.target(flow));
-    Count count = counts.use(key, Count::new);
+    Count count = counts.use(key);
     long ageMillis = Math.abs(flow.atMillis() - count.sinceMillis);
     if (ageMillis > FloodKey.WINDOW_MILLIS) {
       count.sinceMillis = flow.atMillis();
@@ -53,7 +62,9 @@ final class SynFloods {
       count.sessions /= 2;
       count.isUser &= ageMillis < Tries.WINDOW_MILLIS;
     }
-    count.isUser |= users.has(key.hash(SALT), flow.atMillis());
+    count.isUser |=
+        count.samples + flow.samples() >= FloodKey.LEAST_SAMPLES
+            && users.has(key.hash(SALT), flow.atMillis());
     count.samples += flow.isSampled() ? flow.samples() : 1;
     count.tries += flow.isSampled() ? (double) flow.packets() / SYNS_PER_TRY : 1;
     int lenience = count.isUser ? LENIENCE_FOR_USERS : 1;

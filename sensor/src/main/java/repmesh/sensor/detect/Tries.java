@@ -1,7 +1,7 @@
 package repmesh.sensor.detect;
 
 /** The last few tries of one prefix: when each was, and at what. Records may come out of order. */
-final class Tries {
+final class Tries implements Recent.Reusable {
   /** Evidence counts for as long as a verdict does. */
   static final long WINDOW_MILLIS = 600_000;
 
@@ -12,6 +12,11 @@ final class Tries {
 
   Tries(int capacity) {
     slots = new long[capacity];
+  }
+
+  @Override
+  public void reset() {
+    size = 0;
   }
 
   /**

@@ -3,6 +3,7 @@ package repmesh.sensor.listen;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
 import java.nio.channels.DatagramChannel;
@@ -14,6 +15,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.decision.Allowlist;
 import repmesh.core.log.Prefix;
@@ -28,6 +30,7 @@ public final class Receiver implements Closeable {
   private static final int OVERHEAD_BYTES = 160;
   private static final int MAX_DATAGRAM_BYTES = 1 << 16;
   private static final int MAX_BATCH = 256;
+  private static final long GATHERING_NANOS = 500_000;
 
   private final DatagramChannel channel;
   private final Allowlist exporters;
@@ -101,7 +104,7 @@ public final class Receiver implements Closeable {
     ByteBuffer buffer = ByteBuffer.allocateDirect(MAX_DATAGRAM_BYTES);
     try {
       while (true) {
-        var from = (InetSocketAddress) channel.receive(buffer.clear());
+        var from = (InetSocketAddress) next(buffer.clear());
         Prefix sender = Addresses.of(from.getAddress());
         if (!exporters.covers(sender)) {
           lastUnlisted = sender;
@@ -116,6 +119,23 @@ public final class Receiver implements Closeable {
     } catch (IOException e) {
       failure = e;
     }
+  }
+
+  /**
+   * While datagrams keep coming, it lets some gather: a wake-up for each costs more than it does.
+   */
+  private SocketAddress next(ByteBuffer buffer) throws IOException {
+    SocketAddress from = channel.receive(buffer);
+    if (from == null) {
+      LockSupport.parkNanos(GATHERING_NANOS);
+      from = channel.receive(buffer);
+    }
+    if (from == null) {
+      channel.configureBlocking(true);
+      from = channel.receive(buffer);
+    }
+    channel.configureBlocking(false);
+    return from;
   }
 
   private static int cost(ByteBuffer bytes) {

@@ -1,5 +1,6 @@
 package repmesh.sensor.listen;
 
+import org.jspecify.annotations.Nullable;
 import repmesh.sensor.read.Sampling;
 
 /**
@@ -12,17 +13,29 @@ final class SamplingRates {
 
   private static final long ANY_SAMPLER = FIRST_INTERFACE - 1;
 
+  private static final long NONE = -1;
+
+  private record Question(Scope domain, long sampler, long port) {}
+
   private final ScopeTable<Integer> rates = new ScopeTable<>();
+  private boolean knowsInterfaces;
+
+  /** Neighbouring flows mostly ask the same. */
+  private @Nullable Question lastQuestion;
+
+  private int lastAnswer;
 
   void learn(Scope domain, DataRecord options) {
     int rate = options.rate();
     if (rate == Sampling.UNSTATED) {
       return;
     }
+    lastQuestion = null;
     if (options.has(Element.SAMPLER)) {
       put(domain.with(options.get(Element.SAMPLER)), rate);
       put(domain.with(ANY_SAMPLER), rate);
     } else if (options.has(Element.INTERFACE)) {
+      knowsInterfaces = true;
       put(domain.with(FIRST_INTERFACE + options.get(Element.INTERFACE)), rate);
     }
     // For flows that name neither.
@@ -30,8 +43,23 @@ final class SamplingRates {
   }
 
   int of(Scope domain, DataRecord flow) {
-    int rate = flow.rate();
-    if (rate == Sampling.UNSTATED && flow.has(Element.SAMPLER)) {
+    int own = flow.rate();
+    if (own != Sampling.UNSTATED) {
+      return own;
+    }
+    long sampler = flow.has(Element.SAMPLER) ? flow.get(Element.SAMPLER) : NONE;
+    long port = knowsInterfaces && flow.has(Element.INTERFACE) ? flow.get(Element.INTERFACE) : NONE;
+    var question = new Question(domain, sampler, port);
+    if (!question.equals(lastQuestion)) {
+      lastQuestion = question;
+      lastAnswer = lookUp(domain, flow);
+    }
+    return lastAnswer;
+  }
+
+  private int lookUp(Scope domain, DataRecord flow) {
+    int rate = Sampling.UNSTATED;
+    if (flow.has(Element.SAMPLER)) {
       rate = find(domain.with(flow.get(Element.SAMPLER)));
       // A sampler that is not described yet may have any rate, and 0 is often none at all.
       if (find(domain.with(ANY_SAMPLER)) != Sampling.UNSTATED) {
