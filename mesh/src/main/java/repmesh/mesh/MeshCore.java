@@ -1,5 +1,6 @@
 package repmesh.mesh;
 
+import repmesh.mesh.log.Head;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -223,7 +224,10 @@ public final class MeshCore {
     storedLogs.read(reporter, fromSeq, limit, local, done);
   }
 
-  /** The header of the last page of a log that this node has heard. */
+  /** The page up to which this node knows that a log can no longer change. */
+public Head finalHead(int reporter) { return finality.finalHead(reporter); }
+
+/** The header of the last page of a log that this node has heard. */
   public PageHeader lastPage(int reporter) {
     return gossip.last(reporter);
   }

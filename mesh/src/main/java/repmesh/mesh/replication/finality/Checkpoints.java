@@ -200,7 +200,8 @@ public final class Checkpoints {
 
   /** Half the makers list a split log's final head, which a newcomer could else never learn. */
   private List<Checkpoint.Row> rows() {
-    long patienceMillis = random.nextBoolean() ? SPLIT_MILLIS : Long.MAX_VALUE;
+    boolean checkpointsSucceed = clock.uptimeMillis() < repeatDueMillis + REPEAT_MILLIS;
+long patienceMillis = checkpointsSucceed && random.nextBoolean() ? SPLIT_MILLIS : Long.MAX_VALUE;
     return membership.directory().reporters().stream()
         .map(Reporter::number)
         .sorted()
@@ -209,7 +210,7 @@ public final class Checkpoints {
           boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= patienceMillis;
           return new Checkpoint.Row(
               log,
-              isSplit && repeatDueMillis + REPEAT_MILLIS > clock.uptimeMillis()
+              isSplit
                   ? line.finalHead()
                   : line.mark());
         })

@@ -24,7 +24,13 @@ public final class Finality {
   private final Diagnostics diagnostics;
   private final Marks marks;
   private final Checkpoints checkpoints;
-  private final Int2LongMap endorsedMillis = new Int2LongOpenHashMap();
+  private final Map<Integer, Extent> endorsed = new TreeMap<>();
+private final Map<Integer, Long> lowestLate = new TreeMap<>();
+
+/** At that uptime the mesh showed that a log went as far as that page. */
+public record Extent(long page, long uptimeMillis) {
+public static final Extent UNKNOWN = new Extent(0, Long.MIN_VALUE);
+}
 
   public Finality(
       Machine machine,
@@ -80,10 +86,11 @@ public final class Finality {
     return marks.logsWhere(Line::isBehind);
   }
 
-  /** Whether a checkpoint has shown, since that uptime, that the mark is as far as the mesh's. */
-  public boolean isCurrent(int reporter, long sinceMillis) {
-    return endorsedMillis.getOrDefault(reporter, Long.MIN_VALUE) >= sinceMillis;
-  }
+  /** The last head that W seats endorsed, and that the mark had reached. */
+public Extent endorsedExtent(int reporter) { return endorsed.getOrDefault(reporter, Extent.UNKNOWN); }
+
+/** The lowest page since the last call that was {@link #stored} under the final head, or null. */
+public @Nullable Long takeLatePage(int reporter) { return lowestLate.remove(reporter); }
 
   /** Whether a roster may count on this seat: a new key first takes its marks from the mesh. */
   public boolean isReady() {
@@ -100,7 +107,12 @@ public final class Finality {
     marks.heard(page);
   }
 
-  public void heard(Heartbeat heartbeat) {
+  /** A page that has just been put on the disk on its author's word. */
+public void stored(Page page) {
+if (page.number() <= finalHead(page.reporter()).number()) { lowestLate.merge(page.reporter(), page.number(), Math::min); }
+}
+
+public void heard(Heartbeat heartbeat) {
     marks.line(heartbeat.reporter()).heardOf(heartbeat.head().number());
     checkpoints.heard(heartbeat);
   }
@@ -125,7 +137,7 @@ public final class Finality {
     }
     marks.line(log).heardOf(head.number());
     if (mark(log).number() >= head.number()) {
-      endorsedMillis.put(log, clock.uptimeMillis());
+      endorsed.put(log, new Extent(head.number(), clock.uptimeMillis()));
     }
   }
 }

@@ -27,7 +27,7 @@ import repmesh.mesh.replication.finality.Finality;
  * all but a log's honest holders to a head from which nobody can show the way down.
  */
 final class MarkCatchUp {
-  private static final int MAX_RUNNING = 8;
+  private static final int MAX_RUNNING = 16;
   private static final long LONGEST_BACKOFF_MILLIS = 30_000;
 
   /** A past that lying witnesses make up comes at no more than so many times its log's quota. */
@@ -45,7 +45,7 @@ final class MarkCatchUp {
   private final Map<Integer, Stall> stalls = new TreeMap<>();
   private final IntSet running = new IntOpenHashSet();
   private final Map<Integer, Offered> offers = new TreeMap<>();
-  private final Int2LongMap exhaustedMillis = new Int2LongOpenHashMap();
+  private final Map<Integer, Finality.Extent> exhausted = new TreeMap<>();
 
   private record Offered(List<StoredPage> pages, MarkPoll poll) {}
 
@@ -64,10 +64,11 @@ final class MarkCatchUp {
     this.polls = polls;
   }
 
-  /** Whether the mesh has shown, since that uptime, that it has nothing beyond the log's mark. */
-  boolean isCurrent(int log, long sinceMillis) {
-    return finality.isCurrent(log, sinceMillis)
-        || exhaustedMillis.getOrDefault(log, Long.MIN_VALUE) >= sinceMillis;
+  /** When a checkpoint, or most witnesses, last showed nothing beyond the log's mark. */
+Finality.Extent extent(int log) {
+Finality.Extent endorsed = finality.endorsedExtent(log);
+Finality.Extent asked = exhausted.getOrDefault(log, Finality.Extent.UNKNOWN);
+return asked.uptimeMillis() > endorsed.uptimeMillis() ? asked : endorsed;
   }
 
   /**
@@ -77,17 +78,18 @@ final class MarkCatchUp {
   void tick(List<Integer> doubted, IntPredicate isUrgent) {
     List.copyOf(offers.keySet()).forEach(this::settle);
     long uptimeMillis = clock.uptimeMillis();
-    for (int log : Stream.concat(finality.behind().stream(), doubted.stream()).toList()) {
+    for (int log : Stream.concat(doubted.stream(), finality.behind().stream()).toList()) {
       Stall stall = stall(log);
       long stalledMillis = uptimeMillis - stall.sinceMillis;
-      if (running.size() < MAX_RUNNING
+      boolean urgent = isUrgent.test(log);
+if (running.size() < (urgent ? MAX_RUNNING : MAX_RUNNING / 2)
           && stalledMillis >= Timing.TICK_MILLIS
           && stall.backoff.isDue(uptimeMillis)
           && (stalledMillis >= Timing.PROMISE_MILLIS
-              || isUrgent.test(log)
+              || urgent
               || finality.markHeader(log) == null)
           && running.add(log)) {
-        fetch(log, stall.mark);
+        fetch(log, stall.mark, urgent ? PageSearches.Reach.HOLDERS : PageSearches.Reach.FEW);
       }
     }
   }
@@ -102,7 +104,7 @@ final class MarkCatchUp {
     return stall;
   }
 
-  private void fetch(int log, Head mark) {
+  private void fetch(int log, Head mark, PageSearches.Reach reach) {
     PageHeader last = finality.markHeader(log);
     long first = last == null ? mark.number() : mark.number() + 1;
     Predicate<List<StoredPage>> accepts =
@@ -114,7 +116,7 @@ final class MarkCatchUp {
             log,
             last == null ? mark : Head.NONE,
             Span.pages(first, first + Proof.MAX_PAGES),
-            last == null ? PageSearches.Reach.ALL_FROM_NEAREST : PageSearches.Reach.HOLDERS,
+            reach,
             accepts);
     searches.find(
         query,
@@ -160,7 +162,7 @@ final class MarkCatchUp {
     running.remove(log);
     stall(log).backoff.failed(clock.uptimeMillis());
     if (isExhausted) {
-      exhaustedMillis.put(log, clock.uptimeMillis());
+      exhausted.put(log, new Finality.Extent(finality.mark(log).number(), clock.uptimeMillis()));
     }
   }
 }

@@ -35,6 +35,8 @@ final class PageSearches {
 
   /** Who is asked after this node itself. */
   enum Reach {
+/** The witness in this node's cell and two other holders: enough on a liar's mere word. */
+FEW,
     /** The log's witnesses and its author. */
     HOLDERS,
     /** Those, and then every seat. */
@@ -132,14 +134,15 @@ final class PageSearches {
       passes++;
       anchorOfPass = anchor;
       unasked.add(peers.self());
-      if (query.reach == Reach.ALL_FROM_NEAREST) {
+      if (query.reach == Reach.FEW || query.reach == Reach.ALL_FROM_NEAREST) {
         groups.add(() ->
             Stream.of(sources.nearestWitness(query.log))
                 .filter(it -> !sources.isSilent(it))
                 .toList());
       }
-      groups.add(() -> sources.holders(query.log));
-      if (query.reach != Reach.HOLDERS) {
+      long holders = query.reach == Reach.FEW ? 2 : Long.MAX_VALUE;
+groups.add(() -> sources.holders(query.log).stream().limit(holders).toList());
+if (query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) {
         groups.add(() -> sources.others(query.log));
       }
       ask(1);

@@ -67,7 +67,8 @@ final class Repair {
   private final PageStore pages;
   private final Finality finality;
   private final PageSearches searches;
-  private final Diagnostics diagnostics;
+  private final MarkCatchUp catchUp;
+private final Diagnostics diagnostics;
   private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
 
   /** For each stretch, the page up to which all that the disk holds is on the final line. */
@@ -84,8 +85,7 @@ final class Repair {
       Membership membership,
       PageStore pages,
       Finality finality,
-      PageSearches searches,
-      Diagnostics diagnostics) {
+      PageSearches searches, MarkCatchUp catchUp, Diagnostics diagnostics) {
     this.self = self;
     this.disk = machine.disk();
     this.clock = machine.clock();
@@ -93,7 +93,7 @@ final class Repair {
     this.membership = membership;
     this.pages = pages;
     this.finality = finality;
-    this.searches = searches;
+    this.searches = searches; this.catchUp = catchUp;
     this.diagnostics = diagnostics;
     saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
     var in = new ByteReader(saved);
@@ -141,7 +141,7 @@ final class Repair {
     List<Duty> due =
         duties.values().stream()
             .filter(Duty::isDue)
-            .sorted(Comparator.comparingLong(it -> it.passMillis))
+            .sorted(Comparator.comparingLong(it -> it.log == self ? Long.MIN_VALUE : it.passMillis))
             .toList();
     for (Duty duty : due) {
       if (running < MAX_RUNNING && disk.failure() == null) {
@@ -198,7 +198,7 @@ final class Repair {
 
     void checkHealth() {
       boolean isLate = pass != null && clock.uptimeMillis() - passMillis > GRACE_MILLIS;
-      long owed = Math.min(last, (isLate ? olderMark : finality.finalHead(log)).number());
+      long owed = Math.min(last, Math.max(catchUp.extent(log).page(), isLate ? olderMark.number() : 0));
       if (health == Health.WHOLE && pages.shelf().firstMissing(log, start.page) <= owed) {
         health = Health.LACKING;
       }
@@ -210,6 +210,8 @@ final class Repair {
 
     void beginPass() {
       running++;
+Long late = finality.takeLatePage(log);
+if (late != null) { proved.replaceAll((its, page) -> its.log == log ? Math.min(page, late - 1) : page); }
       passMillis = clock.uptimeMillis();
       boolean mayWait =
           health == Health.WHOLE
@@ -325,8 +327,8 @@ final class Repair {
     private void leaveOut(long first, long last, boolean mostAnswered) {
       failures++;
       unanswered += mostAnswered ? 0 : 1;
-      if (last > provedBefore) {
-        provedThrough = Math.min(provedThrough, Math.max(provedBefore, first - 1));
+      long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
+if (unproved > 0 && unproved <= last) { provedThrough = Math.min(provedThrough, unproved - 1);
       }
     }
   }

@@ -83,7 +83,7 @@ public final class StoredLogs {
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     heardPages = new HeardPages(machine, pages, finality);
     repair =
-        new Repair(self, machine, signatures, membership, pages, finality, searches, diagnostics);
+        new Repair(self, machine, signatures, membership, pages, finality, searches, catchUp, diagnostics);
     unfreshMillis = machine.clock().uptimeMillis();
   }
 
@@ -141,7 +141,7 @@ public final class StoredLogs {
   /** The logs that may have gone on while this node was away. */
   private List<Integer> doubted() {
     return wholeLogs.stream()
-        .filter(log -> !catchUp.isCurrent(log, unfreshMillis - Timing.SPREAD_MILLIS))
+        .filter(log -> catchUp.extent(log).uptimeMillis() < unfreshMillis - Timing.SPREAD_MILLIS)
         .toList();
   }
 
