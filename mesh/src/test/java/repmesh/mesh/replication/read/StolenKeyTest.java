@@ -1,0 +1,162 @@
+package repmesh.mesh.replication.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import repmesh.core.custody.Reading;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.StoredPage;
+import repmesh.mesh.testing.MemoryFolder;
+import repmesh.mesh.testing.TestMesh;
+import repmesh.mesh.testing.TestNode;
+import repmesh.mesh.wire.MessageType;
+
+/** Seat 0 is captured. It and its helpers are as many as there may be liars. */
+class StolenKeyTest {
+  @ParameterizedTest
+  @ValueSource(ints = {7, 16, 40, 100})
+  void aThiefWithLyingHoldersRewritesNothingThatIsFinal(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    List<Integer> witnesses = witnesses(mesh, 0);
+    List<Integer> liars = witnesses.subList(0, Math.min(helpers(seats), witnesses.size() - 2));
+    IntPredicate honest = node -> node != 0 && !liars.contains(node);
+    var thief = new Thief(mesh, 0, 1);
+    List<StoredPage> forged = Stream.generate(thief::forge).limit(4).toList();
+    thief.lieWith(liars);
+    TestNode wiped = mesh.node(witnesses.getLast());
+    wipe(wiped);
+    forged.forEach(page -> thief.send(page, honest));
+
+    assertThat(readAt(mesh, honest, 0, 100, false)).containsOnly(entries(1, 5));
+    mesh.await(20_000, () -> isRepaired(wiped));
+    assertThat(synced(wiped, 0)).isEqualTo(verdicts(1, 5));
+    assertThat(readAt(mesh, honest, 0, 100, true)).isSubsetOf(entries(1, 5), entries(1, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 100})
+  void withEveryHonestHolderSilencedAReadFailsAndGivesNoForgery(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    List<Integer> liars = witnesses(mesh, 0).stream().limit(helpers(seats)).toList();
+    IntPredicate honest = node -> node != 0 && !liars.contains(node);
+    var thief = new Thief(mesh, 0, 0);
+    IntStream.range(0, 7).forEach(_ -> thief.forge());
+    thief.lieWith(liars);
+    List<TestNode> holders = mesh.nodes().stream().filter(it -> honest.test(it.number()) && synced(it, 0).size() == 5).toList();
+    mesh.nodes().stream().filter(it -> honest.test(it.number()) && !synced(it, 0).isEmpty()).forEach(TestNode::kill);
+    IntPredicate readers = honest.and(node -> node % 4 == 1);
+    assertThat(readAt(mesh, readers, 0, 5, false)).hasOnlyElementsOfType(Reading.Unavailable.class);
+
+    holders.getFirst().start();
+    mesh.run(Timing.SPREAD_MILLIS);
+    assertThat(readAt(mesh, readers, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPageWithTheRightParentThatLinksIntoAForgedPastMovesNoMark(boolean afterARestart) {
+    TestMesh mesh = withFinalPast(21);
+    var past = new Thief(mesh, 0, 0);
+    IntStream.range(0, 5).forEach(_ -> past.forge());
+    var thief = new Thief(mesh, 0, 5);
+    StoredPage crooked = thief.forge(past.nextLink());
+    StoredPage next = thief.forge();
+    thief.lieWith(witnesses(mesh, 0).subList(0, helpers(21)));
+    if (afterARestart) {
+      mesh.nodes().forEach(TestNode::cutPower);
+      mesh.nodes().forEach(TestNode::start);
+      mesh.run(1_000);
+    }
+    thief.send(next, _ -> true);
+    mesh.run(FINAL_MILLIS);
+    thief.send(crooked, _ -> true);
+    mesh.run(FINAL_MILLIS);
+    assertThat(mesh.nodes().subList(1, 21)).allMatch(it -> it.core().finalHead(0).number() == 5);
+    assertThat(readAt(mesh, node -> node > 0, 0, 5, false)).containsOnly(entries(1, 5));
+  }
+
+  @Test
+  void aHeadThatAllHeardAndOnlyALiarWasGivenLeavesThePastReadable() {
+    TestMesh mesh = withFinalPast(16);
+    var thief = new Thief(mesh, 0, 5);
+    thief.send(thief.forge(), node -> node == 1);
+    mesh.filter((from, _, frame) -> from > 1 || (from == 1 && MessageType.of(frame) != MessageType.PROOF));
+    mesh.await(FINAL_MILLIS, () -> mesh.node(2).core().finalHead(0).number() == 6);
+    assertThat(read(mesh, 2, 0, 1, 5, false)).isEqualTo(entries(1, 5));
+  }
+
+  @Test
+  void aWitnessThatSawTheForgeryFirstNeverGivesItAndEndsWithTheFinalLine() {
+    TestMesh mesh = withFinalPast(7);
+    mesh.cut(node -> node == 6);
+    write(mesh, 0, 6, 7);
+    var thief = new Thief(mesh, 0, 5);
+    mesh.cut(node -> node == 0 || node == 6);
+    IntStream.range(0, 2).forEach(_ -> thief.send(thief.forge(), node -> node == 6));
+    thief.lieWith(List.of());
+    assertThat(readLocal(mesh, 6, 0)).isInstanceOf(Reading.Unavailable.class);
+    assertThat(synced(mesh.node(6), 0)).contains(verdict(1_006));
+
+    mesh.heal();
+    mesh.await(30_000, () -> synced(mesh.node(6), 0).equals(verdicts(1, 7)));
+    assertThat(readLocal(mesh, 6, 0)).isEqualTo(entries(1, 7));
+  }
+
+  /** The two limits beyond the final head: a thief looks like the author to those who missed it. */
+  @ParameterizedTest
+  @ValueSource(ints = {7, 16})
+  void aThiefAndTheSeatsThatMissedAPageSplitALogButNeverDisplaceThePage(int seats) {
+    TestMesh mesh = withFinalPast(seats);
+    IntPredicate captured = node -> node <= helpers(seats);
+    IntPredicate missed = node -> node > seats / 2;
+    mesh.run(FINAL_MILLIS);
+    var putBack = new ArrayList<Runnable>();
+    for (TestNode node : mesh.nodes().subList(0, helpers(seats) + 1)) {
+      MemoryFolder.Content data = node.data().backup();
+      MemoryFolder.Content besideKey = node.besideKey().backup();
+      putBack.add(() -> {
+        node.cutPower();
+        node.data().restore(data);
+        node.besideKey().restore(besideKey);
+        node.start();
+      });
+    }
+    mesh.cut(missed);
+    write(mesh, 0, 6, 6);
+
+    // The captured seats forget the page, change sides, and endorse the forgery.
+    mesh.cut(missed.or(captured));
+    putBack.forEach(Runnable::run);
+    var thief = new Thief(mesh, 0, 5);
+    mesh.filter((_, _, _) -> true);
+    thief.send(thief.forge(), _ -> true);
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(readLocal(mesh, seats - 1, 0)).isEqualTo(thief.reading());
+    assertThat(readAll(mesh, seats - 1, 0)).isInstanceOf(Reading.Unavailable.class);
+
+    mesh.heal();
+    mesh.run(2 * FINAL_MILLIS);
+    assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
+    assertThat(readAt(mesh, captured.negate(), 0, 5, false)).containsOnly(entries(1, 5));
+    assertThat(readAt(mesh, captured.negate(), 0, 6, false)).hasOnlyElementsOfType(Reading.Unavailable.class);
+    assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1)).allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
+  }
+
+  private static int helpers(int seats) {
+    return Roster.liarsAmong(seats) - 1;
+  }
+
+  private static TestMesh withFinalPast(int seats) {
+    TestMesh mesh = TestMesh.ready(seats, seats);
+    write(mesh, 0, 1, 5);
+    mesh.awaitAll(FINAL_MILLIS, node -> node.core().finalHead(0).number() == 5);
+    return mesh;
+  }
+}
