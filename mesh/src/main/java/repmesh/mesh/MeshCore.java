@@ -1,6 +1,5 @@
 package repmesh.mesh;
 
-import repmesh.mesh.log.Head;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -33,6 +32,7 @@ import repmesh.mesh.host.PeerLinks;
 import repmesh.mesh.host.Peers;
 import repmesh.mesh.host.Signatures;
 import repmesh.mesh.host.Timing;
+import repmesh.mesh.log.Head;
 import repmesh.mesh.log.Heartbeat;
 import repmesh.mesh.log.Page;
 import repmesh.mesh.log.PageHeader;
@@ -225,9 +225,11 @@ public final class MeshCore {
   }
 
   /** The page up to which this node knows that a log can no longer change. */
-public Head finalHead(int reporter) { return finality.finalHead(reporter); }
+  public Head finalHead(int reporter) {
+    return finality.finalHead(reporter);
+  }
 
-/** The header of the last page of a log that this node has heard. */
+  /** The header of the last page of a log that this node has heard. */
   public PageHeader lastPage(int reporter) {
     return gossip.last(reporter);
   }

@@ -110,7 +110,7 @@ final class Holder {
         return;
       }
       pages.put(message.stored());
-finality.stored(page);
+      finality.stored(page);
       peers.refund(log, page.content().length);
     }
     finality.heard(page);

@@ -25,6 +25,7 @@ import repmesh.core.roster.Invitation;
 import repmesh.core.roster.Reporter;
 import repmesh.core.roster.Roster;
 import repmesh.core.roster.SignedRoster;
+import repmesh.core.roster.Signer;
 import repmesh.mesh.MeshCore;
 import repmesh.mesh.wire.Message;
 import repmesh.mesh.wire.MessageType;
@@ -92,7 +93,13 @@ public final class TestMesh {
 
   /** A machine that is not started yet. Its key is {@link FakeSigner#numbered} by its number. */
   public TestNode add(int number, SignedRoster roster, @Nullable Invitation invitation) {
-    var node = new TestNode(this, number, FakeSigner.numbered(number), roster, invitation);
+    return add(number, FakeSigner.numbered(number), roster, invitation);
+  }
+
+  /** The same with any key. */
+  public TestNode add(
+      int number, Signer key, SignedRoster roster, @Nullable Invitation invitation) {
+    var node = new TestNode(this, number, key, roster, invitation);
     nodes.put(number, node);
     return node;
   }

@@ -201,18 +201,15 @@ public final class Checkpoints {
   /** Half the makers list a split log's final head, which a newcomer could else never learn. */
   private List<Checkpoint.Row> rows() {
     boolean checkpointsSucceed = clock.uptimeMillis() < repeatDueMillis + REPEAT_MILLIS;
-long patienceMillis = checkpointsSucceed && random.nextBoolean() ? SPLIT_MILLIS : Long.MAX_VALUE;
+    long patienceMillis =
+        checkpointsSucceed && random.nextBoolean() ? SPLIT_MILLIS : Long.MAX_VALUE;
     return membership.directory().reporters().stream()
         .map(Reporter::number)
         .sorted()
         .map(log -> {
           Line line = marks.line(log);
           boolean isSplit = line.waitedMillis(clock.uptimeMillis()) >= patienceMillis;
-          return new Checkpoint.Row(
-              log,
-              isSplit
-                  ? line.finalHead()
-                  : line.mark());
+          return new Checkpoint.Row(log, isSplit ? line.finalHead() : line.mark());
         })
         .toList();
   }

@@ -1,8 +1,8 @@
 package repmesh.mesh.replication.finality;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import repmesh.core.host.Clock;
 import repmesh.mesh.gossip.Gossip;
@@ -25,12 +25,12 @@ public final class Finality {
   private final Marks marks;
   private final Checkpoints checkpoints;
   private final Map<Integer, Extent> endorsed = new TreeMap<>();
-private final Map<Integer, Long> lowestLate = new TreeMap<>();
+  private final Map<Integer, Long> unproved = new TreeMap<>();
 
-/** At that uptime the mesh showed that a log went as far as that page. */
-public record Extent(long page, long uptimeMillis) {
-public static final Extent UNKNOWN = new Extent(0, Long.MIN_VALUE);
-}
+  /** At that uptime the mesh showed that a log went as far as that page. */
+  public record Extent(long page, long uptimeMillis) {
+    public static final Extent UNKNOWN = new Extent(0, Long.MIN_VALUE);
+  }
 
   public Finality(
       Machine machine,
@@ -87,10 +87,18 @@ public static final Extent UNKNOWN = new Extent(0, Long.MIN_VALUE);
   }
 
   /** The last head that W seats endorsed, and that the mark had reached. */
-public Extent endorsedExtent(int reporter) { return endorsed.getOrDefault(reporter, Extent.UNKNOWN); }
+  public Extent endorsedExtent(int reporter) {
+    return endorsed.getOrDefault(reporter, Extent.UNKNOWN);
+  }
 
-/** The lowest page since the last call that was {@link #stored} under the final head, or null. */
-public @Nullable Long takeLatePage(int reporter) { return lowestLate.remove(reporter); }
+  /**
+   * For each log, the lowest page on the disk that may have got off the line since the last call.
+   */
+  public Map<Integer, Long> takeUnproved() {
+    var taken = new TreeMap<>(unproved);
+    unproved.clear();
+    return taken;
+  }
 
   /** Whether a roster may count on this seat: a new key first takes its marks from the mesh. */
   public boolean isReady() {
@@ -108,11 +116,14 @@ public @Nullable Long takeLatePage(int reporter) { return lowestLate.remove(repo
   }
 
   /** A page that has just been put on the disk on its author's word. */
-public void stored(Page page) {
-if (page.number() <= finalHead(page.reporter()).number()) { lowestLate.merge(page.reporter(), page.number(), Math::min); }
-}
+  public void stored(Page page) {
+    if (page.number() <= mark(page.reporter()).number()
+        && onLine(page.reporter(), page.number()) == null) {
+      unproved.merge(page.reporter(), page.number(), Math::min);
+    }
+  }
 
-public void heard(Heartbeat heartbeat) {
+  public void heard(Heartbeat heartbeat) {
     marks.line(heartbeat.reporter()).heardOf(heartbeat.head().number());
     checkpoints.heard(heartbeat);
   }
@@ -133,7 +144,11 @@ public void heard(Heartbeat heartbeat) {
       if (known.number() == head.number() && !known.equals(head)) {
         diagnostics.count("final_heads_in_conflict");
       }
+      Head before = mark(log);
       marks.makeFinal(log, head);
+      if (!mark(log).equals(before)) {
+        unproved.merge(log, known.number() + 1, Math::min);
+      }
     }
     marks.line(log).heardOf(head.number());
     if (mark(log).number() >= head.number()) {

@@ -1,7 +1,5 @@
 package repmesh.mesh.replication.read;
 
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.List;
@@ -65,10 +63,10 @@ final class MarkCatchUp {
   }
 
   /** When a checkpoint, or most witnesses, last showed nothing beyond the log's mark. */
-Finality.Extent extent(int log) {
-Finality.Extent endorsed = finality.endorsedExtent(log);
-Finality.Extent asked = exhausted.getOrDefault(log, Finality.Extent.UNKNOWN);
-return asked.uptimeMillis() > endorsed.uptimeMillis() ? asked : endorsed;
+  Finality.Extent extent(int log) {
+    Finality.Extent endorsed = finality.endorsedExtent(log);
+    Finality.Extent asked = exhausted.getOrDefault(log, Finality.Extent.UNKNOWN);
+    return asked.uptimeMillis() > endorsed.uptimeMillis() ? asked : endorsed;
   }
 
   /**
@@ -82,12 +80,10 @@ return asked.uptimeMillis() > endorsed.uptimeMillis() ? asked : endorsed;
       Stall stall = stall(log);
       long stalledMillis = uptimeMillis - stall.sinceMillis;
       boolean urgent = isUrgent.test(log);
-if (running.size() < (urgent ? MAX_RUNNING : MAX_RUNNING / 2)
+      if (running.size() < (urgent ? MAX_RUNNING : MAX_RUNNING / 2)
           && stalledMillis >= Timing.TICK_MILLIS
           && stall.backoff.isDue(uptimeMillis)
-          && (stalledMillis >= Timing.PROMISE_MILLIS
-              || urgent
-              || finality.markHeader(log) == null)
+          && (stalledMillis >= Timing.PROMISE_MILLIS || urgent || finality.markHeader(log) == null)
           && running.add(log)) {
         fetch(log, stall.mark, urgent ? PageSearches.Reach.HOLDERS : PageSearches.Reach.FEW);
       }

@@ -35,8 +35,8 @@ final class PageSearches {
 
   /** Who is asked after this node itself. */
   enum Reach {
-/** The witness in this node's cell and two other holders: enough on a liar's mere word. */
-FEW,
+    /** The witness in this node's cell and two other holders: enough on a liar's mere word. */
+    FEW,
     /** The log's witnesses and its author. */
     HOLDERS,
     /** Those, and then every seat. */
@@ -141,8 +141,8 @@ FEW,
                 .toList());
       }
       long holders = query.reach == Reach.FEW ? 2 : Long.MAX_VALUE;
-groups.add(() -> sources.holders(query.log).stream().limit(holders).toList());
-if (query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) {
+      groups.add(() -> sources.holders(query.log).stream().limit(holders).toList());
+      if (query.reach == Reach.ALL || query.reach == Reach.ALL_FROM_NEAREST) {
         groups.add(() -> sources.others(query.log));
       }
       ask(1);

@@ -68,7 +68,7 @@ final class Repair {
   private final Finality finality;
   private final PageSearches searches;
   private final MarkCatchUp catchUp;
-private final Diagnostics diagnostics;
+  private final Diagnostics diagnostics;
   private final Map<Start, Duty> duties = new TreeMap<>(ORDER);
 
   /** For each stretch, the page up to which all that the disk holds is on the final line. */
@@ -85,7 +85,9 @@ private final Diagnostics diagnostics;
       Membership membership,
       PageStore pages,
       Finality finality,
-      PageSearches searches, MarkCatchUp catchUp, Diagnostics diagnostics) {
+      PageSearches searches,
+      MarkCatchUp catchUp,
+      Diagnostics diagnostics) {
     this.self = self;
     this.disk = machine.disk();
     this.clock = machine.clock();
@@ -93,7 +95,8 @@ private final Diagnostics diagnostics;
     this.membership = membership;
     this.pages = pages;
     this.finality = finality;
-    this.searches = searches; this.catchUp = catchUp;
+    this.searches = searches;
+    this.catchUp = catchUp;
     this.diagnostics = diagnostics;
     saved = Objects.requireNonNullElse(disk.load(FILE), new byte[0]);
     var in = new ByteReader(saved);
@@ -129,6 +132,7 @@ private final Diagnostics diagnostics;
   }
 
   private List<Integer> logsThatAre(Health health) {
+    takeDoubts();
     duties.values().forEach(Duty::checkHealth);
     return duties.values().stream()
         .filter(it -> it.health == health)
@@ -137,7 +141,16 @@ private final Diagnostics diagnostics;
         .toList();
   }
 
+  private void takeDoubts() {
+    Map<Integer, Long> unproved = finality.takeUnproved();
+    for (Duty duty : duties.values()) {
+      duty.doubtedFrom =
+          Math.min(duty.doubtedFrom, unproved.getOrDefault(duty.log, Long.MAX_VALUE));
+    }
+  }
+
   private void startPasses() {
+    takeDoubts();
     List<Duty> due =
         duties.values().stream()
             .filter(Duty::isDue)
@@ -171,6 +184,7 @@ private final Diagnostics diagnostics;
         new Backoff(BACKOFF_MILLIS_PER_SEAT * membership.inForce().seatCount());
     private Health health = Health.LACKING;
     private long last;
+    private long doubtedFrom = Long.MAX_VALUE;
     private @Nullable Pass pass;
     private long passMillis;
 
@@ -198,8 +212,10 @@ private final Diagnostics diagnostics;
 
     void checkHealth() {
       boolean isLate = pass != null && clock.uptimeMillis() - passMillis > GRACE_MILLIS;
-      long owed = Math.min(last, Math.max(catchUp.extent(log).page(), isLate ? olderMark.number() : 0));
-      if (health == Health.WHOLE && pages.shelf().firstMissing(log, start.page) <= owed) {
+      long owed =
+          Math.min(last, Math.max(catchUp.extent(log).page(), isLate ? olderMark.number() : 0));
+      if (health == Health.WHOLE
+          && (doubtedFrom <= last || pages.shelf().firstMissing(log, start.page) <= owed)) {
         health = Health.LACKING;
       }
     }
@@ -210,8 +226,9 @@ private final Diagnostics diagnostics;
 
     void beginPass() {
       running++;
-Long late = finality.takeLatePage(log);
-if (late != null) { proved.replaceAll((its, page) -> its.log == log ? Math.min(page, late - 1) : page); }
+      checkHealth();
+      proved.computeIfPresent(start, (_, page) -> Math.min(page, doubtedFrom - 1));
+      doubtedFrom = Long.MAX_VALUE;
       passMillis = clock.uptimeMillis();
       boolean mayWait =
           health == Health.WHOLE
@@ -266,8 +283,9 @@ if (late != null) { proved.replaceAll((its, page) -> its.log == log ? Math.min(p
     void proceed(long from) {
       long missing = pages.shelf().firstMissing(log, from);
       long unproved = pages.shelf().ceiling(log, Math.max(from, provedBefore + 1));
-      long first =
-          unproved == 0 || unproved > settled.number() ? missing : Math.min(missing, unproved);
+      // Pages that came one by one were checked against the mark then, and wait for a final head.
+      long provable = Math.max(settled.number(), duty.health == Health.WHOLE ? 0 : mark.number());
+      long first = unproved == 0 || unproved > provable ? missing : Math.min(missing, unproved);
       Head anchor = first <= settled.number() ? settled : mark;
       long last = Math.min(duty.last, anchor.number());
       if (first <= last && disk.failure() == null) {
@@ -328,7 +346,8 @@ if (late != null) { proved.replaceAll((its, page) -> its.log == log ? Math.min(p
       failures++;
       unanswered += mostAnswered ? 0 : 1;
       long unproved = pages.shelf().ceiling(log, Math.max(first, provedBefore + 1));
-if (unproved > 0 && unproved <= last) { provedThrough = Math.min(provedThrough, unproved - 1);
+      if (unproved > 0 && unproved <= last) {
+        provedThrough = Math.min(provedThrough, unproved - 1);
       }
     }
   }

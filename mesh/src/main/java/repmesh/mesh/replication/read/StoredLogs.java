@@ -83,7 +83,8 @@ public final class StoredLogs {
     catchUp = new MarkCatchUp(machine.clock(), signatures, membership, finality, searches, polls);
     heardPages = new HeardPages(machine, pages, finality);
     repair =
-        new Repair(self, machine, signatures, membership, pages, finality, searches, catchUp, diagnostics);
+        new Repair(
+            self, machine, signatures, membership, pages, finality, searches, catchUp, diagnostics);
     unfreshMillis = machine.clock().uptimeMillis();
   }
 

@@ -1,6 +1,7 @@
 package repmesh.mesh.replication.finality;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,7 +17,8 @@ class FinalQuorumTest {
   @ValueSource(ints = {3, 4, 5, 6, 7, 10, 11, 16, 21, 40, 100, 3_000})
   void itSharesAnHonestSeatWithAnotherAndWithEachMajorityAndNeedsNoLiar(int seats) {
     var charter = new Charter("test", List.of(FakeSigner.numbered(-1).key()), 1);
-    Roster roster = Roster.found(charter, IntStream.range(0, seats).mapToObj(TestMesh::applicant).toList());
+    Roster roster =
+        Roster.found(charter, IntStream.range(0, seats).mapToObj(TestMesh::applicant).toList());
     int liars = roster.liarsAtMost();
     for (int author = 0; author <= 1; author++) {
       int quorum = CheckpointTally.finalQuorum(roster, author == 1);

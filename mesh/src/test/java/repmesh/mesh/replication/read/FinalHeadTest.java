@@ -1,6 +1,12 @@
 package repmesh.mesh.replication.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.mesh.replication.read.Reads.entries;
+import static repmesh.mesh.replication.read.Reads.read;
+import static repmesh.mesh.replication.read.Reads.wipe;
+import static repmesh.mesh.replication.read.Reads.write;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -23,14 +29,15 @@ class FinalHeadTest {
   void aHeadIsSoonFinalAndIsThenReadFromOneHolder(int seats) {
     TestMesh mesh = TestMesh.ready(seats, 1);
     write(mesh, 0, 1, 20);
-    long millis = awaitFinal(mesh, 0, 20);
-    System.out.println(">> healthy " + seats + " " + millis);
+    awaitFinal(mesh, 0, 20);
+
     var asked = new ArrayList<Integer>();
     for (TestNode reader : mesh.nodes()) {
       asked.clear();
       mesh.filter((from, to, frame) -> {
         MessageType type = MessageType.of(frame);
-        if (from == reader.number() && (type == MessageType.ASK_PROOF || type == MessageType.ASK_MARK)) {
+        if (from == reader.number()
+            && (type == MessageType.ASK_PROOF || type == MessageType.ASK_MARK)) {
           asked.add(to);
         }
         return true;
@@ -40,7 +47,9 @@ class FinalHeadTest {
     }
   }
 
-  /** The liars vote for nothing, pass nothing on, and in their turns show each node another list. */
+  /**
+   * The liars vote for nothing, pass nothing on, and in their turns show each node another list.
+   */
   @ParameterizedTest
   @ValueSource(ints = {7, 16, 26})
   void twoFacedMakersAndDeadSeatsDelayNoHeadPastItsTime(int seats) {
@@ -51,7 +60,7 @@ class FinalHeadTest {
     IntStream.range(firstDead, firstLiar).forEach(node -> mesh.node(node).kill());
     mesh.filter((from, _, _) -> from < firstLiar);
     var writtenMillis = new ArrayList<Long>();
-    long worst = 0;
+
     for (int seq = 1; seq <= 70; seq++) {
       write(mesh, 0, seq, seq);
       writtenMillis.add(mesh.nowMillis());
@@ -65,12 +74,12 @@ class FinalHeadTest {
       for (TestNode node : mesh.nodes().subList(0, firstDead)) {
         int settled = (int) node.core().finalHead(0).number();
         if (settled < seq) {
-          worst = Math.max(worst, mesh.nowMillis() - writtenMillis.get(settled));
-          assertThat(mesh.nowMillis() - writtenMillis.get(settled)).isLessThan(FINAL_MILLIS - Checkpoints.TURN_MILLIS);
+
+          assertThat(mesh.nowMillis() - writtenMillis.get(settled))
+              .isLessThan(FINAL_MILLIS - Checkpoints.TURN_MILLIS);
         }
       }
     }
-    System.out.println(">> hostile " + seats + " " + worst);
   }
 
   @Test
@@ -81,7 +90,8 @@ class FinalHeadTest {
       if (from == 6 && MessageType.of(frame) == MessageType.ASK_CHECKPOINT) {
         asked.add(to);
       }
-      return MessageType.of(frame) != MessageType.CHECKPOINT || (from != 6 && (to != 6 || asked.remove(from)));
+      return MessageType.of(frame) != MessageType.CHECKPOINT
+          || (from != 6 && (to != 6 || asked.remove(from)));
     });
     write(mesh, 0, 1, 1);
     awaitFinal(mesh, 0, 1);

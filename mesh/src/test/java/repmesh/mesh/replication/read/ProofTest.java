@@ -1,6 +1,7 @@
 package repmesh.mesh.replication.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -27,7 +28,8 @@ class ProofTest {
         assertThat(proof.holds(author.head(), span)).isTrue();
         assertThat(proof.holds(rival.head(), span)).isFalse();
         assertThat(proof.holds(author.head(), Span.pages(first - 1, last))).isFalse();
-        assertThat(proof.holds(author.head(), Span.pages(first + 1, last))).isEqualTo(first == PAGES);
+        assertThat(proof.holds(author.head(), Span.pages(first + 1, last)))
+            .isEqualTo(first == PAGES);
       }
     }
   }
@@ -47,7 +49,9 @@ class ProofTest {
   }
 
   private Proof prove(int disk, Thief signer, Span span) {
-    return new Prover(new PageStore(mesh.node(disk).data()), new AskProof(0, 0, signer.head(), span)).prove();
+    return new Prover(
+            new PageStore(mesh.node(disk).data()), new AskProof(0, 0, signer.head(), span))
+        .prove();
   }
 
   private Thief lineAt(int disk) {

@@ -1,6 +1,20 @@
 package repmesh.mesh.replication.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static repmesh.mesh.replication.read.Reads.FINAL_MILLIS;
+import static repmesh.mesh.replication.read.Reads.entries;
+import static repmesh.mesh.replication.read.Reads.isRepaired;
+import static repmesh.mesh.replication.read.Reads.read;
+import static repmesh.mesh.replication.read.Reads.readAll;
+import static repmesh.mesh.replication.read.Reads.readAt;
+import static repmesh.mesh.replication.read.Reads.readLocal;
+import static repmesh.mesh.replication.read.Reads.synced;
+import static repmesh.mesh.replication.read.Reads.verdict;
+import static repmesh.mesh.replication.read.Reads.verdicts;
+import static repmesh.mesh.replication.read.Reads.wipe;
+import static repmesh.mesh.replication.read.Reads.witnesses;
+import static repmesh.mesh.replication.read.Reads.write;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -49,8 +63,13 @@ class StolenKeyTest {
     var thief = new Thief(mesh, 0, 0);
     IntStream.range(0, 7).forEach(_ -> thief.forge());
     thief.lieWith(liars);
-    List<TestNode> holders = mesh.nodes().stream().filter(it -> honest.test(it.number()) && synced(it, 0).size() == 5).toList();
-    mesh.nodes().stream().filter(it -> honest.test(it.number()) && !synced(it, 0).isEmpty()).forEach(TestNode::kill);
+    List<TestNode> holders =
+        mesh.nodes().stream()
+            .filter(it -> honest.test(it.number()) && synced(it, 0).size() == 5)
+            .toList();
+    mesh.nodes().stream()
+        .filter(it -> honest.test(it.number()) && !synced(it, 0).isEmpty())
+        .forEach(TestNode::kill);
     IntPredicate readers = honest.and(node -> node % 4 == 1);
     assertThat(readAt(mesh, readers, 0, 5, false)).hasOnlyElementsOfType(Reading.Unavailable.class);
 
@@ -87,7 +106,8 @@ class StolenKeyTest {
     TestMesh mesh = withFinalPast(16);
     var thief = new Thief(mesh, 0, 5);
     thief.send(thief.forge(), node -> node == 1);
-    mesh.filter((from, _, frame) -> from > 1 || (from == 1 && MessageType.of(frame) != MessageType.PROOF));
+    mesh.filter(
+        (from, _, frame) -> from > 1 || (from == 1 && MessageType.of(frame) != MessageType.PROOF));
     mesh.await(FINAL_MILLIS, () -> mesh.node(2).core().finalHead(0).number() == 6);
     assertThat(read(mesh, 2, 0, 1, 5, false)).isEqualTo(entries(1, 5));
   }
@@ -145,8 +165,10 @@ class StolenKeyTest {
     mesh.run(2 * FINAL_MILLIS);
     assertThat(mesh.nodes()).allMatch(node -> node.core().finalHead(0).number() == 5);
     assertThat(readAt(mesh, captured.negate(), 0, 5, false)).containsOnly(entries(1, 5));
-    assertThat(readAt(mesh, captured.negate(), 0, 6, false)).hasOnlyElementsOfType(Reading.Unavailable.class);
-    assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1)).allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
+    assertThat(readAt(mesh, captured.negate(), 0, 6, false))
+        .hasOnlyElementsOfType(Reading.Unavailable.class);
+    assertThat(mesh.nodes().subList(helpers(seats) + 1, seats / 2 + 1))
+        .allMatch(node -> synced(node, 0).equals(verdicts(1, 6)));
   }
 
   private static int helpers(int seats) {

@@ -1,5 +1,8 @@
 package repmesh.mesh.replication.read;
 
+import static repmesh.mesh.replication.read.Reads.body;
+import static repmesh.mesh.replication.read.Reads.verdict;
+
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -51,7 +54,8 @@ final class Thief {
   }
 
   Reading reading() {
-    return new Reading.Entries(1, line.stream().flatMap(it -> it.page().entries().stream()).toList());
+    return new Reading.Entries(
+        1, line.stream().flatMap(it -> it.page().entries().stream()).toList());
   }
 
   StoredPage forge() {
@@ -63,17 +67,32 @@ final class Thief {
     byte[] content = Page.encode(List.of(verdict(1_000 + (int) last.nextSeq())));
     var requests = List.of(new StoredPage.Request(new RequestKey(1, last.number()), 0, 1));
     long stamp = mesh.nowMillis();
-    var header = new PageHeader(log, last.number() + 1, last.stampMillis(), stamp,
-        Allowance.toWrite(mesh.founders().roster(), log).after(last.usage(), stamp, 1),
-        last.nextSeq(), 1, last.head().hash(), link, Hash.of(content), StoredPage.hashOf(requests), new byte[0]);
-    var signed = SignedHead.sign(mesh.node(log).signatures(), log, stamp, header.head(), Sections.NONE.hash());
+    var header =
+        new PageHeader(
+            log,
+            last.number() + 1,
+            last.stampMillis(),
+            stamp,
+            Allowance.toWrite(mesh.founders().roster(), log).after(last.usage(), stamp, 1),
+            last.nextSeq(),
+            1,
+            last.head().hash(),
+            link,
+            Hash.of(content),
+            StoredPage.hashOf(requests),
+            new byte[0]);
+    var signed =
+        SignedHead.sign(
+            mesh.node(log).signatures(), log, stamp, header.head(), Sections.NONE.hash());
     mesh.run(10);
     return append(new StoredPage(new Page(header, content, signed), requests));
   }
 
   /** Asks those nodes to store the page and pass it on. */
   void send(StoredPage page, IntPredicate nodes) {
-    mesh.running().stream().map(TestNode::number).filter(to -> to != log && nodes.test(to))
+    mesh.running().stream()
+        .map(TestNode::number)
+        .filter(to -> to != log && nodes.test(to))
         .forEach(to -> mesh.inject(log, to, new Store(page, Sections.NONE)));
   }
 
@@ -100,7 +119,8 @@ final class Thief {
     }
     if (MessageType.of(frame) == MessageType.ASK_PROOF) {
       AskProof ask = AskProof.read(body(frame));
-      List<StoredPage> pages = line.stream().filter(it -> !ask.span().beginsAfter(it.page().header())).toList();
+      List<StoredPage> pages =
+          line.stream().filter(it -> !ask.span().beginsAfter(it.page().header())).toList();
       return ask.log() == log ? new Proof(ask.id(), List.of(), pages) : null;
     }
     return null;
