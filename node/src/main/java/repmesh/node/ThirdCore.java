@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -62,6 +63,8 @@ final class ThirdCore implements Core, Network.Receiver {
             parts.opener().apply(ShadowFile.of(keyFile, id, "marks")),
             parts.opener().apply(ShadowFile.of(keyFile, id, "kept-pages")),
             parts.opener().apply(ShadowFile.of(keyFile, id, "request-keys")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "roster")),
+            parts.opener().apply(ShadowFile.of(keyFile, id, "time")),
             new BootMarker(BootMarker.folder(), id, parts.thread()));
     var machine =
         new Machine(
@@ -90,8 +93,8 @@ final class ThirdCore implements Core, Network.Receiver {
   /** The members with which a start would begin. Changes nothing. */
   static Directory directoryAtStart(Config config, Credentials own, Verifier verifier)
       throws IOException {
-    byte[] saved = DataFolder.readValue(config.dataDir(), StoreFormat.V9, SavedMembership.NAME);
-    return SavedMembership.of(saved, verifier, own.roster(), own.invitation()).directory();
+    Map<String, byte[]> values = DataFolder.readValues(config.dataDir(), StoreFormat.V9);
+    return new SavedMembership(values::get, verifier, own.roster(), own.invitation()).directory();
   }
 
   @Override

@@ -9,6 +9,8 @@ import repmesh.core.host.SideRecord;
  * @param marks for each log, the end of the line that this node saw first
  * @param keptPages for which pages of other logs it has given receipts
  * @param requestKeys which idempotency keys its own log has
+ * @param rosterInForce that roster, with the proof that its seats were ready
+ * @param certifiedTime a time that the mesh has certainly reached
  * @param bootMarker is not with the others, and lasts only until the machine boots or is put back
  */
 public record KeyFolder(
@@ -16,4 +18,6 @@ public record KeyFolder(
     SideRecord marks,
     SideRecord keptPages,
     SideRecord requestKeys,
+    SideRecord rosterInForce,
+    SideRecord certifiedTime,
     SideRecord bootMarker) {}

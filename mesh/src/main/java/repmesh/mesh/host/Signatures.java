@@ -11,6 +11,7 @@ import repmesh.core.roster.Verifier;
 public record Signatures(Hash mesh, Signer signer, Verifier verifier) {
   /** What a signature is for. */
   public enum Use {
+    READINESS,
     HEARTBEAT,
     CLAIM,
     CHECKPOINT

@@ -11,6 +11,7 @@ public enum MessageType {
   // Membership: 10 to 19.
   MEMBERSHIP_DIGEST(10, Urgency.PROMPT),
   MEMBERSHIP_UPDATE(11, Urgency.PROMPT),
+  ASK_MEMBERSHIP(12, Urgency.PROMPT),
 
   // Gossip: 20 to 39.
   RELAY(20, Urgency.PROMPT),

@@ -118,6 +118,8 @@ public final class TestNode implements MeshCore.Listener, Clock, PeerLinks {
             besideKey.sideRecord("marks"),
             besideKey.sideRecord("kept"),
             besideKey.sideRecord("keys"),
+            besideKey.sideRecord("roster"),
+            besideKey.sideRecord("time"),
             bootScoped.sideRecord("marker"));
     var machine =
         new Machine(

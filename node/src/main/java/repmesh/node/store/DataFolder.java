@@ -6,8 +6,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Looks at a data folder without its lock and changes nothing, so its node may be running. */
@@ -28,25 +29,30 @@ public final class DataFolder {
   /** The value last saved under a name. Throws if the folder is of another format. */
   public static byte @Nullable [] readValue(Path dataDir, StoreFormat format, String name)
       throws IOException {
+    return readValues(dataDir, format).get(name);
+  }
+
+  /** The same for every name. */
+  public static Map<String, byte[]> readValues(Path dataDir, StoreFormat format)
+      throws IOException {
     List<Store> stores = Store.allIn(dataDir, format, new Drive());
+    var values = new TreeMap<String, byte[]>();
     if (stores.isEmpty()) {
-      return null;
+      return values;
     }
-    var values = new ArrayList<byte[]>();
     Store store = stores.getLast();
     // The list is read anew for each file, since a running node carries values on to later ones.
     for (Long number = -1L; (number = JournalFiles.numbersIn(store).higher(number)) != null; ) {
       try (RecordFile file = store.open(JournalFiles.pathOf(store, number), READ)) {
         file.scan((item, _) -> {
-          if (item.label().equals(Label.value(name))) {
-            values.clear();
-            values.add(item.content());
+          if (!item.label().isPage()) {
+            values.put(item.label().name(), item.content());
           }
         });
       } catch (NoSuchFileException _) {
         // It has just been emptied.
       }
     }
-    return values.isEmpty() ? null : values.getLast();
+    return values;
   }
 }

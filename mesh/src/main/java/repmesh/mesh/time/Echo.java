@@ -1,0 +1,38 @@
+package repmesh.mesh.time;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.log.PageHeader;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
+
+/**
+ * A seat's answer to a {@link Probe}.
+ *
+ * @param timeMillis the mesh's time if it {@code keepsTheTime}, and else its guess
+ * @param hasRun whether it has ever held a certificate
+ */
+record Echo(
+    long askedMillis, long wallMillis, long timeMillis, boolean keepsTheTime, boolean hasRun)
+    implements Message {
+  static Echo read(ByteReader in) {
+    var echo = new Echo(in.number(), in.number(), in.number(), in.flag(), in.flag());
+    ByteReader.require(
+        (echo.wallMillis | echo.timeMillis) < PageHeader.LIMIT, "a time is below 2^48");
+    return echo;
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.ECHO;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.number(askedMillis);
+    out.number(Math.clamp(wallMillis, 0, PageHeader.LIMIT - 1));
+    out.number(Math.clamp(timeMillis, 0, PageHeader.LIMIT - 1));
+    out.flag(keepsTheTime);
+    out.flag(hasRun);
+  }
+}

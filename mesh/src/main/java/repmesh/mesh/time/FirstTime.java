@@ -1,0 +1,66 @@
+package repmesh.mesh.time;
+
+import static repmesh.mesh.time.TimeReadings.AGREEMENT_MILLIS;
+
+import java.util.OptionalLong;
+import repmesh.core.roster.Roster;
+import repmesh.mesh.host.Timing;
+import repmesh.mesh.membership.Quorums;
+
+/**
+ * Finds the time for a node that starts. Seats that keep it outrank all clocks. A time that is
+ * ahead ends blocks and cannot be taken back, so in a dispute between clocks the earlier one wins.
+ */
+final class FirstTime {
+  /** Clocks that no time service has set can be this far apart, and still start a mesh. */
+  private static final long ROUGH_MILLIS = 60_000;
+
+  /** How long a majority waits for seats that could overturn it. It must decide within 20 s. */
+  private static final long LATECOMERS_MILLIS = Timing.PROMISE_MILLIS;
+
+  private long majoritySinceMillis = Long.MAX_VALUE;
+
+  /** An offset within the range of the honest seats', if the readings of all seats allow one. */
+  OptionalLong find(TimeReadings readings, Roster roster, long uptimeMillis) {
+    int liars = roster.liarsAtMost();
+    TimeReadings keepers = readings.keepers();
+    // The first is no later than some honest keeper's time, and the second no earlier.
+    if (keepers.count() > liars
+        && keepers.reachedBy(liars + 1)
+            >= keepers.reachedBy(keepers.count() - liars) - AGREEMENT_MILLIS) {
+      return OptionalLong.of(keepers.reachedBy(liars + 1));
+    }
+    if (!readings.areMost()) {
+      majoritySinceMillis = Long.MAX_VALUE;
+      return OptionalLong.empty();
+    }
+    majoritySinceMillis = Math.min(majoritySinceMillis, uptimeMillis);
+    // What W have reached, most honest seats have. But the lowest few may be the liars'.
+    long offset = readings.reachedBy(Math.min(Quorums.wide(roster), readings.count() - liars));
+    return haveReached(readings, readings.majority(), offset)
+            && uptimeMillis - majoritySinceMillis >= waitMillis(readings, roster, offset)
+        ? OptionalLong.of(offset)
+        : OptionalLong.empty();
+  }
+
+  private static long waitMillis(TimeReadings readings, Roster roster, long offset) {
+    int silent = readings.seats() - readings.count();
+    int wide = Quorums.wide(roster);
+    // A mesh that has never run has no block to end or to bring back.
+    if (silent == 0
+        || (roster.version() == 1 && readings.where(it -> it.echo().hasRun()).count() == 0)) {
+      return 0;
+    }
+    boolean mayBeBehind =
+        readings.reachedBy(Math.max(roster.liarsAtMost() + 1, wide - silent))
+            > offset + ROUGH_MILLIS;
+    // Even if no clock could overturn it, seats that keep the time may be about to answer.
+    return mayBeBehind || !haveReached(readings, wide, offset)
+        ? LATECOMERS_MILLIS
+        : Timing.SPREAD_MILLIS;
+  }
+
+  private static boolean haveReached(TimeReadings readings, int count, long offset) {
+    return readings.count() >= count && readings.reachedBy(count) >= offset - ROUGH_MILLIS;
+  }
+}

@@ -1,0 +1,23 @@
+package repmesh.mesh.time;
+
+import repmesh.core.bytes.ByteReader;
+import repmesh.core.bytes.ByteWriter;
+import repmesh.mesh.wire.Message;
+import repmesh.mesh.wire.MessageType;
+
+/** Asks a seat for the time. The answer repeats the asker's uptime, so the asker keeps nothing. */
+record Probe(long askedMillis) implements Message {
+  static Probe read(ByteReader in) {
+    return new Probe(in.number());
+  }
+
+  @Override
+  public MessageType type() {
+    return MessageType.PROBE;
+  }
+
+  @Override
+  public void write(ByteWriter out) {
+    out.number(askedMillis);
+  }
+}
